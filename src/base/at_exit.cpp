@@ -54,14 +54,8 @@ void run_actions() {
   }
 }
 
-void run_at_exit(int /*status*/, void* /*unused*/) try {
-  if (process_with_entries != getpid() || in_signal_handler()) return;
-  const auto task = std::make_shared<std::packaged_task<void()>>(run_actions);
-  const std::future<void> done = task->get_future();
-  std::jthread thread = start_library_thread("sennit-exit", [task] { (*task)(); });
-  if (done.wait_for(kLongestWait) == std::future_status::timeout) thread.detach();
-} catch (const std::exception&) {
-  return;  // The exit is then as abrupt as a crash.
+void run_at_exit(int /*status*/, void* /*unused*/) {
+  if (process_with_entries == getpid()) run_while_exiting(run_actions);
 }
 
 // A finalizer follows all of the program's handlers, but another library's static objects may be destroyed after it.
@@ -71,6 +65,16 @@ void run_at_exit(int /*status*/, void* /*unused*/) try {
 }
 
 }  // namespace
+
+void run_while_exiting(void (*action)()) try {
+  if (in_signal_handler()) return;
+  const auto task = std::make_shared<std::packaged_task<void()>>(action);
+  const std::future<void> done = task->get_future();
+  std::jthread thread = start_library_thread("sennit-exit", [task] { (*task)(); });
+  if (done.wait_for(kLongestWait) == std::future_status::timeout) thread.detach();
+} catch (const std::exception&) {
+  return;  // The exit is then as abrupt as a crash.
+}
 
 AtExit::AtExit(std::function<void()> action) : entry_(new Entry{std::move(action)}) {
   const ForksHeldOff held_off;

@@ -25,4 +25,7 @@ class AtExit {
   std::shared_ptr<Entry> entry_;
 };
 
+/// For an exit handler: runs an action as those of `AtExit` are run, on a thread and with a deadline, or not at all.
+void run_while_exiting(void (*action)());
+
 }  // namespace sennit

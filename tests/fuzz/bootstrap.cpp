@@ -22,12 +22,15 @@ void read_as_answer(ConstBytes bytes) {
           "the address table reaches every rank once");
 }
 
-Request forge_request(Input& input, std::uint32_t job_size) {
-  const unsigned choice = input.get();
-  const Member member{.rank = static_cast<Rank>(input.number()),
-                      .job_size = job_size + (choice >> 7),
-                      .rank_address = {Address::ipv4(choice >> 2 & 1, choice >> 3 & 1), 1}};
-  return {Request::Kind(choice & 3), choice >> 4 & 7, {member}};
+/// `job` is the one that the registry last named, which no input could guess.
+Request forge_request(Input& input, std::uint32_t job_size, JobId job) {
+  const unsigned choice = input.get(), more = input.get();
+  const Member member{
+      .rank = static_cast<Rank>(input.number()),
+      .job_size = job_size + (choice >> 7),
+      .rank_address = {Address::ipv4(choice >> 2 & 1, choice >> 3 & 1), 1, std::uint16_t(choice & 1), 1}};
+  const JobId named = (more & 8) != 0 ? job : more >> 4 & 1;
+  return {Request::Kind(more & 7), choice >> 4 & 7, {member}, named, {choice >> 1 & 1, more >> 6}, Address::ipv4(1, 1)};
 }
 
 }  // namespace
@@ -37,10 +40,12 @@ void attack(Input input) {
   if (choice % 2 == 0) return read_as_answer(input.bytes(Request::kMaxBytes));
   const std::uint32_t job_size = 1 + choice / 2 % 6;
   Registry registry(job_size);
-  while (!input.empty()) {
-    const auto request = input.flag() ? decode_request(input.bytes(input.get())) : forge_request(input, job_size);
+  JobId job = 3;
+  for (Time now{}; !input.empty(); now += std::chrono::seconds(1)) {
+    const auto request = input.flag() ? decode_request(input.bytes(input.get())) : forge_request(input, job_size, job);
     if (!request) continue;
-    for (const Registry::Reply& reply : registry.handle(*request)) {
+    for (const Registry::Reply& reply : registry.handle(*request, now)) {
+      if (const auto* table = std::get_if<AddressTable>(&reply.answer)) job = table->job;
       const Message message = encode(reply.answer);
       require(message.size() <= max_answer_bytes(job_size), "an answer fits the receive that waits for it");
       require(decode_answer(message) == reply.answer, "an answer reads as it was written");

@@ -1,20 +1,20 @@
 #include "job/bootstrap/bootstrap_server.hpp"
 
 #include "base/library_thread.hpp"
-#include "job/bootstrap/join_wait.hpp"
 
 namespace sennit::bootstrap {
 namespace {
 
 constexpr int kPostedReceives = 32;
+constexpr Duration kPauseAfterFailure = std::chrono::milliseconds(100);
 constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size)
+BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name)
     : domain_(fabric),
       mailbox_(domain_, address),
-      registry_(job_size),
+      registry_(job_size, name),
       log_(fabric.settings()),
       thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 
@@ -23,33 +23,37 @@ BootstrapServer::~BootstrapServer() {
   mailbox_.interrupt();
 }
 
-void BootstrapServer::serve() {
-  for (int i = 0; i < kPostedReceives; ++i) mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
-  for (Reminder reminder; !stopping_;) {
-    if (const auto seconds = registry_.waiting() ? reminder.take() : std::nullopt) {
-      log_.write(LogLevel::warn, "joining the job: waited {} s so far for {}", *seconds, registry_.missing_ranks());
+void BootstrapServer::serve() try {
+  while (!stopping_) {
+    try {
+      take_turn();
+    } catch (const std::exception&) {
+      std::this_thread::sleep_for(kPauseAfterFailure);  // Memory has run out. Whoever got no answer asks again.
     }
-    const auto transfer = mailbox_.next(registry_.waiting() ? reminder.due() : kNever);
-    if (!registry_.waiting()) reminder = {};
-    if (delivery_ && !delivery_->under_way()) delivery_.reset();
-    if (delivery_ && transfer) delivery_->take(*transfer);
-    if (!transfer || !transfer->received(kRequestTag)) continue;
-    mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
-    if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request));
   }
   send(registry_.abandon());
   mailbox_.finish_sending(now() + kLastWordsTimeout);
+} catch (const std::exception&) {
+  return;  // Those who wait will find the server gone.
+}
+
+void BootstrapServer::take_turn() {
+  for (; receives_ < kPostedReceives && !mailbox_.owes_too_much(); ++receives_)
+    mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+  if (const auto seconds = registry_.waiting() ? reminder_.take() : std::nullopt) {
+    log_.write(LogLevel::warn, "joining the job: waited {} s so far for {}", *seconds, registry_.missing_ranks());
+  }
+  const auto transfer = mailbox_.next(registry_.waiting() ? reminder_.due() : kNever);
+  if (!registry_.waiting()) reminder_ = {};
+  if (!transfer || !transfer->received(kRequestTag)) return;
+  --receives_;
+  if (transfer->status == Errc::out_of_resources) std::this_thread::sleep_for(kPauseAfterFailure);
+  if (const JobId owner = new_owner_.exchange(0)) registry_.belong_to(owner);
+  if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request, now()));
 }
 
 void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {
-  for (const Registry::Reply& reply : replies) {
-    auto message = std::make_shared<Message>(encode(reply.answer));
-    if (const auto* table = std::get_if<AddressTable>(&reply.answer); table != nullptr && table->pass_on) {
-      delivery_.emplace(mailbox_, table->rank_addresses, std::move(message)).serve(0);
-    } else {
-      mailbox_.send(reply.to, kAnswerTag, std::move(message));
-    }
-  }
+  for (const Registry::Reply& reply : replies) mailbox_.answer(reply.to, reply.answer);
 }
 
 }  // namespace sennit::bootstrap

@@ -7,29 +7,35 @@
 #include <thread>
 
 #include "base/log.hpp"
+#include "job/bootstrap/join_wait.hpp"
 #include "job/bootstrap/mailbox.hpp"
 #include "job/bootstrap/registry.hpp"
-#include "job/bootstrap/table_delivery.hpp"
 
 namespace sennit::bootstrap {
 
 /// Serves from a thread of its own for as long as it exists.
 class BootstrapServer {
  public:
-  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size);
+  /// It takes announcements only of a job that matches `name`.
+  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name = {});
   ~BootstrapServer();
 
   Address address() const { return mailbox_.address(); }
+  /// Makes it a contact point of this job, whichever other has announced itself here.
+  void belong_to(JobId job) { new_owner_ = job; }
 
  private:
   void serve();
+  void take_turn();
   void send(const std::vector<Registry::Reply>& replies);
 
   /// The server's own domain. In the application's, its sleeping thread would slow every message down.
   Domain domain_;
   Mailbox mailbox_;
   Registry registry_;
-  std::optional<TableDelivery> delivery_;  ///< Set from the last rank's arrival until the table has reached the tree.
+  int receives_ = 0;  ///< How many receives for requests are posted, or have yet to be looked at.
+  Reminder reminder_;
+  std::atomic<JobId> new_owner_ = 0;
   const Log log_;
   std::atomic<bool> stopping_ = false;
   std::jthread thread_;

@@ -16,40 +16,59 @@ constexpr std::size_t kMembersAnnounced = 32;
 
 }  // namespace
 
-membership::Member to_member(Rank slot, const RankAddress& rank_address) {
-  return {.slot = slot,
-          .monitor = {rank_address.address.ip, rank_address.monitor_port},
-          .application_port = rank_address.address.port,
-          .collectives_port = rank_address.control_port,
-          .incarnation = rank_address.incarnation};
-}
-
-ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membership, const Address& root,
-                             std::uint32_t slots)
+ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membership, const Options& options)
     : fabric_(fabric),
       mailbox_(mailbox),
       membership_(membership),
-      root_(root),
-      local_{mailbox.address().ip, root.port},
-      slots_(slots) {
+      root_(options.root),
+      local_{mailbox.address().ip, root_.port},
+      slots_(options.slots),
+      own_name_(options.name),
+      record_(options.record) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
-  if (!is_this_machine(root)) try_to_open();  // There, the port is for the job's own server, which may be yet to start.
+  if (const auto last = record_.read()) follow(last->referral);
+  if (!is_this_machine(root_))
+    try_to_open();  // There, the port is for the job's own server, which may be yet to start.
 }
 
 void ContactPoints::take(const TransferResult& transfer) {
   if (transfer.sent(kRequestTag)) busy_.erase(busy_.find(*transfer.peer));
+  // The process that had the contact point is gone, and the job may be calling there.
+  const bool lost_local = transfer.sent(kRequestTag) && transfer.peer == local_ && !transfer.status.ok();
+  if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_)) try_to_open();
   if (transfer.received(kWatchTag)) return root_failed(transfer.status.code());
   if (!transfer.received(kAnswerTag) || transfer.status == Errc::closed) return;
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   const std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer) return;
   if (const auto* refusal = std::get_if<Refusal>(&*answer)) refusal_ = *refusal;
-  if (const auto* referral = std::get_if<Rejoined>(&*answer)) {
-    std::vector<membership::Member> members;
-    for (const Member& member : referral->members) members.push_back(to_member(member.rank, member.rank_address));
-    membership_.introduce_to(std::move(members));
-    referred_ = true;
-  }
+  if (const auto* referral = std::get_if<Rejoined>(&*answer)) referred_ |= follow(*referral);
+}
+
+bool ContactPoints::follow(const Rejoined& referral) {
+  const auto fits = [this](const Member& member) { return member.fits(slots_); };
+  if (referral.members.empty() || !std::ranges::all_of(referral.members, fits)) return false;
+  if (membership_.standing() != Membership::Standing::candidate || (job_ != 0 && referral.job != job_)) return false;
+  std::vector<membership::Member> members;
+  for (const Member& member : referral.members) members.push_back(to_member(member.rank, member.rank_address));
+  membership_.introduce_to(std::move(members), referral.job);
+  job_ = referral.job;
+  job_name_ = referral.name;
+  return true;
+}
+
+void ContactPoints::enter_view() {
+  const membership::View& view = *membership_.view();
+  const Request current = announcement();
+  if (!current.members.empty()) record_.write({root_, {view.number, current.members, view.job, job_name_}});
+  if (view.number == 0) root_machine_ = view.members.front().monitor.ip;
+  const auto is_here = [this](const membership::Member& member) { return member.shares_machine(membership_.self()); };
+  const bool speaks_for_machine = *std::ranges::find_if(view.members, is_here) == membership_.self();
+  if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open();
+  if (server_) server_->belong_to(view.job);
+  if (speaks_for_machine) send(local_, current);
+  if (view.members.front() == membership_.self() && root_ != local_ && has_root_machine()) send(root_, current);
+  watch_root();
 }
 
 Time ContactPoints::run(Time now) {
@@ -61,21 +80,15 @@ Time ContactPoints::run(Time now) {
     if (now < due) return due;
     last_inquiry_ = now;
     inquire(local_);
-    if (inquires_at_root_ && root_ != local_) inquire(root_);
+    if (inquires_at_root_ && root_ != local_ && root_.ip != Address{}.ip) inquire(root_);
     return now + kRoundGap;
   }
   if (membership_.standing() != Membership::Standing::member) return kNever;
 
   const membership::View& view = *membership_.view();
   const bool speaks_for_job = view.members.front() == membership_.self();
-  if (std::exchange(announced_view_, view.number) != view.number) {
-    const auto is_here = [this](const membership::Member& member) { return member.shares_machine(membership_.self()); };
-    const bool speaks_for_machine = *std::ranges::find_if(view.members, is_here) == membership_.self();
-    if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open();
-    if (speaks_for_machine) announce(local_);
-    if (speaks_for_job && root_ != local_ && view.phase != membership::Phase::finished) announce(root_);
-    watch_root();
-  }
+  if (announced_view_ != view.number) enter_view();
+  announced_view_ = view.number;
   if (!speaks_for_job || view.vacant.empty()) return kNever;
   if (now < next_round_) return next_round_;
   next_round_ = now + kRoundGap;
@@ -92,10 +105,17 @@ void ContactPoints::try_to_open() try {
   return;  // Another process of this machine has it.
 }
 
+// Once its slots have gone elsewhere, that machine may start other jobs.
+bool ContactPoints::has_root_machine() const {
+  return std::ranges::any_of(membership_.last_running_view()->members,
+                             [this](const membership::Member& member) { return member.monitor.ip == root_machine_; });
+}
+
 void ContactPoints::watch_root() {
   const std::vector<membership::Member>& members = membership_.view()->members;
   const auto watcher = std::ranges::find_if(members, [this](const auto& each) { return each.monitor.ip != root_.ip; });
-  if (watcher == members.end() || *watcher != membership_.self() || membership_.finished()) return;
+  if (watcher == members.end() || *watcher != membership_.self() || membership_.finished() || !has_root_machine())
+    return;
   if (!std::exchange(watching_root_, true)) mailbox_.expect(root_, kWatchTag, 0);
 }
 
@@ -103,20 +123,24 @@ void ContactPoints::watch_root() {
 void ContactPoints::root_failed(Errc reason) {
   watching_root_ = false;
   const bool takes_part = membership_.standing() == Membership::Standing::member && !membership_.finished();
-  if (reason != Errc::peer_restarted || !takes_part) return;
+  if (reason != Errc::peer_restarted || !takes_part || !has_root_machine()) return;
   announce(root_);
   watch_root();
 }
 
 void ContactPoints::inquire(const Address& at) {
-  const Member self{membership_.self().slot, slots_, {mailbox_.address(), mailbox_.address().port}};
-  if (!busy_.contains(at)) send(at, {.kind = Request::Kind::inquire, .members = {self}});
+  if (busy_.contains(at)) return;
+  send(at, {.kind = Request::Kind::inquire,
+            .members = {{membership_.self().slot, slots_, {}}},
+            .job = job_,
+            .name = at == root_ ? own_name_.at_any_root() : own_name_,
+            .reply_to = mailbox_.address()});
 }
 
 // Members from all round the ring, so that some outlive the loss of a machine.
-void ContactPoints::announce(const Address& at) {
+Request ContactPoints::announcement() const {
   const membership::View& view = *membership_.view();
-  Request request{.kind = Request::Kind::announce, .epoch = view.number};
+  Request request{.kind = Request::Kind::announce, .epoch = view.number, .job = view.job, .name = job_name_};
   const std::size_t size = view.members.size(), own = view.position_of(membership_.self().slot);
   const std::size_t count = view.phase == membership::Phase::finished ? 0 : std::min(kMembersAnnounced, size);
   for (std::size_t i = 0; i < count; ++i) {
@@ -126,7 +150,7 @@ void ContactPoints::announce(const Address& at) {
          slots_,
          {member.application(), member.collectives_port, member.monitor.port, 0, member.incarnation}});
   }
-  send(at, request);
+  return request;
 }
 
 void ContactPoints::send(const Address& to, const Request& request) {

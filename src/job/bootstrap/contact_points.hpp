@@ -8,24 +8,33 @@
 //
 // A replacement on the first machine knows of no other, so the job might hear of it only after a timeout. A member
 // elsewhere therefore watches the job's own server, and announces the job again when that has restarted.
+//
+// Other jobs may use the same port before, after or elsewhere. So a contact point speaks for one job only, a job
+// announces itself only to machines that hold one of its slots, and a replacement asks by the `JobId` that its
+// predecessor has left in the `RankRecord`, or else by its `JobName`. It follows the referrals of one job only.
 #pragma once
 
 #include <optional>
 #include <set>
 
 #include "job/bootstrap/bootstrap_server.hpp"
+#include "job/bootstrap/rank_record.hpp"
 #include "job/membership/membership.hpp"
 
 namespace sennit::bootstrap {
-
-membership::Member to_member(Rank slot, const RankAddress& rank_address);
 
 /// Keeps this machine's contact point open and informed, or inquires at one for a replacement. It runs on the monitor's
 /// thread, and shares its mailbox.
 class ContactPoints {
  public:
-  ContactPoints(Fabric& fabric, Mailbox& mailbox, membership::Membership& membership, const Address& root,
-                std::uint32_t slots);
+  struct Options {
+    Address root;
+    std::uint32_t slots;
+    JobName name;  ///< As this process's launcher gave it.
+    RankRecord& record;
+  };
+
+  ContactPoints(Fabric& fabric, Mailbox& mailbox, membership::Membership& membership, const Options& options);
 
   /// Makes a replacement ask the job's first machine too. Until then it asks only its own, since thousands of ranks may
   /// merely be starting the job.
@@ -33,6 +42,8 @@ class ContactPoints {
     inquires_at_root_ = true;
     last_inquiry_ = {};
   }
+  /// Gives the name that the job's ranks have in common. A replacement learns it from a referral.
+  void set_job_name(const JobName& name) { job_name_ = name; }
   void take(const TransferResult& transfer);
   /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);
@@ -41,11 +52,16 @@ class ContactPoints {
   const std::optional<Refusal>& refusal() const { return refusal_; }
 
  private:
+  /// Introduces a replacement to these members. Returns false if they are of another job.
+  bool follow(const Rejoined& referral);
+  void enter_view();
   void try_to_open();
+  bool has_root_machine() const;
   void watch_root();
   void root_failed(Errc reason);
   void inquire(const Address& at);
-  void announce(const Address& at);
+  Request announcement() const;
+  void announce(const Address& at) { send(at, announcement()); }
   void send(const Address& to, const Request& request);
 
   Fabric& fabric_;
@@ -53,6 +69,12 @@ class ContactPoints {
   membership::Membership& membership_;
   const Address root_, local_;
   const std::uint32_t slots_;
+  const JobName own_name_;
+  RankRecord& record_;
+  JobName job_name_;
+  JobId job_ = 0;  ///< The job that this replacement is looking for, once it knows.
+  /// The IP address of the ranks on the root's machine, who may use another network than the root.
+  decltype(Address::ip) root_machine_ = root_.ip;
   std::optional<BootstrapServer> server_;
   std::multiset<Address> busy_;  ///< The contact points to which a request of ours is on its way.
   std::optional<std::uint32_t> announced_view_;

@@ -31,16 +31,19 @@ std::optional<Address> look_up(const std::string& host, const Address& own) {
   return to_address(*found->ai_addr);
 }
 
-Address await_address(const std::string& host_and_port, const Address& own, const JoinWait& wait) {
-  if (const auto literal = Address::parse(host_and_port)) return *literal;
+std::pair<std::string, std::uint16_t> split(const std::string& host_and_port) {
   const std::size_t colon = host_and_port.rfind(':');
   const auto port = colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + host_and_port.substr(colon));
   if (!port)
     throw Error(Errc::bad_setting, fmt::format("the bootstrap server must be HOST:PORT, not '{}'", host_and_port));
+  return {host_and_port.substr(0, colon), port->port};
+}
 
-  const std::string host = host_and_port.substr(0, colon);
+Address await_address(const std::string& host_and_port, const Address& own, const JoinWait& wait) {
+  if (const auto literal = Address::parse(host_and_port)) return *literal;
+  const auto [host, port] = split(host_and_port);
   while (true) {
-    if (const auto address = look_up(host, own)) return {address->ip, port->port};
+    if (const auto address = look_up(host, own)) return {address->ip, port};
     if (now() >= wait.deadline())
       throw Error(Errc::timed_out, fmt::format("cannot find the bootstrap server: no host is called '{}'", host));
     wait.still_waiting(fmt::format("the name '{}' of the bootstrap server to resolve", host));
@@ -67,6 +70,13 @@ Address resolve_root(const std::string& host_and_port, const Address& own, const
   const Address root = await_address(host_and_port, own, wait);
   // Debian lists a machine's own name as 127.0.1.1, where no other machine could reach it.
   return is_loopback(root) && !Address::parse(host_and_port) ? Address{own.ip, root.port} : root;
+}
+
+std::optional<Address> unresolved_root(const std::string& host_and_port) {
+  if (host_and_port.empty() || Address::parse(host_and_port)) return std::nullopt;
+  const auto [host, port] = split(host_and_port);
+  if (look_up(host, Address::ipv4(0, 0)) || look_up(host, Address{})) return std::nullopt;
+  return Address{.port = port};
 }
 
 std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts,

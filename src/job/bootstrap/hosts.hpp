@@ -12,6 +12,9 @@ namespace sennit::bootstrap {
 /// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
 Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait);
 
+/// The root's port, with no IP address, if its name does not resolve at present. Otherwise nothing.
+std::optional<Address> unresolved_root(const std::string& host_and_port);
+
 /// Chooses the value for `Settings::interface` that faces the job's other machines, which need not be that of the
 /// default route. It looks towards `host_and_port` or, if that is empty or loopback, towards the first such of `hosts`.
 /// Empty if they give no clue. It waits for the first name as `resolve_root` does.

@@ -1,15 +1,18 @@
 // Joining, in order: the launcher says who we are and where the bootstrap server is; we report our address there; the
-// address table comes down the tree of ranks. All of it, and the collectives, use a second endpoint in the job's
-// domain, which shares its thread and keeps the application's queue, tags, events and counters to the application.
+// address table comes down the tree of ranks. That has an endpoint of its own, and so have the collectives. Both are in
+// the job's domain, which shares its thread and keeps the application's queue, tags, events and counters to the
+// application.
 #include "sennit/job.hpp"
 
 #include <atomic>
 #include <list>
 #include <mutex>
+#include <thread>
 
 #include "base/at_exit.hpp"
 #include "base/job_key.hpp"
 #include "base/uncancelable.hpp"
+#include "job/bootstrap/departure.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/pmix.hpp"
@@ -26,17 +29,21 @@ namespace {
 
 // A rank that rejoins tells the ranks that may still wait in so many earlier epochs.
 constexpr std::uint32_t kEpochsToAbort = 4;
+constexpr Duration kPauseBeforeStartingOver = std::chrono::milliseconds(100);
 
 /// Overwrites the launch's rank and size, which came from the environment, with what PMIx says. Returns null if there
 /// is no libpmix.
 Pmix* ask_pmix(Launch& launch) {
   Pmix* const pmix = Pmix::connect();
   if (pmix != nullptr) {
+    const std::string root = process_environment(kRootVariable);
     launch = {.rank = pmix->rank(),
               .size = pmix->size(),
-              .root = process_environment(kRootVariable),
+              .root = root,
               .hosts_root = pmix->rank() == 0,
-              .hosts = outer_hosts(pmix->host_list())};
+              .hosts = outer_hosts(pmix->host_list()),
+              .name = name_job(root, process_environment("PMIX_NAMESPACE")),
+              .follows_other_jobs = !root.empty()};
   } else if (launch.root.empty()) {
     throw Error(Errc::unsupported, "the launcher speaks PMIx, but libpmix.so.2 is not here: install libpmix2");
   }
@@ -77,7 +84,8 @@ struct Job::State : JobState {
     if (survival && std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
   }
 
-  void find_root(const Launch& launch, Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
+  void join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
+  void find_root(Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
   void register_rank(const JoinWait& wait);
   void take_back(const Address& address);
   void adopt_address_table();
@@ -118,14 +126,21 @@ Survival& Job::State::surviving() {
   return *survival;
 }
 
-void Job::State::find_root(const Launch& launch, Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
+void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
+  control = std::make_unique<Mailbox>(domain, Address{address.ip}, incarnation, 0);
+  if (size > 1) joining.emplace(domain, Address{address.ip});
+  if (size > 1 && root == Address{}) find_root(pmix, options, wait);
+  if (options.survive) return survival.emplace(*this).join(wait);
+  if (size > 1) register_rank(wait);
+  adopt_address_table();
+  at_exit.emplace([this] { close_at_exit(); });
+}
+
+void Job::State::find_root(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
   if (!launch.root.empty()) {
     root = resolve_root(launch.root, address, wait);
-    try {
-      if (launch.hosts_root) server.emplace(fabric, root, size);
-    } catch (const Error&) {
-      if (!options.survive) throw;  // Otherwise we may be a replacement, and another rank has taken the server over.
-    }
+    if (launch.hosts_root && options.survive) try_to_host_root();
+    if (launch.hosts_root && !options.survive) server.emplace(fabric, root, size, launch.name);
   } else if (launch.hosts_root) {
     root = server.emplace(fabric, Address{address.ip}, size).address();
     options.manual ? options.manual->announce(root) : pmix->publish_root(root);
@@ -135,16 +150,16 @@ void Job::State::find_root(const Launch& launch, Pmix* pmix, const JoinOptions& 
 }
 
 void Job::State::register_rank(const JoinWait& wait) {
-  Registration arrival(*control, root, self(), bootstrap::Request::Kind::arrive);
-  if (!is_this_machine(root)) arrival.use_relay(domain);
-  address_table = arrival.run(wait);
-
+  address_table = Registration(*this, self(), {}).run(wait);
   rejoined = address_table.rank_addresses[rank] != self().rank_address;
   if (rejoined) {
     take_back(address_table.rank_addresses[rank].address);
     refuse_if_held(domain, self(), address_table.rank_addresses[rank], wait);
-    address_table = Registration(*control, root, self(), bootstrap::Request::Kind::rejoin).run(wait);
+    address_table = Registration(*this, self(), {.rejoins = &address_table}).run(wait);
   }
+  joining.reset();
+  record.write({root, {.job = address_table.job}});
+  if (launch.reports_own_end && !server) report_end_at_exit(fabric.settings(), root, self(), address_table.job);
 }
 
 void Job::State::adopt_address_table() {
@@ -180,9 +195,8 @@ Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait
     std::list<Mailbox> own;  // An exception closes it, or the answer to this question would be taken for the next.
     own.splice(own.end(), idle_inquiries, idle_inquiries.begin());
     const std::uint32_t since = restarts;
-    const Member asker{rank, size, {address, own.front().address().port}};
     lock.unlock();
-    Rejoined answer = ask_who_rejoined(own.front(), root, asker, since, on_wait);
+    Rejoined answer = ask_who_rejoined(own.front(), root, {address_table.job, size, since}, on_wait);
     lock.lock();
     idle_inquiries.splice(idle_inquiries.begin(), own);
     if (restarts == since) return answer;
@@ -207,24 +221,29 @@ Job Job::join(const JoinOptions& options) {
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
-  Settings settings = completed(options.settings, launch, wait);
-  if (options.manual && !options.manual->nonce.empty()) settings.key = key_text_with(settings, options.manual->nonce);
-  auto state = make_process_bound<State>(settings, launch);
-  state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip}, state->incarnation);
-  if (launch.size > 1) state->find_root(launch, pmix, options, wait);
-  if (options.survive) {
-    state->survival.emplace(*state).join(wait);
-  } else {
-    if (launch.size > 1) state->register_rank(wait);
-    state->adopt_address_table();
-    state->at_exit.emplace([&job = *state] { job.close_at_exit(); });
-  }
-  if (state->peers.size() != state->size) {
+  // Where the rank's last process found the root, it has no name to look up.
+  if (const auto last = RankRecord(launch.record).read(); last && last->root.ip != Address{}.ip)
+    launch.root = last->root.to_string();
+  for (;; std::this_thread::sleep_for(kPauseBeforeStartingOver)) {
+    // A replacement can do without the root, whose name may have gone with its machine.
+    const std::optional<Address> nameless = options.survive ? unresolved_root(launch.root) : std::nullopt;
+    Launch reachable = launch;
+    if (nameless) reachable.root.clear();
+    Settings settings = completed(options.settings, reachable, wait);
+    if (options.manual && !options.manual->nonce.empty()) settings.key = key_text_with(settings, options.manual->nonce);
+    auto state = make_process_bound<State>(settings, launch);
+    state->root = nameless.value_or(Address{});
+    try {
+      state->join(pmix, options, wait);
+    } catch (const StartOver&) {
+      state->survival.reset();
+      if (now() < wait.deadline()) continue;
+      throw Error(Errc::timed_out, "cannot join the job: the one at this root has finished, and no other has begun");
+    }
+    state->is_founder = (state->survival ? state->survival->epoch() : state->restarts.load()) == 0;
+    if (state->peers.size() == state->size) return Job(std::move(state));
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }
-  Job job(std::move(state));
-  job.state_->is_founder = job.epoch() == 0;
-  return job;
 }
 
 Job::Job(std::shared_ptr<State> state) : state_(std::move(state)) {}

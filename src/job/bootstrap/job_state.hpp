@@ -2,20 +2,31 @@
 
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/launch.hpp"
+#include "job/bootstrap/rank_record.hpp"
 #include "job/collectives/runtime.hpp"
 
 namespace sennit::bootstrap {
 
 /// What a `Job` holds, whether or not it survives failures.
 struct JobState {
-  JobState(Settings settings, const Launch& launch)
-      : rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
+  JobState(Settings settings, const Launch& its_launch)
+      : launch(its_launch), rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
   ~JobState() {
     if (collectives) collectives->close();
   }
 
   RankAddress rank_address() const {
-    return {.address = address, .control_port = control->address().port, .incarnation = incarnation};
+    return {.address = address,
+            .control_port = control->address().port,
+            .joining_port = joining ? joining->address().port : std::uint16_t{0},
+            .incarnation = incarnation};
+  }
+  /// Opens the bootstrap server, unless this or another process has it. That may be a contact point of ours or, for a
+  /// while, of the job before.
+  void try_to_host_root() try {
+    if (!server) server.emplace(fabric, root, size, launch.name);
+  } catch (const Error&) {
+    return;
   }
   /// Inserts the next rank in both address vectors, with its incarnation, so that its first session needs no round
   /// trip.
@@ -31,6 +42,8 @@ struct JobState {
   }
 
   const OwningProcess owner;
+  const Launch launch;
+  RankRecord record{launch.record};
   Rank rank;
   std::uint32_t size;
   Fabric fabric;
@@ -38,7 +51,8 @@ struct JobState {
   std::optional<BootstrapServer> server;
   AddressVector peers{domain};
   CompletionQueue queue{domain};
-  /// The control endpoint, which serves for joining and then for the collectives.
+  std::optional<Mailbox> joining;  ///< The endpoint through which this rank registers, until it has joined.
+  /// The control endpoint, which serves the collectives.
   std::unique_ptr<Mailbox> control;
   std::shared_ptr<collectives::Runtime> collectives;
   std::optional<Group> world;
@@ -47,7 +61,7 @@ struct JobState {
   Endpoint endpoint{domain, peers, queue, {.peers_have_started = true}};
   Address address = endpoint.address();
   const std::uint64_t incarnation = endpoint.incarnation();
-  Address root;
+  Address root;  ///< The bootstrap server. It has only a port if its name did not resolve.
 };
 
 }  // namespace sennit::bootstrap

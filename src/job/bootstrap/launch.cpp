@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cstdlib>
 
+#include "base/secret.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::bootstrap {
@@ -57,23 +58,39 @@ Launch from_slurm(const Environment& environment) {
 
 }  // namespace
 
+JobName name_job(std::string_view root, std::string_view command) {
+  const auto hash = [](std::string_view text) { return text.empty() ? 0 : Secret::from_text(text).derive("job name"); };
+  return {hash(root), hash(command)};
+}
+
 Launch read_launch(const Environment& environment) {
   const auto has = [&](const char* name) { return !environment(name).empty(); };
   // Launchers nest, and the inner one counts: srun may start torchrun, and either may start `sennit run`.
   Launch launch;
+  std::string command;
   if (has(kRankVariable)) {
     launch = place_from(environment, kRankVariable, kSizeVariable);
     launch.key = environment(kKeyVariable);
+    launch.record = environment(kRecordVariable);
+    command = environment(kCommandVariable);
   } else if (has("RANK") && has("WORLD_SIZE")) {
     launch = from_torch(environment);
+    command = environment("TORCHELASTIC_RUN_ID");
+    launch.reports_own_end = command.empty();  // torchrun itself waits for all machines.
   } else {
     // mpirun starts its daemons with srun, whose variables then describe those and not us.
-    if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = from_slurm(environment);
+    if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) {
+      launch = from_slurm(environment);
+      command = environment("SLURM_JOB_ID") + "." + environment("SLURM_STEP_ID");
+    }
     launch.pmix = has("PMIX_NAMESPACE");
     launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
     if (has("PMIX_HOSTNAME")) launch.hosts.push_back(environment("PMIX_HOSTNAME"));
   }
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
+  const bool has_root_name = has(kRankVariable) && has(kRootNameVariable);
+  launch.name = name_job(has_root_name ? environment(kRootNameVariable) : launch.root, command);
+  launch.follows_other_jobs = !launch.root.empty() && !(has_root_name && command.empty());
   if (launch.size > 1 && launch.root.empty()) {
     throw Error(Errc::bad_setting,
                 fmt::format("a job of {} ranks needs a bootstrap server: set MASTER_ADDR to the host of "

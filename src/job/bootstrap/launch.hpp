@@ -14,6 +14,9 @@ inline constexpr const char* kRankVariable = "SENNIT_JOB_RANK";
 inline constexpr const char* kSizeVariable = "SENNIT_JOB_SIZE";
 inline constexpr const char* kRootVariable = "SENNIT_JOB_ROOT";
 inline constexpr const char* kKeyVariable = "SENNIT_JOB_KEY";
+inline constexpr const char* kRootNameVariable = "SENNIT_JOB_ROOT_NAME";  // The root, as the user wrote it.
+inline constexpr const char* kCommandVariable = "SENNIT_JOB_COMMAND";     // A hash. It is empty under `--join`.
+inline constexpr const char* kRecordVariable = "SENNIT_JOB_RECORD";
 
 struct Launch {
   Rank rank = 0;
@@ -25,7 +28,16 @@ struct Launch {
   std::string key;  ///< The job's key as `sennit run` gave it, or empty.
   /// The names of a few of the job's machines, if the launcher tells any. They show which interface faces the job.
   std::vector<std::string> hosts;
+  JobName name{};
+  /// Whether the root may be that of an earlier job too, whose server is then waited out.
+  bool follows_other_jobs = false;
+  /// Whether nothing but the process itself can tell the bootstrap server that it has ended in order.
+  bool reports_own_end = false;
+  std::string record{};  ///< Where the rank's `RankRecord` is, if it has one.
 };
+
+/// Makes a job's name from the texts of its two parts, either of which may be empty.
+JobName name_job(std::string_view root, std::string_view command);
 
 /// A function that returns an environment variable's value, or an empty string if it is not set.
 using Environment = std::function<std::string(const char* name)>;

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <map>
 #include <memory>
 
 #include "base/clock.hpp"
+#include "base/library_epoch.hpp"
 #include "job/bootstrap/messages.hpp"
 #include "sennit/endpoint.hpp"
 
@@ -12,7 +13,6 @@ namespace sennit::bootstrap {
 
 inline constexpr Tag kRequestTag = 0;
 inline constexpr Tag kAnswerTag = 1;
-inline constexpr Tag kConfirmationTag = 2;
 /// No message has this tag, so a receive for it ends only when its sender fails.
 inline constexpr Tag kWatchTag = 3;
 
@@ -26,6 +26,7 @@ struct TransferResult {
   std::optional<Address> peer;  ///< The peer that the transfer was posted for. Empty for a receive from anyone.
   Status status;
   std::shared_ptr<Message> message;
+  bool is_answer = false;  ///< Whether `Mailbox::answer` sent it.
 
   bool received(Tag with) const { return operation == Operation::receive && tag == with; }
   bool sent(Tag with) const { return operation == Operation::send && tag == with; }
@@ -35,7 +36,8 @@ struct TransferResult {
 /// from them, as by an exception.
 class Mailbox {
  public:
-  Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0);
+  /// By default it is in the library's own epoch, so that nothing it sends can reach an application's endpoint.
+  Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0, std::uint32_t epoch = kLibraryEpoch);
   /// Makes the mailbox of a new epoch, which takes over the predecessor's sockets as `Endpoint::successor` does.
   Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch);
   ~Mailbox();
@@ -45,7 +47,13 @@ class Mailbox {
   void send(const Address& to, Tag tag, Message message) {
     send(to, tag, std::make_shared<Message>(std::move(message)));
   }
-  /// Posts a receive. If it names a sender, it fails when that sender does.
+  /// Sends an answer to an address that a peer has named. It is dropped if several earlier ones to that address have
+  /// yet to be received, and nothing is kept for the address once they have.
+  void answer(const Address& to, const Answer& answer);
+  /// Whether so many answers have yet to be received that no more requests should be taken.
+  bool owes_too_much() const;
+  /// Posts a receive. If it names a sender, it fails when that sender does. Like a send, it either throws, or ends in
+  /// one result.
   void expect(std::optional<Address> from, Tag tag, std::size_t max_bytes);
   /// Waits for the next send or receive to end. Returns nothing at the deadline, or after `interrupt`.
   std::optional<TransferResult> next(Time deadline);
@@ -64,14 +72,18 @@ class Mailbox {
   std::optional<TransferResult> next_ended();
 
  private:
+  void add(TransferResult transfer);
   void post_waiting();
   Status post(TransferResult& transfer, std::uint32_t label);
   bool sending() const;
 
   /// The transfers that have yet to be posted, because the endpoint's queue was full.
-  std::deque<TransferResult> waiting_;
-  std::map<std::uint32_t, TransferResult> posted_;
-  std::deque<TransferResult> ended_;
+  std::list<TransferResult> waiting_;
+  /// A transfer moves from list to list, which cannot fail for lack of memory.
+  std::map<std::uint32_t, std::list<TransferResult>> posted_;
+  std::list<TransferResult> ended_;
+  std::map<Address, int> answers_owed_;  ///< How many answers each address has yet to receive.
+  std::size_t bytes_owed_ = 0;
   std::uint32_t next_label_ = 0;
   AddressVector peers_;
   CompletionQueue queue_;

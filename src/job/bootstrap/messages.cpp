@@ -7,7 +7,7 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kVersion = 3;
 
 constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
 
@@ -38,7 +38,7 @@ bool take_members(ConstBytes in, std::vector<Member>& members) {
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = std::ranges::any_of(
       address_table.rank_addresses, [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
-  put(out, address_table.epoch,
+  put(out, address_table.epoch, address_table.job, address_table.name,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
     const Ip ip = rank_address->address.ip;
@@ -46,14 +46,15 @@ void put_body(Message& out, const AddressTable& address_table) {
                                   [&](const RankAddress& next) { return next.address.ip != ip; });
     put(out, ip, static_cast<std::uint32_t>(end - rank_address));
     for (; rank_address != end; ++rank_address) {
-      put(out, rank_address->address.port, rank_address->control_port, rank_address->incarnation);
+      put(out, rank_address->address.port, rank_address->control_port, rank_address->joining_port,
+          rank_address->incarnation);
       if (has_monitors) put(out, rank_address->monitor_port);
     }
   }
 }
 
 void put_body(Message& out, const Rejoined& rejoined) {
-  put(out, rejoined.epoch);
+  put(out, rejoined.epoch, rejoined.job, rejoined.name);
   for (const Member& member : rejoined.members) put(out, member);
 }
 
@@ -62,17 +63,23 @@ void put_body(Message& out, const Refusal& refusal) {
   for (const char letter : refusal.text.substr(0, Refusal::kMaxText)) put(out, letter);
 }
 
+void put_body(Message& out, const Notice& notice) {
+  put(out, notice.reason);
+  for (const Member& member : notice.members) put(out, member);
+}
+
 std::optional<Answer> decode_address_table(ConstBytes in) {
   AddressTable address_table;
   std::uint8_t flags = 0;
-  if (!take(in, address_table.epoch, flags)) return std::nullopt;
+  if (!take(in, address_table.epoch, address_table.job, address_table.name, flags)) return std::nullopt;
   address_table.pass_on = (flags & kPassOn) != 0;
   while (!in.empty()) {
     RankAddress rank_address;
     std::uint32_t count = 0;
     if (!take(in, rank_address.address.ip, count)) return std::nullopt;
     for (; count > 0; --count) {
-      if (!take(in, rank_address.address.port, rank_address.control_port, rank_address.incarnation))
+      if (!take(in, rank_address.address.port, rank_address.control_port, rank_address.joining_port,
+                rank_address.incarnation))
         return std::nullopt;
       if ((flags & kHasMonitors) != 0 && !take(in, rank_address.monitor_port)) return std::nullopt;
       address_table.rank_addresses.push_back(rank_address);
@@ -83,21 +90,54 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
 
 std::optional<Answer> decode_rejoined(ConstBytes in) {
   Rejoined rejoined;
-  if (!take(in, rejoined.epoch) || !take_members(in, rejoined.members)) return std::nullopt;
+  if (!take(in, rejoined.epoch, rejoined.job, rejoined.name) || !take_members(in, rejoined.members))
+    return std::nullopt;
   return rejoined;
 }
 
 std::optional<Answer> decode_refusal(ConstBytes in) {
   Errc code{};
-  if (!take(in, code) || code > Errc::system || in.size() > Refusal::kMaxText) return std::nullopt;
-  return Refusal{code, std::string(reinterpret_cast<const char*>(in.data()), in.size())};
+  if (!take(in, code) || code == Errc::ok || code > Errc::system || in.size() > Refusal::kMaxText) return std::nullopt;
+  std::string text(reinterpret_cast<const char*>(in.data()), in.size());
+  std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');  // It will be printed.
+  return Refusal{code, std::move(text)};
+}
+
+std::optional<Answer> decode_notice(ConstBytes in) {
+  Notice notice;
+  if (!take(in, notice.reason) || notice.reason > Notice::Reason::other_job) return std::nullopt;
+  if (!take_members(in, notice.members) || notice.members.size() > Request::kMaxMembers) return std::nullopt;
+  return notice;
 }
 
 }  // namespace
 
+bool JobName::matches(const JobName& other) const {
+  const auto agree = [](std::uint64_t a, std::uint64_t b) { return a == 0 || b == 0 || a == b; };
+  return agree(root, other.root) && agree(command, other.command);
+}
+
+JobName JobName::shared_with(const JobName& other) const {
+  return {root == other.root ? root : 0, command == other.command ? command : 0};
+}
+
+membership::Member to_member(Rank slot, const RankAddress& rank_address) {
+  return {.slot = slot,
+          .monitor = {rank_address.address.ip, rank_address.monitor_port},
+          .application_port = rank_address.address.port,
+          .collectives_port = rank_address.control_port,
+          .incarnation = rank_address.incarnation};
+}
+
+JobId job_of(const std::vector<RankAddress>& rank_addresses) {
+  std::vector<membership::Member> members;
+  for (const RankAddress& each : rank_addresses) members.push_back(to_member(static_cast<Rank>(members.size()), each));
+  return membership::View::found(std::move(members)).job;
+}
+
 Message encode(const Request& request) {
   Message out;
-  put(out, kVersion, request.kind, request.epoch);
+  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to);
   for (const Member& member : request.members) put(out, member);
   return out;
 }
@@ -112,14 +152,16 @@ Message encode(const Answer& answer) {
 std::optional<Request> decode_request(ConstBytes bytes) {
   Request request;
   std::uint8_t version = 0;
-  if (!take(bytes, version, request.kind, request.epoch) || version != kVersion) return std::nullopt;
-  if (request.kind > Request::Kind::inquire || !take_members(bytes, request.members)) return std::nullopt;
+  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to))
+    return std::nullopt;
+  if (version != kVersion || request.kind > Request::Kind::ended) return std::nullopt;
+  if (!take_members(bytes, request.members) || request.members.size() > Request::kMaxMembers) return std::nullopt;
   return request;
 }
 
 std::optional<Answer> decode_answer(ConstBytes bytes) {
-  static constexpr std::array kDecoders{decode_address_table, decode_rejoined,
-                                        decode_refusal};  // in the variant's order
+  static constexpr std::array kDecoders{decode_address_table, decode_rejoined, decode_refusal,
+                                        decode_notice};  // in the variant's order
   std::uint8_t version = 0;
   std::uint8_t kind = 0;
   if (!take(bytes, version, kind) || version != kVersion || kind >= kDecoders.size()) return std::nullopt;

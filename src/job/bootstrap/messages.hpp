@@ -8,25 +8,48 @@
 #include <variant>
 #include <vector>
 
+#include "job/membership/view.hpp"
 #include "sennit/address.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/status.hpp"
+#include "sennit/time.hpp"
 
 namespace sennit::bootstrap {
 
 using Rank = std::uint32_t;
 using Message = std::vector<std::byte>;
 
-/// Where a rank's two endpoints are: the application's, and beside it the one for the bootstrap server and collectives.
+/// A number that tells a job from all others, from when it has started: see `job_of`. 0 stands for none.
+using JobId = std::uint64_t;
+
+/// How often a process that waits for an answer repeats its request.
+inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
+
+/// What its launcher tells a process about its job. It keeps jobs apart for a process that knows no `JobId` yet. Each
+/// part is a hash, or 0 if it is not known or the job's ranks differ in it.
+struct JobName {
+  std::uint64_t root = 0;     ///< Of HOST:PORT of the bootstrap server, as it was written.
+  std::uint64_t command = 0;  ///< Of what the launcher was told to run, or of its name for the launch.
+
+  bool matches(const JobName& other) const;
+  /// The parts on which both agree.
+  JobName shared_with(const JobName& other) const;
+  /// The name to ask by at the machine that a process was told of, which may be any machine of the job.
+  JobName at_any_root() const { return {.command = command}; }
+  bool operator==(const JobName&) const = default;
+};
+
+/// Where a rank's endpoints are: the application's, and beside it the library's own.
 struct RankAddress {
   Address address;
-  std::uint16_t control_port = 0;
+  std::uint16_t control_port = 0;  ///< The port of the endpoint for collectives.
   /// The port of the rank's membership endpoint, or 0 unless the job survives failures.
   std::uint16_t monitor_port = 0;
-  std::uint16_t padding = 0;
-  std::uint64_t incarnation = 0;  ///< The incarnation that all of the rank's endpoints have, in every epoch.
+  std::uint16_t joining_port = 0;  ///< The port at which the rank awaits the address table.
+  std::uint64_t incarnation = 0;   ///< The incarnation of the endpoints that outlast joining, in every epoch.
 
   Address control() const { return {address.ip, control_port}; }
+  Address joining() const { return {address.ip, joining_port}; }
   bool operator==(const RankAddress&) const = default;
 };
 
@@ -35,21 +58,29 @@ struct Member {
   std::uint32_t job_size = 0;  ///< The number of ranks in the job, as this rank's launcher gave it.
   RankAddress rank_address;
 
+  bool fits(std::size_t size) const { return job_size == size && rank < size; }
   bool operator==(const Member&) const = default;
 };
 
-/// A request to the bootstrap server, or to the machine's relay. Answers go straight to each member's control endpoint.
+membership::Member to_member(Rank slot, const RankAddress& rank_address);
+/// The identity of the job that starts with these ranks.
+JobId job_of(const std::vector<RankAddress>& rank_addresses);
+
+/// A request to the bootstrap server, or to the machine's relay. Tables and refusals go straight to each member.
 struct Request {
   enum class Kind : std::uint8_t {
     /// These members are joining. They get the address table, through the tree of ranks, once all have arrived.
     arrive,
-    rejoin,   ///< A restarted rank takes its place with these addresses.
+    rejoin,   ///< A restarted rank takes its place with these addresses, unless another has since `epoch`.
     give_up,  ///< The member has waited long enough, and asks who is missing.
     refresh,  ///< Who has rejoined since `epoch`?
     /// A job that survives failures is running, and these are some of its members. With no members, it has finished.
     announce,
     /// A replacement asks for the job. It is answered with the members that were last announced, if any were.
     inquire,
+    repeat,  ///< These members were admitted, and are still waiting. Unlike `arrive`, it displaces nobody.
+    /// These ranks will not be restarted: they have ended their part in `job` in order or, if that is 0, never had one.
+    ended,
   };
   static constexpr std::size_t kMaxMembers = 64;
   static constexpr std::size_t kMaxBytes = 3072;
@@ -57,15 +88,20 @@ struct Request {
   Kind kind = Kind::arrive;
   std::uint32_t epoch = 0;
   std::vector<Member> members;
+  JobId job = 0;  ///< The job that the sender is in, or that its rank's last process was in.
+  JobName name{};
+  Address reply_to{};  ///< Where the sender takes a `Notice`, or the answer to `refresh` or `inquire`.
 
   bool operator==(const Request&) const = default;
 };
 
-/// Every rank's addresses. Neighbouring ranks on one machine share its IP address, so a rank costs 12 bytes.
+/// Every rank's addresses. Neighbouring ranks on one machine share its IP address, so a rank costs 14 bytes.
 struct AddressTable {
   std::uint32_t epoch = 0;  ///< How many times a rank has rejoined the job so far.
   bool pass_on = false;     ///< Whether the receiver should send the table on, down the tree of ranks.
   std::vector<RankAddress> rank_addresses;
+  JobId job = 0;
+  JobName name{};
 
   bool operator==(const AddressTable&) const = default;
 };
@@ -74,15 +110,28 @@ struct AddressTable {
 struct Rejoined {
   std::uint32_t epoch = 0;
   std::vector<Member> members;
+  JobId job = 0;
+  JobName name{};
 
   bool operator==(const Rejoined&) const = default;
 };
 
+/// Tells members that their request was heard, and why they must go on waiting. A relay passes it on to each.
+struct Notice {
+  enum class Reason : std::uint8_t {
+    admitted,   ///< They will get the address table.
+    running,    ///< A job that survives failures is running, and they can only be its replacements.
+    other_job,  ///< The server belongs to another job, or to one in which their ranks have ended.
+  };
+
+  Reason reason = Reason::admitted;
+  std::vector<Member> members;
+
+  bool operator==(const Notice&) const = default;
+};
+
 struct Refusal {
   static constexpr std::size_t kMaxText = 1000;
-  /// The code with which an arrival is refused by a server at which a running job has been announced, and that it did
-  /// not start from.
-  static constexpr Errc kAlreadyRunning = Errc::revoked;
 
   Errc code = Errc::invalid_argument;
   std::string text;
@@ -90,7 +139,7 @@ struct Refusal {
   bool operator==(const Refusal&) const = default;
 };
 
-using Answer = std::variant<AddressTable, Rejoined, Refusal>;
+using Answer = std::variant<AddressTable, Rejoined, Refusal, Notice>;
 
 Message encode(const Request& request);
 Message encode(const Answer& answer);
@@ -98,8 +147,6 @@ std::optional<Request> decode_request(ConstBytes bytes);
 std::optional<Answer> decode_answer(ConstBytes bytes);
 
 /// The most bytes that an answer can have, in a job of this size.
-constexpr std::size_t max_answer_bytes(std::size_t job_size) {
-  return 2 * Refusal::kMaxText + sizeof(Member) * job_size;
-}
+constexpr std::size_t max_answer_bytes(std::size_t job_size) { return Request::kMaxBytes + sizeof(Member) * job_size; }
 
 }  // namespace sennit::bootstrap

@@ -30,7 +30,7 @@ Monitor::Monitor(Fabric& fabric, Options options)
       mailbox_(domain_, Address{options_.rank_address.address.ip}, options_.rank_address.incarnation),
       membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
       contacts_(channel_, membership_, options_.slots) {
-  if (options_.root) contact_points_.emplace(fabric, mailbox_, membership_, *options_.root, options_.slots);
+  if (options_.contact_points) contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);
   mailbox_.queue().descriptor();  // Opening these can fail, which the thread could not report.
   wake_.descriptor();
   thread_ = start_library_thread("sennit-monitor", [this] { run(); });
@@ -63,6 +63,10 @@ Monitor::Milestones Monitor::milestones() {
 
 void Monitor::inquire_at_root() {
   with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
+}
+
+void Monitor::set_job_name(const JobName& name) {
+  with_membership([&](Membership&) { contact_points_->set_job_name(name); });
 }
 
 std::optional<Refusal> Monitor::refusal() {

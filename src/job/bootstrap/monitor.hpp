@@ -19,8 +19,8 @@ class Monitor {
   struct Options {
     Rank slot = 0;
     std::uint32_t slots = 1;
-    RankAddress rank_address;     ///< The addresses of this rank's application and control endpoints.
-    std::optional<Address> root;  ///< The address of the bootstrap server. A job of one has none.
+    RankAddress rank_address;  ///< The addresses of this rank's application and control endpoints.
+    std::optional<ContactPoints::Options> contact_points;  ///< A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
     std::function<void(std::uint32_t epoch)> on_revoked;
   };
@@ -51,6 +51,7 @@ class Monitor {
   Milestones milestones();
   void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
   void inquire_at_root();
+  void set_job_name(const JobName& name);
   std::optional<Refusal> refusal();
 
  private:

@@ -5,147 +5,240 @@
 #include <algorithm>
 #include <utility>
 
-#include "job/bootstrap/table_delivery.hpp"
+#include "job/bootstrap/hosts.hpp"
+#include "job/bootstrap/rank_tree.hpp"
 
 namespace sennit::bootstrap {
 namespace {
 
 using namespace std::chrono_literals;
+using Kind = Request::Kind;
+using Reason = Notice::Reason;
 
 // How often the relay looks for its machine's ranks. Those that come in one period share a message.
 constexpr Duration kRelayPeriod = 20ms;
 constexpr Duration kRetryPause = 100ms;
+// How long the rank above in the tree has to get our acknowledgement of the table.
+constexpr Duration kLinger = 500ms;
 
-template <class Expected>
-Expected open_answer(const TransferResult& transfer) {
-  auto answer = decode_answer(*transfer.message);
-  if (const auto* refusal = answer ? std::get_if<Refusal>(&*answer) : nullptr) {
-    throw Error(refusal->code, "cannot join the job: " + refusal->text);
-  }
-  if (!answer || !std::holds_alternative<Expected>(*answer)) {
-    throw Error(Errc::protocol_error,
-                "the bootstrap server's answer makes no sense: do all ranks run one version of Sennit?");
-  }
-  return std::get<Expected>(std::move(*answer));
+[[noreturn]] void throw_nonsense() {
+  throw Error(Errc::protocol_error,
+              "the bootstrap server's answer makes no sense: do all ranks run one version of Sennit?");
 }
 
 }  // namespace
 
-Registration::Registration(Mailbox& mailbox, const Address& root, const Member& self, Request::Kind kind)
-    : mailbox_(mailbox), root_(root), self_(self), kind_(kind), unreported_{self} {
+Registration::Registration(JobState& job, const Member& self, Options options)
+    : job_(job),
+      mailbox_(*job.joining),
+      self_(self),
+      options_(std::move(options)),
+      request_{.name = job.launch.name, .reply_to = mailbox_.address()},
+      target_(job.root),
+      arriving_{{self.rank, self}},
+      next_repeat_(now() + kRepeatPeriod) {
+  if (const auto last = job.record.read()) request_.job = last->referral.job;
+  if (options_.rejoins != nullptr) {
+    request_.kind = Kind::rejoin;
+    request_.epoch = options_.rejoins->epoch;
+    request_.job = options_.rejoins->job;
+  }
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self.job_size));
-}
-
-void Registration::use_relay(Domain& domain) {
-  relay_ = Relay::try_open(domain, root_);
-  if (relay_) return;
-  mailbox_.expect(Relay::address_for(root_), kConfirmationTag, 0);
-  mailbox_.send(Relay::address_for(root_), kRequestTag, encode(Request{.members = std::exchange(unreported_, {})}));
+  if (request_.job != 0 || is_this_machine(job.root)) return;
+  const Address relay = Relay::address_for(job.root, request_.name);
+  relay_ = Relay::try_open(job.domain, relay);
+  if (!relay_) target_ = relay;
 }
 
 AddressTable Registration::run(const JoinWait& wait) {
   if (auto address_table = work_until(wait.deadline(), wait)) return std::move(*address_table);
-  if (std::ranges::count(unreported_, self_) > 0) throw_unanswered();
-  mailbox_.send(root_, kRequestTag, encode(Request{.kind = Request::Kind::give_up, .members = {self_}}));
+  if (heard_ ? heard_ != Reason::admitted : target_ == job_.root) throw_unserved();
+  request_.kind = Kind::give_up;
+  target_ = job_.root;
+  arriving_ = {{self_.rank, self_}};
+  relay_.reset();
+  in_flight_.reset();
   if (auto address_table = work_until(now() + kPeerTimeout, wait)) return std::move(*address_table);
-  throw_unanswered();
+  heard_.reset();
+  throw_unserved();
 }
 
 std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWait& wait) {
   while (now() < deadline) {
-    if (relay_) std::ranges::copy(relay_->collect(), std::back_inserter(unreported_));
+    collect_from_relay();
     report();
-    const bool must_look_again = relay_ || (in_flight_ == 0 && !unreported_.empty());
-    const auto transfer = mailbox_.next(std::min(deadline, must_look_again ? now() + kRelayPeriod : wait.next_check()));
+    const Time next_look = relay_ || now() < retry_at_ ? now() + kRelayPeriod : wait.next_check();
+    const auto transfer = mailbox_.next(std::min({deadline, next_look, next_repeat_}));
     if (!transfer) {
       still_waiting(wait);
-      continue;
-    }
-    if (transfer->received(kAnswerTag)) {
-      if (transfer->status.ok()) return accept(*transfer);
+      if (now() >= next_repeat_) repeat();  // Only now that nothing is left to read, as after a pause.
+    } else if (transfer->message == in_flight_) {
+      report_ended(transfer->status);
+    } else if (transfer->received(kAnswerTag)) {
+      if (auto address_table = take(*transfer)) return address_table;
       mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self_.job_size));
+      wait.interrupt();
     }
-    if (transfer->sent(kRequestTag) && transfer->peer == root_) report_ended(transfer->status);
-    // The relay has failed us, so go to the bootstrap server directly.
-    if (transfer->received(kConfirmationTag) && !transfer->status.ok()) unreported_.push_back(self_);
   }
   return std::nullopt;
 }
 
 // At the default level, a large job says this once for each machine. The bootstrap server names the missing ranks.
 void Registration::still_waiting(const JoinWait& wait) const {
-  const bool unanswered = std::ranges::count(unreported_, self_) > 0;
-  const std::string_view what = unanswered ? "an answer from" : "the other ranks to report to";
-  wait.still_waiting(fmt::format("{} the bootstrap server at {} (this is rank {} of {})", what, root_.to_string(),
+  const std::string_view what = !heard_                      ? "an answer from"
+                                : heard_ == Reason::admitted ? "the other ranks to report to"
+                                : heard_ == Reason::running  ? "a rank of the running job, which is known to"
+                                                             : "another job to end, which has";
+  const bool speaks = relay_ || (heard_ != Reason::admitted && target_ == job_.root);
+  wait.still_waiting(fmt::format("{} the bootstrap server at {} (this is rank {} of {})", what, job_.root.to_string(),
                                  self_.rank, self_.job_size),
-                     unanswered || relay_ ? LogLevel::warn : LogLevel::info);
+                     speaks ? LogLevel::warn : LogLevel::info);
+}
+
+// A rank that finds no room here is heard when it repeats its request.
+void Registration::collect_from_relay() {
+  for (std::size_t taken = 0; relay_ && taken < self_.job_size; ++taken) {
+    const std::optional<Request> request = relay_->next();
+    if (!request) return;
+    Members& members = request->kind == Kind::repeat ? repeating_ : arriving_;
+    for (const Member& member : request->members) {
+      if (members.size() <= self_.job_size) members.insert_or_assign(member.rank, member);
+    }
+  }
+}
+
+void Registration::repeat() {
+  const bool admitted = heard_ == Reason::admitted && request_.kind == Kind::arrive;
+  (admitted ? repeating_ : arriving_).insert_or_assign(self_.rank, self_);
+  repeat_due_ = true;
+  next_repeat_ = now() + kRepeatPeriod;
 }
 
 void Registration::report() {
-  if (in_flight_ > 0 || unreported_.empty() || now() < retry_at_) return;
-  in_flight_ = std::min(unreported_.size(), Request::kMaxMembers);
-  const Request request{.kind = kind_, .members = {unreported_.data(), unreported_.data() + in_flight_}};
-  mailbox_.send(root_, kRequestTag, encode(request));
+  repeat_due_ = repeat_due_ && !repeating_.empty();
+  if (in_flight_ || now() < retry_at_ || (arriving_.empty() && !repeat_due_)) return;
+  Request request = request_;
+  if (arriving_.empty()) request.kind = Kind::repeat;
+  Members& members = arriving_.empty() ? repeating_ : arriving_;
+  while (!members.empty() && request.members.size() < Request::kMaxMembers)
+    request.members.push_back(members.extract(members.begin()).mapped());
+  in_flight_ = std::make_shared<Message>(encode(request));
+  mailbox_.send(target_, kRequestTag, in_flight_);
 }
 
+// The relay's ranks repeat their own requests, so only ours needs sending again.
 void Registration::report_ended(Status status) {
-  const std::span reported(unreported_.data(), std::exchange(in_flight_, 0));
-  if (status == Errc::version_mismatch) {
-    throw Error(status.code(), fmt::format("cannot join the job at {}: {}", root_.to_string(), explain(status.code())));
-  }
+  in_flight_.reset();
+  if (status.ok()) return;
+  repeat();
+  if (std::exchange(target_, job_.root) != job_.root) return;  // The relay has gone, so go to the server directly.
+  retry_at_ = now() + kRetryPause;
+  const std::string root = job_.root.to_string();
+  if (status == Errc::version_mismatch)
+    throw Error(status.code(), fmt::format("cannot join the job at {}: {}", root, explain(status.code())));
   if (status == Errc::peer_refused) {
     throw Error(status.code(),
                 fmt::format("cannot join the job: the bootstrap server at {} holds another key, or disagrees "
                             "about encryption: give every machine the same SENNIT_KEY or key file",
-                            root_.to_string()));
+                            root));
   }
-  if (!status.ok()) {
-    retry_at_ = now() + kRetryPause;
-    return;
+  const bool stays_away = heard_ == Reason::admitted && now() - heard_at_ >= job_.fabric.settings().peer_timeout;
+  if ((stays_away && !options_.outwaits_server) || options_.rejoins != nullptr) {
+    throw Error(status.code(), fmt::format("cannot join the job: the bootstrap server at {} has gone: {}", root,
+                                           explain(status.code())));
   }
-  for (const Member& member : reported) {
-    if (member != self_) relay_->confirm(member);
-  }
-  unreported_.erase(unreported_.begin(), unreported_.begin() + std::ssize(reported));
 }
 
-AddressTable Registration::accept(const TransferResult& transfer) {
-  auto address_table = open_answer<AddressTable>(transfer);
-  if (address_table.rank_addresses.size() != self_.job_size)
-    throw Error(Errc::protocol_error, "the address table is of another job");
-  // The address table may overtake the delivery ACK for our last report.
-  if (relay_) report_ended(Errc::ok);
-  if (address_table.pass_on) pass_on(address_table, transfer.message);
-  return address_table;
+std::optional<AddressTable> Registration::take(const TransferResult& transfer) {
+  if (!transfer.status.ok() && transfer.status != Errc::truncated) return std::nullopt;
+  std::optional<Answer> answer = decode_answer(*transfer.message);
+  if (!answer || std::holds_alternative<Rejoined>(*answer)) throw_nonsense();
+  if (const auto* refusal = std::get_if<Refusal>(&*answer))
+    throw Error(refusal->code, "cannot join the job: " + refusal->text);
+  if (const auto* notice = std::get_if<Notice>(&*answer)) {
+    take(*notice);
+    return std::nullopt;
+  }
+  auto& table = std::get<AddressTable>(*answer);
+  if (table.rank_addresses.size() != self_.job_size) throw_nonsense();
+  // Only a first request is answered with the rank's predecessor, and only in a job that does not survive failures.
+  const bool lists_us = table.rank_addresses[self_.rank] == self_.rank_address;
+  if (!lists_us && (table.pass_on || options_.rejoins != nullptr)) return std::nullopt;
+  if (!lists_us && options_.on_running)
+    throw Error(Errc::invalid_argument, "cannot join the job: it is running already, and without `survive`");
+  if (table.pass_on) pass_on(table, transfer.message);
+  if (lists_us) mailbox_.endpoint().close(kLinger);
+  return std::move(table);
 }
 
+void Registration::take(const Notice& notice) {
+  for (const Member& member : notice.members) {
+    if (relay_ && member != self_) relay_->tell(member, notice.reason);
+  }
+  if (std::ranges::count(notice.members, self_) == 0) return;
+  heard_ = notice.reason;
+  heard_at_ = now();
+  if (heard_ == Reason::other_job && !job_.launch.follows_other_jobs) throw_unserved();
+  if (heard_ != Reason::running) return;
+  if (options_.on_running) return options_.on_running();
+  throw Error(Errc::invalid_argument,
+              "cannot join the job: it is running already, and takes a replacement only if that sets `survive` too");
+}
+
+// A child that is slow to take the table, and the children of one that is dead, get it from the server.
 void Registration::pass_on(const AddressTable& address_table, const std::shared_ptr<Message>& encoded) {
-  TableDelivery delivery(mailbox_, address_table.rank_addresses, encoded);
-  for (delivery.serve_children_of(self_.rank); delivery.under_way();) {
-    if (const auto transfer = mailbox_.next(delivery.deadline())) delivery.take(*transfer);
+  const std::vector<Rank> children = RankTree(address_table.rank_addresses).children(self_.rank);
+  for (const Rank child : children) mailbox_.send(address_table.rank_addresses[child].joining(), kAnswerTag, encoded);
+  const Time deadline = now() + kPeerTimeout;
+  for (std::size_t ended = 0; ended < children.size() && now() < deadline;) {
+    if (const auto transfer = mailbox_.next(deadline)) ended += transfer->message == encoded ? 1 : 0;
   }
 }
 
-void Registration::throw_unanswered() const {
+void Registration::throw_unserved() const {
+  const std::string root = job_.root.to_string();
+  if (heard_ == Reason::running)
+    throw Error(Errc::timed_out, "cannot join the job: waited in vain for a running rank to answer");
+  if (heard_ == Reason::other_job) {
+    throw Error(job_.launch.follows_other_jobs ? Errc::timed_out : Errc::written_off,
+                fmt::format("cannot join the job: the one at {} has finished, or is another: it has another size or "
+                            "command, or its rank {} has ended in order",
+                            root, self_.rank));
+  }
   throw Error(
       Errc::timed_out,
       fmt::format("cannot join the job: no answer from the bootstrap server at {}, so rank 0 never arrived, or has "
                   "left, or a firewall blocks that UDP port (try `sennit doctor`)",
-                  root_.to_string()));
+                  root));
 }
 
-Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& self, std::uint32_t epoch,
+// The server drops a question for which it has no memory, so the answer has a deadline once the question has arrived.
+Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const RefreshQuestion& question,
                           const OnWait& on_wait) {
-  mailbox.expect(root, kAnswerTag, max_answer_bytes(self.job_size));
-  mailbox.send(root, kRequestTag, encode(Request{Request::Kind::refresh, epoch, {self}}));
-  while (true) {
-    const auto transfer = mailbox.next(now() + kOnWaitPeriod);
+  const Request request{
+      .kind = Kind::refresh, .epoch = question.since, .job = question.job, .reply_to = mailbox.address()};
+  const auto cannot_ask = [&](Errc code, std::string_view why) {
+    return Error(code, fmt::format("cannot ask the bootstrap server at {}: {}", root.to_string(), why));
+  };
+  mailbox.expect(root, kAnswerTag, max_answer_bytes(question.job_size));
+  mailbox.send(root, kRequestTag, encode(request));
+  std::optional<TransferResult> transfer;
+  for (Time deadline = kNever; !transfer || !transfer->received(kAnswerTag);) {
+    transfer = mailbox.next(now() + kOnWaitPeriod);
     if (!transfer && on_wait) on_wait();
-    if (!transfer || !transfer->received(kAnswerTag)) continue;
-    if (transfer->status.ok()) return open_answer<Rejoined>(*transfer);
-    throw Error(transfer->status.code(), fmt::format("cannot ask the bootstrap server at {}: {}", root.to_string(),
-                                                     explain(transfer->status.code())));
+    if (transfer && transfer->sent(kRequestTag)) deadline = now() + kPeerTimeout;
+    if (!transfer && now() >= deadline) throw cannot_ask(Errc::timed_out, "it has not answered");
   }
+  if (!transfer->status.ok()) throw cannot_ask(transfer->status.code(), explain(transfer->status.code()));
+  std::optional<Answer> answer = decode_answer(*transfer->message);
+  if (const auto* refusal = answer ? std::get_if<Refusal>(&*answer) : nullptr)
+    throw cannot_ask(refusal->code, refusal->text);
+  auto* rejoined = answer ? std::get_if<Rejoined>(&*answer) : nullptr;
+  const auto fits = [&](const Member& member) { return member.fits(question.job_size); };
+  if (rejoined == nullptr || rejoined->job != question.job || !std::ranges::all_of(rejoined->members, fits) ||
+      rejoined->epoch < question.since || (rejoined->epoch == question.since && !rejoined->members.empty()))
+    throw_nonsense();
+  return std::move(*rejoined);
 }
 
 }  // namespace sennit::bootstrap

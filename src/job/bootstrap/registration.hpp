@@ -1,45 +1,76 @@
 // A rank's side of the bootstrap server.
+//
+// A rank repeats its request for as long as it waits, and each is answered with a `Notice`. That one mechanism mends
+// the death of whoever it waits for. If the relay has gone, the rank turns to the server. A server that has restarted
+// learns of the rank anew, and one that stays away is noticed. If the table does not come down the tree, the server
+// sends it.
 #pragma once
 
+#include <map>
+
+#include "job/bootstrap/job_state.hpp"
 #include "job/bootstrap/join_wait.hpp"
-#include "job/bootstrap/mailbox.hpp"
 #include "job/bootstrap/relay.hpp"
 
 namespace sennit::bootstrap {
 
-/// One request for the address table, repeated until the bootstrap server is there to take it.
+/// One request for the address table, through the job's `joining` endpoint.
 class Registration {
  public:
-  Registration(Mailbox& mailbox, const Address& root, const Member& self, Request::Kind kind);
+  struct Options {
+    /// For a restarted rank's second request: the table that showed its predecessor, whose place it now takes.
+    const AddressTable* rejoins = nullptr;
+    /// Whether to go on waiting when a server that had admitted this rank has stayed away for the peer timeout.
+    bool outwaits_server = false;
+    /// Called on each notice that a surviving job is running. Without it, that is an error.
+    std::function<void()> on_running{};
+  };
 
-  /// Reports through this machine's relay, and becomes that if there is none.
-  void use_relay(Domain& domain);
+  Registration(JobState& job, const Member& self, Options options);
+
   /// Waits for the address table and passes it down the tree. Throws `Error`, naming who is missing, after the
   /// deadline.
   AddressTable run(const JoinWait& wait);
 
  private:
+  using Members = std::map<Rank, Member>;
+
   std::optional<AddressTable> work_until(Time deadline, const JoinWait& wait);
   void still_waiting(const JoinWait& wait) const;
+  void collect_from_relay();
+  void repeat();
   void report();
   void report_ended(Status status);
-  AddressTable accept(const TransferResult& transfer);
+  std::optional<AddressTable> take(const TransferResult& answer);
+  void take(const Notice& notice);
   void pass_on(const AddressTable& address_table, const std::shared_ptr<Message>& encoded);
-  [[noreturn]] void throw_unanswered() const;
+  [[noreturn]] void throw_unserved() const;
 
+  JobState& job_;
   Mailbox& mailbox_;
-  Address root_;
-  Member self_;
-  Request::Kind kind_;
-  std::unique_ptr<Relay> relay_;
-  std::vector<Member> unreported_;
-  /// How many members at the front of `unreported_` are in the request that is on its way.
-  std::size_t in_flight_ = 0;
-  Time retry_at_{};
+  const Member self_;
+  const Options options_;
+  Request request_;               ///< What every request of ours has, but for its members.
+  Address target_;                ///< Where they go: to this machine's relay, or to the server.
+  std::unique_ptr<Relay> relay_;  ///< Set if this process is the relay.
+  Members arriving_;              ///< The members to report as soon as possible.
+  Members repeating_;             ///< The members that have been admitted, to report together with our own repeat.
+  bool repeat_due_ = false;
+  std::shared_ptr<Message> in_flight_;  ///< The request that is on its way, if one is.
+  Time next_repeat_, retry_at_{};
+  std::optional<Notice::Reason> heard_;  ///< The latest notice for this rank.
+  Time heard_at_{};
 };
 
-/// Asks the bootstrap server who has rejoined since `epoch`. Throws `Error` if it is gone.
-Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& self, std::uint32_t epoch,
+/// A member's question to the bootstrap server: which ranks of its job have rejoined since an epoch?
+struct RefreshQuestion {
+  JobId job;
+  std::uint32_t job_size;
+  std::uint32_t since;
+};
+
+/// Throws `Error` if the bootstrap server is gone. The mailbox can be used again unless it throws.
+Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const RefreshQuestion& question,
                           const OnWait& on_wait);
 
 }  // namespace sennit::bootstrap

@@ -7,84 +7,180 @@
 namespace sennit::bootstrap {
 namespace {
 
+using Kind = Request::Kind;
+using Reason = Notice::Reason;
+
 constexpr std::size_t kMissingListLetters = 400;
 
-Refusal already_running() {
-  return {Refusal::kAlreadyRunning, "it is running already, and takes a replacement only if that sets `survive` too"};
+Refusal also_claimed(Rank rank, const RankAddress& by) {
+  return {Errc::invalid_argument,
+          fmt::format("rank {} was also claimed by the process at {}; give each process a rank of its own", rank,
+                      by.address.to_string())};
 }
 
 }  // namespace
 
-std::vector<Registry::Reply> Registry::handle(const Request& request) {
-  if (request.kind == Request::Kind::announce) return take_announcement(request);
-  std::vector<Reply> replies;
-  for (const Member& member : request.members) {
-    if (member.job_size != rank_addresses_.size() || member.rank >= rank_addresses_.size() ||
-        member.rank_address == RankAddress{}) {
-      const std::string text = fmt::format("this is rank {} of {}, but the bootstrap server is for a job of {} ranks",
-                                           member.rank, member.job_size, rank_addresses_.size());
-      replies.push_back({member.rank_address.control(), Refusal{Errc::invalid_argument, text}});
-    } else if (request.kind == Request::Kind::inquire) {
-      if (announced_) replies.push_back({member.rank_address.control(), referral()});
-    } else if (announced_ && !started()) {
-      replies.push_back({member.rank_address.control(), already_running()});
-    } else if (started()) {
-      if (auto answer = answer_late(request, member))
-        replies.push_back({member.rank_address.control(), std::move(*answer)});
-    } else {
-      admit(member, replies);
-      if (request.kind != Request::Kind::arrive) std::ranges::move(abandon(), std::back_inserter(replies));
-    }
+std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) {
+  switch (request.kind) {
+    case Kind::announce:
+      return take_announcement(request);
+    case Kind::ended:
+      take_ended(request, now);
+      return {};
+    case Kind::inquire:
+      return answer_inquiry(request);
+    case Kind::refresh:
+      return {{request.reply_to, answer_refresh(request)}};
+    default:
+      return take_arrivals(request, now);
   }
-  return replies;
+}
+
+void Registry::belong_to(JobId job) {
+  if (started() || job == job_) return;
+  forget_arrivals();
+  announced_.reset();
+  job_ = job;
+}
+
+bool Registry::is_for_our_job(const Request& request, const JobName& name) const {
+  const auto fits = [this](const Member& member) { return member.fits(size()); };
+  return std::ranges::all_of(request.members, fits) && (request.job != 0 ? request.job == job_ : name_.matches(name));
 }
 
 std::vector<Registry::Reply> Registry::take_announcement(const Request& request) {
-  std::vector<Reply> replies = abandon();
-  for (Reply& reply : replies) reply.answer = already_running();
-  if (!announced_ || request.epoch >= announced_->epoch) announced_ = {request.epoch, request.members};
+  const auto fits = [this](const Member& member) { return member.fits(size()); };
+  std::vector<Reply> replies;
+  if (request.job == 0 || !std::ranges::all_of(request.members, fits)) return replies;
+  if (request.job != job_ && open() && !request.members.empty() && own_name_.matches(request.name)) {
+    for (Rank rank = 0; rank < size(); ++rank) {
+      const Member waiter{rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]};
+      if (registered(rank)) replies.push_back({waiter.rank_address.joining(), Notice{Reason::running, {waiter}}});
+    }
+    belong_to(request.job);
+  }
+  if (request.job != job_ || (announced_ && request.epoch < announced_->epoch)) return replies;
+  if (!announced_ && !started()) name_ = request.name;
+  announced_ = {request.epoch, request.members, job_, name_};
   return replies;
 }
 
-Answer Registry::referral() const {
-  if (announced_->members.empty()) return Refusal{Errc::written_off, "it has finished"};
-  return *announced_;
+void Registry::take_ended(const Request& request, Time now) {
+  if (started() ? request.job != job_ : request.job != 0 || !own_name_.matches(request.name)) return;
+  for (const Member& member : request.members) {
+    if (member.fits(size())) ended_.try_emplace(member.rank, now);
+  }
 }
 
-void Registry::admit(const Member& member, std::vector<Reply>& replies) {
-  const RankAddress& earlier = rank_addresses_[member.rank];
-  if (!registered(member.rank)) {
-    ++arrived_;
-  } else if (earlier.control() != member.rank_address.control()) {
+std::vector<Registry::Reply> Registry::answer_inquiry(const Request& request) const {
+  if (!announced_ || !is_for_our_job(request, request.name)) return {};
+  if (finished()) return {{request.reply_to, Refusal{Errc::written_off, "it has finished"}}};
+  return {{request.reply_to, *announced_}};
+}
+
+Answer Registry::answer_refresh(const Request& request) const {
+  if (!started() || request.job != job_)
+    return Refusal{Errc::peer_restarted, "it has restarted and does not know this job, so no rank can rejoin"};
+  Rejoined rejoined{.epoch = epoch_, .job = job_};
+  for (const auto& [rank, epoch] : rejoined_in_) {
+    if (epoch > request.epoch)
+      rejoined.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
+  }
+  return rejoined;
+}
+
+std::vector<Registry::Reply> Registry::take_arrivals(const Request& request, Time now) {
+  std::vector<Reply> replies;
+  std::map<Reason, std::vector<Member>> must_wait;
+  for (const Member& member : request.members) {
+    if (member.rank_address.joining_port == 0) continue;
+    const auto reason = open() ? admit(request, member, now, replies) : answer_late(request, member, now, replies);
+    if (reason) must_wait[*reason].push_back(member);
+  }
+  const bool hopeless = request.kind == Kind::give_up || (request.kind == Kind::repeat && awaits_ended_rank(now));
+  if (hopeless && must_wait.contains(Reason::admitted) && waiting()) return abandon();
+  for (auto& [reason, members] : must_wait) {
+    if (request.reply_to != Address{}) replies.push_back({request.reply_to, Notice{reason, std::move(members)}});
+  }
+  return replies;
+}
+
+bool Registry::awaits_ended_rank(Time now) const {
+  return waiting() && std::ranges::any_of(ended_, [&](const auto& entry) {
+           return !registered(entry.first) && now - entry.second >= kTimeToRelaunch;
+         });
+}
+
+std::optional<Reason> Registry::admit(const Request& request, const Member& member, Time now,
+                                      std::vector<Reply>& replies) {
+  // The ranks of a job may run different commands. But one that has been in a job begins anew only under the same.
+  if (request.job != 0 && !own_name_.matches(request.name)) return Reason::other_job;
+  const auto refuse = [&](const RankAddress& whom, Refusal refusal) {
+    replies.push_back({whom.joining(), std::move(refusal)});
+    return std::nullopt;
+  };
+  if (request.kind == Kind::rejoin)
+    return refuse(member.rank_address, {Errc::peer_restarted, "the bootstrap server has restarted"});
+  if (!member.fits(size())) {
+    return refuse(
+        member.rank_address,
+        {Errc::invalid_argument, fmt::format("this is rank {} of {}, but the bootstrap server is for a job of {} ranks",
+                                             member.rank, member.job_size, size())});
+  }
+  RankAddress& listed = rank_addresses_[member.rank];
+  if (listed == member.rank_address) return Reason::admitted;
+  if (registered(member.rank)) {
+    if (request.kind != Kind::arrive) return refuse(member.rank_address, also_claimed(member.rank, listed));
     // If this is a restart, nobody hears it. If it is a mistake, the earlier process must not wait for ever.
-    const std::string text =
-        fmt::format("rank {} was also claimed by the process at {}; give each process a rank of its own", member.rank,
-                    member.rank_address.address.to_string());
-    replies.push_back({earlier.control(), Refusal{Errc::invalid_argument, text}});
+    if (listed.joining() != member.rank_address.joining())
+      refuse(listed, also_claimed(member.rank, member.rank_address));
+  } else if (arrived_ + 1 == size()) {
+    std::vector<RankAddress> all = rank_addresses_;
+    all[member.rank] = member.rank_address;
+    job_ = job_of(all);  // Before anything has changed, since it needs memory.
   }
-  rank_addresses_[member.rank] = member.rank_address;
-  if (started())
-    replies.push_back({rank_addresses_[0].control(), AddressTable{.pass_on = true, .rank_addresses = rank_addresses_}});
+  name_ = arrived_ == 0 ? request.name : name_.shared_with(request.name);
+  if (!registered(member.rank)) ++arrived_;
+  listed = member.rank_address;
+  ended_.erase(member.rank);
+  if (!started()) return Reason::admitted;
+  started_at_ = now;
+  ended_.clear();
+  announced_.reset();
+  replies.push_back({rank_addresses_[0].joining(), table(true)});
+  return Reason::admitted;
 }
 
-std::optional<Answer> Registry::answer_late(const Request& request, const Member& member) {
-  const bool known = rank_addresses_[member.rank] == member.rank_address;
-  if (request.kind == Request::Kind::refresh) {
-    Rejoined rejoined{.epoch = epoch_};
-    for (const auto& [rank, epoch] : rejoined_in_) {
-      if (epoch > request.epoch) rejoined.members.push_back({rank, member.job_size, rank_addresses_[rank]});
-    }
-    return rejoined;
+std::optional<Reason> Registry::answer_late(const Request& request, const Member& member, Time now,
+                                            std::vector<Reply>& replies) {
+  const Address to = member.rank_address.joining();
+  if (member.fits(size()) && rank_addresses_[member.rank] == member.rank_address) {
+    // If its table is late, a rank above it in the tree may have died. The lowest of a machine serves the others there.
+    const bool overdue = now - started_at_ >= kRepeatPeriod && replies.empty();
+    if (!overdue && request.kind != Kind::give_up) return Reason::admitted;
+    replies.push_back({to, table(request.kind != Kind::give_up && epoch_ == 0)});
+    return std::nullopt;
   }
+  if (!is_for_our_job(request, request.name.at_any_root()) || finished()) return Reason::other_job;
   // A replacement gets the view from some member, so that this one machine need not send every one of them a table.
-  if (!known && announced_) return already_running();
-  // A repeat: its address table is on the way.
-  if (known && request.kind != Request::Kind::give_up) return std::nullopt;
-  if (request.kind == Request::Kind::rejoin) {
+  if (!started() || rank_addresses_[0].monitor_port != 0) return Reason::running;
+  if (ended_.contains(member.rank)) return Reason::other_job;
+  if (request.kind == Kind::rejoin) {
+    std::uint32_t& rejoined_in = rejoined_in_[member.rank];
+    if (rejoined_in > request.epoch) {
+      replies.push_back({to, also_claimed(member.rank, rank_addresses_[member.rank])});
+      return std::nullopt;
+    }
     rank_addresses_[member.rank] = member.rank_address;
-    rejoined_in_[member.rank] = ++epoch_;
+    rejoined_in = ++epoch_;
   }
-  return AddressTable{.epoch = epoch_, .rank_addresses = rank_addresses_};
+  replies.push_back({to, table(false)});
+  return std::nullopt;
+}
+
+void Registry::forget_arrivals() {
+  std::ranges::fill(rank_addresses_, RankAddress{});
+  arrived_ = 0;
 }
 
 std::vector<Registry::Reply> Registry::abandon() {
@@ -94,9 +190,9 @@ std::vector<Registry::Reply> Registry::abandon() {
                                                      missing_ranks(), arrived_, rank_addresses_.size())};
   std::vector<Reply> replies;
   for (Rank rank = 0; rank < rank_addresses_.size(); ++rank) {
-    if (registered(rank)) replies.push_back({rank_addresses_[rank].control(), refusal});
+    if (registered(rank)) replies.push_back({rank_addresses_[rank].joining(), refusal});
   }
-  *this = Registry(rank_addresses_.size());
+  forget_arrivals();
   return replies;
 }
 

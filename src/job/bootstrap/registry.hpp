@@ -1,13 +1,16 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "job/bootstrap/messages.hpp"
 
 namespace sennit::bootstrap {
 
-/// All that the bootstrap server knows and decides: requests in, replies out, no I/O.
+/// All that the bootstrap server knows and decides: requests in, replies out, no I/O. It belongs to one job: the one
+/// that it has started, or else the first that was announced to it. What it keeps is bounded by the size of that job.
 class Registry {
  public:
   struct Reply {
@@ -15,9 +18,14 @@ class Registry {
     Answer answer;
   };
 
-  explicit Registry(std::uint32_t job_size) : rank_addresses_(job_size) {}
+  /// How long a rank that has ended without arriving has to come from another launcher, before the others are told.
+  static constexpr Duration kTimeToRelaunch = std::chrono::seconds(5);
 
-  std::vector<Reply> handle(const Request& request);
+  explicit Registry(std::uint32_t job_size, const JobName& name = {}) : own_name_(name), rank_addresses_(job_size) {}
+
+  std::vector<Reply> handle(const Request& request, Time now = {});
+  /// Forgets what any other job has announced, and ignores those from now on.
+  void belong_to(JobId job);
   /// Unless the job has started, tells those who are waiting which ranks never came, and forgets them.
   std::vector<Reply> abandon();
   /// Whether some ranks have arrived and others have not.
@@ -26,18 +34,38 @@ class Registry {
   std::string missing_ranks() const;
 
  private:
-  bool started() const { return arrived_ == rank_addresses_.size(); }
+  std::size_t size() const { return rank_addresses_.size(); }
+  bool started() const { return arrived_ == size(); }
+  bool finished() const { return announced_ && announced_->members.empty(); }
+  /// Whether ranks that arrive are collected for a new job.
+  bool open() const { return !started() && (job_ == 0 || finished()); }
   bool registered(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
-  std::vector<Reply> take_announcement(const Request& request);
-  Answer referral() const;
-  void admit(const Member& member, std::vector<Reply>& replies);
-  std::optional<Answer> answer_late(const Request& request, const Member& member);
+  bool is_for_our_job(const Request& request, const JobName& name) const;
+  bool awaits_ended_rank(Time now) const;
+  AddressTable table(bool pass_on) const { return {epoch_, pass_on, rank_addresses_, job_, name_}; }
 
+  std::vector<Reply> take_announcement(const Request& request);
+  void take_ended(const Request& request, Time now);
+  std::vector<Reply> answer_inquiry(const Request& request) const;
+  Answer answer_refresh(const Request& request) const;
+  std::vector<Reply> take_arrivals(const Request& request, Time now);
+  // These two return why the member must wait, or nothing if they have added its answer to `replies`.
+  std::optional<Notice::Reason> admit(const Request& request, const Member& member, Time now,
+                                      std::vector<Reply>& replies);
+  std::optional<Notice::Reason> answer_late(const Request& request, const Member& member, Time now,
+                                            std::vector<Reply>& replies);
+  void forget_arrivals();
+
+  const JobName own_name_;  ///< The name that the server's own launcher gave.
+  JobId job_ = 0;
+  JobName name_;  ///< What the names of the job's ranks have in common.
   std::vector<RankAddress> rank_addresses_;
   std::size_t arrived_ = 0;
+  Time started_at_{};
   std::uint32_t epoch_ = 0;
   /// For each rank that has restarted, the epoch that began when it last rejoined.
   std::map<Rank, std::uint32_t> rejoined_in_;
+  std::map<Rank, Time> ended_;  ///< The ranks that will not be restarted, and when that was said.
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
 };

@@ -5,14 +5,16 @@
 
 namespace sennit::bootstrap {
 
-Address Relay::address_for(const Address& root) {
+Address Relay::address_for(const Address& root, const JobName& name) {
   // In 127.64.0.0/10, where no endpoint of an application is. Two jobs all but never share an address.
-  const std::uint64_t hash = mix(mix(load<std::uint64_t>(&root.ip[0])) ^ load<std::uint64_t>(&root.ip[8]));
+  std::uint64_t hash = 0;
+  for (const auto word : {load<std::uint64_t>(&root.ip[0]), load<std::uint64_t>(&root.ip[8]), name.root, name.command})
+    hash = mix(hash ^ word);
   return Address::ipv4(0x7f400000 | (hash & 0x3ffffe), root.port);
 }
 
-std::unique_ptr<Relay> Relay::try_open(Domain& domain, const Address& root) try {
-  return std::make_unique<Relay>(domain, address_for(root));
+std::unique_ptr<Relay> Relay::try_open(Domain& domain, const Address& address) try {
+  return std::make_unique<Relay>(domain, address);
 } catch (const Error&) {
   return nullptr;
 }
@@ -21,17 +23,17 @@ Relay::Relay(Domain& domain, const Address& address) : mailbox_(domain, address)
   mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
 }
 
-std::vector<Member> Relay::collect() {
-  std::vector<Member> members;
+std::optional<Request> Relay::next() {
   while (const auto transfer = mailbox_.next(now())) {
     if (!transfer->received(kRequestTag)) continue;
     mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
-    const auto request = decode_request(*transfer->message);
-    if (request) members.insert(members.end(), request->members.begin(), request->members.end());
+    return decode_request(*transfer->message);
   }
-  return members;
+  return std::nullopt;
 }
 
-void Relay::confirm(const Member& member) { mailbox_.send(member.rank_address.control(), kConfirmationTag, Message()); }
+void Relay::tell(const Member& member, Notice::Reason reason) {
+  if (!mailbox_.owes_too_much()) mailbox_.answer(member.rank_address.joining(), Notice{reason, {member}});
+}
 
 }  // namespace sennit::bootstrap

@@ -9,17 +9,17 @@ namespace sennit::bootstrap {
 
 class Relay {
  public:
-  /// Where this machine's relay for the bootstrap server at `root` listens.
-  static Address address_for(const Address& root);
+  /// Where this machine's relay listens for the ranks that have this root and this name.
+  static Address address_for(const Address& root, const JobName& name);
   /// Makes this process the machine's relay. Returns null if another process is that already.
-  static std::unique_ptr<Relay> try_open(Domain& domain, const Address& root);
+  static std::unique_ptr<Relay> try_open(Domain& domain, const Address& address);
 
   Relay(Domain& domain, const Address& address);
 
-  /// The ranks that have reported since the last call. Does not block.
-  std::vector<Member> collect();
-  /// Tells a rank that the bootstrap server has its address.
-  void confirm(const Member& member);
+  /// The next request that a rank has sent here, if there is one. Does not block.
+  std::optional<Request> next();
+  /// Passes the bootstrap server's notice on to a rank.
+  void tell(const Member& member, Notice::Reason reason);
 
  private:
   Mailbox mailbox_;

@@ -14,6 +14,9 @@ using membership::View;
 using membership::Wish;
 using Standing = Membership::Standing;
 
+/// Ends a wait for the bootstrap server, when the job has been found without it.
+struct FoundJob {};
+
 View first_view(const std::vector<RankAddress>& rank_addresses) {
   std::vector<membership::Member> members;
   for (const RankAddress& rank_address : rank_addresses) {
@@ -24,6 +27,11 @@ View first_view(const std::vector<RankAddress>& rank_addresses) {
     members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
   }
   return View::found(std::move(members));
+}
+
+std::optional<ContactPoints::Options> contact_options(JobState& job) {
+  if (job.size == 1) return std::nullopt;
+  return ContactPoints::Options{job.root, job.size, job.launch.name, job.record};
 }
 
 std::string what_recovery_awaits(const View& view, const membership::SlotSet& suspected) {
@@ -47,7 +55,7 @@ Survival::Survival(JobState& job)
       monitor_(job.fabric, {.slot = job.rank,
                             .slots = job.size,
                             .rank_address = job.rank_address(),
-                            .root = job.size > 1 ? std::optional(job.root) : std::nullopt,
+                            .contact_points = contact_options(job),
                             .on_revoked = [this](std::uint32_t epoch) {
                               try {
                                 prepare(epoch + 1);
@@ -57,40 +65,64 @@ Survival::Survival(JobState& job)
                             }}) {}
 
 void Survival::join(const JoinWait& wait) {
-  const bool founder = register_rank(wait);
+  find_job(wait);
+  job_.joining.reset();
   joined_ = true;
   throw_if_broken();
-  if (!founder) await_admission(wait);
+  if (!last_running_view()) await_admission(wait);
   enter_epoch(last_running_view());
   if (!await_the_others(wait.deadline(), [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
     throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }
 
-bool Survival::register_rank(const JoinWait& wait) {
-  const Member self{job_.rank, job_.size, monitor_.rank_address()};
-  std::vector<RankAddress> rank_addresses{self.rank_address};
-  // The bootstrap server may be gone, while the job reaches us through this machine's contact point.
+void Survival::find_job(const JoinWait& wait) {
+  if (job_.size == 1) {
+    View view = first_view({monitor_.rank_address()});
+    return monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
+  }
+  // The bootstrap server may be gone, while the job reaches us through a contact point, or a member that knows us. But
+  // while all is well, a rank that the job starts with must await the table, and pass it on.
+  const auto needs_no_table = [](const Membership& membership) { return membership.view() && membership.revoked(); };
   const JoinWait watchful(wait.deadline(), job_.fabric.settings(), [&] {
     wait.interrupt();
-    const auto too_late = [](const Membership& membership) { return membership.view() && membership.revoked(); };
-    if (monitor_.wait_until(too_late, now())) throw Error(Refusal::kAlreadyRunning, "");
+    throw_if_broken();
+    if (monitor_.wait_until(needs_no_table, now())) throw FoundJob();
+    if (const auto refusal = is_restart_ || !job_.launch.follows_other_jobs ? monitor_.refusal() : std::nullopt)
+      throw Error(refusal->code, "cannot join the job: " + refusal->text);
+    if (job_.launch.hosts_root && job_.root.ip != Address{}.ip) job_.try_to_host_root();
   });
   try {
-    if (job_.size > 1) {
-      Registration arrival(*job_.control, job_.root, self, Request::Kind::arrive);
-      if (!is_this_machine(job_.root)) arrival.use_relay(job_.domain);
-      rank_addresses = arrival.run(watchful).rank_addresses;
-    }
+    // The root may have passed to another job. So a restart goes there only if its own job seems to be gone.
+    if (is_restart_) monitor_.inquire_at_root();
+    const Time patience = is_restart_ ? std::min(wait.deadline(), now() + kPeerTimeout) : now();
+    while (!monitor_.wait_until(needs_no_table, std::min(patience, now() + kOnWaitPeriod)) && now() < patience)
+      watchful.still_waiting("a running rank to answer");
+    watchful.interrupt();
+    if (job_.root.ip != Address{}.ip) return register_rank(watchful);
+    resolve_root(job_.launch.root, job_.address, watchful);
+    throw StartOver();  // The root may call for another interface.
+  } catch (const FoundJob&) {
+    job_.joining->endpoint().abort();
   } catch (const Error& error) {
-    if (error.code() != Refusal::kAlreadyRunning) throw;
-    return monitor_.with_membership([](Membership& membership) { return membership.last_running_view() != nullptr; });
+    // A member that has its view from another needs no server.
+    if (!last_running_view() || !(is_peer_failure(error.code()) || error.code() == Errc::timed_out)) throw;
   }
-  if (rank_addresses[job_.rank] != self.rank_address) return false;
-  View view = first_view(rank_addresses);
-  return monitor_.with_membership([&](Membership& membership) {
-    membership.found(std::move(view));
-    return membership.last_running_view() != nullptr;
-  });
+}
+
+void Survival::register_rank(const JoinWait& wait) {
+  // On the root's machine we may be a replacement that the job has yet to call, so we outwait a server that has gone.
+  Registration arrival(job_, {job_.rank, job_.size, monitor_.rank_address()},
+                       {.outwaits_server = is_this_machine(job_.root), .on_running = [this] {
+                          monitor_.inquire_at_root();
+                          const auto has_view = [](const Membership& membership) {
+                            return membership.view() != nullptr;
+                          };
+                          monitor_.wait_until(has_view, now() + kOnWaitPeriod);
+                        }});
+  const AddressTable table = arrival.run(wait);
+  View view = first_view(table.rank_addresses);
+  monitor_.set_job_name(table.name);
+  monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
 }
 
 void Survival::await_admission(const JoinWait& wait) {
@@ -106,8 +138,12 @@ void Survival::await_admission(const JoinWait& wait) {
                        membership.view() ? std::optional(membership.view()->epoch) : std::nullopt);
     });
     if (standing == Standing::member) return;
-    if (standing != Standing::candidate) {
-      throw_if_broken();
+    throw_if_broken();
+    const bool finished = monitor_.refusal() || monitor_.with_membership([](Membership& membership) {
+      return membership.view()->phase == membership::Phase::finished;
+    });
+    if (finished && job_.launch.follows_other_jobs && !is_restart_) throw StartOver();
+    if (finished || standing != Standing::candidate) {
       throw Error(Errc::written_off,
                   fmt::format("cannot join the job: it has finished, or has gone on without rank {}", job_.rank));
     }
@@ -117,13 +153,10 @@ void Survival::await_admission(const JoinWait& wait) {
       ready_in = epoch;
       monitor_.with_membership([&](Membership& membership) { membership.set_wish(Wish::replace_all, *ready_in); });
     }
-    if (const auto refusal = ready_in ? std::nullopt : monitor_.refusal())
-      throw Error(refusal->code, "cannot join the job: " + refusal->text);
-    const std::string what = ready_in ? fmt::format(
-                                            "the job to take this process as rank {}; it does once the last one has "
-                                            "failed and all the others are in `recover`",
-                                            job_.rank)
-                                      : "a running rank to answer";
+    const std::string what = fmt::format(
+        "the job to take this process as rank {}; it does once the last one has failed and all the others are in "
+        "`recover`",
+        job_.rank);
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }

@@ -16,6 +16,9 @@
 
 namespace sennit::bootstrap {
 
+/// What `Survival::join` throws if this process must begin joining anew, with other endpoints.
+struct StartOver : std::exception {};
+
 class Survival {
  public:
   /// Sets up this rank's failure monitor. The endpoints in `job` must already be open. If the job has more than one
@@ -24,6 +27,8 @@ class Survival {
   ~Survival() { all_entered_.detach(); }
 
   /// Starts the job with the others, or else replaces a member of the one that is running.
+  /// It throws `StartOver` if the root's name has begun to resolve, or if the job that it found was the one before
+  /// ours.
   void join(const JoinWait& wait);
   void revoke();
   Recovery recover(const RecoveryOptions& options);
@@ -33,9 +38,9 @@ class Survival {
   std::uint32_t epoch() const { return view_->epoch; }
 
  private:
-  /// Registers with the bootstrap server. Returns whether this process is among those that the job starts with, and not
-  /// a replacement.
-  bool register_rank(const JoinWait& wait);
+  /// Waits until the monitor has a view: the job's first, from the address table, or a later one from a member.
+  void find_job(const JoinWait& wait);
+  void register_rank(const JoinWait& wait);
   void await_admission(const JoinWait& wait);
   /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
   void prepare(std::uint32_t epoch);
@@ -66,7 +71,8 @@ class Survival {
   const membership::Slot slot_ = job_.rank;  ///< The rank that the launcher gave this process.
   /// The view of the epoch that the application is in. Null until it has joined.
   std::shared_ptr<const membership::View> view_;
-  /// Whether this process has joined the job. Until it has, the control endpoint is needed for registering.
+  const bool is_restart_ = job_.record.read().has_value();  ///< Whether the rank's last process has left a record.
+  /// Whether this process has found the job. Until it has, `join` uses the job's endpoints.
   std::atomic<bool> joined_ = false;
   EpochEndpoints endpoints_{job_};
   sennit::Request all_entered_;  ///< The barrier with which each epoch after the first begins.

@@ -39,7 +39,8 @@ void Membership::found(View view) {
 
 // The candidates of a machine ask in one order, and those of other machines in others. They begin with a member of
 // their own machine, but only with one, since all there may have failed.
-void Membership::introduce_to(std::vector<Member> members) {
+void Membership::introduce_to(std::vector<Member> members, std::uint64_t job) {
+  sought_job_ = job;
   std::erase_if(members, [this](const Member& member) { return member.monitor == self_.monitor; });
   const auto machine = load<std::uint64_t>(&self_.monitor.ip[8]);
   std::ranges::sort(members, {}, [&](const Member& member) {
@@ -77,6 +78,10 @@ void Membership::take(const Report& report) {
   const Member& sender = report.sender;
   const News& news = report.news;
   if (view_ && news.job != 0 && news.job != view_->job) return;
+  if (!view_ && sought_job_ != 0 && news.job != 0 && news.job != sought_job_) return;
+  // A member knows this very process, so the job has started with it. After a failure its table may never come.
+  if (!view_ && introducers_.empty() && report.is_member && report.receiver == self_ && news.revoked)
+    introduce_to({sender}, news.job);
   if (news.job != 0 && participates()) catch_up(report);
   const bool may_sponsor = report.is_member && news.view_number >= news_.view_number && !introducers_.empty();
   if (standing_ == Standing::candidate && !sponsor_ && may_sponsor) {

@@ -57,7 +57,8 @@ class Membership {
   /// Makes this process a member of the job's first view. A process that the job starts with calls it.
   void found(View view);
   /// Tells a replacement of some processes that were members lately, which it then asks to admit it.
-  void introduce_to(std::vector<Member> members);
+  /// If `job` is not 0, it takes the view of no other job.
+  void introduce_to(std::vector<Member> members, std::uint64_t job = 0);
   /// Ends the present epoch for everybody. `failed` is the member whose failure the caller has seen, if any.
   void revoke(Slot failed = kNoSlot);
   /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
@@ -162,6 +163,7 @@ class Membership {
   std::map<decltype(Address::ip), Member> view_holders_;
   std::optional<Member> sponsor_;    ///< While this process is a candidate, the member that it reports to.
   std::vector<Member> introducers_;  ///< The members that this candidate asks, in turn, to be its sponsor.
+  std::uint64_t sought_job_ = 0;     ///< The job that they were members of, or 0 if that is not known.
   std::size_t attempts_ = 0;
   /// The latest reports that came before this process had a view, kept until it has: by slot and `is_member`.
   std::map<std::pair<Slot, bool>, Report> early_;

@@ -1,5 +1,6 @@
 #include "reliable/session/exit_proofs.hpp"
 
+#include "base/library_epoch.hpp"
 #include "base/try_allocating.hpp"
 
 namespace sennit::reliable {
@@ -20,7 +21,7 @@ void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNo
   const bool names_session = session.peer_incarnation != 0 && notice.incarnation == session.peer_incarnation;
   const bool is_fresh = notice.echo == challenge_for(peer, session);
   const bool answers_attempt = connecting && is_fresh;
-  const bool proves_exit = names_session && (is_fresh || options_.epoch == 0);
+  const bool proves_exit = names_session && (is_fresh || options_.epoch == 0 || options_.epoch == kLibraryEpoch);
   if (proves_exit || answers_attempt) testimonies_[peer] = {notice.last_words, session.peer_incarnation};
 
   if (answers_attempt || (proves_exit && session.usable())) {

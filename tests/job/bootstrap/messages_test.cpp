@@ -11,26 +11,32 @@ namespace {
 
 const Member kMember{1, 3, test::rank_addresses(3, 2)[1]};
 const std::vector<Answer> kAnswers{AddressTable{3, true, test::rank_addresses(20, 3)}, Rejoined{2, {kMember}},
-                                   Refusal{Errc::timed_out, "late"}};
+                                   Refusal{Errc::timed_out, "late"}, Notice{Notice::Reason::running, {kMember}}};
 
 TEST(Messages, SurviveTheRoundTrip) {
-  const Request largest{Request::Kind::refresh, 9, std::vector(Request::kMaxMembers, kMember)};
+  const Request largest{Request::Kind::refresh,      9, std::vector(Request::kMaxMembers, kMember), 5, {6, 7},
+                        kMember.rank_address.address};
   EXPECT_EQ(decode_request(encode(largest)), largest);
   EXPECT_LE(encode(largest).size(), Request::kMaxBytes);
   for (const Answer& answer : kAnswers) EXPECT_EQ(decode_answer(encode(answer)), answer);
 }
 
 TEST(Messages, TheAddressTableOfTheLargeJobIsSmall) {
-  EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 8)}).size(), 117'000U);
+  EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 8)}).size(), 133'100U);
   EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 1)}).size(), max_answer_bytes(8000));
   EXPECT_LE(encode(Rejoined{1, std::vector(8000, kMember)}).size(), max_answer_bytes(8000));
+}
+
+TEST(Messages, ARefusalIsNeverASuccessAndItsTextIsPrintable) {
+  EXPECT_EQ(decode_answer(encode(Refusal{Errc::ok, ""})), std::nullopt);
+  EXPECT_EQ(decode_answer(encode(Refusal{Errc::closed, "a\033[2J"})), Answer(Refusal{Errc::closed, "a?[2J"}));
 }
 
 TEST(Messages, AreSafeToDecodeAndToActOnWhenDamaged) {
   Random random(1);
   Registry registry(3);
   for (int i = 0; i < 100'000; ++i) {
-    Message bytes = i % 2 ? encode(kAnswers[i % 3]) : encode(Request{.members = {kMember, kMember}});
+    Message bytes = i % 2 ? encode(kAnswers[i / 2 % kAnswers.size()]) : encode(Request{.members = {kMember, kMember}});
     for (int flips = 0; flips < 2; ++flips) bytes[random.below(bytes.size())] = std::byte(random.below(4) * (i % 86));
     if (random.chance(0.3)) bytes.resize(random.below(bytes.size()));
     if (const auto request = decode_request(bytes)) registry.handle(*request);

@@ -8,42 +8,67 @@ namespace sennit::bootstrap {
 namespace {
 
 using enum Request::Kind;
+using Reason = Notice::Reason;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
 class RegistryTest : public testing::Test {
  protected:
   static constexpr Rank kSize = 8;
+  static constexpr JobName kName{1, 2}, kOtherCommand{1, 3}, kOtherRoot{4, 2};
 
+  /// An arrival that names no address for notices, or a request from a member of the job.
   std::vector<Registry::Reply> ask(Request::Kind kind, Rank rank, std::uint32_t epoch = 0) {
-    return registry.handle({kind, epoch, {{rank, kSize, rank_addresses[rank]}}});
+    const bool from_member = kind != arrive && kind != repeat && kind != give_up;
+    return registry.handle({kind, epoch, {member(rank)}, from_member ? job : 0, kName}, time);
+  }
+  /// Why the member is told to wait.
+  Reason notice_for(const Member& member, const JobName& name = kName, JobId last_job = 0) {
+    const auto replies = registry.handle({arrive, 0, {member}, last_job, name, member.rank_address.joining()}, time);
+    return std::get<Notice>(replies.at(replies.size() - 1).answer).reason;
+  }
+  std::optional<JobId> referred_to(const JobName& name, JobId last_job = 0) {
+    const auto replies = registry.handle({inquire, 0, {member(1)}, last_job, name});
+    return replies.empty() ? std::nullopt : std::optional(std::get<Rejoined>(replies[0].answer).job);
+  }
+  Member member(Rank rank) const { return {rank, kSize, rank_addresses[rank]}; }
+  Member successor(Rank rank) const {
+    Member next = member(rank);
+    ++next.rank_address.incarnation;
+    next.rank_address.joining_port += 100;
+    return next;
+  }
+  Answer table(std::uint32_t epoch, bool pass_on, const std::vector<RankAddress>& all) const {
+    return AddressTable{epoch, pass_on, all, job, kName};
   }
   void start() {
+    job = job_of(rank_addresses);
     for (Rank rank = 0; rank < kSize; ++rank) ask(arrive, rank);
   }
 
   std::vector<RankAddress> rank_addresses = test::rank_addresses(kSize, 4);
-  Registry registry{kSize};
+  JobId job = job_of(rank_addresses);
+  Time time{};
+  Registry registry{kSize, kName};
 };
 
 TEST_F(RegistryTest, SendsOneAddressTableWhenTheLastRankArrives) {
   for (const Rank rank : {7, 6, 6, 5, 4, 3, 2, 0}) EXPECT_THAT(ask(arrive, rank), IsEmpty());
   const auto replies = ask(arrive, 1);
   ASSERT_EQ(replies.size(), 1U);
-  EXPECT_EQ(replies[0].to, rank_addresses[0].control());
-  EXPECT_EQ(replies[0].answer, Answer(AddressTable{0, true, rank_addresses}));
+  EXPECT_EQ(replies[0].to, rank_addresses[0].joining());
+  EXPECT_EQ(replies[0].answer, table(0, true, rank_addresses));
   EXPECT_THAT(ask(arrive, 1), IsEmpty());
   EXPECT_THAT(registry.abandon(), IsEmpty());
 }
 
 TEST_F(RegistryTest, SendsNoTableToTheReplacementsOfASurvivingJob) {
+  for (RankAddress& each : rank_addresses) each.monitor_port = 5;
   start();
   ask(announce, 0);
   EXPECT_THAT(ask(arrive, 1), IsEmpty());
-  ++rank_addresses[1].control_port;
-  const auto replies = ask(arrive, 1);
-  ASSERT_EQ(replies.size(), 1U);
-  EXPECT_EQ(std::get<Refusal>(replies[0].answer).code, Refusal::kAlreadyRunning);
+  EXPECT_THAT(registry.handle({arrive, 0, {successor(1)}}), IsEmpty());
+  EXPECT_EQ(notice_for(successor(1)), Reason::running);
 }
 
 TEST_F(RegistryTest, TellsEveryWaitingRankWhichRanksAreMissing) {
@@ -62,19 +87,89 @@ TEST_F(RegistryTest, RefusesARankOfAnotherSizeOfJob) {
 
 TEST_F(RegistryTest, ARankThatTheTreeMissedGetsTheAddressTableOnAsking) {
   start();
-  EXPECT_EQ(ask(give_up, 5).at(0).answer, Answer(AddressTable{0, false, rank_addresses}));
+  EXPECT_EQ(ask(give_up, 5).at(0).answer, table(0, false, rank_addresses));
 }
 
 TEST_F(RegistryTest, ARestartedRankIsShownItsOldAddressAndItsNewOneCountsOnceItRejoins) {
   start();
   const auto before = rank_addresses;
   rank_addresses[3].control_port = 99;
-  EXPECT_EQ(ask(arrive, 3).at(0).answer, Answer(AddressTable{0, false, before}));
-  EXPECT_EQ(ask(refresh, 0).at(0).answer, Answer(Rejoined{}));
-  EXPECT_EQ(ask(rejoin, 3).at(0).answer, Answer(AddressTable{1, false, rank_addresses}));
+  EXPECT_EQ(ask(arrive, 3).at(0).answer, table(0, false, before));
+  EXPECT_EQ(ask(refresh, 0).at(0).answer, Answer(Rejoined{0, {}, job}));
+  EXPECT_EQ(ask(rejoin, 3).at(0).answer, table(1, false, rank_addresses));
   EXPECT_THAT(ask(rejoin, 3), IsEmpty());
-  EXPECT_EQ(ask(refresh, 0).at(0).answer, Answer(Rejoined{1, {{3, kSize, rank_addresses[3]}}}));
-  EXPECT_EQ(ask(refresh, 0, 1).at(0).answer, Answer(Rejoined{1, {}}));
+  EXPECT_EQ(ask(refresh, 0).at(0).answer, Answer(Rejoined{1, {{3, kSize, rank_addresses[3]}}, job}));
+  EXPECT_EQ(ask(refresh, 0, 1).at(0).answer, Answer(Rejoined{1, {}, job}));
+}
+
+TEST_F(RegistryTest, ARankThatRepeatsItsRequestGetsATableThatIsOverdueAndPassesItOn) {
+  start();
+  EXPECT_THAT(ask(repeat, 4), IsEmpty());
+  time += kRepeatPeriod;
+  const auto replies = registry.handle({repeat, 0, {member(4), member(5)}}, time);
+  ASSERT_EQ(replies.size(), 1U);
+  EXPECT_EQ(replies[0].to, rank_addresses[4].joining());
+  EXPECT_EQ(replies[0].answer, table(0, true, rank_addresses));
+}
+
+TEST_F(RegistryTest, ARepeatedRequestDisplacesNoLaterProcess) {
+  ask(arrive, 1);
+  registry.handle({arrive, 0, {successor(1)}});
+  EXPECT_EQ(ask(repeat, 1).at(0).to, rank_addresses[1].joining());
+  rank_addresses[1] = successor(1).rank_address;
+  start();
+  const Member second = successor(1);
+  Member third = second;
+  ++third.rank_address.incarnation;
+  registry.handle({rejoin, 0, {second}, job});
+  registry.handle({rejoin, 1, {third}, job});
+  EXPECT_TRUE(std::holds_alternative<Refusal>(registry.handle({rejoin, 0, {second}, job}).at(0).answer));
+}
+
+TEST_F(RegistryTest, ARankOfTheNextJobWaitsAndIsNotTakenForARestart) {
+  start();
+  EXPECT_EQ(notice_for(successor(1), kOtherCommand), Reason::other_job);
+  EXPECT_EQ(notice_for(successor(1), kName, job + 2), Reason::other_job);
+  EXPECT_EQ(notice_for({9, 10, successor(1).rank_address}), Reason::other_job);
+  ask(ended, 1);
+  EXPECT_EQ(notice_for(successor(1)), Reason::other_job);
+}
+
+TEST_F(RegistryTest, TheEndOfAnEarlierJobsRankIsIgnored) {
+  ask(arrive, 0);
+  ask(ended, 1);
+  time += Registry::kTimeToRelaunch;
+  EXPECT_THAT(ask(repeat, 0), IsEmpty());
+}
+
+TEST_F(RegistryTest, NobodyWaitsLongForARankThatHasEndedWithoutArriving) {
+  ask(arrive, 0);
+  registry.handle({ended, 0, {member(1)}, 0, kName}, time);
+  EXPECT_THAT(ask(repeat, 0), IsEmpty());
+  time += Registry::kTimeToRelaunch;
+  EXPECT_THAT(std::get<Refusal>(ask(repeat, 0).at(0).answer).text, HasSubstr("ranks 1-7 never arrived"));
+}
+
+TEST_F(RegistryTest, ARestartedServerRefusesARefreshAndDoesNotAdmitItsAsker) {
+  EXPECT_EQ(std::get<Refusal>(ask(refresh, 1).at(0).answer).code, Errc::peer_restarted);
+  EXPECT_FALSE(registry.waiting());
+}
+
+TEST_F(RegistryTest, RefersToOneJobOnlyAndOnlyThoseWhoAskForIt) {
+  registry.handle({announce, 9, {member(0)}, job + 2, kOtherCommand});
+  EXPECT_EQ(referred_to({}), std::nullopt);
+  ask(announce, 0, 1);
+  registry.handle({announce, 9, {member(0)}, job + 2, kName});
+  EXPECT_EQ(referred_to(kName), job);
+  EXPECT_EQ(referred_to(kOtherCommand, job), job);
+  EXPECT_EQ(referred_to(kOtherCommand), std::nullopt);
+  EXPECT_EQ(referred_to(kOtherRoot), std::nullopt);
+  EXPECT_EQ(referred_to(kName, job + 2), std::nullopt);
+}
+
+TEST_F(RegistryTest, IgnoresAnAnnouncementWithRanksThatTheJobHasNot) {
+  registry.handle({announce, 1, {{kSize, kSize, rank_addresses[0]}}, job, kName});
+  EXPECT_EQ(referred_to(kName), std::nullopt);
 }
 
 }  // namespace

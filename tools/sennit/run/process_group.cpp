@@ -1,6 +1,7 @@
 #include "run/process_group.hpp"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sched.h>
 #include <spawn.h>
 #include <sys/prctl.h>
@@ -10,18 +11,40 @@
 #include <array>
 #include <csignal>
 
+#include "base/secret.hpp"
+#include "run/strays.hpp"
+
 namespace sennit::tool {
 namespace {
 
-[[noreturn]] void stand_guard(int lifeline) {
+/// Looks again until it finds no more, since they may be starting others. Returns those that it has killed.
+std::set<pid_t> kill_strays(pid_t group, const std::set<pid_t>& started, const std::string& mark) {
+  std::set<pid_t> killed;
+  for (bool found = true; std::exchange(found, false);) {
+    for (const pid_t pid : find_strays(group, started, mark))
+      found |= kill(pid, SIGKILL) == 0 && killed.insert(pid).second;
+  }
+  return killed;
+}
+
+/// Moves a descriptor out of the place of a standard stream that we were started without.
+FileDescriptor beyond_standard_streams(int descriptor) {
+  const FileDescriptor original(descriptor);
+  return own_or_throw(fcntl(descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "make a pipe");
+}
+
+/// The pipe brings the number of each process that is started, and its negative once that has ended.
+[[noreturn]] void stand_guard(int lifeline, const std::string& mark) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
   prctl(PR_SET_NAME, "sennit-guard");
-  char byte = 0;
-  // Bytes come only if the launcher was started without a standard error, and the pipe has taken its number.
-  for (ssize_t got = 0; (got = read(lifeline, &byte, 1)) > 0 || (got < 0 && errno == EINTR);) {
+  std::set<pid_t> started;
+  for (pid_t word = 0; read(lifeline, &word, sizeof word) == sizeof word;) {
+    if (word > 0) started.insert(word);
+    started.erase(-word);
   }
+  kill_strays(getpid(), started, mark);
   kill(-getpid(), SIGKILL);
   _exit(0);
 }
@@ -63,30 +86,34 @@ class Pinned {
 
 }  // namespace
 
-ProcessGroup::ProcessGroup() {
+ProcessGroup::ProcessGroup() : mark_(fmt::format("SENNIT_JOB_LAUNCH={:x}", unguessable_number())) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_system_error("make a pipe");
-  const FileDescriptor guards_end(ends[0]);
-  lifeline_ = FileDescriptor(ends[1]);
+  const FileDescriptor guards_end = beyond_standard_streams(ends[0]);
+  lifeline_ = beyond_standard_streams(ends[1]);
   // Orphans of the group become ours, so that the destructor can wait until the last has gone.
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   guard_ = fork();
   if (guard_ < 0) throw_system_error("start a process");
   if (guard_ == 0) {
     close(lifeline_.get());
-    stand_guard(guards_end.get());
+    stand_guard(guards_end.get(), mark_);
   }
   setpgid(guard_, guard_);
 }
 
 ProcessGroup::~ProcessGroup() {
-  signal(SIGKILL);
+  const std::set<pid_t> strays = kill_strays(guard_, started_, mark_);
+  kill(-guard_, SIGKILL);
   while (waitpid(-guard_, nullptr, 0) > 0) {
   }
+  for (const pid_t stray : strays) waitpid(stray, nullptr, 0);
 }
 
 pid_t ProcessGroup::start(const ProcessSpec& spec) {
-  const std::vector<std::string> environment = environment_with(spec.variables);
+  std::vector<std::string> variables = spec.variables;
+  variables.push_back(mark_);
+  const std::vector<std::string> environment = environment_with(variables);
   std::optional<Pinned> pinned;
   if (spec.cpu) pinned.emplace(*spec.cpu);
 
@@ -108,9 +135,23 @@ pid_t ProcessGroup::start(const ProcessSpec& spec) {
   posix_spawnattr_destroy(&attributes);
   errno = failure;
   if (failure != 0) throw_system_error("run " + spec.command[0]);
+  started_.insert(pid);
+  tell_guard(pid);
   return pid;
 }
 
-void ProcessGroup::signal(int number) const { kill(-guard_, number); }
+void ProcessGroup::forget(pid_t pid) {
+  started_.erase(pid);
+  tell_guard(-pid);
+}
+
+void ProcessGroup::tell_guard(pid_t word) {
+  if (write(lifeline_.get(), &word, sizeof word) < 0) return;  // It has been killed, along with the group.
+}
+
+void ProcessGroup::signal(int number) const {
+  for (const pid_t stray : find_strays(guard_, started_, mark_)) kill(stray, number);
+  kill(-guard_, number);
+}
 
 }  // namespace sennit::tool

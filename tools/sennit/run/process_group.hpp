@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,8 @@ struct ProcessSpec {
 };
 
 /// Processes that cannot outlive us, and nor can their children. The group is led by a guard process, which kills it
-/// when a pipe from us closes; and that happens however we end, SIGKILL included.
+/// when a pipe from us closes; and that happens however we end, SIGKILL included. Those that leave the group still
+/// count: see strays.hpp.
 class ProcessGroup {
  public:
   /// Make it before starting any thread or opening anything that the guard should not hold.
@@ -27,9 +29,15 @@ class ProcessGroup {
 
   /// Throws `Error` if the program cannot be run.
   pid_t start(const ProcessSpec& spec);
+  /// Call it for a process from `start` that has been waited for, since its number may pass to another.
+  void forget(pid_t pid);
   void signal(int number) const;
 
  private:
+  void tell_guard(pid_t word);
+
+  const std::string mark_;  ///< A variable that only our processes have.
+  std::set<pid_t> started_;
   FileDescriptor lifeline_;
   pid_t guard_ = -1;
 };

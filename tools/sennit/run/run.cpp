@@ -6,8 +6,10 @@
 #include "command.hpp"
 #include "fabric/witness/witness.hpp"
 #include "job/bootstrap/bootstrap_server.hpp"
+#include "job/bootstrap/departure.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
+#include "job/bootstrap/rank_record.hpp"
 #include "run/supervisor.hpp"
 
 namespace sennit::tool {
@@ -30,6 +32,13 @@ struct RunOptions {
 
   /// Blocks that differ by at most one rank, the larger ones first.
   int first_rank_of(int node) const { return node * (ranks / nodes) + std::min(node, ranks % nodes); }
+  const std::string& given_root() const { return join.empty() ? root : join; }
+  /// Stands for the command in the job's name. With `--join` the user has said which job is meant, whatever it runs.
+  std::string command_hash() const {
+    if (!join.empty()) return {};
+    return fmt::format("{:x}", bootstrap::name_job({}, fmt::format("{}", fmt::join(command, "\n"))).command);
+  }
+  bootstrap::JobName job_name() const { return bootstrap::name_job(given_root(), command_hash()); }
 };
 
 void check(const RunOptions& options) {
@@ -71,9 +80,43 @@ Address bootstrap_server_address(const RunOptions& options, Fabric& fabric) {
   return root;
 }
 
+/// Tells the bootstrap server of the ranks that end for good, where it could otherwise mislead somebody.
+class EndReporter {
+ public:
+  EndReporter(const RunOptions& options, const Settings& settings, std::string root, const FileDescriptor& records)
+      : options_(options), settings_(settings), root_(std::move(root)), records_(records) {}
+
+  void report(int rank, bool succeeded) try {
+    const int index = rank - options_.first_rank_of(options_.node_rank);
+    const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
+    // A rank that has failed may be restarted by another launcher. A job that survives failures announces its own end.
+    if (record && (!succeeded || !record->referral.members.empty())) return;
+    if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
+    if (!departures_) return;
+    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}},
+                        record ? record->referral.job : 0, options_.job_name());
+  } catch (const Error&) {
+    return;  // The root is out of reach.
+  }
+
+ private:
+  void open(const std::string& root) {
+    if (settings_.interface.empty()) settings_.interface = bootstrap::interface_towards(root, {}, now());
+    departures_.emplace(settings_, bootstrap::resolve_root(root, Fabric(settings_).default_address(), now()));
+  }
+
+  const RunOptions& options_;
+  Settings settings_;
+  const std::string root_;
+  const FileDescriptor& records_;
+  bool tried_ = false;
+  std::optional<bootstrap::Departures> departures_;
+};
+
 void start_ranks(const RunOptions& options, const std::string& root, const std::string& key, const std::string& witness,
-                 Supervisor& supervisor) {
+                 const FileDescriptor& records, Supervisor& supervisor) {
   const std::vector<int> cpus = allowed_cpus();
+  const std::string command_hash = options.command_hash();
   const int first = options.first_rank_of(options.node_rank);
   for (int rank = first; rank < options.first_rank_of(options.node_rank + 1); ++rank) {
     // The ranks are not the terminal's foreground group, so reading it would stop them.
@@ -84,6 +127,9 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
     set(bootstrap::kRankVariable, rank);
     set(bootstrap::kSizeVariable, options.ranks);
     set(bootstrap::kRootVariable, root);
+    set(bootstrap::kRootNameVariable, options.given_root());
+    set(bootstrap::kCommandVariable, command_hash);
+    set(bootstrap::kRecordVariable, bootstrap::RankRecord::location(records, rank - first));
     set(bootstrap::kKeyVariable, key);
     set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", rank - first);
@@ -100,15 +146,17 @@ int run(const RunOptions& options) {
   std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0 && options.join.empty()) {
     Fabric fabric(settings);
-    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks);
+    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks, options.job_name());
   }
   const Secret key = job_key(settings);
   fabric::EndpointTable endpoints(key);
   fabric::Witness witness(endpoints, key);
-  const std::string& given_root = options.join.empty() ? options.root : options.join;
-  start_ranks(options, server ? server->address().to_string() : given_root, settings.key,
-              fabric::Witness::name_for(endpoints), supervisor);
-  const int status = supervisor.wait([&] { witness.sweep_now(); });
+  const FileDescriptor records = bootstrap::RankRecord::make_file();
+  const std::string root = server ? server->address().to_string() : options.given_root();
+  start_ranks(options, root, settings.key, fabric::Witness::name_for(endpoints), records, supervisor);
+  std::optional<EndReporter> ends(std::in_place, options, settings, root, records);
+  const int status = supervisor.wait([&] { witness.sweep_now(); }, [&](int rank, bool ok) { ends->report(rank, ok); });
+  ends.reset();
   server.reset();
   if (supervisor.saw_failure() && (options.nodes > 1 || !options.join.empty())) supervisor.linger(kLingerAfterFailure);
   return status;

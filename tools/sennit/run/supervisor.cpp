@@ -55,7 +55,7 @@ bool Supervisor::try_to_restart(const Running& running) try {
   return false;
 }
 
-int Supervisor::wait(const std::function<void()>& on_exit) {
+int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) {
   while (!running_.empty()) {
     const std::optional<int> signal = next_signal();
     if (!signal) {
@@ -65,7 +65,10 @@ int Supervisor::wait(const std::function<void()>& on_exit) {
       on_exit();
       int wait_status = 0;
       for (pid_t pid = 0; (pid = waitpid(-1, &wait_status, WNOHANG)) > 0;) {
-        if (auto entry = running_.extract(pid)) ended(std::move(entry.mapped()), wait_status);
+        const auto entry = running_.extract(pid);
+        if (!entry) continue;
+        group_.forget(pid);
+        if (!restart_or_end(entry.mapped(), wait_status)) on_end(entry.mapped().rank, wait_status == 0);
       }
     } else if (*signal == SIGTSTP) {
       suspend();
@@ -83,18 +86,19 @@ void Supervisor::linger(Duration time) {
   while (next_signal() == SIGCHLD) continue;
 }
 
-void Supervisor::ended(Running running, int wait_status) {
+bool Supervisor::restart_or_end(Running running, int wait_status) {
   saw_failure_ |= wait_status != 0;
-  if (wait_status == 0 || stopping_) return;
+  if (wait_status == 0 || stopping_) return false;
   const bool restart = (status_ == 0 || policy_.keep_going) && running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.
   if (status_ == 0 || policy_.keep_going || WIFSIGNALED(wait_status)) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
   }
-  if (restart && try_to_restart(running)) return;
-  if (status_ != 0) return;
+  if (restart && try_to_restart(running)) return true;
+  if (status_ != 0) return false;
   status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
   if (!policy_.keep_going) deadline_ = deadline_after(now(), timeout_from_seconds(policy_.grace_seconds));
+  return false;
 }
 
 void Supervisor::suspend() {
@@ -105,10 +109,6 @@ void Supervisor::suspend() {
 
 void Supervisor::stop(int signal) {
   group_.signal(stopping_ ? SIGKILL : signal);
-  // One that has left the group is still ours to end.
-  if (stopping_) {
-    for (const auto& [pid, running] : running_) kill(pid, SIGKILL);
-  }
   stopping_ = true;
   deadline_ = now() + kTimeToObeySignal;
 }

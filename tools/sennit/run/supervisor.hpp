@@ -19,12 +19,15 @@ struct FailurePolicy {
 /// Watches this machine's ranks until all have ended, and passes signals on to them.
 class Supervisor {
  public:
+  using OnEnd = std::function<void(int rank, bool succeeded)>;
+
   /// Make it before starting any thread, which would take the signals instead.
   explicit Supervisor(const FailurePolicy& policy);
 
   void start(int rank, ProcessSpec spec);
-  /// The exit status for the job: that of the first failure, or 0. It calls `on_exit` when ranks have ended.
-  int wait(const std::function<void()>& on_exit);
+  /// The exit status for the job: that of the first failure, or 0. It calls `on_exit` when processes have exited, and
+  /// `on_end` for each rank that is not restarted.
+  int wait(const std::function<void()>& on_exit, const OnEnd& on_end);
   /// Whether a rank has failed or been ended, also if it was restarted.
   bool saw_failure() const { return saw_failure_; }
   /// Waits, unless a signal comes. After one that has stopped the job, it waits for less.
@@ -39,7 +42,8 @@ class Supervisor {
 
   void launch(Running running);
   bool try_to_restart(const Running& running);
-  void ended(Running running, int wait_status);
+  /// Returns whether the rank was restarted.
+  bool restart_or_end(Running running, int wait_status);
   void suspend();
   void stop(int signal);
   std::optional<int> next_signal() const;

@@ -1,0 +1,28 @@
+// Tells the bootstrap server of ranks that will not be restarted. It then takes no newcomer for their restart, such as
+// the next job of a script, and does not keep the others waiting for one that never arrived.
+#pragma once
+
+#include "job/bootstrap/mailbox.hpp"
+
+namespace sennit::bootstrap {
+
+class Departures {
+ public:
+  Departures(const Settings& settings, const Address& root);
+  /// Waits briefly for the server to take the reports. It may well be gone.
+  ~Departures();
+
+  /// Does not wait. `job` is 0 for a rank that never joined.
+  void report(const Member& member, JobId job, const JobName& name);
+
+ private:
+  Fabric fabric_;
+  Domain domain_{fabric_};
+  Mailbox mailbox_{domain_, Address{fabric_.default_address().ip}};
+  const Address root_;
+};
+
+/// For a rank that has no launcher of ours: makes the report if this process exits with status 0.
+void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job);
+
+}  // namespace sennit::bootstrap

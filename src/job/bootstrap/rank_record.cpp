@@ -1,0 +1,70 @@
+#include "job/bootstrap/rank_record.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <sstream>
+
+namespace sennit::bootstrap {
+namespace {
+
+constexpr int kFirstFreeDescriptor = 3;  // The launcher may have been started without a standard error.
+
+struct Page {
+  Address root;
+  std::uint16_t size = 0;
+  std::array<std::byte, 4076> referral{};
+};
+static_assert(sizeof(Page) == 4096);
+
+/// Tells the file from any other that may have its descriptor's number in a rank.
+std::string identity_of(int descriptor) {
+  struct stat status{};
+  return fstat(descriptor, &status) == 0 ? fmt::format("{}:{}", status.st_dev, status.st_ino) : "";
+}
+
+}  // namespace
+
+FileDescriptor RankRecord::make_file() {
+  const FileDescriptor file = own_or_throw(memfd_create("sennit-ranks", MFD_CLOEXEC), "make the ranks' records");
+  return own_or_throw(fcntl(file.get(), F_DUPFD, kFirstFreeDescriptor), "make the ranks' records");
+}
+
+std::string RankRecord::location(const FileDescriptor& file, int index) {
+  return fmt::format("{} {} {}", file.get(), identity_of(file.get()), index);
+}
+
+RankRecord::RankRecord(const std::string& location) {
+  int descriptor = -1;
+  std::string identity;
+  unsigned index = 0;
+  if (!(std::istringstream(location) >> descriptor >> identity >> index) || identity != identity_of(descriptor)) return;
+  offset_ = static_cast<off_t>(index * sizeof(Page));
+  rlimit limit{};  // Writing beyond it would raise a signal.
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < offset_ + sizeof(Page)) return;
+  file_ = FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, kFirstFreeDescriptor));
+}
+
+std::optional<RankRecord::Contents> RankRecord::read() const {
+  Page page;
+  if (pread(file_.get(), &page, sizeof page, offset_) != sizeof page || page.size > page.referral.size())
+    return std::nullopt;
+  const std::optional<Answer> answer = decode_answer({page.referral.data(), page.size});
+  const auto* referral = answer ? std::get_if<Rejoined>(&*answer) : nullptr;
+  if (referral == nullptr) return std::nullopt;
+  return Contents{page.root, *referral};
+}
+
+void RankRecord::write(const Contents& contents) {
+  const Message referral = encode(contents.referral);
+  Page page{contents.root, static_cast<std::uint16_t>(referral.size())};
+  if (!file_ || referral.size() > page.referral.size()) return;
+  std::ranges::copy(referral, page.referral.begin());
+  if (pwrite(file_.get(), &page, sizeof page, offset_) < 0) return;  // A restart then asks the contact points.
+}
+
+}  // namespace sennit::bootstrap

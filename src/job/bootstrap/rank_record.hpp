@@ -1,0 +1,38 @@
+// What a rank leaves for the process that restarts it: which job it was in, and where that can be found. With it, a
+// restart needs no name server, bootstrap server or contact point, and cannot take another job for its own.
+//
+// `sennit run` keeps the records of its ranks, a page for each, in a file in memory that they inherit. A rank that has
+// not inherited it, or that has another launcher, does without.
+#pragma once
+
+#include <string>
+
+#include "base/file_descriptor.hpp"
+#include "job/bootstrap/messages.hpp"
+
+namespace sennit::bootstrap {
+
+class RankRecord {
+ public:
+  struct Contents {
+    Address root;
+    Rejoined referral;  ///< It has members only in a job that survives failures.
+  };
+
+  /// For a launcher: makes the file, which the programs that it starts inherit. Throws `Error`.
+  static FileDescriptor make_file();
+  /// The text that leads the launcher's rank with this index to its record.
+  static std::string location(const FileDescriptor& file, int index);
+
+  explicit RankRecord(const std::string& location);
+
+  std::optional<Contents> read() const;
+  /// A process that is killed has written all or nothing.
+  void write(const Contents& contents);
+
+ private:
+  FileDescriptor file_;
+  off_t offset_ = 0;
+};
+
+}  // namespace sennit::bootstrap
