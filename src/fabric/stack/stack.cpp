@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/library_epoch.hpp"
 #include "base/naming.hpp"
 #include "base/uncancelable.hpp"
 #include "paths/machine_notes.hpp"
@@ -61,7 +62,9 @@ void Stack::count_drops() {
 
 std::string Stack::name_of(PeerIndex peer) const {
   if (peer == messaging::kAnySource) return sennit::name_of(kAnyPeer, {});
-  return sennit::name_of(peers_->number_of(peer), peers_->table().address_of(peer));
+  // The library's own endpoints number their peers as they meet them, which a reader would take for ranks.
+  const Peer number = port_.epoch() == kLibraryEpoch ? kUnlistedPeer : peers_->number_of(peer);
+  return sennit::name_of(number, peers_->table().address_of(peer));
 }
 
 void Stack::open_shm() {

@@ -24,7 +24,8 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       local_{mailbox.address().ip, root_.port},
       slots_(options.slots),
       own_name_(options.name),
-      record_(options.record) {
+      record_(options.record),
+      root_machine_(is_this_machine(root_) ? local_.ip : root_.ip) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   if (const auto last = record_.read()) follow(last->referral);
   if (!is_this_machine(root_))
@@ -49,10 +50,12 @@ bool ContactPoints::follow(const Rejoined& referral) {
   const auto fits = [this](const Member& member) { return member.fits(slots_); };
   if (referral.members.empty() || !std::ranges::all_of(referral.members, fits)) return false;
   if (membership_.standing() != Membership::Standing::candidate || (job_ != 0 && referral.job != job_)) return false;
+  if (referral.epoch < referred_view_) return false;
   std::vector<membership::Member> members;
   for (const Member& member : referral.members) members.push_back(to_member(member.rank, member.rank_address));
   membership_.introduce_to(std::move(members), referral.job);
   job_ = referral.job;
+  referred_view_ = referral.epoch;
   job_name_ = referral.name;
   return true;
 }

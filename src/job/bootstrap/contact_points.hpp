@@ -52,7 +52,8 @@ class ContactPoints {
   const std::optional<Refusal>& refusal() const { return refusal_; }
 
  private:
-  /// Introduces a replacement to these members. Returns false if they are of another job.
+  /// Introduces a replacement to these members. Returns false if they are of another job, or older than those that it
+  /// has.
   bool follow(const Rejoined& referral);
   void enter_view();
   void try_to_open();
@@ -72,9 +73,10 @@ class ContactPoints {
   const JobName own_name_;
   RankRecord& record_;
   JobName job_name_;
-  JobId job_ = 0;  ///< The job that this replacement is looking for, once it knows.
+  JobId job_ = 0;                    ///< The job that this replacement is looking for, once it knows.
+  std::uint32_t referred_view_ = 0;  ///< The number of the latest view that it has been referred to members of.
   /// The IP address of the ranks on the root's machine, who may use another network than the root.
-  decltype(Address::ip) root_machine_ = root_.ip;
+  decltype(Address::ip) root_machine_;
   std::optional<BootstrapServer> server_;
   std::multiset<Address> busy_;  ///< The contact points to which a request of ours is on its way.
   std::optional<std::uint32_t> announced_view_;

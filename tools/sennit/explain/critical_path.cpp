@@ -73,12 +73,15 @@ const TracedOperation* last_ended(const TracedProcess& process, Micros by) {
 }  // namespace
 
 std::vector<Hop> find_critical_path(const JobTrace& trace) {
-  const TracedOperation* operation = nullptr;
+  // It ends in a rank, if there are any, and not in a launcher that reports their end.
+  const auto lateness = [](const TracedProcess& process) {
+    return std::pair(!process.numbers.empty(), process.operations.back().end);
+  };
+  const TracedProcess* last = nullptr;
   for (const TracedProcess& process : trace.processes) {
-    if (!process.operations.empty() && (operation == nullptr || process.operations.back().end > operation->end)) {
-      operation = &process.operations.back();
-    }
+    if (!process.operations.empty() && (last == nullptr || lateness(process) > lateness(*last))) last = &process;
   }
+  const TracedOperation* operation = last != nullptr ? &last->operations.back() : nullptr;
   std::vector<Hop> path;
   // What is left of the clocks' errors could lead the path round in a circle.
   for (std::unordered_set<const TracedOperation*> visited; operation != nullptr;) {
