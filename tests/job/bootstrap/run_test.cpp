@@ -182,6 +182,22 @@ TEST_P(Signalled, TheLauncherLeavesNothingRunning) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST_P(Signalled, TheLauncherLeavesNothingRunningThatHasLeftItsProcessGroup) {
+  const ShellResult result = job_script(fmt::format(R"script(
+    mkfifo $dir/pipe
+    set -m
+    sennit run -n 3 -- sh -c 'trap "" INT TERM; nap="echo up; exec sleep 100"; case $SENNIT_JOB_RANK in
+      0) exec env -i timeout 1h sh -c "$nap";;
+      1) env -i setsid sh -c "$nap" & wait;;
+      2) (setsid sh -c "$nap" &); sleep 100;; esac' >$dir/pipe & launcher=$!
+    exec 3<$dir/pipe
+    read -u 3; read -u 3; read -u 3
+    kill -{} $launcher
+    timeout 60 cat <&3)script",
+                                                    GetParam()));
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 INSTANTIATE_TEST_SUITE_P(Run, Signalled, testing::Values("INT", "TERM", "KILL"),
                          [](const auto& info) { return info.param; });
 

@@ -1,0 +1,83 @@
+// Jobs that share a key, a port and machines, and must not be taken for each other.
+#include "job/bootstrap/mailbox.hpp"
+#include "support/jobs.hpp"
+#include "support/netlab.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+TEST(OtherJobs, NoMessageOfJoiningReachesAnApplicationsEndpoint) {
+  for (const char* providers : {"udp", "shm"}) {
+    Settings settings;
+    settings.key = "a key";
+    settings.providers = providers;
+    settings.peer_timeout = 1s;
+    Fabric fabric(settings);
+    Domain domain(fabric);
+    AddressVector peers(domain);
+    CompletionQueue queue(domain);
+    std::array<std::byte, 100> buffer{};
+    Endpoint application(domain, peers, queue);
+    application.receive(kAnyPeer, 0, buffer, {.ignore = ~Tag{0}}).check();
+    bootstrap::Mailbox mailbox(domain, Address{application.address().ip});
+    mailbox.send(application.address(), bootstrap::kRequestTag, bootstrap::encode(bootstrap::Request{}));
+    EXPECT_FALSE(mailbox.next(kNever)->status.ok());
+    EXPECT_FALSE(queue.next(0s));
+  }
+}
+
+// The first job's rank 0 stays until the second job's rank 1 has met its server.
+TEST(OtherJobs, AScriptMayRunOneProgramTwiceUnderTorchrunVariables) {
+  const ShellResult result = job_script(R"(
+    export WORLD_SIZE=2 MASTER_ADDR=$host
+    (export RANK=0; LINGER_UNTIL=$dir/go joining_rank && joining_rank) & started
+    (export RANK=1; joining_rank && joining_rank 2>$dir/said) & started
+    for _ in {1..600}; do grep -qs 'another job\|error' $dir/said && break; sleep 0.05; done
+    touch $dir/go; cat $dir/said; wait_all)");
+  EXPECT_EQ(result.status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("so far for another job to end"));
+  EXPECT_EQ(occurrences(result, "ok "), 4) << result;
+}
+
+constexpr const char* kLab = R"script(
+  touch $dir/log
+  launch() { $lab on $1 timeout 100 sennit run -n 6 --nodes 3 --node-rank "${@:2}" >>$dir/log 2>&1 & }
+  await() { until (($(grep -c "$1" $dir/log) >= ${2:-1})); do sleep 0.05; done; }
+)script";
+
+TEST(OtherJobs, AJobThatAwaitsReplacementsForAMachineDoesNotTakeTheRanksOfAnotherThatStartsThere) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  const Netlab lab(5);
+  const ShellResult result = job_script(lab.preamble() + kLab + R"(
+    for node in 0 1 2; do VICTIMS='0 1' launch $node $node --root h0:7000 -- surviving_rank; ((node)) || first=$!; done
+    wait $first
+    node=0
+    for host in 0 3 4; do SURVIVE=1 launch $host $((node++)) --root h0:7000 -- joining_rank; started; done
+    wait_all; cat $dir/log)");
+  expect_all_ok(result, 6);
+  EXPECT_EQ(occurrences(result, "lost ["), 0) << result;
+}
+
+TEST(Restart, NeedsNeitherTheRootNorTheContactPointOfItsMachine) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  if (shell("command -v nft").status != 0) GTEST_SKIP() << "needs nft";
+  const Netlab lab(3);
+  // Ranks 2 and 3 stop themselves. Whichever has the contact point stays so, until the other has been replaced.
+  const ShellResult result = job_script(lab.preamble() + kLab + R"script(
+    export SENNIT_PEER_TIMEOUT=3s WAIT_SECONDS=15 VICTIMS='2 3' SIGNAL=19
+    for node in 0 1 2; do launch $node $node --root h0:7000 --restart 1 -- surviving_rank; done
+    await victim 2
+    holder=$($lab on 1 ss -Hunap 'sport = :7000' | sed 's/.*pid=\([0-9]*\).*/\1/;q')
+    $lab on 0 nft "add table ip wall; add chain ip wall c { type filter hook input priority 0; };
+                   add rule ip wall c udp dport 7000 drop"
+    $lab on 1 kill -KILL $(sed -n 's/^victim //p' $dir/log | grep -vx $holder)
+    await '^ok' 4; for _ in {1..200}; do (($(grep -c '^ok' $dir/log) < 5)) || break; sleep 0.05; done
+    cat $dir/log)script");
+  EXPECT_EQ(occurrences(result, " of 5\n"), 5) << result;
+}
+
+}  // namespace
+}  // namespace sennit::test
