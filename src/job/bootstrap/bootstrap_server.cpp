@@ -13,14 +13,15 @@ constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
 
 BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name)
     : domain_(fabric),
-      mailbox_(domain_, address),
+      mailbox_(std::in_place, domain_, address),
       registry_(job_size, name),
       log_(fabric.settings()),
       thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 
 BootstrapServer::~BootstrapServer() {
   stopping_ = true;
-  mailbox_.interrupt();
+  const std::scoped_lock lock(reopening_);
+  if (mailbox_) mailbox_->interrupt();
 }
 
 void BootstrapServer::serve() try {
@@ -31,19 +32,28 @@ void BootstrapServer::serve() try {
       std::this_thread::sleep_for(kPauseAfterFailure);  // Memory has run out. Whoever got no answer asks again.
     }
   }
+  if (!mailbox_) return;
   send(registry_.abandon());
-  mailbox_.finish_sending(now() + kLastWordsTimeout);
+  mailbox_->finish_sending(now() + kLastWordsTimeout);
 } catch (const std::exception&) {
   return;  // Those who wait will find the server gone.
 }
 
+// An endpoint that has run out of memory closes.
+void BootstrapServer::reopen() {
+  const std::scoped_lock lock(reopening_);
+  receives_ = 0;
+  mailbox_.emplace(domain_, address_);
+}
+
 void BootstrapServer::take_turn() {
-  for (; receives_ < kPostedReceives && !mailbox_.owes_too_much(); ++receives_)
-    mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+  if (!mailbox_ || !mailbox_->endpoint().is_open()) return reopen();
+  for (; receives_ < kPostedReceives && !mailbox_->owes_too_much(); ++receives_)
+    mailbox_->expect(std::nullopt, kRequestTag, Request::kMaxBytes);
   if (const auto seconds = registry_.waiting() ? reminder_.take() : std::nullopt) {
     log_.write(LogLevel::warn, "joining the job: waited {} s so far for {}", *seconds, registry_.missing_ranks());
   }
-  const auto transfer = mailbox_.next(registry_.waiting() ? reminder_.due() : kNever);
+  const auto transfer = mailbox_->next(registry_.waiting() ? reminder_.due() : kNever);
   if (!registry_.waiting()) reminder_ = {};
   if (!transfer || !transfer->received(kRequestTag)) return;
   --receives_;
@@ -53,7 +63,7 @@ void BootstrapServer::take_turn() {
 }
 
 void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {
-  for (const Registry::Reply& reply : replies) mailbox_.answer(reply.to, reply.answer);
+  for (const Registry::Reply& reply : replies) mailbox_->answer(reply.to, reply.answer);
 }
 
 }  // namespace sennit::bootstrap

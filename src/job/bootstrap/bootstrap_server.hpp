@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "base/log.hpp"
@@ -20,18 +21,21 @@ class BootstrapServer {
   BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name = {});
   ~BootstrapServer();
 
-  Address address() const { return mailbox_.address(); }
+  Address address() const { return address_; }
   /// Makes it a contact point of this job, whichever other has announced itself here.
   void belong_to(JobId job) { new_owner_ = job; }
 
  private:
   void serve();
+  void reopen();
   void take_turn();
   void send(const std::vector<Registry::Reply>& replies);
 
   /// The server's own domain. In the application's, its sleeping thread would slow every message down.
   Domain domain_;
-  Mailbox mailbox_;
+  std::mutex reopening_;  ///< Held while the thread replaces the mailbox.
+  std::optional<Mailbox> mailbox_;
+  const Address address_ = mailbox_->address();
   Registry registry_;
   int receives_ = 0;  ///< How many receives for requests are posted, or have yet to be looked at.
   Reminder reminder_;

@@ -38,7 +38,7 @@ void ContactPoints::take(const TransferResult& transfer) {
   const bool lost_local = transfer.sent(kRequestTag) && transfer.peer == local_ && !transfer.status.ok();
   if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_)) try_to_open();
   if (transfer.received(kWatchTag)) return root_failed(transfer.status.code());
-  if (!transfer.received(kAnswerTag) || transfer.status == Errc::closed) return;
+  if (!transfer.received(kAnswerTag) || !mailbox_.endpoint().is_open()) return;
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   const std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer) return;

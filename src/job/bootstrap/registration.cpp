@@ -72,6 +72,8 @@ std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWa
     if (!transfer) {
       still_waiting(wait);
       if (now() >= next_repeat_) repeat();  // Only now that nothing is left to read, as after a pause.
+    } else if (!transfer->status.ok() && !mailbox_.endpoint().is_open()) {
+      transfer->status.check();
     } else if (transfer->message == in_flight_) {
       report_ended(transfer->status);
     } else if (transfer->received(kAnswerTag)) {
