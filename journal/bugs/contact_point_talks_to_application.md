@@ -10,3 +10,6 @@ Under mpirun a contact point's port was one that an application's endpoint had o
 
 **Cost.** One more endpoint while a rank joins, whose sessions the collectives do not inherit. Its port makes the table of 8,000 ranks 133 KB and not 117, and `Messages.TheAddressTableOfTheLargeJobIsSmall` has the new limit.
 A machine on which the port is taken still has no contact point.
+
+These endpoints' peer numbers no longer appear in logs and traces, where `sennit explain` took them for ranks. `Explain.NamesTheRankThatCrashedInARealJob` had passed by that mistake: its "rank 0"
+was the launcher. It now delays the replacement, so that a survivor does find the crash, and expects the same.

@@ -93,8 +93,10 @@ TEST_F(Explain, FollowsARealJobThroughItsSteps) {
 }
 
 TEST_F(Explain, NamesTheRankThatCrashedInARealJob) {
-  const ShellResult night = shell(
-      fmt::format("SENNIT_TRACE={} sennit run -n 3 --restart 1 -- sennit night --survive --crash 2 --steps 20", path_));
+  // A prompt replacement would tell the survivors of the crash before they have found it themselves.
+  const ShellResult night = shell(fmt::format(R"(SENNIT_TRACE={} sennit run -n 3 --restart 1 -- \
+      sh -c 'sleep $((2 * SENNIT_JOB_RESTARTS)); exec sennit night --survive --crash 2 --steps 20')",
+                                              path_));
   ASSERT_EQ(night.status, 0) << night;
   EXPECT_THAT(explain(), ContainsRegex("rank [01] gave up [^\n]*: peer_exited"));
 }

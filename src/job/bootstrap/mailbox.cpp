@@ -65,6 +65,7 @@ std::optional<TransferResult> Mailbox::next(Time deadline) {
     if (!completion) return std::nullopt;
     complete(*completion);
     post_waiting();
+    if (ended_.empty() && !endpoint_.is_open()) return std::nullopt;  // The queue had no memory for the results.
   }
 }
 

@@ -69,11 +69,10 @@ std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWa
     report();
     const Time next_look = relay_ || now() < retry_at_ ? now() + kRelayPeriod : wait.next_check();
     const auto transfer = mailbox_.next(std::min({deadline, next_look, next_repeat_}));
+    if (!mailbox_.endpoint().is_open()) throw Error(Errc::out_of_resources, "cannot join the job: memory has run out");
     if (!transfer) {
       still_waiting(wait);
       if (now() >= next_repeat_) repeat();  // Only now that nothing is left to read, as after a pause.
-    } else if (!transfer->status.ok() && !mailbox_.endpoint().is_open()) {
-      transfer->status.check();
     } else if (transfer->message == in_flight_) {
       report_ended(transfer->status);
     } else if (transfer->received(kAnswerTag)) {
