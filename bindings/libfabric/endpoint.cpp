@@ -106,8 +106,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
 
 Endpoint::~Endpoint() {
   if (!enabled_ || !OpenEndpoints::of_process().remove(*this)) return;
-  // MPI lets a rank finalize while a send whose request it has freed is pending.
-  native_.hand_over(domain_->serves_mpi() ? sennit::Sends::all : sennit::Sends::copied);
+  hand_over(kForever);
   finish(kLinger);
 }
 
@@ -115,8 +114,8 @@ void Endpoint::finish(Duration linger) {
   if (finished_.test_and_set()) return;
   const Address address = native_.address();
   const Time deadline = std::chrono::steady_clock::now() + linger;
-  if (!native_.hand_over(sennit::Sends::copied, linger))
-    show_once("this process exits with injected messages that their receivers have not taken; fi_close would wait");
+  if (!hand_over(linger))
+    show_once("this process exits with messages that their receivers have not taken, and they are lost");
   native_.close(deadline - std::chrono::steady_clock::now());
   if (is_on(kReport)) print_report(address, native_.statistics());
   for (const Side* side : {&transmit_, &receive_}) {

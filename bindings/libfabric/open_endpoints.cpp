@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <future>
 #include <thread>
 
@@ -18,6 +19,10 @@ constexpr Duration kTimeToCleanUp = std::chrono::seconds(1);
 OpenEndpoints& OpenEndpoints::of_process() {
   static auto* const list = new OpenEndpoints;  // Never destroyed: it is needed after the destructors have run.
   return *list;
+}
+
+OpenEndpoints::OpenEndpoints() {
+  on_exit([](int status, void* list) { static_cast<OpenEndpoints*>(list)->exits_well_ = status == 0; }, this);
 }
 
 void OpenEndpoints::add(Endpoint& endpoint) {
@@ -37,7 +42,7 @@ bool OpenEndpoints::remove(Endpoint& endpoint) {
 }
 
 // A signal handler may have called `exit` while this thread held a domain's lock. So another thread does the work, and
-// we do not wait for it beyond its time.
+// we do not wait for it beyond its time, unless it has had the locks and waits for a live receiver.
 void OpenEndpoints::at_exit() {
   if (of_process().count_ == 0) return;
   try {
@@ -45,13 +50,28 @@ void OpenEndpoints::at_exit() {
     const std::future<void> done = work.get_future();
     std::thread(std::move(work)).detach();
     done.wait_for(Endpoint::kLinger + kTimeToCleanUp);
+    if (of_process().waits_for_receivers_) done.wait();
   } catch (...) {
     refuse_for_exception();
   }
 }
 
+// A process that has failed does not wait like this: its peers may be waiting for it to end. Nor does a rank that has
+// left out MPI_Finalize.
+void OpenEndpoints::wait_for_receivers() {
+  const auto hand_over = [this](Duration timeout) {
+    for (const Entry& entry : entries_) {
+      if (entry.opener == getpid() && !entry.endpoint->serves_mpi()) entry.endpoint->hand_over(timeout);
+    }
+  };
+  hand_over(Duration::zero());
+  waits_for_receivers_ = true;
+  hand_over(kForever);
+}
+
 void OpenEndpoints::finish_all() {
   const std::lock_guard lock(mutex_);
+  if (exits_well_) wait_for_receivers();
   const Time deadline = std::chrono::steady_clock::now() + Endpoint::kLinger;
   for (const Entry& entry : entries_) {
     const Duration left = deadline - std::chrono::steady_clock::now();

@@ -28,11 +28,15 @@ class OpenEndpoints {
     pid_t opener;  ///< A forked child inherits the list, and must leave its parent's sessions alone.
   };
 
+  OpenEndpoints();
+  void wait_for_receivers();
   void finish_all();
 
   std::mutex mutex_;
   std::vector<Entry> entries_;
-  std::atomic<std::size_t> count_ = 0;  ///< Of `entries_`, for reading without the lock.
+  std::atomic<std::size_t> count_ = 0;    ///< Of `entries_`, for reading without the lock.
+  std::atomic<bool> exits_well_ = false;  ///< Whether `exit` was called with status 0.
+  std::atomic<bool> waits_for_receivers_ = false;
 };
 
 }  // namespace sennit::plugin

@@ -6,7 +6,7 @@ A message whose send had succeeded was dropped when its sender closed, if its he
 
 **Fix.** A closing sender asks its receivers to *adopt* its quiet messages (injects, buffered and `quiet` sends). One that is there whole then outlives the session, within the usual budgets. The receiver
 says which, so the sender knows. `fi_close` waits, for as long as the peer lives, for those that it has no room for. A dropped message ahead of an adopted one fails its receive, so no gap is silent.
-An exit without `fi_close` and the native `close` keep their 10 s, and report what is left.
+So does an exit with status 0. A failing exit and the native `close` keep their 10 s, and report what is left.
 
 Lingering alone was rejected: a receiver may wait for the sender to exit. Keeping messages without telling the sender was rejected: it could not know when to leave, and a lost FIN would lose them.
 

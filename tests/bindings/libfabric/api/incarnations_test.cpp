@@ -186,6 +186,30 @@ TEST_P(Incarnations, ClosingWaitsForAsLongAsALiveReceiverHasNoRoom) {
   }
 }
 
+TEST_P(Incarnations, ASuccessfulExitWaitsForAsLongAsALiveReceiverHasNoRoom) {
+  static constexpr int kCount = 500;
+  using Message = std::array<int, 4000>;
+  OtherProcess other([](const Client& client) {
+    sockaddr_in asker{};
+    must(fi_recv(client.ep(), &asker, sizeof(asker), nullptr, FI_ADDR_UNSPEC, nullptr));
+    client.next();
+    const fi_addr_t peer = client.insert(asker);
+    for (Message message{}; message[0] < kCount; ++message[0])
+      must(fi_tinject(client.ep(), message.data(), sizeof(message), peer, 1));
+  });
+  const Client client;
+  const sockaddr_in name = client.name();
+  must(fi_inject(client.ep(), &name, sizeof(name), client.insert(other.name())));
+  std::this_thread::sleep_for(12s);
+  for (int i = 0; i < kCount; ++i) {
+    Message message{};
+    must(fi_trecv(client.ep(), message.data(), sizeof(message), nullptr, FI_ADDR_UNSPEC, 1, 0, nullptr));
+    client.next();
+    EXPECT_EQ(message[0], i);
+  }
+  other.join();
+}
+
 TEST_P(Incarnations, AWriteForAnOldIncarnationDoesNotLandInANewOneThatChoseTheSameKey) {
   for (const bool closes : {false, true}) {
     constexpr std::uint64_t kKey = 7;
