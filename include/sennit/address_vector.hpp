@@ -36,6 +36,10 @@ class SENNIT_API AddressVector {
   /// old incarnation is delivered, and what is posted reaches the new one. What was pending with the old one fails. If
   /// there is a session with the address, this waits until whoever is there answers: a round trip, or up to the peer
   /// timeout if nobody does. Nothing fails if the peer has not restarted after all.
+  ///
+  /// The old incarnation may still be running. If this process has met it or was given it by `insert`, all of its
+  /// endpoints refuse it for good, and its operations fail with `written_off`. So use `replace` for a peer that has
+  /// only moved.
   Status restarted(Peer peer, const Address& address);
   /// Frees the peer's number. Operations that are pending go on, and complete with `kUnlistedPeer` as their peer.
   Status remove(Peer peer);

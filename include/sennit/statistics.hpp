@@ -64,6 +64,7 @@ namespace sennit {
   X(dropped_foreign, "hellos without the job's key, or at odds about encryption")                  \
   X(dropped_stale_hello, "hellos that answered no current challenge")                              \
   X(unlisted_turned_away, "handshakes from new addresses beyond SENNIT_UNLISTED_PEERS")            \
+  X(dropped_too_old, "packets that may have been on their way for longer than the peer timeout") \
   X(dropped_no_session, "packets for no open session, as from an old incarnation")                        \
   X(dropped_duplicate, "packets whose data had arrived before")                                    \
   X(dropped_no_room, "packets ahead of a loss for which there was no room")                        \

@@ -38,7 +38,7 @@ enum class Errc : std::uint8_t {
   path_drops_data,   ///< The peer answers small packets, but data never arrives: a black-holed MTU.
   protocol_error,    ///< The peer violated the protocol.
   revoked,           ///< A rank has failed, or has called `Job::revoke`. `Job::recover` begins the next epoch.
-  written_off,       ///< The job has gone on without this process.
+  written_off,       ///< The job has gone on without this process, or has put another in its place.
   timed_out,         ///< A wait ran out of time. The operations it waited for go on.
   closed,            ///< This endpoint is closed, or was inherited through `fork`.
   out_of_resources,  ///< Memory, descriptors or registrations ran out.

@@ -57,7 +57,8 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(protocol_error, "the peer violated the protocol; check that both run the same version");
     SENNIT_CASE(revoked, "a rank of the job has failed, or has given up; call Job::recover to go on");
     SENNIT_CASE(written_off,
-                "the job has gone on without this process, which was paused or cut off; only a new process can rejoin");
+                "the job has gone on without this process, which was paused or cut off, or has replaced it; only a new "
+                "process can rejoin");
     SENNIT_CASE(timed_out, "the wait ran out of time; the operations it waited for go on");
     SENNIT_CASE(closed, "this endpoint is closed, or was inherited through fork");
     SENNIT_CASE(out_of_resources, "memory, descriptors or registrations ran out; check `ulimit -a`");

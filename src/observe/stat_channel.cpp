@@ -8,7 +8,6 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
-#include <sstream>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -26,8 +25,20 @@ constexpr std::string_view kReportName = "sennit-stat:";
 constexpr int kPipeBytes = 4096;  // Pipes count against a limit for each user, by their size.
 constexpr Duration kLeastRest = 10ms;
 constexpr int kRestPerWork = 20;
+// For all the reports of one process together.
+constexpr std::size_t kMostReportBytes = 64 << 20;
 
-std::string contents_of(const fs::path& path) { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
+/// The file is another process's, and may be of any size.
+std::string contents_of(const fs::path& path, std::size_t most_bytes) {
+  std::ifstream file(path);
+  std::string text;
+  for (std::array<char, 1 << 16> piece; file;) {
+    file.read(piece.data(), piece.size());
+    text.append(piece.data(), static_cast<std::size_t>(file.gcount()));
+    if (text.size() > most_bytes) throw Error(Errc::too_large, "the process's report is too large to be Sennit's");
+  }
+  return text;
+}
 
 /// One of another process's descriptors, pinned so that it cannot be swapped, but not yet opened. Opening it would use
 /// our rights, and root must not be led to read or write a file of that process's choosing.
@@ -46,17 +57,17 @@ class PinnedDescriptor {
   FileDescriptor pinned_;
 };
 
-std::string visit(const fs::path& report_link, const fs::path& request_link, Time deadline) {
+std::string visit(const fs::path& report_link, const fs::path& request_link, std::size_t most_bytes, Time deadline) {
   const PinnedDescriptor report(report_link, "/memfd:"), request(request_link, "pipe:");
   const fs::path report_file = report.path(), request_path = request.path();
   // With the reading end too, a process that dies meanwhile sends us no SIGPIPE.
   const FileDescriptor request_pipe =
       own_or_throw(open(request_path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open " + request_path.string());
   const auto serial_of = [](const std::string& text) { return std::strtoull(text.c_str(), nullptr, 10); };
-  const std::uint64_t stale = serial_of(contents_of(report_file));
+  const std::uint64_t stale = serial_of(contents_of(report_file, most_bytes));
   for (; now() < deadline; std::this_thread::sleep_for(kLeastRest)) {
-    const std::string text = contents_of(report_file);
-    if (text.ends_with('\0') && serial_of(text) != stale && text == contents_of(report_file)) {
+    const std::string text = contents_of(report_file, most_bytes);
+    if (text.ends_with('\0') && serial_of(text) != stale && text == contents_of(report_file, most_bytes)) {
       return text.c_str() + text.find('\n') + 1;
     }
     if (write(request_pipe.get(), "?", 1) < 0 && errno != EAGAIN) throw_system_error("ring " + request_path.string());
@@ -95,12 +106,14 @@ std::vector<std::string> query_stat_channels(pid_t process, Duration timeout) {
   const std::string prefix = fmt::format("/memfd:{}", kReportName);
   const Time deadline = deadline_after(now(), timeout);
   std::vector<std::string> reports;
+  std::size_t room = kMostReportBytes;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
     const std::string target = fs::read_symlink(entry, error);
     if (error == std::errc::permission_denied) break;
     if (!target.starts_with(prefix)) continue;
-    reports.push_back(visit(entry, folder / std::to_string(std::stoi(target.substr(prefix.size()))), deadline));
+    reports.push_back(visit(entry, folder / std::to_string(std::stoi(target.substr(prefix.size()))), room, deadline));
+    room -= reports.back().size();
   }
   if (!reports.empty()) return reports;
   if (error == std::errc::permission_denied) {

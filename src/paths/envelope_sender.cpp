@@ -21,7 +21,7 @@ Departure EnvelopeSender::wrap(const Address& peer, const Path& path, Time now, 
           .adapter = first_hop.adapter,
           .flow = first_hop.flow,
           .envelope = sealed_,
-          .mask_key = path.relayed ? &key_ : nullptr};
+          .relay_key = path.relayed ? &key_ : nullptr};
 }
 
 }  // namespace sennit::paths

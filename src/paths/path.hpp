@@ -34,8 +34,8 @@ struct Departure {
   ConstBytes envelope{};
   /// Which of the peer's striped paths the burst takes. It is 0 for the main path, and without striping.
   std::uint8_t lane = 0;
-  /// The key with which each packet's header must be masked, if it is going to a relay. Otherwise null.
-  const wire::EnvelopeKey* mask_key = nullptr;
+  /// The key with which each packet must be bound to its envelope, if it is going to a relay. Otherwise null.
+  const wire::EnvelopeKey* relay_key = nullptr;
 };
 
 /// A hash of an IP address. The processes of a machine share their broken links, their tunnels and their neighbour

@@ -87,11 +87,12 @@ void Paths::announce_adapters(const Address& peer, Time now) {
 }
 
 bool Paths::repeats_last_envelope(ConstBytes bytes) const {
-  return last_opened_ && last_opened_->carries_packet() && bytes.size() >= last_sealed_.size() &&
-         std::ranges::equal(bytes.first(last_sealed_.size()), last_sealed_);
+  // The tag of a `forward` envelope covers its packet, so each must be checked.
+  return last_opened_ && last_opened_->carries_packet() && last_opened_->purpose != Purpose::forward &&
+         bytes.size() >= last_sealed_.size() && std::ranges::equal(bytes.first(last_sealed_.size()), last_sealed_);
 }
 
-const wire::Envelope* Paths::open(ConstBytes bytes) {
+const wire::Envelope* Paths::open(Bytes bytes) {
   if (repeats_last_envelope(bytes)) return &*last_opened_;
   last_opened_ = key_.open(bytes, options_.own());
   if (!last_opened_) return nullptr;
@@ -134,7 +135,6 @@ std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arr
       validation_.take(*envelope, path_back(*envelope, adapter), arrived, now);
       break;
     case Purpose::forward:
-      key_.toggle_mask(bytes);
       relay_.forward(*envelope, bytes, now);
       break;
     case Purpose::adapter_list:

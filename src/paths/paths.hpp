@@ -78,7 +78,7 @@ class Paths {
  private:
   [[gnu::noinline]] Departure choose_departure(const Address& peer, const Turn& turn, Time now);
   Departure depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now);
-  const wire::Envelope* open(ConstBytes bytes);
+  const wire::Envelope* open(Bytes bytes);
   /// The path by which an answer to this envelope, which came to `adapter`, goes back.
   Path path_back(const wire::Envelope& envelope, std::uint8_t adapter) const;
   /// When an envelope was last sealed or opened, or a route used.

@@ -39,18 +39,17 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
   if (!may_send_to(destination, now)) return;
   run(now);
   if (envelope.step == wire::Envelope::Step::search && !admits_search(destination, now)) return;
-  const ConstBytes sealed = bytes.first(wire::Envelope::kBytes);
-  if (!std::ranges::equal(sealed, last_in_)) {
+  if (envelope != last_in_) {
     wire::Envelope onward = envelope;
     onward.purpose = wire::Envelope::Purpose::relayed;
     onward.via = options_.own();
-    std::ranges::copy(sealed, last_in_.begin());
+    last_in_ = envelope;
     last_out_ = key_.seal(onward, destination);
   }
   Path path = peers_.direct_path_to(destination, now);
   // We may have learnt the destination's other adapters from an earlier incarnation than this packet is for.
   if (path.next_hop != destination) path = {.next_hop = destination};
-  client_.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
+  client_.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(wire::Envelope::kBytes));
   ++statistics_.packets_relayed;
   if (envelope.step != wire::Envelope::Step::search) needed_until_ = std::min(now + kNeededAfterForwarding, leave_by_);
 }

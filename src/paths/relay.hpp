@@ -51,7 +51,8 @@ class Relay {
   Time leave_by_ = kNever;
   bool closing_ = false;
   // The packets of a burst all have the same envelope, so it is sealed again only once.
-  wire::Envelope::Sealed last_in_{}, last_out_{};
+  wire::Envelope last_in_;
+  wire::Envelope::Sealed last_out_{};
 };
 
 }  // namespace sennit::paths

@@ -21,8 +21,14 @@ struct Options {
   /// This endpoint's incarnation: random and not 0. It must never be used twice with one address and key, since all
   /// nonces follow from the three.
   std::uint64_t incarnation = 0;
+  /// A time by which no other process can have known `incarnation` yet. The age of introductions is reckoned from it.
+  Time born{};
   /// Returns the incarnation that the application has given for a peer, or 0 if it has given none.
   std::function<std::uint64_t(PeerIndex)> named_incarnation = [](PeerIndex) { return std::uint64_t{0}; };
+  /// Returns a time by which the application had given all that `named_incarnation` returns.
+  std::function<Time()> named_by = [] { return Time{}; };
+  /// Returns whether an incarnation has been replaced. It is then refused, and told so.
+  std::function<bool(std::uint64_t)> is_replaced = [](std::uint64_t) { return false; };
   /// Whether every peer is known to have been running, so that a vacant address means an exit and not a late start.
   bool peers_have_started = false;
   /// The number of the job's epoch, which each recovery raises. `job_key` must be the key of that epoch.

@@ -41,7 +41,6 @@ void PacketProtection::seal(PacketBuilder& packet_builder, SendStream& stream, w
   packet_builder.extend(wire::Cipher::kTrailerBytes);
   const wire::KeyName key{session.nonce, session.peer_nonce, incarnation_, session.peer_incarnation};
   cipher_->encrypt(key, numbers.next_sent++, packet_builder.end_plain_packet(), body);
-  packet_builder.mask_header();
 }
 
 bool PacketProtection::unseal(Bytes& packet, const Session& session, Numbers& numbers) {

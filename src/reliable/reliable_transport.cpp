@@ -108,6 +108,10 @@ class ReliableTransport final : public Transport {
     return std::max<std::size_t>(close_.lingering_peers(), paths_.lingers() ? 1 : 0);
   }
 
+  Acquaintance acquaintance_at(PeerIndex peer) const override {
+    const Session* session = sessions_.find(peer);
+    return session != nullptr ? Acquaintance{session->peer_incarnation, session->usable()} : Acquaintance{};
+  }
   std::uint64_t incarnation() const override { return sessions_.incarnation(); }
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const override {
     return exit_proofs_.last_words_of(peer, now);
@@ -264,7 +268,7 @@ class ReliableTransport final : public Transport {
                             network_,    statistics_, tracer_};
 
   // The life of a session.
-  Teardown teardown_{client_, sessions_,  active_sessions_, transmitter_, records_, liveness_.contract(),
+  Teardown teardown_{client_, sessions_,  active_sessions_, transmitter_, hellos_, records_, liveness_.contract(),
                      paths_,  statistics_};
   Handshake handshake_{options_,  client_,  peers_,  sessions_, active_sessions_, hellos_,    teardown_,
                        liveness_, network_, jitter_, paths_,    ready_list_,      statistics_};

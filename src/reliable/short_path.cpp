@@ -86,6 +86,7 @@ bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
                          liveness_.contract().advertised_gap());
   out.stream.copy_last(range.size(), to + wire::WholeTurn::kBytes);
   packet_builder_.end_packet();
+  packet_builder_.bind_to_envelope();
 
   active.note_packet(now);
   active.in.expect(false, out.rtt().pto(), now);

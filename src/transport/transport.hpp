@@ -176,12 +176,19 @@ struct PathState {
   std::size_t adapter_pairs = 1, adapter_pairs_up = 1;
 };
 
+/// Whom a transport has last met at an address.
+struct Acquaintance {
+  std::uint64_t incarnation = 0;  ///< As in `Endpoint::incarnation`, or 0 if there has been no session.
+  bool in_session = false;
+};
+
 class Transport : public TransportNotes {
  public:
   /// Whether `watch` would change nothing, so that the transport need not be run for it.
   virtual bool watching(PeerIndex /*peer*/) const { return false; }
   /// How much of its deadline a watched peer has used up. See `Endpoint::silence_of`.
   virtual Duration silence_of(PeerIndex /*peer*/, Time /*now*/) { return {}; }
+  virtual Acquaintance acquaintance_at(PeerIndex /*peer*/) const { return {}; }
 
   // Work. Each call does a bounded slice. Repeat with a fresh time for as long as it returns true.
 

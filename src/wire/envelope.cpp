@@ -22,7 +22,9 @@ std::optional<Address> claimed_source(ConstBytes bytes) {
 }
 
 EnvelopeKey::EnvelopeKey(const Secret& job_key)
-    : hash_(hash_for("sennit path 1", job_key)), mask_hash_(hash_for("sennit path mask 1", job_key)) {}
+    : hash_(hash_for("sennit path 1", job_key)),
+      mask_hash_(hash_for("sennit path mask 1", job_key)),
+      relay_key_(job_key.sign("sennit relay key 1", {})) {}
 
 // A chain of keyed hashes, one for each word. It begins with the length, so no message is the prefix of another.
 std::uint64_t EnvelopeKey::tag_of(ConstBytes sealed, const Address& receiver, ConstBytes body) const {
@@ -54,7 +56,7 @@ Envelope::Sealed EnvelopeKey::seal(const Envelope& envelope, const Address& rece
   return sealed;
 }
 
-std::optional<Envelope> EnvelopeKey::open(ConstBytes bytes, const Address& receiver) const {
+std::optional<Envelope> EnvelopeKey::open(Bytes bytes, const Address& receiver) const {
   if (bytes.size() < Envelope::kBytes) return std::nullopt;
   const ConstBytes sealed = bytes.first(Envelope::kBytes);
   if (!checksum_holds(sealed)) return std::nullopt;
@@ -72,21 +74,34 @@ std::optional<Envelope> EnvelopeKey::open(ConstBytes bytes, const Address& recei
   envelope.echo = reader.get<kTimestampBytes>();
   if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::search) return std::nullopt;
 
+  if (envelope.purpose == Envelope::Purpose::forward) {
+    toggle_mask(bytes);
+    const std::uint64_t tag = tag_with_packet(tag_of(sealed, receiver, {}), bytes.subspan(Envelope::kBytes));
+    return tag == id_of(sealed) ? std::optional(envelope) : std::nullopt;
+  }
   const ConstBytes body = envelope.carries_packet() ? ConstBytes{} : bytes.subspan(Envelope::kBytes);
   if (body.size() > Envelope::kMostBodyBytes) return std::nullopt;
   return tag_of(sealed, receiver, body) == id_of(sealed) ? std::optional(envelope) : std::nullopt;
 }
 
-// The mask depends on the envelope and on the packet's kind and offset. So a hello, whose nonce is no secret, does not
-// give away the mask of a data packet, and a masked id is of no use at another offset.
+std::uint64_t EnvelopeKey::tag_with_packet(std::uint64_t envelope_tag, ConstBytes packet) const {
+  return relay_key_.derive("", {bytes_of(envelope_tag), packet});
+}
+
+void EnvelopeKey::bind_packet(Bytes envelope_and_packet) const {
+  const Bytes sealed = envelope_and_packet.first(Envelope::kBytes);
+  store(&sealed[kChecksumBytes], tag_with_packet(id_of(sealed), envelope_and_packet.subspan(Envelope::kBytes)));
+  add_checksum(sealed);
+  toggle_mask(envelope_and_packet);
+}
+
+// The mask follows from the tag, as the IV does in SIV (RFC 5297). So only two identical packets share one.
 void EnvelopeKey::toggle_mask(Bytes envelope_and_packet) const {
   const Bytes packet = envelope_and_packet.subspan(Envelope::kBytes);
   if (packet.size() < kPrefixBytes) return;
-  std::uint64_t sample = 0;
-  std::memcpy(&sample, &packet[kSignedFrom], std::min(packet.size() - kSignedFrom, sizeof sample));
   const std::uint64_t tag = id_of(envelope_and_packet);
-  store(packet.data(), load<std::uint32_t>(packet.data()) ^ static_cast<std::uint32_t>(mask_hash_(~tag, sample)));
-  store(&packet[kChecksumBytes], id_of(packet) ^ mask_hash_(tag, sample));
+  store(packet.data(), load<std::uint32_t>(packet.data()) ^ static_cast<std::uint32_t>(mask_hash_(tag, 0)));
+  store(&packet[kChecksumBytes], id_of(packet) ^ mask_hash_(tag, 1));
 }
 
 }  // namespace sennit::wire

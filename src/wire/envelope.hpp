@@ -1,6 +1,6 @@
-// The header of the paths layer. It goes in front of an ordinary packet, which it neither reads nor covers, or in front
-// of a few bytes of its own. Every envelope says how an answer can take the same path back, so neither a relay nor the
-// receiver needs to remember anything. docs/internals/protocol.md draws the layout.
+// The header of the paths layer. It goes in front of an ordinary packet, which it covers only on the way to a relay, or
+// in front of a few bytes of its own. Every envelope says how an answer can take the same path back, so neither a relay
+// nor the receiver needs to remember anything. docs/internals/protocol.md draws the layout.
 #pragma once
 
 #include <array>
@@ -51,6 +51,7 @@ struct Envelope {
   /// Whether padding of `kMostBodyBytes` follows in place of a packet, so that the step shows that data can pass.
   static bool is_padded(Step step) { return step == Step::challenge || step == Step::search || step == Step::response; }
 
+  bool operator==(const Envelope&) const = default;
   bool carries_packet() const { return purpose <= Purpose::relayed; }
 };
 
@@ -71,17 +72,21 @@ class EnvelopeKey {
 
   /// Encodes and signs an envelope for one receiver. `body` is what will follow it, unless that is a packet.
   Envelope::Sealed seal(const Envelope& envelope, const Address& receiver, ConstBytes body = {}) const;
-  /// Decodes the envelope that the bytes begin with. Returns nothing unless it was sealed for this receiver.
-  std::optional<Envelope> open(ConstBytes bytes, const Address& receiver) const;
-  /// Masks or unmasks the checksum and the id of the packet that follows a `forward` envelope, after QUIC's header
-  /// protection (RFC 9001, section 5.4). Whoever takes the port of a relay that has exited is sent packets of sessions
-  /// that live on, and could speak in them if it learnt their ids. The packet's header is enough to pass.
-  void toggle_mask(Bytes envelope_and_packet) const;
+  /// Finishes a `forward` envelope, which no relay takes without this. Its tag becomes an HMAC that covers the whole
+  /// packet too, and the packet's checksum and id are masked. Whoever takes the port of a relay that has exited is sent
+  /// packets of sessions that live on, and must neither learn their ids nor get altered copies relayed later.
+  void bind_packet(Bytes envelope_and_packet) const;
+  /// Decodes the envelope that the bytes begin with. Returns nothing unless it was sealed for this receiver. The packet
+  /// behind a `forward` envelope is checked too, and unmasked in place.
+  std::optional<Envelope> open(Bytes bytes, const Address& receiver) const;
 
  private:
   std::uint64_t tag_of(ConstBytes sealed, const Address& receiver, ConstBytes body) const;
+  std::uint64_t tag_with_packet(std::uint64_t envelope_tag, ConstBytes packet) const;
+  void toggle_mask(Bytes envelope_and_packet) const;
 
   SipHash hash_, mask_hash_;
+  Secret relay_key_;
 };
 
 }  // namespace sennit::wire

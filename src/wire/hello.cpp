@@ -30,8 +30,9 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
   std::vector<std::byte> packet(hello.padded ? (in_envelope ? kPaddedInEnvelope : Hello::kPaddedBytes) : Hello::kBytes);
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
-      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.nothing_taken ? kNothingTaken : 0) |
-              (hello.padded ? kPadded : 0) | (hello.introduction ? kIntroduction : 0))
+      .put<1>(unsigned(hello.dismissal ? Kind::dismissal : Kind::hello) | (hello.encrypted ? kEncrypted : 0) |
+              (hello.nothing_taken ? kNothingTaken : 0) | (hello.padded ? kPadded : 0) |
+              (hello.introduction ? kIntroduction : 0))
       .put<8>(hello.echo)
       .put<8>(hello.next_nonce)
       .put<8>(hello.incarnation)
@@ -57,6 +58,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   Hello hello;
   hello.nonce = reader.get<8>();
   const auto flags = reader.get<1>();
+  hello.dismissal = kind_of(packet) == Kind::dismissal;
   hello.encrypted = (flags & kEncrypted) != 0;
   hello.nothing_taken = (flags & kNothingTaken) != 0;
   hello.introduction = (flags & kIntroduction) != 0;

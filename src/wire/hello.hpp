@@ -22,7 +22,9 @@ struct Hello {
   std::uint64_t next_nonce = 0;
   std::uint64_t incarnation = 0;
   Timestamp timestamp = 0;
-  Timestamp echo_timestamp = 0;  ///< The timestamp of the receiver's hello that this one answers.
+  /// The timestamp of the receiver's hello that this one answers. In an introduction, the ticks for which the sender
+  /// has known the receiver's incarnation.
+  Timestamp echo_timestamp = 0;
   Address from;
   Address to;
   std::uint16_t packet_bytes = 0;  ///< The size of the largest packet that the sender can take.
@@ -33,6 +35,8 @@ struct Hello {
   /// Whether this opens a first session without a round trip (0-RTT): the sender has worked `echo` out for itself.
   bool introduction = false;
   bool padded = false;
+  /// Whether this opens nothing, but tells the receiver, whose nonce it echoes, that its incarnation has been replaced.
+  bool dismissal = false;
 
   bool holds_open() const { return next_nonce != 0; }
 };

@@ -17,6 +17,7 @@ enum class Kind : std::uint8_t {
   hello,            ///< Opens or confirms a session.
   stateless_reset,  ///< "I hold no session with this id." Only a hint: anyone could send it.
   auth_reject,      ///< "Your hello with this nonce is not signed with my key."
+  dismissal,        ///< "Your incarnation has been replaced." It is laid out and signed as a hello is.
   exit_notice = 6,  ///< "This incarnation is gone", signed by its own machine.
   exit_query,       ///< Asks the witness at a vacant address for an exit notice.
   envelope = 8,     ///< Belongs to the paths layer, and may hold a packet of any other kind.

@@ -154,6 +154,7 @@ bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range
   const std::uint64_t flags = reader.get<1>();
   out.header.has_ack = (flags & kHasAck) != 0;
   out.header.retransmission = (flags & kRetransmission) != 0;
+  out.header.has_hello = (flags & kHasHello) != 0;
   out.header.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.incoming);
   out.header.timestamp = reader.get<kTimestampBytes>();
   out.data = packet.subspan(Header::kBytes);

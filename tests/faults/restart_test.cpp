@@ -169,5 +169,63 @@ TEST(Told, AfterARestartAtANewAddressIsReportedTheOldOneDeliversNothing) {
   EXPECT_EQ(survivor.outcome(survivor.endpoint.peek(kAnyPeer, kOld)), Errc::no_message);
 }
 
+class Replaced : public testing::TestWithParam<const char*> {
+ protected:
+  static Status send_to(Node& from, Node& to) {
+    return from.outcome(from.endpoint.send(from.peers.insert(to.endpoint.address()), kOld, {}));
+  }
+
+  const Settings settings = private_settings(GetParam());
+  Node survivor{settings}, other_domain{settings}, old_incarnation{settings}, new_incarnation{settings};
+};
+INSTANTIATE_TEST_SUITE_P(Over, Replaced, testing::Values("shm", "udp"), [](const auto& each) { return each.param; });
+
+TEST_P(Replaced, OneThatWasMetLosesItsSessionsWithEveryEndpointOfTheProcessAndOpensNoMore) {
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  other_domain.peers.insert(old_incarnation.endpoint.address());
+  for (Node* node : {&survivor, &other_domain}) {
+    old_incarnation.endpoint.send(old_incarnation.peers.insert(node->endpoint.address()), kOld, {}).check();
+    node->await_message(kOther, kOld);
+  }
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  EXPECT_EQ(other_domain.outcome(other_domain.endpoint.peek(kAnyPeer, kOld)), Errc::no_message);
+  for (int i = 0; i < 2; ++i) EXPECT_FALSE(old_incarnation.next().status.ok());
+  for (Node* node : {&survivor, &other_domain}) {
+    node->endpoint.receive(kAnyPeer, kOld, {}).check();
+    EXPECT_EQ(send_to(old_incarnation, *node), Errc::written_off);
+    EXPECT_EQ(send_to(new_incarnation, *node), Errc::ok);
+  }
+}
+
+TEST_P(Replaced, OneThatWasOnlyNamedIsRefusedFromAllOfItsEndpoints) {
+  Node its_other_endpoint(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
+  survivor.peers.insert(old_incarnation.endpoint.address(), old_incarnation.endpoint.incarnation());
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  for (Node* node : {&old_incarnation, &its_other_endpoint}) EXPECT_EQ(send_to(*node, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, AnotherPeerThatHasMovedToTheOldAddressIsNotRefused) {
+  Node& mover = old_incarnation;
+  Node movers_other_endpoint(settings, {.incarnation = mover.endpoint.incarnation()});
+  survivor.peers.insert(mover.endpoint.address(), mover.endpoint.incarnation() + 1);
+  survivor.peers.insert(movers_other_endpoint.endpoint.address(), mover.endpoint.incarnation());
+  for (int i = 0; i < 2; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(mover, survivor), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  EXPECT_EQ(send_to(movers_other_endpoint, survivor), Errc::ok);
+}
+
+TEST(Abort, LooksLikeACrashInSharedMemoryAndNotLikeAClose) {
+  const Settings settings = private_settings("shm");
+  Node survivor(settings), victim(settings);
+  survivor.peers.insert(victim.endpoint.address());
+  victim.endpoint.send(victim.peers.insert(survivor.endpoint.address()), kOld, {}).check();
+  survivor.await_message(kOther, kOld);
+  survivor.endpoint.receive(kOther, kNew, {}).check();
+  victim.endpoint.abort();
+  EXPECT_EQ(survivor.next().status, Errc::peer_exited);
+}
+
 }  // namespace
 }  // namespace sennit::test

@@ -101,6 +101,7 @@ void forge_envelope(Conversation& talk, unsigned side, Input& input) {
   const auto sealed = key.seal(envelope, address_of(receiver), envelope.carries_packet() ? ConstBytes{} : body);
   Data packet(sealed.begin(), sealed.end());
   packet.insert(packet.end(), body.begin(), body.end());
+  if (envelope.purpose == wire::Envelope::Purpose::forward) key.bind_packet(packet);
   talk[receiver].slot.deliver(envelope.via, std::move(packet));
 }
 

@@ -13,6 +13,7 @@ Datagram sealed_for(std::size_t receiver, const wire::Envelope& envelope, std::s
   const auto sealed = wire::EnvelopeKey(Secret::from_text(key)).seal(envelope, address_of(receiver));
   Datagram datagram{.from = kOutsider, .to = receiver, .bytes = {sealed.begin(), sealed.end()}};
   if (envelope.carries_packet()) datagram.bytes.resize(200);
+  if (envelope.purpose == Purpose::forward) wire::EnvelopeKey(Secret::from_text(key)).bind_packet(datagram.bytes);
   return datagram;
 }
 

@@ -16,7 +16,7 @@ struct DormantSession : ::testing::Test {
 
     record_packets(std::nullopt);
     other.send_to(idle, 100);
-    wire.run(idle, other, 20s);
+    wire.run(idle, other, 12s);  // The reset is then late, but younger than the peer timeout.
     ASSERT_EQ(other.endings, std::vector{Errc::peer_unreachable});
     reset = last_packet;
     wire.state = Wire().state;
@@ -58,6 +58,15 @@ TEST_F(DormantSession, EndsAtAResetIfNothingWaits) {
   idle.incoming.push_back(reset);
   wire.run(idle, other, 1ms);
   EXPECT_EQ(idle.endings, std::vector{Errc::session_reset});
+}
+
+TEST_F(DormantSession, IgnoresAResetThatIsOlderThanThePeerTimeout) {
+  wire.run(idle, other, 8s);
+  idle.incoming.push_back(reset);
+  wire.run(idle, other, 1ms);
+  EXPECT_EQ(idle.statistics.dropped_too_old, 1U);
+  idle.send_to(other, 100);
+  expect_delivery();
 }
 
 TEST_F(DormantSession, StillFailsInTimeIfAResetWasThePeersLastWord) {

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "reliable/pair.hpp"
 #include "wire/packet.hpp"
 
@@ -26,6 +28,27 @@ TEST_F(Incarnations, AnotherKeyIsRefusedAndAllocatesNothing) {
   EXPECT_EQ(a.endings[0], Errc::peer_refused);
   EXPECT_EQ(attacker.peers.size(), 0U);
   EXPECT_LT(attacker.statistics.bytes_sent, attacker.statistics.bytes_received);
+}
+
+// Whoever takes the port of a peer that has exited is sent a hello, and can work out the hash of any address.
+TEST_F(Incarnations, AHelloToOneAddressGivesAwayNoBitOfTheSessionIdsOfOthers) {
+  constexpr std::uint64_t kPeerBits = PeerTable::kMaxPeers - 1;
+  std::set<std::uint64_t> masks;
+  constexpr std::uint16_t kPeers = 8;
+  for (std::uint16_t port = 10; port < 10 + kPeers; ++port) {
+    Side peer{port, "peer"};
+    wire.state = [&](const Side& from, Packet& packet) {
+      const bool hello_to_peer = &from == &a && sennit::wire::kind_of(packet) == sennit::wire::Kind::hello;
+      if (hello_to_peer || (&from == &peer && sennit::wire::belongs_to_session(packet)))
+        masks.insert((sennit::wire::id_of(packet) ^ PeerTable::hash_of(peer.address())) & kPeerBits);
+      return 20us;
+    };
+    peer.send_to(a, 10);
+    a.received = 0;
+    ASSERT_TRUE(wire.run(peer, a, 1s, [&] { return a.received == 10; }));
+    wire.run(peer, a, 1s);
+  }
+  EXPECT_EQ(masks.size(), 2U * kPeers);
 }
 
 TEST_F(Incarnations, ARefusalByAnotherWireVersionSaysSo) {

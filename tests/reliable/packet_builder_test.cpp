@@ -27,5 +27,21 @@ TEST(PacketBuilder, DataThatFillsItLeavesRoomForATrailingPacket) {
   }
 }
 
+// A padded probe is a full packet once packets have shrunk to the least size.
+TEST(PacketBuilder, NoDataJoinsTheBurstOfAFullTrailingPacketWhenTheRingIsFull) {
+  constexpr std::size_t kBytes = ProviderLimits::least_packet_bytes;
+  Side device(1, "incarnation", "key", false, kBytes);
+  device.device_stalled = true;
+  PacketBuilder packet_builder(device, device.statistics);
+  const auto fill = [&] {
+    packet_builder.add_plain(Packet(kBytes));
+    packet_builder.end_plain_packet();
+  };
+  while (packet_builder.begin_packet({device.address()}, kBytes)) fill();
+  packet_builder.begin_trailing_packet({device.address()}, kBytes);
+  fill();
+  EXPECT_FALSE(packet_builder.begin_packet({device.address()}, kBytes));
+}
+
 }  // namespace
 }  // namespace sennit::reliable::testing

@@ -17,6 +17,8 @@ namespace sennit::reliable::testing {
 using namespace std::chrono_literals;
 using Packet = std::vector<std::byte>;
 
+inline constexpr Time kStart{1h};  ///< Where the clock of a `Wire` begins.
+
 /// One end: the provider below a transport, and a client above it that sends numbered bytes and checks what comes.
 class Side final : public test::Mailbox, public TransportClient {
  public:
@@ -30,7 +32,10 @@ class Side final : public test::Mailbox, public TransportClient {
                                {.settings = {.encrypt = encrypt, .reorder_bytes = reorder_bytes},
                                 .job_key = Secret::from_text(key),
                                 .incarnation = this->incarnation,
+                                .born = kStart,
                                 .named_incarnation = [this](PeerIndex) { return named; },
+                                .named_by = [this] { return named_by; },
+                                .is_replaced = [this](std::uint64_t other) { return other == replaced; },
                                 .first_offset = (std::uint64_t{1} << 48) - 5000});
   }
 
@@ -80,6 +85,8 @@ class Side final : public test::Mailbox, public TransportClient {
 
   const std::uint64_t incarnation;
   std::uint64_t named = 0;  ///< The incarnation that it takes its peer to have, if any.
+  Time named_by = kStart;
+  std::uint64_t replaced = 0;  ///< An incarnation that it knows to have been replaced, if any.
   PeerTable peers;
   Statistics statistics;
   std::unique_ptr<Transport> transport;

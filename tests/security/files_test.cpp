@@ -81,5 +81,23 @@ TEST_F(SharedFolder, StatWritesToNoFileThatAProcessPassesOffAsItsPipe) {
   EXPECT_EQ(text, "precious");
 }
 
+TEST(Stat, DoesNotReadAllOfAHugeFileThatAProcessPassesOffAsItsReport) {
+  Process impostor([&](const Channel& test) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(pipe(ends.data()), 0);
+    const FileDescriptor report(memfd_create(fmt::format("sennit-stat:{}", ends[0]).c_str(), 0));
+    ASSERT_EQ(ftruncate(report.get(), 256 << 20), 0);  // It is all a hole, and costs its owner nothing.
+    test.put();
+    test.get();
+  });
+  impostor.channel().get();
+  try {
+    observe::query_stat_channels(impostor.id(), 300ms);
+    ADD_FAILURE();
+  } catch (const Error& error) {
+    EXPECT_EQ(error.code(), Errc::too_large);
+  }
+}
+
 }  // namespace
 }  // namespace sennit::test

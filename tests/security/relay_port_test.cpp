@@ -1,4 +1,6 @@
 // Somebody without the key who takes the port of a relay that has exited, and so is sent packets of live sessions.
+#include <set>
+
 #include "paths/mesh.hpp"
 #include "wire/session_packet.hpp"
 
@@ -59,6 +61,48 @@ TEST(RelayPort, TheChecksumOfARelayedPacketRevealsNothingOfTheSessionId) {
     store(&packet[wire::kChecksumBytes], id);
     ASSERT_FALSE(wire::checksum_holds(packet));
   }
+}
+
+// A checksum under a mask could be mended without knowing either.
+TEST(RelayPort, ARelayForwardsNoPacketThatWasAltered) {
+  Mesh mesh(3);
+  const std::vector<Datagram> heard = overhear_detour(mesh);
+  mesh.run(1s);
+  const Statistics& relay = mesh[kRelay].client.statistics;
+  for (const Datagram& genuine : {heard.front(), heard.back()}) {
+    const std::uint64_t relayed = relay.packets_relayed, dropped = relay.dropped_envelopes;
+    mesh.passes = [](Datagram& packet) { return packet.from != kRelay; };
+    mesh.inject(genuine);  // So the relay has just accepted the same envelope.
+    for (std::size_t at = wire::Envelope::kBytes; at < genuine.bytes.size(); ++at) {
+      Datagram altered = genuine;
+      altered.bytes[at] ^= std::byte{1};
+      mesh.inject(altered);
+      mesh.run(10us);
+    }
+    mesh.run(1ms);
+    EXPECT_EQ(relay.packets_relayed - relayed, 1U);
+    EXPECT_EQ(relay.dropped_envelopes - dropped, genuine.bytes.size() - wire::Envelope::kBytes);
+  }
+}
+
+TEST(RelayPort, NoTwoRelayedPacketsShareAMask) {
+  Mesh mesh(3);
+  std::set<std::uint64_t> masked_ids;
+  std::set<Packet> packets;
+  const auto keep = [&](const Datagram& datagram) {
+    const ConstBytes packet = wire::without_envelope(datagram.bytes);
+    masked_ids.insert(wire::id_of(packet));
+    packets.insert(datagram.bytes);
+  };
+  overhear_detour(mesh);
+  // A relay that has gone is sent probes, which differ in little but their timestamps.
+  mesh.passes = [&](Datagram& packet) {
+    if (packet.from == 0 && packet.to == kRelay && packet.bytes.size() > wire::Envelope::kBytes) keep(packet);
+    return false;
+  };
+  EXPECT_FALSE(mesh.transfer(1000, 8s));
+  EXPECT_GT(packets.size(), 50U);
+  EXPECT_EQ(masked_ids.size(), packets.size());
 }
 
 TEST(RelayPort, MaskedHeadersPassUnderEncryptionToo) {

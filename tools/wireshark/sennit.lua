@@ -6,10 +6,10 @@ local sennit = Proto("sennit", "Sennit")
 local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 32, 105, 24
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
-local SESSION, HELLO, EXIT_NOTICE, EXIT_QUERY, ENVELOPE = 0, 1, 6, 7, 8
+local SESSION, HELLO, DISMISSAL, EXIT_NOTICE, EXIT_QUERY, ENVELOPE = 0, 1, 4, 6, 7, 8
 local EXIT_BYTES = 61
 
-local KINDS = { [0] = "session", "hello", "no-session", "refusal", [EXIT_NOTICE] = "exit notice",
+local KINDS = { [0] = "session", "hello", "no-session", "refusal", "dismissal", [EXIT_NOTICE] = "exit notice",
   [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
@@ -292,7 +292,7 @@ local function add_packet(root, packet, pinfo, state)
   end
   local sound = KINDS[kind] and packet:len() == PREFIX_BYTES
   if kind == SESSION then sound = add_session(tree, packet, pinfo, summary, state == "sealed") end
-  if kind == HELLO then sound = add_hello(tree, packet) end
+  if kind == HELLO or kind == DISMISSAL then sound = add_hello(tree, packet) end
   if kind == EXIT_QUERY then sound = packet:len() == EXIT_BYTES end
   if kind == EXIT_NOTICE then sound = packet:len() == EXIT_BYTES and add_fields(tree, exit_steps, packet, PREFIX_BYTES) end
   if kind == ENVELOPE then sound = add_envelope(tree, packet, summary) end

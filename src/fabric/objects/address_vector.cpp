@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/clock.hpp"
+#include "base/try_allocating.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/address_vector_state.hpp"
 #include "fabric/stack/stack.hpp"
@@ -28,6 +30,7 @@ Peer AddressVectorState::insert(const Address& address) {
 
 Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnation) {
   incarnations_[table_.intern(address)] = incarnation;
+  if (incarnation != 0) named_by_ = now();
   return insert(address);
 }
 
@@ -48,9 +51,31 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   return Errc::out_of_resources;
 }
 
-Status AddressVectorState::restarted(Peer peer, const Address& address) try {
+bool AddressVectorState::is_named(std::uint64_t incarnation) const {
+  bool found = false;
+  for (const Stack* stack : domain().inspector.stacks())
+    stack->peers().incarnations_.for_each([&](PeerIndex, std::uint64_t named) { found |= named == incarnation; });
+  return found;
+}
+
+std::vector<std::uint64_t> AddressVectorState::incarnations_at(PeerIndex index) const {
+  const std::uint64_t named = incarnation_of(index);
+  std::vector<std::uint64_t> incarnations{named};
+  for (const Stack* stack : domain().inspector.stacks()) {
+    const std::optional<PeerIndex> there = stack->peers().table().find(table_.address_of(index));
+    if (!there) continue;
+    for (const Acquaintance& met : stack->acquaintances_at(*there)) {
+      // Another peer may have moved to the address since this one left it.
+      if (met.incarnation != 0 && (named == 0 || !is_named(met.incarnation))) incarnations.push_back(met.incarnation);
+    }
+  }
+  return incarnations;
+}
+
+Status AddressVectorState::restarted(Peer peer, const Address& address, std::vector<std::uint64_t>& replaced) try {
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
+  std::vector<std::uint64_t> earlier = incarnations_at(*was_at);
   if (const Status moved = replace(peer, address); !moved.ok()) return moved;
   if (std::uint64_t* named = incarnations_.find(table_.intern(address))) *named = 0;
   restarts_.insert({*was_at, table_.intern(address)});
@@ -61,6 +86,17 @@ Status AddressVectorState::restarted(Peer peer, const Address& address) try {
   progress().posted();
   progress().poll();
   progress().wait([&] { return std::ranges::none_of(stacks, &Stack::fencing); }, kForever);
+  // A peer that has kept its address may not have restarted after all. Only an answer from there can tell.
+  bool is_certain = table_.address_of(*was_at) != address;
+  for (const Stack* stack : stacks) {
+    if (&stack->peers() != this) continue;
+    for (const Acquaintance& met : stack->acquaintances_at(table_.intern(address))) {
+      if (!met.in_session) continue;
+      is_certain = true;
+      std::erase(earlier, met.incarnation);
+    }
+  }
+  if (is_certain) replaced = std::move(earlier);
   return {};
 } catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
@@ -146,8 +182,11 @@ Status AddressVector::replace(Peer peer, const Address& address) {
 
 Status AddressVector::restarted(Peer peer, const Address& address) {
   if (state_->inherited()) return Errc::closed;
-  const auto locked = state_->lock();
-  return state_->restarted(peer, address);
+  std::vector<std::uint64_t> replaced;
+  std::unique_lock locked(state_->progress());
+  const Status status = state_->restarted(peer, address, replaced);
+  locked.unlock();
+  return try_allocating([&] { note_replaced(replaced); }) ? status : Errc::out_of_resources;
 }
 
 Status AddressVector::remove(Peer peer) {

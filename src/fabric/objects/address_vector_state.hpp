@@ -25,7 +25,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Peer insert(const Address& address);
   Peer insert(const Address& address, std::uint64_t incarnation);
   Status replace(Peer peer, const Address& address);
-  Status restarted(Peer peer, const Address& address);
+  /// Adds to `replaced` the incarnations that the restart shows to be old ones.
+  Status restarted(Peer peer, const Address& address, std::vector<std::uint64_t>& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
@@ -47,6 +48,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
     const std::uint64_t* named = incarnations_.find(index);
     return named != nullptr ? *named : 0;
   }
+  /// When an incarnation was last given.
+  Time named_by() const { return named_by_; }
 
   /// The addresses, old and new, of all peers that were said to have restarted.
   const std::set<PeerIndex>& restarts() const { return restarts_; }
@@ -67,6 +70,10 @@ class AddressVectorState : public InDomain, public paths::Directory {
   /// Call when the number is about to stop standing for the address at `index`.
   void release_number(Peer peer, PeerIndex index);
   const std::vector<Address>& sorted_relays() const;
+  /// The incarnations that the peer at `index` is known by: the one that was given for it, and those last met there.
+  std::vector<std::uint64_t> incarnations_at(PeerIndex index) const;
+  /// Whether an address vector of this domain gives the incarnation for any address.
+  bool is_named(std::uint64_t incarnation) const;
 
   PeerTable table_;
   /// How many peers have a number equal to their index, and so need no entry in the two arrays. It grows while peers
@@ -75,6 +82,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
   PerPeer<std::uint64_t> incarnations_;
+  Time named_by_{};
   std::set<PeerIndex> restarts_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;

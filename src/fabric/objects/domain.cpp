@@ -1,10 +1,23 @@
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/counter_state.hpp"
 #include "fabric/objects/domain_state.hpp"
+#include "fabric/stack/stack.hpp"
 
 namespace sennit {
 
-Domain::Domain(Fabric& fabric) : state_(fabric::make_state<fabric::DomainState>(fabric::Access::state(fabric))) {}
+void fabric::DomainState::incarnations_replaced() {
+  if (progress.inherited()) return;
+  const std::scoped_lock locked(progress);
+  bool any = false;
+  for (Stack* stack : inspector.stacks()) any |= stack->end_sessions_with_replaced();
+  if (!any) return;
+  progress.posted();
+  progress.poll();
+}
+
+Domain::Domain(Fabric& fabric) : state_(fabric::make_state<fabric::DomainState>(fabric::Access::state(fabric))) {
+  fabric::setting_up([this] { listen_for_replacements(state_); });
+}
 Domain::Domain(Domain&&) noexcept = default;
 Domain& Domain::operator=(Domain&&) noexcept = default;
 Domain::~Domain() = default;

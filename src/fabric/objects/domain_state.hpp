@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/replaced_incarnations.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/fabric_state.hpp"
 #include "fabric/progress/progress.hpp"
@@ -14,9 +15,11 @@ namespace sennit::fabric {
 class CounterState;
 
 /// What a domain's objects share. `progress` is also the lock over all of them.
-class DomainState {
+class DomainState final : public ReplacementListener {
  public:
   explicit DomainState(std::shared_ptr<FabricState> owner) : fabric(std::move(owner)) {}
+
+  void incarnations_replaced() override;
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;

@@ -1,5 +1,6 @@
 #include "fabric/stack/port.hpp"
 
+#include "base/clock.hpp"
 #include "base/interface.hpp"
 #include "base/uncancelable.hpp"
 #include "sennit/limits.hpp"
@@ -32,6 +33,7 @@ Port::Port(const FabricState& fabric, const EndpointOptions& options)
       epoch_(options.epoch),
       key_(key_of(fabric, epoch_)),
       incarnation_(options.incarnation != 0 ? options.incarnation : draw_incarnation()),
+      born_(now()),
       settings_(fabric.settings()),
       interfaces_(interfaces_for(settings_, options.address)) {
   settings_.interface = interfaces_.front();
@@ -47,11 +49,17 @@ Port::Port(const FabricState& fabric, const Port& predecessor, std::uint32_t epo
       epoch_(epoch),
       key_(key_of(fabric, epoch_)),
       incarnation_(predecessor.incarnation_),
+      born_(predecessor.born_),
       settings_(predecessor.settings_),
       interfaces_(predecessor.interfaces_),
       address_(predecessor.address_) {
   settings_.interface = interfaces_.front() = host_text(address_);
   settings_.port = address_.port;
+}
+
+void Port::give_up_incarnation() {
+  incarnation_ = draw_incarnation();
+  born_ = now();
 }
 
 ProviderDrops Port::drops() const {

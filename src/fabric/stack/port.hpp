@@ -27,7 +27,9 @@ class Port {
   std::uint64_t incarnation() const { return incarnation_; }
   /// Draws a fresh incarnation, once a successor runs under the present one. A second successor might take the same
   /// epoch, and must not have it too.
-  void give_up_incarnation() { incarnation_ = draw_incarnation(); }
+  void give_up_incarnation();
+  /// When the first endpoint at this address took the incarnation.
+  Time born() const { return born_; }
   /// The key that signs this endpoint's packets: the job's, or one derived from it for the endpoint's epoch.
   const Secret& key() const { return key_; }
   bool binds_kernel_port() const { return selection_.binds_kernel_port(); }
@@ -53,6 +55,7 @@ class Port {
   const std::uint32_t epoch_;
   const Secret key_;
   std::uint64_t incarnation_;
+  Time born_;
   Settings settings_;
   std::vector<std::string> interfaces_;
   std::unique_ptr<Sockets> sockets_;

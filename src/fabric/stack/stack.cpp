@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/library_epoch.hpp"
 #include "base/naming.hpp"
+#include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
 #include "paths/machine_notes.hpp"
 #include "reliable/reliable_transport.hpp"
@@ -70,7 +71,7 @@ std::string Stack::name_of(PeerIndex peer) const {
 void Stack::open_shm() {
   if (const shm::Listener* listener = port_.listener()) {
     shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                               port_.key(), port_.epoch());
+                               port_.key(), port_.epoch(), port_.incarnation());
     return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   }
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
@@ -92,7 +93,10 @@ void Stack::open_datagrams() {
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = port_.key(),
                                   .incarnation = port_.incarnation(),
+                                  .born = port_.born(),
                                   .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer); },
+                                  .named_by = [this] { return peers_->named_by(); },
+                                  .is_replaced = is_replaced,
                                   .peers_have_started = port_.peers_have_started(),
                                   .epoch = port_.epoch(),
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },
@@ -163,6 +167,23 @@ void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, P
   polled.emplace(peers_->progress().poller(), transport, cost, [this](Errc cause) { stop(cause); });
 }
 
+std::array<Acquaintance, 2> Stack::acquaintances_at(PeerIndex peer) const {
+  return {shm_ ? shm_->acquaintance_at(peer) : Acquaintance{},
+          datagrams_ ? datagrams_->acquaintance_at(peer) : Acquaintance{}};
+}
+
+bool Stack::end_sessions_with_replaced() {
+  bool any = false;
+  for (std::uint32_t index = 0; index < peers_->table().size(); ++index) {
+    const PeerIndex peer{index};
+    const auto serves_replaced = [](const Acquaintance& met) { return met.in_session && is_replaced(met.incarnation); };
+    if (!router_.in_contact(peer) || std::ranges::none_of(acquaintances_at(peer), serves_replaced)) continue;
+    router_.abort(peer, Errc::peer_restarted);
+    any = true;
+  }
+  return any;
+}
+
 // The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
 void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at) {
   if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
@@ -210,6 +231,7 @@ CloseReport Stack::close(Duration linger) {
     stop(Errc::out_of_resources);
   }
   if (registration_) registration_->note_orderly_close();
+  closed_in_order_ = true;
   stop(Errc::closed);
   return report_;
 }
@@ -229,6 +251,7 @@ void Stack::stop(Status cause) {
   peers_->progress().recall_watchers();
   polled_shm_.reset();
   polled_datagrams_.reset();
+  if (shm_ && !closed_in_order_) shm_->leave_as_if_crashed();
   shm_.reset();
   // A device may still be reading the transport's buffers. Deregistering them stops it, and otherwise only its own end.
   if (datagrams_ && !port_.provider()->limits().needs_registration) port_.release();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,6 +36,10 @@ class Stack {
   /// Starts to cut off a peer that the application says has restarted at `now_at`, having been at `was_at`. Nothing
   /// more comes from the old incarnation once `fencing` is false.
   void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at);
+  /// Whom each transport has last met at the peer's address.
+  std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
+  /// Aborts the sessions with incarnations that have been replaced, and returns whether there were any.
+  bool end_sessions_with_replaced();
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
 
   /// Call when a peer number is given to another address, so that it no longer names the sender of any earlier message.
@@ -89,6 +94,7 @@ class Stack {
   std::unique_ptr<shm::LocalTransport> shm_;
   std::unique_ptr<Transport> datagrams_;
   std::optional<PolledTransport> polled_shm_, polled_datagrams_;
+  bool closed_in_order_ = false;  ///< Whether `close` has run its course, and nothing stopped the transports before.
   CloseReport report_;
 };
 

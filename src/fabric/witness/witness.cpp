@@ -17,6 +17,9 @@ namespace {
 // How long a port stays taken, as in TCP's TIME_WAIT.
 constexpr Duration kLongestStand = std::chrono::minutes(1);
 constexpr int kPacketsInTurn = 64;
+// An answer to a forged address of our own subnet stays in its socket for 3 s, and takes an entry in the machine's
+// table of neighbours, which by default has 1,024. This is room for about 80 answers, and as many go from fresh ports.
+constexpr std::size_t kMostUnsentBytes = 64 << 10;
 
 /// A quarter of the process's limit on open files: the most that the witness may use. The rest is the application's.
 std::size_t quarter_of_descriptors() {
@@ -88,6 +91,7 @@ void Witness::tend_stand_ins(Time now) {
   });
   for (StandIn& stand_in : stand_ins_) {
     table_.tend(stand_in.entry, now);
+    if (stand_in.unsent_bytes != 0) stand_in.unsent_bytes = stand_in.port.unsent_bytes();
     if (stand_in.announcements != 0 && now - stand_in.since > kPeriod / 2) announce(stand_in);
   }
 }
@@ -116,13 +120,20 @@ void Witness::serve(StandIn& stand_in) {
     const auto notice = notice_of(entry);
     if (!notice || packet->from == entry.address || !answers_.allows(now())) continue;
     const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_);
-    if (!reply) continue;
+    if (!reply || answers_pile_up(stand_in)) continue;
     if (takes_another_flow(*reply, random_)) {
       stand_in.port.send_from_fresh_port(reply->to, reply->packet);
     } else {
       stand_in.port.send(reply->to, reply->packet);
     }
   }
+}
+
+bool Witness::answers_pile_up(StandIn& stand_in) {
+  stand_in.unsent_bytes = stand_in.port.unsent_bytes();
+  std::size_t unsent = 0;
+  for (const StandIn& each : stand_ins_) unsent += each.unsent_bytes;
+  return unsent > kMostUnsentBytes;
 }
 
 void Witness::announce(StandIn& stand_in) {

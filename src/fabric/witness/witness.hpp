@@ -59,6 +59,7 @@ class Witness {
     /// How often the exit has been announced to the latest peers. It is 0 until an arrival has shown that the address
     /// is vacant.
     int announcements = 0;
+    std::size_t unsent_bytes = 0;  ///< The port's `unsent_bytes` when it was last looked at.
   };
 
   void run();
@@ -66,6 +67,8 @@ class Witness {
   void tend_stand_ins(Time now);
   void serve_until(Time deadline);
   void serve(StandIn& stand_in);
+  /// Whether too many earlier answers have yet to leave the machine for this stand-in to give another.
+  bool answers_pile_up(StandIn& stand_in);
   void announce(StandIn& stand_in);
   /// The notice of this endpoint's exit, or nothing if its entry is no longer in the table.
   std::optional<wire::ExitNotice> notice_of(const EndpointTable::Entry& entry) const;

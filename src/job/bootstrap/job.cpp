@@ -304,11 +304,14 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.size == 1) return {};
   std::unique_lock lock(job.refreshing);
   const Rejoined rejoined = job.ask_server(lock, on_wait);
+  // All the new incarnations are named first, so that none is taken for the old one of a rank whose address it has got.
+  for (const Member& member : rejoined.members)
+    job.control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
   std::vector<int> ranks;
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
     job.peers.restarted(Peer(member.rank), member.rank_address.address).check();
-    job.control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
+    job.peers.insert(member.rank_address.address, member.rank_address.incarnation);
     rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }

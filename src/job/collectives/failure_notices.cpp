@@ -268,6 +268,11 @@ void FailureNotices::NoticeReceive::completed(const Completion& completion) {
   const std::optional<Address> sender = owner->channel_.sender_of(completion);
   if (!sender) return;
   copy.from = *sender;
+  // A member that has been replaced learns so from one that knows. To the rest of us it is a member that has restarted.
+  if (copy.failure.code == Errc::written_off) {
+    copy.failure.culprit = copy.failure.reporter;
+    copy.failure.code = Errc::peer_restarted;
+  }
   owner->received(copy);
 }
 

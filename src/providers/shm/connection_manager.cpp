@@ -185,6 +185,8 @@ bool ConnectionManager::advance(Connection& connection, Time now) {
   } else if (step == Handshake::Step::broken) {
     turned_away_ = true;
     reconnect_later(*server, now);
+  } else if (step == Handshake::Step::dismissed) {
+    fail(*server, Errc::written_off);
   } else {
     fail(*server, step == Handshake::Step::other_version ? Errc::version_mismatch : reason);
   }

@@ -1,7 +1,9 @@
 #include "providers/shm/handshake.hpp"
 
+#include <algorithm>
 #include <cerrno>
 
+#include "base/replaced_incarnations.hpp"
 #include "providers/shm/user_namespace.hpp"
 
 namespace sennit::shm {
@@ -19,6 +21,7 @@ HandshakeResult HandshakeResult::to_self(const Identity& self) {
   HandshakeResult result;
   result.address = self.address;
   result.incarnation = self.incarnation;
+  result.endpoint_incarnation = self.endpoint_incarnation;
   result.doorbell_token = shm::doorbell_token(self.key, self.incarnation);
   FileDescriptor file;
   result.session_memory = Segment::create(sizeof(SessionMemory), Access::read_write, file);
@@ -47,7 +50,10 @@ Handshake::Step Handshake::advance() {
   bool has_files = false;
   // Taking the message would make its descriptors ours to close, so it stays queued until it has been checked.
   const Arrival arrival = peek_message(socket_, bytes_of(message), has_files);
-  if (arrival == Arrival::nothing_yet && held_up_) return session_file_ ? offer() : Step::offered;
+  if (arrival == Arrival::nothing_yet && held_up_) {
+    if (is_replaced(result_.endpoint_incarnation)) return dismiss();
+    return session_file_ ? offer() : Step::offered;
+  }
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
   // One of us has yet to hear of a recovery. The client tries again, until it is let in or its own epoch ends.
   const bool is_hello = message.version == kVersion && message.kind == Kind::hello;
@@ -55,7 +61,7 @@ Handshake::Step Handshake::advance() {
     if (!has_files) recv(socket_.get(), nullptr, 0, 0);  // Or closing the connection would take a thread.
     return Step::broken;
   }
-  if (message.version != kVersion || message.kind != expected_ ||
+  if (message.version != kVersion || (message.kind != expected_ && message.kind != Kind::dismissal) ||
       !same_signature(message.signature, signature_of(message)) || !sender_matches(message)) {
     // Unsigned and empty: a process without the key gets nothing to guess the key against.
     const Message refusal{.kind = Kind::refusal};
@@ -70,7 +76,16 @@ Handshake::Step Handshake::advance() {
   last_signature_ = message.signature;
   result_.address = message.from;
   result_.incarnation = message.incarnation;
-  return answer(message, files);
+  result_.endpoint_incarnation = message.endpoint_incarnation;
+  if (message.kind == Kind::dismissal) return Step::dismissed;
+  return is_replaced(message.endpoint_incarnation) ? dismiss() : answer(message, files);
+}
+
+// If it was we who called, we go on calling until the deadline, since a new incarnation may yet take the address.
+Handshake::Step Handshake::dismiss() {
+  send_message(Kind::dismissal);
+  result_.end(Ending::dismissed);
+  return Step::broken;
 }
 
 Handshake::Step Handshake::answer(const Message& message, const std::vector<FileDescriptor>& files) {
@@ -130,9 +145,9 @@ Handshake::Step Handshake::send_message(Kind kind, std::initializer_list<int> fi
                   .epoch = static_cast<std::uint16_t>(self_.epoch),
                   .user = user_,
                   .incarnation = self_.incarnation,
-                  .nonce = Secret::generate().bytes()};
-  if (files.size() != 0 && self_.may_attach)
-    message.incarnation_address = reinterpret_cast<std::uintptr_t>(&self_.incarnation);
+                  .endpoint_incarnation = self_.endpoint_incarnation};
+  std::copy_n(Secret::generate().bytes().begin(), message.nonce.size(), message.nonce.begin());
+  if (files.size() != 0 && self_.may_attach) message.incarnation_address = self_.page.address();
   message.signature = signature_of(message);
   const bool sent = send_with_files(socket_, bytes_of(message), files);
   // All of a user's processes together may have only as many descriptors under way as one may have open.

@@ -9,7 +9,7 @@
 //
 // Every message is signed over the server's address and the message before it. It also names its sender's user, which
 // the receiver checks against the kernel's word (SO_PEERCRED). Otherwise another user could relay the messages and keep
-// the memory.
+// the memory. Whoever hears from an incarnation that has been replaced answers with a dismissal, at any step.
 #pragma once
 
 #include <unistd.h>
@@ -29,13 +29,16 @@ namespace sennit::shm {
 /// What an endpoint shows of itself.
 struct Identity {
   Address address;
-  Incarnation incarnation;
+  Incarnation incarnation;             ///< The transport's own, which is new in each epoch.
+  std::uint64_t endpoint_incarnation;  ///< As in `Endpoint::incarnation`.
   Secret key;
   std::uint32_t epoch;  ///< The job's epoch, to which `key` belongs.
   bool may_attach;
   const FileDescriptor& bitmap_file;
   const FileDescriptor& bounce_pool_file;
   uid_t listening_user = geteuid();  ///< See `Listener::user`.
+  /// Where those who read our memory find `incarnation`.
+  IncarnationPage page{incarnation};
 };
 
 /// What a handshake yields. If it is dropped unused, the peer finds the session reset.
@@ -59,6 +62,7 @@ struct HandshakeResult {
 
   Address address;
   Incarnation incarnation{};
+  std::uint64_t endpoint_incarnation = 0;
   DoorbellToken doorbell_token{};
   /// The mappings of the session's own memory, of the peer's doorbell bitmap, and of the peer's bounce pool.
   Segment session_memory, bitmap, bounce_pool;
@@ -70,10 +74,11 @@ class Handshake {
  public:
   enum class Step : std::uint8_t {
     waiting,
-    held_up,   ///< The kernel lets no more descriptors travel just now. Call `advance` again later.
-    offered,   ///< A client has proved that it holds the key: `accept`, or close the connection.
-    accepted,  ///< Our offer was accepted.
-    refused,   ///< The other side holds another key.
+    held_up,    ///< The kernel lets no more descriptors travel just now. Call `advance` again later.
+    offered,    ///< A client has proved that it holds the key: `accept`, or close the connection.
+    accepted,   ///< Our offer was accepted.
+    refused,    ///< The other side holds another key.
+    dismissed,  ///< The other side knows that our incarnation has been replaced.
     other_version,
     broken,
   };
@@ -99,7 +104,7 @@ class Handshake {
   HandshakeResult& result() { return result_; }
 
  private:
-  enum class Kind : std::uint16_t { hello, challenge, offer, acceptance, refusal };
+  enum class Kind : std::uint16_t { hello, challenge, offer, acceptance, refusal, dismissal };
 
   static constexpr std::uint16_t kVersion = kWireVersion << 8 | kLayoutVersion;
 
@@ -115,13 +120,15 @@ class Handshake {
         /// Where the sender keeps its incarnation in its own memory, for cross-memory attach. It is sent only to a peer
         /// that has proved itself.
         0;
-    Digest nonce{};
+    std::uint64_t endpoint_incarnation = 0;
+    std::array<std::byte, 24> nonce{};
     Digest signature{};
   };
 
   Digest signature_of(const Message& message) const;
   bool sender_matches(const Message& message) const;
   Step send_message(Kind kind, std::initializer_list<int> files = {});
+  Step dismiss();
   Step offer();
   Step answer(const Message& message, const std::vector<FileDescriptor>& files);
   void map_peer(const std::vector<FileDescriptor>& files);

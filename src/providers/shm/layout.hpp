@@ -13,7 +13,7 @@ namespace sennit::shm {
 
 /// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
 /// or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 7;
+inline constexpr std::uint16_t kLayoutVersion = 8;
 
 /// The distance in bytes between words that have different writers. It is two cache lines, since processors fetch them
 /// in pairs.
@@ -31,10 +31,14 @@ enum class Ending : std::uint32_t {
   closed,      ///< This side has closed in good order. The frames in its ring are still to be delivered.
   reset,       ///< This side has given the session up. The frames in its ring are not to be delivered.
   left_epoch,  ///< This side lives on in another epoch. The frames in its ring are still to be delivered.
+  aborted,     ///< This side has gone without closing, as in a crash. The frames in its ring are still to be delivered.
+  dismissed,   ///< As `reset`, because the other side's incarnation has been replaced.
 };
 
 constexpr Errc reason_for(Ending ending) {
   if (ending == Ending::left_epoch) return Errc::revoked;
+  if (ending == Ending::aborted) return Errc::peer_exited;
+  if (ending == Ending::dismissed) return Errc::written_off;
   return ending == Ending::closed ? Errc::peer_closed : Errc::session_reset;
 }
 

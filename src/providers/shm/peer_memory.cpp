@@ -4,6 +4,12 @@
 
 namespace sennit::shm {
 
+IncarnationPage::IncarnationPage(Incarnation incarnation) {
+  FileDescriptor file;
+  page_ = Segment::create(sizeof incarnation, Access::read_only, file);
+  *page_.as<Incarnation>() = incarnation;
+}
+
 std::optional<PeerMemory> PeerMemory::attach(const FileDescriptor& socket, Incarnation incarnation,
                                              std::uint64_t incarnation_address) {
   const auto peer = other_end(socket);

@@ -8,8 +8,22 @@
 #include <optional>
 
 #include "providers/shm/local_socket.hpp"
+#include "providers/shm/segment.hpp"
 
 namespace sennit::shm {
+
+/// Holds our incarnation for peers that read our memory, in a page that no child inherits. A forked child has all else
+/// at the same addresses, and one of its own children may get our process id once we have died.
+class IncarnationPage {
+ public:
+  /// Throws `Error`.
+  explicit IncarnationPage(Incarnation incarnation);
+
+  std::uint64_t address() const { return reinterpret_cast<std::uintptr_t>(page_.as<Incarnation>()); }
+
+ private:
+  Segment page_;
+};
 
 class PeerMemory {
  public:

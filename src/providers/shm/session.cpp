@@ -18,7 +18,7 @@ void Session::take_notice() {
   notices_seen_ = theirs_.notices.load(std::memory_order_acquire);
   ours_.echo.store(notices_seen_, std::memory_order_relaxed);
   const Ending ending = theirs_.ending.load(std::memory_order_acquire);
-  if (ending == Ending::closed || ending == Ending::left_epoch) receive_rest();
+  if (ending == Ending::closed || ending == Ending::left_epoch || ending == Ending::aborted) receive_rest();
   if (ending != Ending::none) abort(reason_for(ending));
   if (close_reason_ == Errc::ok && writer_.copy_on_request(ours_, memory_.our_spill())) notify();
 }

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <vector>
 
+#include "base/replaced_incarnations.hpp"
 #include "providers/shm/connection_manager.hpp"
 #include "providers/shm/delivery_ack_hold.hpp"
 #include "providers/shm/poll_set.hpp"
@@ -42,7 +43,7 @@ FileDescriptor make_marker(const SocketName& name) {
 class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionManager::Owner {
  public:
   ShmTransport(const Listener& listener, TransportClient& client, PeerTable& peers, Statistics& statistics,
-               const Settings& settings, const Secret& key, std::uint32_t epoch,
+               const Settings& settings, const Secret& key, std::uint32_t epoch, std::uint64_t endpoint_incarnation,
                Incarnation incarnation = draw_incarnation())
       : client_(client),
         peers_(peers),
@@ -51,8 +52,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
         marker_key_(marker_key(key)),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
-        self_{listener.address(),  incarnation,    key, epoch, settings.attach, doorbell_.bitmap_file(),
-              bounce_pool_.file(), listener.user()},
+        self_{listener.address(),      incarnation,         endpoint_incarnation, key, epoch, settings.attach,
+              doorbell_.bitmap_file(), bounce_pool_.file(), listener.user()},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation), {.lossless = true}) {}
@@ -64,6 +65,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     });
   }
   void leave_epoch() override { farewell_ = Ending::left_epoch; }
+  void leave_as_if_crashed() override {
+    if (farewell_ == Ending::closed) farewell_ = Ending::aborted;
+  }
 
   Presence locate(PeerIndex peer) override {
     const Address& address = peers_.address_of(peer);
@@ -110,6 +114,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     return record != nullptr && record->session && liveness_.watching(peer);
   }
   Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
+  Acquaintance acquaintance_at(PeerIndex peer) const override {
+    const Record* record = records_.find(peer);
+    if (record == nullptr) return {};
+    return {record->last_endpoint_incarnation, record->session && record->session->close_reason() == Errc::ok};
+  }
   void watch(PeerIndex peer) override {
     if (!watching(peer)) note(peer);
   }
@@ -170,6 +179,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   struct Record {
     std::unique_ptr<PolledSession> session;
     Incarnation last_incarnation{};
+    std::uint64_t last_endpoint_incarnation = 0;
     Time next_proof{};
     Errc abort_reason = Errc::ok;
     bool noted = false;
@@ -362,6 +372,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     }
     if (record.left_epoch) end_session(peer, Errc::peer_restarted);
     record.last_incarnation = result.incarnation;
+    record.last_endpoint_incarnation = result.endpoint_incarnation;
     poll_set_.reserve(open_sessions_ + 1);
     record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
     record.session->abort(record.abort_reason);
@@ -390,10 +401,15 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     }
     record.abort_reason = Errc::ok;
     connections_.cancel(peer);
-    if (record.session) retire(std::move(record.session), reason == Errc::closed ? Ending::closed : Ending::reset);
+    if (record.session) retire(std::move(record.session), ending_for(record, reason));
     if (reason != Errc::closed && reason != Errc::peer_closed) ++statistics_.sessions_failed;
     record.noted = false;  // What was asked of the old session must not open a new one.
     client_.session_ended(peer, reason);
+  }
+
+  static Ending ending_for(const Record& record, Errc reason) {
+    if (reason == Errc::closed) return Ending::closed;
+    return is_replaced(record.last_endpoint_incarnation) ? Ending::dismissed : Ending::reset;
   }
 
   void retire(std::unique_ptr<PolledSession> session, Ending ending) {
@@ -504,8 +520,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
-                                               std::uint32_t epoch) {
-  return std::make_unique<ShmTransport>(listener, client, peers, statistics, settings, key, epoch);
+                                               std::uint32_t epoch, std::uint64_t endpoint_incarnation) {
+  return std::make_unique<ShmTransport>(listener, client, peers, statistics, settings, key, epoch,
+                                        endpoint_incarnation);
 }
 
 std::optional<std::string> obstacle() {

@@ -30,13 +30,15 @@ class LocalTransport : public Transport {
   virtual Presence locate(PeerIndex peer) = 0;
   /// Makes the transport's peers see silence, and not a close, when it is destroyed next.
   virtual void leave_epoch() = 0;
+  /// Makes them see a crash, and not a close, unless `leave_epoch` was called.
+  virtual void leave_as_if_crashed() = 0;
 };
 
 /// Makes the shared-memory transport for one epoch, to which `key` belongs. The listener, the client, the table and the
 /// statistics must outlive it. Throws `Error`.
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
-                                               std::uint32_t epoch = 0);
+                                               std::uint32_t epoch = 0, std::uint64_t endpoint_incarnation = 0);
 
 /// Why shared memory cannot work on this machine, or nothing if it can.
 std::optional<std::string> obstacle();

@@ -1,5 +1,7 @@
 #include "providers/udp/vacant_port.hpp"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/un.h>
 
 #include <algorithm>
@@ -101,6 +103,12 @@ void VacantPort::send(const Address& to, ConstBytes packet) const {
     attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = load<in6_addr>(address_.ip.data())});
   }
   ::sendmsg(descriptor(), &message, 0);
+}
+
+std::size_t VacantPort::unsent_bytes() const {
+  int bytes = 0;
+  ::ioctl(descriptor(), SIOCOUTQ, &bytes);
+  return static_cast<std::size_t>(bytes);
 }
 
 // Somebody may take the port between the two binds. Any port is then better than none.

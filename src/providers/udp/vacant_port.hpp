@@ -38,6 +38,9 @@ class VacantPort {
   void send(const Address& to, ConstBytes packet) const;
   /// Sends a packet from a port that the kernel picks, and so by another flow each time.
   void send_from_fresh_port(const Address& to, ConstBytes packet) const;
+  /// The memory that the kernel holds for packets from `send` that have yet to leave, as while it looks for a
+  /// neighbour.
+  std::size_t unsent_bytes() const;
 
  private:
   VacantPort(FileDescriptor socket, const Address& address) : socket_(std::move(socket)), address_(address) {}

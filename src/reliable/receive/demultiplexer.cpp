@@ -48,6 +48,8 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
           ++statistics_.dropped_no_session;  // The hello has drawn the only answer that is due.
           continue;
         }
+      } else if (!hello.empty()) [[unlikely]] {
+        handshake_.read_clock(*peer, hello, now);
       }
       if (peer && !active_sessions_.admits(*peer, now)) {
         ++statistics_.dropped_no_room;

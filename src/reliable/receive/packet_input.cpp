@@ -5,6 +5,7 @@ namespace sennit::reliable {
 PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
     : rx_(rx),
       active_(rx.active_sessions_.of(peer, now)),
+      peer_clock_(rx.sessions_.clock_of(peer)),
       reader_(rx.client_, peer, active_.in.position, active_.session->close_reason),
       arrived_(arrived),
       now_(now) {}
@@ -17,11 +18,36 @@ void PacketInput::Run::take(Bytes packet) {
     ++rx_.statistics_.dropped_malformed;
     return;
   }
+  if (!is_recent(parsed)) [[unlikely]] {
+    return refuse_old(parsed.header);
+  }
   ++sample_.packets;
   active_.session->took_packet = true;
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_, parsed.data.empty());
+}
+
+bool PacketInput::Run::is_recent(const wire::SessionPacket& packet) {
+  const wire::Header& header = packet.header;
+  const Duration limit = rx_.sessions_.age_limit();
+  if (header.has_ack && packet.ack.echo) {
+    const Time answered = wire::time_of(*packet.ack.echo) + packet.ack.ack_delay.value_or(Duration::zero());
+    peer_clock_.sent_after(header.timestamp, answered, now_, limit);
+  }
+  // Until it has heard from us, the peer sends nothing without a hello.
+  if (active_.confirmation.introduces() && !header.has_hello)
+    peer_clock_.sent_after(header.timestamp, active_.confirmation.introduced_at(), now_, limit);
+  return peer_clock_.admits(header.timestamp, now_, limit);
+}
+
+// The packet may only seem old, because a clock has stood still. So the peer is probed: if it lives, its answer sets
+// our idea of its clock right, and the echo in the probe shows it that the packet was lost.
+void PacketInput::Run::refuse_old(const wire::Header& header) {
+  ++rx_.statistics_.dropped_too_old;
+  active_.in.saw_timestamp(header.timestamp, arrived_);
+  active_.out.request_immediate_ack();
+  rx_.ready_list_.mark_ready(active_);
 }
 
 void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {

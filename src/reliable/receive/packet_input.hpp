@@ -4,7 +4,8 @@
 // needs doing only once for the run, such as congestion control, grants, timers and the ACK, waits for `finish`. That
 // is how a merged burst of 44 packets comes to cost little more than its bytes.
 //
-// Invariant: nothing in a packet reaches the client or the session's state before its checksum or tag has been checked.
+// Invariant: nothing in a packet reaches the client or the session's state before its checksum or tag has been checked,
+// and nothing but its timestamp unless it is known to be younger than the peer timeout.
 #pragma once
 
 #include <vector>
@@ -70,6 +71,9 @@ class PacketInput::Run {
   void finish();
 
  private:
+  /// Learns what the packet shows of the peer's clock, and returns whether it is young enough to be taken in.
+  bool is_recent(const wire::SessionPacket& packet);
+  void refuse_old(const wire::Header& header);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
   /// Acts on the ACK frame of a packet with this timestamp. `alone` is true if the packet holds no stream bytes.
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
@@ -85,6 +89,7 @@ class PacketInput::Run {
 
   PacketInput& rx_;
   ActiveSession& active_;
+  PeerClock& peer_clock_;
   RecordReader reader_;
   Time arrived_;
   Time now_;

@@ -60,14 +60,17 @@ bool PacketBuilder::begin_packet(const paths::Departure& departure, std::size_t 
 }
 
 void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std::size_t packet_bytes) {
-  if (!joins_last_burst(departure, packet_bytes)) begin_burst(departure, packet_bytes);
+  if (!joins_last_burst(departure, packet_bytes)) {
+    begin_burst(departure, packet_bytes);
+    waiting_.back().most_packets = 1;
+  }
   start_packet(departure);
 }
 
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
   if (waiting_.empty()) return false;
   const Draft& last = waiting_.back();
-  return last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
+  return last.packets < last.most_packets && last.packet_bytes == packet_bytes &&
          last.bytes == last.packets * packet_bytes && last.to == departure.to && last.adapter == departure.adapter &&
          last.flow == departure.flow;
 }
@@ -78,13 +81,14 @@ void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t p
                       .flow = departure.flow,
                       .first_piece = pieces_.size(),
                       .packet_bytes = packet_bytes,
+                      .most_packets = limits_.burst_packets,
                       .staging_start = head_});
   pieces_.push_back({{&staging_[head_], 0}, staging_key_});
 }
 
 void PacketBuilder::start_packet(const paths::Departure& departure) {
   envelope_size_ = departure.envelope.size();
-  mask_key_ = departure.mask_key;
+  relay_key_ = departure.relay_key;
   if (envelope_size_ != 0) [[unlikely]] {
     add_plain(departure.envelope);
   }
@@ -123,8 +127,8 @@ std::byte* PacketBuilder::extend(std::size_t size) {
 }
 
 void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
-  // A lent piece must leave room for the staged one that follows it.
-  if (key && bytes.size() >= kLeastLentBytes &&
+  // A lent piece must leave room for the staged one that follows it. A packet for a relay is hashed in one piece.
+  if (key && relay_key_ == nullptr && bytes.size() >= kLeastLentBytes &&
       pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces) {
     sum_staged();
     checksum_.add(bytes);
@@ -148,12 +152,11 @@ void PacketBuilder::end_packet() {
   sum_staged();
   store(packet_, checksum_.value());
   end_plain_packet();
-  mask_header();
 }
 
-void PacketBuilder::mask_header() {
-  if (mask_key_ != nullptr) [[unlikely]] {
-    mask_key_->toggle_mask({packet_ - envelope_size_, envelope_size_ + std::min(packet_size_, wire::Header::kBytes)});
+void PacketBuilder::bind_to_envelope() {
+  if (relay_key_ != nullptr) [[unlikely]] {
+    relay_key_->bind_packet({packet_ - envelope_size_, envelope_size_ + packet_size_});
   }
 }
 
@@ -178,7 +181,7 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
   if (!begin_packet(departure, limits_.packet_bytes)) return false;
   if (!packet.empty()) add_plain(packet);
   end_plain_packet();
-  mask_header();
+  bind_to_envelope();
   return true;
 }
 

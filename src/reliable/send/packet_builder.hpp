@@ -40,8 +40,8 @@ class PacketBuilder {
   /// Starts a packet of at most `packet_bytes`, which include the departure's envelope. False if there is no room until
   /// the provider has taken some.
   bool begin_packet(const paths::Departure& departure, std::size_t packet_bytes);
-  /// Starts a packet that is smaller than `least_packet_bytes`, straight after one from `begin_packet` or a refusal of
-  /// the next. Room for that is always kept, so that no amount of data can shut out the ACK frame that ends it.
+  /// Starts a packet that is no larger than `least_packet_bytes`, straight after one from `begin_packet` or a refusal
+  /// of the next. Room for that is always kept, so that no amount of data can shut out the ACK frame that ends it.
   void begin_trailing_packet(const paths::Departure& departure, std::size_t packet_bytes);
   /// Lengthens the packet by `size` bytes, and returns them for the caller to fill in.
   std::byte* extend(std::size_t size);
@@ -52,12 +52,12 @@ class PacketBuilder {
   void add(ConstBytes bytes, std::optional<MemoryKey> key);
   /// Ends the packet with its checksum.
   void end_packet();
-  /// Ends a packet of plain bytes, and returns it for the caller to seal and then to `mask_header`.
+  /// Ends a packet of plain bytes, and returns it for the caller to seal.
   Bytes end_plain_packet();
-  /// Masks the envelope and header of the packet that has just ended, if its departure has a key for that.
-  void mask_header();
   /// Adds bytes behind the packet that has just ended, which must have left room for them.
   void append(ConstBytes bytes);
+  /// Binds the packet that has just ended, with what was appended, to its envelope if it is going to a relay.
+  void bind_to_envelope();
   /// Sends a finished packet, or returns false if there is no room. One that is too large is dropped.
   bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
 
@@ -80,6 +80,7 @@ class PacketBuilder {
     std::uint8_t adapter, flow;
     std::size_t first_piece;
     std::size_t packet_bytes;
+    std::size_t most_packets;  ///< For how many packets the staging ring had room when the burst began.
     std::size_t packets = 0;
     std::size_t bytes = 0;
     std::size_t staging_start;
@@ -117,7 +118,7 @@ class PacketBuilder {
   // The packet being built.
   std::byte* packet_ = nullptr;  ///< The first byte, after any envelope, of the packet that is being built.
   std::size_t envelope_size_ = 0;
-  const wire::EnvelopeKey* mask_key_ = nullptr;
+  const wire::EnvelopeKey* relay_key_ = nullptr;
   wire::Checksum checksum_;
   /// The offset in the staging ring of the first byte of this packet that is not yet in `checksum_`.
   std::size_t unsummed_ = 0;

@@ -64,6 +64,8 @@ class SendState {
   /// Call when the peer probes us. If all that we have in flight fits one packet and should have arrived, it is
   /// declared lost, so that it goes with the answer.
   void probe_tail(std::size_t packet_payload, Time probe_arrived);
+  /// Declares all that is in flight lost, if it is at most `most_bytes` and had left by `sent_by`.
+  void declare_tail_lost(std::size_t most_bytes, Time sent_by);
 
   // For the short path.
 
@@ -102,7 +104,6 @@ class SendState {
   Duration time_to_answer() const;
   /// Tells the network's estimates how late the ACK was that has just advanced `echoed_`.
   void note_lateness(Time arrived) const;
-  void declare_tail_lost(std::size_t most_bytes, Time sent_by);
   void restart_timer(Time now);
 
   NetworkEstimates* network_ = nullptr;

@@ -209,6 +209,7 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
   if (with_ack) add_ack(range, carries);
   tx_.protection_.seal(packet_builder, out_.stream, range, with_ack, *active_.session, active_.packet_numbers);
   if (!hello_.empty()) packet_builder.append(hello_);
+  packet_builder.bind_to_envelope();
   return true;
 }
 

@@ -15,7 +15,11 @@ class Confirmation {
 
   /// Whether we opened the session without a round trip (0-RTT), and no hello of the peer's has come since.
   bool introduces() const { return introduces_; }
-  void introduce() { introduces_ = true; }
+  void introduce(Time now) {
+    introduces_ = true;
+    introduced_at_ = now;
+  }
+  Time introduced_at() const { return introduced_at_; }
   /// Call with each hello of the peer's that our confirmation should answer.
   void answer(const wire::Hello& hello) {
     echo_ = hello.timestamp;
@@ -26,6 +30,7 @@ class Confirmation {
 
  private:
   wire::Timestamp echo_ = 0;
+  Time introduced_at_{};
   bool pending_ = false;
   bool introduces_ = false;
 };

@@ -20,7 +20,7 @@ void Handshake::begin_attempt(PeerIndex peer, Time now) {
 void Handshake::initiate(PeerIndex peer, bool has_backlog, Time now) {
   SENNIT_ASSERT(sessions_[peer].state == Session::State::connecting && sessions_[peer].active == nullptr);
   const bool must_ask = client_.has_met(peer) || client_.may_turn_local(peer);
-  const auto foreseen = must_ask ? std::nullopt : sessions_.foresee_answer(peer);
+  const auto foreseen = must_ask ? std::nullopt : sessions_.foresee_answer(peer, now);
   if (foreseen && has_backlog) return introduce(peer, *foreseen, now);
   // One that only listens leaves the first word to the peer, if that costs no time or there are thousands of them.
   if (has_backlog || (!foreseen && !active_sessions_.many())) repeat(active_sessions_.of(peer, now), now);
@@ -29,7 +29,7 @@ void Handshake::initiate(PeerIndex peer, bool has_backlog, Time now) {
 void Handshake::introduce(PeerIndex peer, const wire::Hello& foreseen, Time now) {
   ActiveSession& active = adopt(peer, foreseen, now);
   active_sessions_.rewind(active, now);
-  active.confirmation.introduce();
+  active.confirmation.introduce(now);
   confirm(active);
   ++statistics_.sessions_opened;
   ++statistics_.introductions;
@@ -44,7 +44,7 @@ void Handshake::repeat(ActiveSession& active, Time now) {
 }
 
 void Handshake::take(const Address& from, ConstBytes packet, Time now) {
-  if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::auth_reject) {
+  if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::dismissal) {
     ++statistics_.dropped_malformed;
     return;
   }
@@ -55,7 +55,7 @@ void Handshake::take(const Address& from, ConstBytes packet, Time now) {
   } else if (kind == Kind::session) {
     ++statistics_.dropped_no_session;
     hellos_.reject(from, Kind::stateless_reset, wire::id_of(packet), now);
-  } else if (kind == Kind::hello) {
+  } else if (kind == Kind::hello || kind == Kind::dismissal) {
     take_hello(from, packet, now);
   } else if (kind == Kind::stateless_reset) {
     take_stateless_reset(from, wire::id_of(packet), now);
@@ -78,6 +78,8 @@ void Handshake::take_hello(const Address& from, ConstBytes packet, Time now) {
   }
   if (hello->to != sessions_.own_address()) {
     ++statistics_.dropped_stale_hello;
+  } else if (hello->dismissal) {
+    take_dismissal(*hello);
   } else if (const auto peer = peers_.admit(hello->from, options_.settings.unlisted_peers)) {
     take_hello(*peer, *hello, now);
   } else {
@@ -85,7 +87,27 @@ void Handshake::take_hello(const Address& from, ConstBytes packet, Time now) {
   }
 }
 
+void Handshake::take_dismissal(const wire::Hello& dismissal) {
+  const auto peer = sessions_.peer_at(dismissal.from);
+  const Session* session = peer ? sessions_.find(*peer) : nullptr;
+  if (session == nullptr) return;
+  if (session->usable() ? session->nonce == dismissal.echo : sessions_.connecting_with(dismissal.echo) == peer)
+    sessions_.abort(*peer, Errc::written_off);
+}
+
+void Handshake::read_clock(PeerIndex peer, ConstBytes packet, Time now) {
+  if (sessions_.clock_of(peer).is_known()) return;
+  const auto hello = wire::verify(packet, options_.job_key);
+  const Session& session = sessions_[peer];
+  if (hello && hello->nonce == session.peer_nonce && hello->echo == session.nonce)
+    sessions_.read_clock(peer, *hello, now);
+}
+
 void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
+  if (options_.is_replaced(hello.incarnation)) {
+    ++statistics_.dropped_stale_hello;
+    return hellos_.dismiss(peer, hello.nonce, now);
+  }
   const Session& session = sessions_[peer];
   if (session.close_reason != Errc::ok) teardown_.end_session(peer, session.close_reason, now);
   if (closing_ && session.state == Session::State::closed) return;
@@ -108,12 +130,14 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       break;
     case Sessions::Verdict::reconfirm: {
       ActiveSession& active = active_sessions_.of(peer, now);
+      // The peer has turned our introduction down, and dropped the packet that it came with.
+      if (active.confirmation.introduces()) active.out.declare_tail_lost(active.mtu.lone_payload(), now);
       active.confirmation.answer(hello);
       // A second answer to our first hellos shows only that the peer is behind with its reading.
       if (hello.echo != session.nonce || !active.confirmation.pending()) {
         confirm(active);
       } else if (hellos_.padded_both_ways(peer, hello, now)) {
-        liveness_.answered(peer, std::min(Sessions::challenged_at(hello, now), now), true, now);
+        liveness_.answered(peer, std::min(sessions_.challenged_at(hello, now), now), true, now);
       }
       break;
     }
@@ -142,8 +166,9 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
     if (closing_) return;
   }
   ActiveSession& active = adopt(peer, hello, now);
+  sessions_.read_clock(peer, hello, now);
   if (!carries_on) active_sessions_.rewind(active, now);
-  // An introduction may be of any age, so it proves nothing about the peer or the path.
+  // An introduction answers nothing, so it proves nothing about the peer or the path.
   if (!hello.introduction) {
     const bool small_answer = attempted && !hellos_.padded_both_ways(peer, hello, now);
     take_answer(active, hello, carries_on || lapsed || small_answer, now);
@@ -164,7 +189,7 @@ ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time n
 
 void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, bool inherits_operations, Time now) {
   // The answer may have been on its way for seconds, and its sender dead for as long.
-  const Time challenged = Sessions::challenged_at(hello, now);
+  const Time challenged = sessions_.challenged_at(hello, now);
   const bool padded = hellos_.padded_both_ways(active.peer, hello, now);
   // Operations that have long waited keep their deadline until data is shown to pass, as they would in the old session.
   const bool in_doubt = inherits_operations && hellos_.long_silent(active.peer, now);

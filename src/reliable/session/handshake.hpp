@@ -36,12 +36,16 @@ class Handshake {
   /// Sends the active session's first hello, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
+  /// Call with the hello that follows a packet of an open session. If two introductions have crossed, nothing else says
+  /// how old that packet is.
+  [[gnu::noinline]] void read_clock(PeerIndex peer, ConstBytes packet, Time now);
   /// From now on, opens only the sessions that we are asking for.
   void turn_away_newcomers() { closing_ = true; }
 
  private:
   void take_hello(const Address& from, ConstBytes packet, Time now);
   void take_hello(PeerIndex peer, const wire::Hello& hello, Time now);
+  void take_dismissal(const wire::Hello& dismissal);
   void take_stateless_reset(const Address& from, std::uint64_t session_id, Time now);
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void introduce(PeerIndex peer, const wire::Hello& foreseen, Time now);

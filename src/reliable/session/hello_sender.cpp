@@ -25,6 +25,11 @@ void HelloSender::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Ti
   if (!is_answer(hello)) send_unsent(1, now);
 }
 
+void HelloSender::dismiss(PeerIndex peer, std::uint64_t peer_nonce, Time now) {
+  const wire::Hello dismissal = sessions_.dismissal_of(peer, peer_nonce, now);
+  packet_builder_.send_or_drop(paths_.depart(dismissal.to, {}, now), wire::sign(dismissal, job_key_));
+}
+
 void HelloSender::send_unsent(std::size_t most, Time now) {
   for (; most != 0 && !unsent_.empty() && !packet_builder_.full(); --most) {
     auto& [hello, turn] = unsent_.front();

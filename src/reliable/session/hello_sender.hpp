@@ -25,6 +25,8 @@ class HelloSender {
   /// Queues a hello, which is padded if it `echoes_padded` or the peer is long silent. An answer waits for
   /// `send_unsent`, and any other hello is sent at once.
   void send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn = {});
+  /// Tells the peer, whose nonce this is, that its incarnation has been replaced.
+  void dismiss(PeerIndex peer, std::uint64_t peer_nonce, Time now);
   /// Whether any hello is queued: an answer, or one for which the provider had no room.
   bool has_unsent() const { return !unsent_.empty(); }
   [[gnu::noinline]] void send_unsent(std::size_t most, Time now);
@@ -37,7 +39,7 @@ class HelloSender {
   /// Whether both this answer and our hello that it echoes were padded. A peer may pad its answer to a small hello for
   /// reasons of its own, which does not show that our large packets arrive.
   bool padded_both_ways(PeerIndex peer, const wire::Hello& answer, Time now) const {
-    return answer.padded && proof_of_life_.long_silent(peer, Sessions::challenged_at(answer, now));
+    return answer.padded && proof_of_life_.long_silent(peer, sessions_.challenged_at(answer, now));
   }
   bool long_silent(PeerIndex peer, Time now) const { return proof_of_life_.long_silent(peer, now); }
 

@@ -14,6 +14,9 @@ namespace {
 // peer table finds the session of a packet from whichever port it comes.
 constexpr std::uint64_t kPeerBits = PeerTable::kMaxPeers - 1;
 
+// Two clocks that NTP slews apart as fast as it can differ by one part in so many.
+constexpr int kPartsPerDrift = 1000;
+
 SipHash keyed_hash(const Secret& job_key, std::string_view purpose) {
   return SipHash(load<SipHash::Key>(job_key.sign(purpose, {}).data()));
 }
@@ -27,12 +30,18 @@ Sessions::Sessions(const Options& options, const Address& own_address, std::size
       packet_bytes_(packet_bytes),
       id_hash_(keyed_hash(options.job_key, "sennit session id 1")),
       nonce_hash_(keyed_hash(options.job_key, "sennit nonce 1")),
+      mask_hash_(keyed_hash(options.job_key, "sennit peer mask 1")),
       seed_(seed_of(options.incarnation, own_address)) {}
+
+// The mask is a keyed hash of the high bits, so one nonce or id gives away no bit of any other.
+std::uint64_t Sessions::toggle_peer_bits(std::uint64_t nonce_or_id) const {
+  return nonce_or_id ^ (mask_hash_(nonce_or_id & ~kPeerBits, 0) & kPeerBits);
+}
 
 // Both nonces go into the id, because two incarnations of a peer may have been offered the same nonce of ours. So does
 // the job's key, because whoever takes a dead peer's port is sent both nonces.
 std::uint64_t Sessions::session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const {
-  return receiver_nonce ^ (id_hash_(receiver_nonce, sender_nonce) & ~kPeerBits);
+  return toggle_peer_bits(toggle_peer_bits(receiver_nonce) ^ (id_hash_(receiver_nonce, sender_nonce) & ~kPeerBits));
 }
 
 std::uint64_t Sessions::seed_of(std::uint64_t incarnation, const Address& address) const {
@@ -41,7 +50,7 @@ std::uint64_t Sessions::seed_of(std::uint64_t incarnation, const Address& addres
 
 std::uint64_t Sessions::nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const {
   const std::uint64_t hash = PeerTable::hash_of(peer);
-  return std::max(nonce_hash_(seed + epoch, hash) & ~kPeerBits, kPeerBits + 1) | ((hash ^ seed) & kPeerBits);
+  return toggle_peer_bits(std::max(nonce_hash_(seed + epoch, hash) & ~kPeerBits, kPeerBits + 1) | (hash & kPeerBits));
 }
 
 std::uint64_t Sessions::next_nonce(PeerIndex peer, const Session& session) const {
@@ -50,7 +59,7 @@ std::uint64_t Sessions::next_nonce(PeerIndex peer, const Session& session) const
 
 template <class Predicate>
 std::optional<PeerIndex> Sessions::find_peer(std::uint64_t nonce_or_id, Predicate matches) const {
-  return peers_.find_if((nonce_or_id ^ seed_) & kPeerBits, [&](PeerIndex peer) {
+  return peers_.find_if(toggle_peer_bits(nonce_or_id) & kPeerBits, [&](PeerIndex peer) {
     const Session* session = sessions_.find(peer);
     return session != nullptr && matches(peer, *session);
   });
@@ -58,7 +67,7 @@ std::optional<PeerIndex> Sessions::find_peer(std::uint64_t nonce_or_id, Predicat
 
 std::optional<PeerIndex> Sessions::addressed_by(std::uint64_t id) const {
   return find_peer(id, [&](PeerIndex, const Session& session) {
-    if (session.state != Session::State::open || ((session.nonce ^ id) & kPeerBits) != 0) return false;
+    if (session.state != Session::State::open) return false;
     return id == (session.active ? session.active->ids.incoming : session_id(session.nonce, session.peer_nonce));
   });
 }
@@ -84,20 +93,29 @@ std::optional<PeerIndex> Sessions::connecting_with(std::uint64_t nonce) const {
   });
 }
 
-Time Sessions::challenged_at(const wire::Hello& hello, Time now) {
+Time Sessions::challenged_at(const wire::Hello& hello, Time now) const {
+  if (hello.introduction) {
+    const Duration known_for = wire::time_of(hello.echo_timestamp).time_since_epoch();
+    return options_.born + known_for - known_for / kPartsPerDrift;
+  }
   return wire::time_of(wire::widen_own_timestamp(hello.echo_timestamp, wire::timestamp_of(now)));
 }
 
+void Sessions::read_clock(PeerIndex peer, const wire::Hello& hello, Time now) {
+  const Time challenged = challenged_at(hello, now);
+  if (challenged <= now) clocks_[peer].sent_after(hello.timestamp, challenged, now, age_limit());
+}
+
 bool Sessions::is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const {
+  const Time challenged = challenged_at(hello, now);
+  if (challenged > now || now - challenged >= age_limit()) return false;
   if (hello.introduction) {
-    // It may be of any age. So it is taken only while nothing here speaks of another incarnation at its address.
+    // It answers no challenge. So it is taken only while nothing here speaks of another incarnation at its address.
     const std::uint64_t named = options_.named_incarnation(peer);
     return !session.needs_challenge && (named == 0 || named == hello.incarnation);
   }
-  const Time challenged = challenged_at(hello, now);
   const Time* voided_until = voided_until_.find(peer);
-  return challenged <= now && now - challenged < options_.settings.peer_timeout &&
-         (voided_until == nullptr || challenged >= *voided_until);
+  return voided_until == nullptr || challenged >= *voided_until;
 }
 
 Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
@@ -127,10 +145,14 @@ void Sessions::start_connecting(PeerIndex peer) {
   ++live_;
 }
 
-std::optional<wire::Hello> Sessions::foresee_answer(PeerIndex peer) {
+std::optional<wire::Hello> Sessions::foresee_answer(PeerIndex peer, Time now) {
   const Session& session = sessions_[peer];
   const std::uint64_t named = options_.named_incarnation(peer);
-  if (named == 0 || session.needs_challenge) return std::nullopt;
+  if (named == 0 || session.needs_challenge || options_.is_replaced(named)) return std::nullopt;
+  // The processes of a job are of much the same age. If we could not take the peer's introduction, it will not take
+  // ours.
+  if (options_.named_by() - options_.born + (now - options_.named_by()) / kPartsPerDrift >= age_limit())
+    return std::nullopt;
   return wire::Hello{.nonce = nonce_for(seed_of(named, peers_.address_of(peer)), own_address_, 0),
                      .echo = next_nonce(peer, session),
                      .incarnation = named,
@@ -152,6 +174,7 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
              .state = Session::State::open,
              .close_reason = session.close_reason};  // The client may have aborted as it heard of the last one's end.
+  clocks_[peer] = {};
   if (options_.on_meeting) options_.on_meeting(peers_.address_of(peer));
   if (session.active != nullptr) session.active->ids = ids_of(session);
 }
@@ -190,19 +213,21 @@ void Sessions::void_challenges(PeerIndex peer, Time now) {
 wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now) {
   const Session& session = sessions_[peer];
   const bool open = session.state == Session::State::open;
+  const bool introduces = open && session.active != nullptr && session.active->confirmation.introduces();
+  const Duration known_for = std::max(now - options_.named_by(), Duration::zero());
   return {.nonce = open ? session.nonce : next_nonce(peer, session),
           .echo = open ? session.peer_nonce : 0,
           .next_nonce = open ? next_nonce(peer, session) : 0,
           .incarnation = incarnation(),
           .timestamp = wire::timestamp_of(now),
-          .echo_timestamp = peer_timestamp,
+          .echo_timestamp = introduces ? wire::timestamp_of(Time(known_for)) : peer_timestamp,
           .from = own_address_,
           .to = peers_.address_of(peer),
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
           .epoch = options_.epoch,
           .encrypted = options_.settings.encrypt,
           .nothing_taken = !session.took_packet,
-          .introduction = open && session.active != nullptr && session.active->confirmation.introduces()};
+          .introduction = introduces};
 }
 
 std::vector<std::byte> Sessions::sealed_confirmation(const ActiveSession& active, Time now) {
@@ -216,8 +241,18 @@ wire::Hello Sessions::answer_to(PeerIndex peer, const wire::Hello& hello, Time n
   require_challenge(peer);
   answer.nothing_taken |= sessions_[peer].peer_incarnation != hello.incarnation;
   answer.introduction = false;
+  answer.echo_timestamp = hello.timestamp;
   answer.echo = hello.holds_open() ? hello.next_nonce : hello.nonce;
   return answer;
+}
+
+wire::Hello Sessions::dismissal_of(PeerIndex peer, std::uint64_t peer_nonce, Time now) {
+  wire::Hello dismissal = hello_to(peer, 0, now);
+  dismissal.nonce = dismissal.next_nonce = 0;
+  dismissal.echo = peer_nonce;
+  dismissal.introduction = false;
+  dismissal.dismissal = true;
+  return dismissal;
 }
 
 }  // namespace sennit::reliable

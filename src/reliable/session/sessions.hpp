@@ -19,6 +19,9 @@
 // and sends the confirmation, marked as an *introduction*, on its first packets. That nonce serves only once in an
 // incarnation's life, which is what stops a replay. A peer that turns an introduction down answers it like any other
 // confirmation, and the handshake goes on from there. journal/first-contact.md has the reasoning.
+//
+// An introduction has no timestamp to echo. It says instead for how long its sender has known the receiver's
+// incarnation. The receiver has lived for at least that long, so that bounds the introduction's age as an echo would.
 #pragma once
 
 #include <cstdint>
@@ -28,6 +31,7 @@
 #include "base/sip_hash.hpp"
 #include "reliable/congestion/queueing_delay.hpp"
 #include "reliable/options.hpp"
+#include "reliable/session/peer_clock.hpp"
 #include "sennit/status.hpp"
 #include "transport/peer_table.hpp"
 #include "wire/hello.hpp"
@@ -100,13 +104,24 @@ class Sessions {
   /// The peer to which we are sending first hellos or introductions that bear this nonce of ours, if there is one.
   std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;
 
-  /// The time at which we sent the hello that this one answers, from the timestamp that it echoes.
-  static Time challenged_at(const wire::Hello& hello, Time now);
+  /// The earliest time at which the hello can have been sent. Unless it is an introduction, that is when we sent the
+  /// one that it answers.
+  Time challenged_at(const wire::Hello& hello, Time now) const;
+  /// What is known of the peer's clock in the present session.
+  PeerClock& clock_of(PeerIndex peer) { return clocks_[peer]; }
+  /// Learns the peer's clock from a hello of the present session.
+  void read_clock(PeerIndex peer, const wire::Hello& hello, Time now);
+  /// The age from which a packet is refused.
+  Duration age_limit() const { return options_.settings.peer_timeout; }
+  /// Whether the session is open, and with an incarnation that has since been replaced.
+  bool is_with_replaced(const Session& session) const {
+    return session.state == Session::State::open && options_.is_replaced(session.peer_incarnation);
+  }
   Verdict judge(PeerIndex peer, const wire::Hello& hello, Time now);
   void start_connecting(PeerIndex peer);
   /// Works out what the peer would answer to a first hello. That is possible only for the first session with a peer
   /// whose incarnation is known.
-  std::optional<wire::Hello> foresee_answer(PeerIndex peer);
+  std::optional<wire::Hello> foresee_answer(PeerIndex peer, Time now);
   /// Records the session that the hello names as open. Call it after the verdict `open`, or with a foreseen answer.
   void open(PeerIndex peer, const wire::Hello& hello);
   void close(PeerIndex peer);
@@ -124,6 +139,8 @@ class Sessions {
   /// The signed hello that follows each packet of a session whose confirmation is pending.
   std::vector<std::byte> sealed_confirmation(const ActiveSession& active, Time now);
   wire::Hello answer_to(PeerIndex peer, const wire::Hello& hello, Time now);
+  /// Builds the packet that tells the peer, whose nonce this is, that it has been replaced.
+  wire::Hello dismissal_of(PeerIndex peer, std::uint64_t peer_nonce, Time now);
 
   std::uint64_t incarnation() const { return options_.incarnation; }
   /// How many sessions are open or being attempted.
@@ -133,6 +150,8 @@ class Sessions {
   /// The peer that a nonce of ours, or an incoming session id, stands for, if its session `matches`.
   template <class Predicate>
   std::optional<PeerIndex> find_peer(std::uint64_t nonce_or_id, Predicate matches) const;
+  /// Masks or unmasks the low bits of a nonce or an id, which stand for a peer.
+  std::uint64_t toggle_peer_bits(std::uint64_t nonce_or_id) const;
   /// The secret from which the endpoint with this incarnation and address derives all of its nonces.
   std::uint64_t seed_of(std::uint64_t incarnation, const Address& address) const;
   std::uint64_t nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const;
@@ -146,8 +165,10 @@ class Sessions {
   std::size_t packet_bytes_;
   SipHash id_hash_;
   SipHash nonce_hash_;
+  SipHash mask_hash_;
   std::uint64_t seed_;
   PerPeer<Session> sessions_;
+  PerPeer<PeerClock> clocks_;
   /// For each peer, the time before which our challenges are void. Set when the application reports that it has
   /// restarted.
   PerPeer<Time> voided_until_;

@@ -7,9 +7,11 @@ void Teardown::reap_aborted(Time now) {
     const Session& session = sessions_[*peer];
     const Errc reason = session.close_reason;
     const bool peer_knows = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
-                            reason == Errc::session_reset;
+                            reason == Errc::session_reset || reason == Errc::written_off;
     // If it can hear us, it need not wait for its own deadline.
-    if (session.state == Session::State::open && !peer_knows) {
+    if (sessions_.is_with_replaced(session)) {
+      hellos_.dismiss(*peer, session.peer_nonce, now);
+    } else if (session.state == Session::State::open && !peer_knows) {
       transmitter_.send_last(active_sessions_.of(*peer, now), wire::AckRequest::reset, now);
     }
     end_session(*peer, reason, now);

@@ -5,23 +5,27 @@
 
 #include "reliable/send/transmitter.hpp"
 #include "reliable/session/active_sessions.hpp"
+#include "reliable/session/hello_sender.hpp"
 
 namespace sennit::reliable {
 
 class Teardown {
  public:
   Teardown(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions, Transmitter& transmitter,
-           SentRecords& records, RateContract& contract, paths::Paths& paths, Statistics& statistics)
+           HelloSender& hellos, SentRecords& records, RateContract& contract, paths::Paths& paths,
+           Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
         transmitter_(transmitter),
+        hellos_(hellos),
         records_(records),
         contract_(contract),
         paths_(paths),
         statistics_(statistics) {}
 
-  /// Ends the sessions that have been aborted. Each peer that does not know the reason already is sent a reset.
+  /// Ends the sessions that have been aborted. Each peer that does not know the reason already is sent a reset, or a
+  /// dismissal if it has been replaced.
   void reap_aborted(Time now);
   /// Ends the session or the attempt at one, and tells the client.
   void end_session(PeerIndex peer, Errc reason, Time now);
@@ -36,6 +40,7 @@ class Teardown {
   Sessions& sessions_;
   ActiveSessions& active_sessions_;
   Transmitter& transmitter_;
+  HelloSender& hellos_;
   SentRecords& records_;
   RateContract& contract_;
   paths::Paths& paths_;

@@ -45,6 +45,7 @@ class PathChecker {
     if (digest_.totals.facts.workload != Workload::crowd) check_traffic(false);
     check_traffic(true);
     check_reclaimed();
+    check_late_arrivals();
     check_old_senders();
     check_order_of_senders();
     check_old_receivers();
@@ -193,6 +194,21 @@ class PathChecker {
       verdict_.violation(Check::bounded, "incarnation {} still kept a message of {} (dead since {}) at {}",
                          incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
                          time_text(gone_by), time_text(source.last_sought));
+    }
+  }
+
+  // Nor does anything new come from it after the deadline, whether or not we have given it up or met its successor.
+  void check_late_arrivals() {
+    const Spans away = digest_.noted({Note::Topic::frozen, Note::Topic::starved, Note::Topic::computing});
+    for (const Source& source : digest_.sources) {
+      const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
+      if (rank_of(source.incarnation) != rank_ || source.delivered.end <= gone_by) continue;
+      // A message that came in time may have waited for its receive.
+      if (source.delivered.end <= away.advance(std::max(gone_by, source.last_sought), kDeadline) + history_.skew)
+        continue;
+      verdict_.violation(Check::fresh, "incarnation {} heard from {} (dead since {}) at {}",
+                         incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
+                         time_text(gone_by), time_text(source.delivered.end));
     }
   }
 

@@ -48,6 +48,8 @@ void Conversation::restart(unsigned side) {
   const unsigned other = 1 - side;
   const std::uint64_t named = (informed_ >> side & 1) == 0 ? 0 : incarnations_[other] - (parties_[other] ? 2 : 0);
   options_.named_incarnation = [named](PeerIndex) { return named; };
+  options_.born = now();
+  options_.named_by = [at = now()] { return at; };
   parties_[side].emplace(side, adapters_, options_, trusting_);
 }
 

@@ -35,6 +35,8 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
     };
   }
   if (options.incarnation == 0) options.incarnation = world.random.next() | 1;
+  options.born = process.socket.clock.read(world.now());
+  options.named_by = [born = options.born] { return born; };
   if (process.named_incarnation) {
     options.named_incarnation = [&world, &peers, named = process.named_incarnation](PeerIndex peer) {
       return named(world.topology().node_at(peers.address_of(peer)));

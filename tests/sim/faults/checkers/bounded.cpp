@@ -21,13 +21,13 @@ class Bounded final : public Checker {
   void completed(const Report& report) override {
     if (report.op == nullptr || report.op->multi) return;
     const Op& op = *report.op;
-    if (op.seeks() && report.peer != kAnyNode && ledger_.plan.climate.replay == 0) check_reclaimed(report);
+    if (op.seeks() && report.peer != kAnyNode) check_reclaimed(report);
     if (op.peer != kAnyNode) return check(op, report.now);
-    // A wildcard receive depends on a peer from the match on, which a late packet can bring about.
-    if (report.peer == kAnyNode || ledger_.plan.climate.replay > 0) return;
+    // A wildcard receive depends on a peer from the match on.
+    if (report.peer == kAnyNode) return;
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind == Fault::Kind::crash && fault.node == report.peer && !may_be_of_later_incarnation(report, fault))
-        check_span(op, fault.begin, fault.end, report.now);
+        check_span(op, last_arrival(fault.begin), fault.end, report.now);
     }
   }
 
@@ -38,6 +38,10 @@ class Bounded final : public Checker {
   }
 
  private:
+  /// When the last message of a process that died at `died` may be accepted, and so begin to wait or be waited for. No
+  /// receiver can tell that a packet which is younger than the peer timeout is from the dead.
+  Time last_arrival(Time died) const { return ledger_.plan.climate.replay > 0 ? died + Settings{}.peer_timeout : died; }
+
   /// A receive or peek that met a message of a dead incarnation shows that the message was still kept when it was
   /// posted.
   void check_reclaimed(const Report& report) const {
@@ -47,7 +51,9 @@ class Bounded final : public Checker {
       for (const Incarnation& incarnation : ledger_.incarnations)
         sender = incarnation.node == report.peer ? &incarnation : sender;
     }
-    if (sender == nullptr || sender->died == kNever || op.posted - counts_from(op, sender->died) <= kBound) return;
+    if (sender == nullptr || sender->died == kNever ||
+        op.posted - counts_from(op, last_arrival(sender->died)) <= kBound)
+      return;
     if (report.origin != nullptr ? report.origin->may_be_adopted() : ledger_.may_meet_gap(op, report.peer)) return;
     throw Violation(kBounded, "{} met a message of {}, dead for {:.3f} s", op.name(), sender->name(),
                     to_seconds(op.posted - sender->died));

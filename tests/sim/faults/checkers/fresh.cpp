@@ -2,6 +2,7 @@
 // has heard from or been told of a later one, nothing more of the old one is delivered or applied. Nor is any message
 // of a session that it has failed, though that incarnation goes on. An inject that was adopted when its sender closed
 // is exempt until the application itself tells of a later incarnation.
+// Whatever a process knows, nothing new reaches it from an incarnation that has been dead for 10 s.
 #include <algorithm>
 #include <map>
 #include <set>
@@ -11,13 +12,22 @@
 namespace sennit::sim {
 namespace {
 
+constexpr Duration kBound = std::chrono::seconds(10);
+
 class Fresh final : public Checker {
  public:
   using Checker::Checker;
 
   void completed(const Report& report) override {
+    retire_accesses_of_the_dead(report.now);
     if (report.origin == nullptr) return;
     const Op& origin = *report.origin;
+    // A message that came in time may wait for its receive. This one had no need to.
+    if (const Time died = origin.owner->died;
+        report.op != nullptr && report.op->posted < died && report.now - kBound > died) {
+      throw Violation(kFresh, "{} reached {} {:.3f} s after its sender had died", origin.name(), report.at.name(),
+                      to_seconds(report.now - died));
+    }
     if (origin.meant_for != nullptr && origin.meant_for != &report.at) {
       throw Violation(kFresh, "{} was meant for {}, but reached {}", origin.name(), origin.meant_for->name(),
                       report.at.name());
@@ -35,6 +45,7 @@ class Fresh final : public Checker {
   }
 
   void peer_changed(const Incarnation& at, Node peer, const PeerEvent& event, Time now) override {
+    retire_accesses_of_the_dead(now);
     if (event.kind == PeerEvent::Kind::failed) fence_sessions(at, peer);
     if (event.reason == Errc::peer_unreachable || event.reason == Errc::peer_exited) fence_incarnations(at, peer, now);
     const Incarnation* known = at.of[peer].known;
@@ -64,6 +75,15 @@ class Fresh final : public Checker {
     }
   }
 
+  void retire_accesses_of_the_dead(Time now) {
+    for (const Incarnation& incarnation : ledger_.incarnations) {
+      if (now - kBound <= incarnation.died || !long_dead_.insert(incarnation.number).second) continue;
+      for (Access& access : ledger_.accesses) {
+        if (!access.ops.empty() && access.ops.front()->owner == &incarnation) access.retire(kFresh);
+      }
+    }
+  }
+
   /// `at` is through with the incarnations of `peer` that had ended by then.
   void fence_incarnations(const Incarnation& at, Node peer, Time then) {
     for (const Incarnation& incarnation : ledger_.incarnations) {
@@ -78,7 +98,8 @@ class Fresh final : public Checker {
   }
 
   std::set<std::pair<std::uint32_t, std::uint32_t>>
-      fenced_;  ///< The numbers of an incarnation and of one that it has fenced.
+      fenced_;                         ///< The numbers of an incarnation and of one that it has fenced.
+  std::set<std::uint32_t> long_dead_;  ///< The numbers of the incarnations that have been dead for `kBound`.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Sessions> sessions_;  ///< By receiving and sending incarnation.
   /// By incarnation and node: the birth of the latest incarnation there that it has been told of.
   std::map<std::pair<std::uint32_t, Node>, Time> told_;

@@ -1,0 +1,20 @@
+# A process that was paused and replaced still delivered messages and atomics
+
+**How it showed.** A worker was stopped, given up and replaced at another port, and the server called `restarted`. The old worker woke and tried again. Its atomic was applied
+and its message filled a receive from any peer, over `shm` and over `udp`.
+
+**Cause.** `restarted` ended the session and voided the handshakes that had begun. Nothing remembered who had been replaced, so the old life opened a new session as an unlisted peer.
+
+**Fix.** The process keeps a list of replaced incarnations (`src/base/replaced_incarnations.hpp`). Adding to it ends their sessions in every domain, and both handshakes consult it.
+The old life gets a signed dismissal, and its operations fail with `written_off`. The handshake in shared memory now carries the endpoint's incarnation, which it did not know before.
+
+`restarted` is not told who the old life was. It takes the incarnation that `insert` named, and those that any endpoint of the domain last met at the old address. Two cases are spared:
+whoever answers at the new address, and, where the peer was named, a process that has since moved to the old address and is named for another. If the address stays the same and there is no session with it, nothing is listed, since the peer may not have restarted at all.
+An old life that was neither met nor named cannot be told from a newcomer.
+
+Meeting a new incarnation at an address lists nothing by itself. A process may share one incarnation among its endpoints, and close one of them.
+
+**Tests.** `Replaced.*` in `tests/faults/restart_test.cpp`, `OldPackets.*Replaced*` in `tests/reliable/old_packets_test.cpp`, and `tests/bugs/replaced_process_still_delivers`.
+
+**Cost.** About 48 bytes for each replaced incarnation, for good, and a lock for each hello. A new kind of packet, and a new field in the shared-memory handshake.
+An operation that is posted to the address of a replaced process which still runs fails only at the timeout.

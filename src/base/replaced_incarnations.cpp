@@ -1,0 +1,55 @@
+#include "base/replaced_incarnations.hpp"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "base/fork.hpp"
+
+namespace sennit {
+namespace {
+
+struct Registry {
+  std::set<std::uint64_t> replaced;
+  std::vector<std::weak_ptr<ReplacementListener>> listeners;
+};
+
+// It is never destroyed, since progress threads outlive `main`. `ForksHeldOff` is its lock, so a child finds it whole.
+constinit Registry* registry = nullptr;
+
+Registry& open_registry(const ForksHeldOff& /*locked*/) {
+  if (registry == nullptr) registry = new Registry;
+  return *registry;
+}
+
+}  // namespace
+
+void listen_for_replacements(std::weak_ptr<ReplacementListener> listener) {
+  const ForksHeldOff locked;
+  auto& listeners = open_registry(locked).listeners;
+  std::erase_if(listeners, [](const auto& each) { return each.expired(); });
+  listeners.push_back(std::move(listener));
+}
+
+void note_replaced(std::span<const std::uint64_t> incarnations) {
+  if (std::ranges::all_of(incarnations, [](std::uint64_t each) { return each == 0; })) return;
+  std::vector<std::weak_ptr<ReplacementListener>> listeners;
+  {
+    const ForksHeldOff locked;
+    Registry& known = open_registry(locked);
+    for (const std::uint64_t incarnation : incarnations) {
+      if (incarnation != 0) known.replaced.insert(incarnation);
+    }
+    listeners = known.listeners;
+  }
+  for (const auto& each : listeners) {
+    if (const auto listener = each.lock()) listener->incarnations_replaced();
+  }
+}
+
+bool is_replaced(std::uint64_t incarnation) {
+  const ForksHeldOff locked;
+  return registry != nullptr && registry->replaced.contains(incarnation);
+}
+
+}  // namespace sennit

@@ -1,0 +1,26 @@
+// The incarnations that this process knows to have been replaced (P5).
+//
+// One that was only paused or cut off may come back, and call at any of our endpoints from any of its own. So the list
+// belongs to the process, and nothing ever leaves it. An incarnation is a random number, and needs no address beside
+// it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+namespace sennit {
+
+class ReplacementListener {
+ public:
+  virtual ~ReplacementListener() = default;
+  /// Must end every session with an incarnation for which `is_replaced` holds, before it returns.
+  virtual void incarnations_replaced() = 0;
+};
+
+void listen_for_replacements(std::weak_ptr<ReplacementListener> listener);
+/// Adds to the list, where 0 stands for none, and calls every listener. The caller must hold no domain's lock.
+void note_replaced(std::span<const std::uint64_t> incarnations);
+bool is_replaced(std::uint64_t incarnation);
+
+}  // namespace sennit

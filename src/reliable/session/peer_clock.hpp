@@ -1,0 +1,59 @@
+// How old a peer's packets can be (P5).
+//
+// Every packet bears its sender's clock, which has nothing to do with ours. But a packet that answers one of ours was
+// sent after that one. This ties one reading of the peer's clock to one of our own, and so bounds the age of every
+// other packet from above, as in Cristian's algorithm. No clocks need to agree.
+//
+// The tightest bound is kept. A peer's clock that is slow, or has stood still, makes its packets look older than they
+// are until one of them answers ours. One that is fast makes them seem to come from the future, and is set back.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "wire/packet.hpp"
+
+namespace sennit::reliable {
+
+class PeerClock {
+ public:
+  bool is_known() const { return offset_ != kUnknown; }
+
+  /// Call with the timestamp of a packet that is known to have been sent at our time `earliest` or later.
+  void sent_after(wire::Timestamp theirs, Time earliest, Time now, Duration limit) {
+    const Duration bound = std::max(now - earliest, Duration::zero());
+    if (bound >= limit) return;
+    const Duration age = age_of(theirs, now);
+    if (!is_known() || bound < age || age <= -limit) tie(theirs, now - bound);
+  }
+
+  /// Whether the packet with this timestamp is known to be younger than `limit`.
+  bool admits(wire::Timestamp theirs, Time now, Duration limit) {
+    const Duration age = age_of(theirs, now);
+    // Timestamps wrap, so what seems to come from far in the future may as well be very old.
+    if (!is_known() || age >= limit || age <= -limit) return false;
+    if (age < Duration::zero()) tie(theirs, now);
+    return true;
+  }
+
+ private:
+  static constexpr std::uint32_t kUnknown = 0;
+  /// A step is so many ticks that 32 bits of steps wrap together with the timestamps on the wire.
+  static constexpr int kTicksInStep = wire::kTimestampPeriod >> 32;
+
+  static std::uint32_t steps(wire::Timestamp timestamp) { return static_cast<std::uint32_t>(timestamp / kTicksInStep); }
+
+  Duration age_of(wire::Timestamp theirs, Time now) const {
+    return wire::kTick * kTicksInStep *
+           static_cast<std::int32_t>(steps(wire::timestamp_of(now)) - steps(theirs) - offset_);
+  }
+  void tie(wire::Timestamp theirs, Time ours) {
+    offset_ = steps(wire::timestamp_of(ours)) - steps(theirs);
+    if (offset_ == kUnknown) --offset_;
+  }
+
+  /// The least by which our clock is ahead of the peer's, in steps that wrap.
+  std::uint32_t offset_ = kUnknown;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,134 @@
+// P5: no packet is taken in that is older than the peer timeout, and none at all from an incarnation that was replaced.
+#include "reliable/pair.hpp"
+#include "reliable/session/peer_clock.hpp"
+
+namespace sennit::reliable::testing {
+namespace {
+
+const Duration kTimeout = Settings{}.peer_timeout;
+
+/// The parameter says whether to encrypt.
+struct OldPackets : ::testing::TestWithParam<bool> {
+  static Side side(std::uint16_t port, std::string_view name) { return {port, name, "key", GetParam()}; }
+  bool deliver(Side& from, Side& to, std::uint64_t bytes, Duration most = 1s) {
+    const std::uint64_t goal = to.received + bytes;
+    from.send_to(to, bytes);
+    return wire.run(from, to, most, [&] { return to.received == goal; });
+  }
+  /// Tells `learner` of the other so late that the least delay makes its introductions seem too old.
+  void learn_late(Side& learner, const Side& other) {
+    learner.named = other.incarnation;
+    wire.now = learner.named_by = kStart + kTimeout - 10us;
+  }
+  /// `a` sends 100 bytes and dies. Its packets reach `b` after `delay`. Returns how many bytes `b` then takes.
+  std::uint64_t taken_after(Duration delay) {
+    const std::uint64_t before = b.received;
+    std::deque<Packet> held;
+    wire.state = [&](const Side& from, Packet& packet) {
+      if (&from == &a) held.push_back(packet);
+      return std::nullopt;
+    };
+    a.send_to(b, 100);
+    wire.run(a, b, 10us);
+    wire.state = [](const Side&, Packet&) { return std::nullopt; };
+    Side nobody = side(1, "nobody");
+    wire.run(nobody, b, delay);
+    b.incoming = held;
+    wire.run(nobody, b, 1ms);
+    return b.received - before;
+  }
+
+  Side a = side(1, "a"), b = side(2, "b");
+  Wire wire;
+};
+INSTANTIATE_TEST_SUITE_P(, OldPackets, ::testing::Bool());
+
+TEST_P(OldPackets, APacketOfAnIdleSessionIsTakenWithinThePeerTimeout) {
+  ASSERT_TRUE(deliver(a, b, 10));
+  wire.run(a, b, 1s);
+  EXPECT_EQ(taken_after(kTimeout - 10ms), 100U);
+}
+
+TEST_P(OldPackets, APacketOfAnIdleSessionIsRefusedAfterThePeerTimeout) {
+  ASSERT_TRUE(deliver(a, b, 10));
+  wire.run(a, b, 1s);
+  EXPECT_EQ(taken_after(kTimeout + 10ms), 0U);
+}
+
+TEST_P(OldPackets, AnIntroductionIsTakenWithinThePeerTimeout) {
+  a.named = b.incarnation;
+  wire.run(a, b, 1min);
+  EXPECT_EQ(taken_after(kTimeout - 100ms), 100U);
+}
+
+TEST_P(OldPackets, AnIntroductionIsRefusedAfterThePeerTimeout) {
+  a.named = b.incarnation;
+  wire.run(a, b, 1min);
+  EXPECT_EQ(taken_after(kTimeout + 10ms), 0U);
+}
+
+TEST_P(OldPackets, AnIntroductionOfUnknownAgeCostsOneRoundTrip) {
+  learn_late(a, b);
+  EXPECT_TRUE(deliver(a, b, 100, 70us));
+  EXPECT_EQ(a.statistics.introductions, 1U);
+  EXPECT_EQ(b.statistics.dropped_no_session, 1U);
+  EXPECT_TRUE(a.endings.empty());
+}
+
+TEST_P(OldPackets, AnEndpointThatLearntOfItsPeersLateMakesNoIntroduction) {
+  wire.run(a, b, 1min);
+  a.named = b.incarnation;
+  a.named_by = wire.now;
+  EXPECT_TRUE(deliver(a, b, 100, 70us));
+  EXPECT_EQ(a.statistics.introductions, 0U);
+  EXPECT_TRUE(a.endings.empty());
+}
+
+TEST_P(OldPackets, CrossingIntroductionsLoseNothing) {
+  a.named = b.incarnation;
+  b.named = a.incarnation;
+  b.send_to(a, 100);
+  EXPECT_TRUE(deliver(a, b, 100, 30us));
+  EXPECT_EQ(a.received, 100U);
+}
+
+TEST_P(OldPackets, CrossingIntroductionsOfUnknownAgeFailNothing) {
+  learn_late(a, b);
+  learn_late(b, a);
+  b.send_to(a, 100);
+  a.send_to(b, 100);
+  wire.state = [](const Side&, Packet&) { return 10ms; };
+  EXPECT_TRUE(wire.run(a, b, 100ms, [&] { return a.received == 100 && b.received == 100; }));
+  EXPECT_EQ(a.statistics.introductions + b.statistics.introductions, 2U);
+  EXPECT_GT(a.statistics.dropped_too_old + b.statistics.dropped_too_old, 0U);
+  EXPECT_TRUE(a.endings.empty() && b.endings.empty());
+}
+
+TEST_P(OldPackets, AReplacedIncarnationThatWasNeverMetIsRefusedAndToldWhy) {
+  b.replaced = a.incarnation;
+  a.named = b.incarnation;
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_FALSE(deliver(a, b, 100));  // It introduces itself only once.
+  EXPECT_EQ(a.endings, std::vector(2, Errc::written_off));
+  EXPECT_EQ(b.statistics.sessions_opened, 0U);
+}
+
+TEST_P(OldPackets, NoSessionIsOpenedToAReplacedIncarnation) {
+  a.replaced = a.named = b.incarnation;
+  EXPECT_FALSE(deliver(a, b, 100, 10s));
+  EXPECT_EQ(a.endings, std::vector{Errc::peer_unreachable});
+}
+
+TEST(PeerClock, FollowsAClockThatHasStoodStillOnceAPacketAnswersOurs) {
+  const auto theirs = [](Duration since) { return sennit::wire::timestamp_of(Time(500h + since)); };
+  PeerClock clock;
+  EXPECT_FALSE(clock.admits(theirs(0s), kStart, kTimeout));
+  clock.sent_after(theirs(0s), kStart, kStart + 1ms, kTimeout);
+  EXPECT_TRUE(clock.admits(theirs(1h), kStart + 1h, kTimeout));
+  for (const Duration age : {9s, 3600s, 50 * 3600s})
+    EXPECT_FALSE(clock.admits(theirs(1h), kStart + 1h + age, kTimeout));
+  clock.sent_after(theirs(1h + 1s), kStart + 2h, kStart + 2h + 1ms, kTimeout);
+  EXPECT_TRUE(clock.admits(theirs(1h + 2s), kStart + 2h + 1s, kTimeout));
+}
+
+}  // namespace
+}  // namespace sennit::reliable::testing
