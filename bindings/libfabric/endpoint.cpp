@@ -101,7 +101,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
   tagged = &tagged_table;
   rma = &remote_memory_table;
   atomic = &atomic_table;
-  if (tagged_) announce();
+  if ((info.caps & (FI_TAGGED | FI_MSG)) != 0) announce();
 }
 
 Endpoint::~Endpoint() {

@@ -38,7 +38,7 @@ inline constexpr Switch kCompletion{"completion",
 bool buffers_sends();
 
 inline constexpr Switch kAnnounce{"announce",
-                                  "A line to write to standard error when an endpoint for tagged messages is opened; "
+                                  "A line to write to standard error when an endpoint for messages is opened; "
                                   "`sennit mpirun` looks for it (default: none)"};
 
 /// Writes the line of `kAnnounce`, if there is one.

@@ -228,6 +228,18 @@ TEST(SennitMpirun, AJobNeitherGoesOnNorSucceedsAfterALostMessage) {
   EXPECT_THAT(result.output, testing::MatchesRegex("(past a lost message,status 1\n){6}"));
 }
 
+TEST(SennitMpirun, CountsBtlOfiOnlyIfItCarriesMessages) {
+  const auto status_with = [](const char* flags) {
+    return shell(
+               fmt::format(R"(sennit mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 {} -np 2 \
+      /usr/bin/python3 -c 'from mpi4py import MPI; MPI.COMM_WORLD.Barrier()')",
+                           flags))
+        .status;
+  };
+  EXPECT_EQ(status_with("--mca btl_ofi_mode 1"), 0);
+  EXPECT_EQ(status_with("--mca btl ofi,tcp,self"), 1);
+}
+
 TEST(SennitMpirun, DoesNotTakeAProgramsArgumentForAParameter) {
   const ShellResult result = shell(R"(sennit mpirun --allow-run-as-root -mca btl self -np 1 \
     sh -c 'echo "<$OMPI_MCA_osc> <$OMPI_MCA_btl>"' sh --model osc)");
