@@ -7,4 +7,4 @@
 **Fix.** The membership may be in any state then, so the rank leaves the job. The monitor's endpoint is aborted, the epoch ends, and `join`, `recover` and `finish` throw `out_of_resources`.
 The same follows if the monitor's endpoint has itself stopped for lack of memory, which would have left `recover` waiting for ever.
 
-**Test.** The reproduction. **Cost.** None.
+**Tests.** `OneRankOutOfMemory.LeavesTheJobIfItsMonitorRunsOut`, and the reproduction. **Cost.** None.

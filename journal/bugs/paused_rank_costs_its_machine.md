@@ -7,4 +7,4 @@ The first rank of a machine hung and another crashed. The two healthy ones were 
 **Fix and cost.** A member accuses a machine once for each suspicion. Whoever had a suspect as a neighbour stays linked to it until it refutes or fails, and it has the whole timeout:
 see [sick_leader_expels_healthy_machines](sick_leader_expels_healthy_machines.md).
 
-**Tests.** `WriteOff.AHungRankAndACrashedOneCostTheirNeighboursNothing`, and the reproduction.
+**Tests.** `WatchedMachine.ItsRanksAreNotAccusedAgainForOneThatIsStillHung`, and the reproduction.

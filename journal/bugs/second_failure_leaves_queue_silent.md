@@ -6,4 +6,4 @@ A second failure ended the next epoch before `recover` had returned into it, and
 
 **Fix.** It is posted on the newest endpoint, and `recover` empties the queue once for each epoch, before it says that this rank is ready.
 
-**Test.** The reproduction. **Cost.** None.
+**Tests.** `Survival.TheQueueIsToldOfAnEpochThatEndedBetweenTwoSlicesOfRecover`, and the reproduction. **Cost.** None.

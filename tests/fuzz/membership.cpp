@@ -43,9 +43,7 @@ class Job {
       if (other != process.self()) process.contact_failed(other, kReasons[input.below(3)]);
     } else if (deed == 2) {
       // A member's count of silence advances only while it runs.
-      for (const Time end = now_ + input.get() * 40ms; now_ < end; now_ += 400ms) {
-        for (Membership& each : processes_) run(each);
-      }
+      for (const Time end = now_ + input.get() * 50ms; now_ < end; now_ += 500ms) run(process);
     } else if (deed == 3) {
       for (Membership& sender : processes_) tell_contacts(sender);
     } else if (deed == 4) {

@@ -9,7 +9,7 @@
 #include "job/checkpoint/save.hpp"
 
 // A size that is possible, and yet more than there is, must be `std::bad_alloc`.
-extern "C" const char* __asan_default_options() { return "allocator_may_return_null=1:max_allocation_size_mb=8"; }
+extern "C" const char* __asan_default_options() { return "allocator_may_return_null=1:max_allocation_size_mb=64"; }
 
 namespace sennit::fuzz {
 namespace {

@@ -1,6 +1,9 @@
 // Memory runs out on one rank, at each allocation that its own thread makes in `recover`. It calls again, and must end
 // with the reports that the other rank has.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <thread>
 
 #include "out_of_memory/scarcity.hpp"
 #include "sennit/job.hpp"
@@ -55,6 +58,23 @@ TEST(OneRankOutOfMemory, StillLearnsWhomARecoveryHasLost) {
       }
       if (!team.all_gather(ran_out.exchange(false))[1]) break;
     }
+  });
+}
+
+TEST(OneRankOutOfMemory, LeavesTheJobIfItsMonitorRunsOut) {
+  Settings settings = private_settings("udp");
+  settings.log = LogLevel::off;
+  Team::run(kRanks, [&](const Team& team) {
+    Job job = join_surviving(team, settings);
+    team.barrier();
+    if (team.rank() != 1) {
+      job.queue().next();
+      EXPECT_EQ(job.recover({.wait_for_replacements = {}}).lost, std::vector{1});
+      return job.finish();
+    }
+    for (stays_out = ran_out = true; job.endpoint().is_open();) std::this_thread::yield();
+    stays_out = ran_out = false;
+    EXPECT_THAT([&] { job.recover(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("ran out of memory")));
   });
 }
 

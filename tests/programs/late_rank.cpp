@@ -36,6 +36,26 @@ void recover_in_turns(Job& job) {
   if (job.epoch() != 1 || job.world().all_reduce(1) != job.size()) throw std::runtime_error("the wrong epoch");
 }
 
+/// Rank 1 enters the next epoch and revokes it, between two calls of rank 0.
+void revoke_between_turns(Job& job) {
+  if (job.rank() == 1) {
+    await_file("first");
+    while (job.epoch() == 0) recovers(job, {.timeout = 100ms});
+    job.revoke();
+    job.recover();
+    std::this_thread::sleep_for(300ms);
+    fmt::print(stderr, "rank 1 timed out\n");
+  } else {
+    recovers(job, {.timeout = 100ms});
+    fmt::print(stderr, "rank 0 timed out\n");
+    await_file("second");
+    job.recover();
+    const std::optional<Completion> completion = job.queue().next(10s);
+    if (!completion || completion->status != Errc::revoked) throw std::runtime_error("the queue is silent");
+  }
+  job.recover();
+}
+
 }  // namespace
 
 int main(int count, char** words) try {
@@ -44,6 +64,8 @@ int main(int count, char** words) try {
   fmt::print(stderr, "rank {} has pid {}\n", job.rank(), getpid());
   if (count > 1 && std::string_view(words[1]) == "recover") {
     recover_in_turns(job);
+  } else if (count > 1) {
+    revoke_between_turns(job);
   } else if (job.rank() == 2) {
     await_file("first");
   }

@@ -161,6 +161,15 @@ TEST(Survival, RecoverKeepsItsTimeoutWhileAnotherRankHasRunOutOfTime) {
                 2);
 }
 
+TEST(Survival, TheQueueIsToldOfAnEpochThatEndedBetweenTwoSlicesOfRecover) {
+  expect_all_ok(job_script(std::string(kMachines) + R"(
+    DIR=$dir sennit run -n 2 -- late_rank revoke >>$dir/log 2>&1 & started
+    await "rank 0 timed out"; touch $dir/first
+    await "rank 1 timed out"; touch $dir/second
+    wait_all; status=$?; cat $dir/log; exit $status)"),
+                2);
+}
+
 // Rank 1 is stopped only to widen the moment between the last rank's vote and the decision.
 TEST(Survival, FinishReturnsOnARankThatIsCutOffBrieflyAfterItsVote) {
   SENNIT_SKIP_WITHOUT_NETLAB();

@@ -120,6 +120,18 @@ TEST_F(WatchedMachine, AllItsRanksAreSuspectedOnlyOnceASecondOneFallsSilent) {
   EXPECT_EQ(watcher_.take_replies().size(), 6U) << "the others must be able to refute";
 }
 
+TEST_F(WatchedMachine, ItsRanksAreNotAccusedAgainForOneThatIsStillHung) {
+  fails(8, Errc::peer_unreachable);
+  fails(15, Errc::peer_unreachable);
+  EXPECT_TRUE(watcher_.links()[member_in(9)].gets_news) << "its new head must hear that it is suspected";
+  Report refutation = watcher_.report_for(member_in(0), false);
+  refutation.sender = member_in(9);
+  refutation.news.suspicions.raise({{9, 15}}, 2);
+  watcher_.take(refutation);
+  fails(8, Errc::peer_unreachable);
+  EXPECT_EQ(suspected().size(), 2U);
+}
+
 TEST_F(WatchedMachine, WhenTwoOfItsRanksExitTheOthersAreQueriedButNotSuspected) {
   fails(8, Errc::peer_exited);
   EXPECT_TRUE(watcher_.take_replies().empty());

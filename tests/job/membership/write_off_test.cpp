@@ -81,8 +81,11 @@ TEST(WriteOff, TakesTheWholeTimeoutHoweverStaleTheAccusationIs) {
 
 TEST(WriteOff, ALeaderThatCannotHearTheRefutationConvincesNobody) {
   SmallJob job(3);
-  job.is_cut = [](std::size_t, std::size_t to) { return to == 0; };
+  job.paused = {1};
   job.accuse(0, 1);
+  job.pass(300ms);
+  job.paused = {};
+  job.is_cut = [](std::size_t, std::size_t to) { return to == 0; };
   job.pass(30s);
   job.is_cut = [](std::size_t, std::size_t) { return false; };
   job.pass(20s);
@@ -128,20 +131,6 @@ TEST(WriteOff, AnOverdueMemberThatRefutesCostsNoEpoch) {
   job.pass(20s);
   EXPECT_FALSE(job[1].revoked());
   EXPECT_TRUE(job[1].news().suspicions.suspected().empty());
-}
-
-TEST(WriteOff, AHungRankAndACrashedOneCostTheirNeighboursNothing) {
-  SmallJob job(24, 4);
-  job.paused = {12, 14};
-  job[15].contact_failed(job[14].self(), Errc::peer_exited);
-  job.accuse(13, 12);
-  job.pass(2s);
-  for (std::size_t head = 0; head < 12; head += 4) {
-    job.accuse(head, 12);
-    job.pass(1s);
-  }
-  job.pass(20s);
-  EXPECT_EQ(job.vacant_for(0), (std::vector<Slot>{12, 14}));
 }
 
 TEST(WriteOff, AMinorityThatAFirewallHasStrandedTakesNoMajorityWithIt) {

@@ -33,7 +33,7 @@ void WriteOffChecker::lossy(std::uint32_t host, Time begin, Time end) {
 }
 
 WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::View& view, const Member& lost,
-                                                   bool lossy_is_cut) const {
+                                                   bool at_worst) const {
   const std::uint32_t hosts = topology_.hosts;
   std::vector<membership::SlotSet> awake(hosts);
   for (const Member& member : view.members) {
@@ -46,16 +46,18 @@ WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::
     if (span.holds(time)) apart[from][to] = apart[to][from] = true;
   }
   for (const auto& [span, host] : lossy_) {
-    for (std::uint32_t other = 0; lossy_is_cut && span.holds(time) && other < hosts; ++other)
+    for (std::uint32_t other = 0; at_worst && span.holds(time) && other < hosts; ++other)
       apart[host][other] = apart[other][host] = true;
   }
+  std::vector<bool> visited(hosts);
   for (std::uint32_t first = 0; first < hosts; ++first) {
     membership::SlotSet side = std::exchange(awake[first], {});
     for (std::vector<std::uint32_t> reached(side.empty() ? 0 : 1, first); !reached.empty();) {
       const std::uint32_t host = reached.back();
       reached.pop_back();
       for (std::uint32_t other = 0; other < hosts; ++other) {
-        if (apart[host][other] || awake[other].empty()) continue;
+        if (apart[host][other] || visited[other] || (at_worst && awake[other].empty())) continue;
+        visited[other] = true;
         side |= std::exchange(awake[other], {});
         reached.push_back(other);
       }
@@ -70,11 +72,11 @@ void WriteOffChecker::check(const membership::View& view, const Member& lost, Ti
   Duration missed{};
   for (Time time = first_fault_; time <= now; time += kStep) {
     const Quorum at_best = quorum_at(time, view, lost, false);
-    const Quorum at_worst = lossy_.empty() ? at_best : quorum_at(time, view, lost, true);
+    const Quorum at_worst = quorum_at(time, view, lost, true);
     if (at_worst == Quorum::with_it) continue;
     if (time - last_away > kReconnection) std::tie(outage_began, missed) = std::pair(time, Duration::zero());
     last_away = time;
-    // With a lossy link in a quorum's only way to it, there may or may not be one.
+    // Where it depends on a lossy link or a detour, there may or may not be a quorum without it.
     if (at_worst == Quorum::without_it || at_best != Quorum::none) missed += kStep;
     if (time + kStep - outage_began >= Settings().peer_timeout && missed > kHarmless) return;
   }

@@ -29,8 +29,9 @@ class WriteOffChecker {
   };
   enum class Quorum : std::uint8_t { none, with_it, without_it };
 
-  /// Whether members that are awake and reach each other, if only through others, are a quorum at that time.
-  Quorum quorum_at(Time time, const membership::View& view, const membership::Member& lost, bool lossy_is_cut) const;
+  /// Whether members that are awake and reach each other, if only through others, are a quorum at that time. At worst
+  /// a lossy link is cut, and only members pass news on. At best it is whole, and any host serves as a relay.
+  Quorum quorum_at(Time time, const membership::View& view, const membership::Member& lost, bool at_worst) const;
 
   const Topology& topology_;
   std::vector<std::tuple<Span, std::uint32_t, std::uint32_t>> cuts_;

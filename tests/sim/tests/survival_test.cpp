@@ -51,6 +51,12 @@ TEST(Survival, AMinorityHearsBouncesThoughFlowsAreBroken) {
   }
 }
 
+TEST(Survival, AQuorumThatIsInTouchByADetourMayWriteAMemberOff) {
+  for (const std::uint64_t seed : {502714, 509925}) {
+    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
+  }
+}
+
 TEST(Survival, CollectivesThatOverloadEveryHostStillEnd) {
   for (const std::uint64_t seed : {8133, 23499, 26985, 27305}) {
     EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;

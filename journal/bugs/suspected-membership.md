@@ -1,0 +1,15 @@
+# What happened
+
+These were suspected from reading, and have been tried.
+
+| suspicion | result |
+|---|---|
+| A stranded minority passes that on to a majority. | True: [fixed](stranded_minority_strands_majority.md). |
+| A replacement that is admitted twice is in neither list of the `Recovery`. | True: [fixed](replacement_admitted_twice.md). |
+| `finish` is held up if a head and its second both die. | True: [fixed](finish_lost_with_head_and_second.md). |
+| If a quarter of the machines vanish, some are found one or two timeouts later. | True, and see below. |
+
+## A quarter of the machines
+
+A machine whose watchers have all vanished with it is found by those who take their place. They used to take it after a timeout, and now do at the first suspicion, after a quarter of one.
+Survivors always learnt of the failure in time, from the first loss. What was late was the end of the recovery.
