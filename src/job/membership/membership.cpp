@@ -79,8 +79,10 @@ void Membership::take(const Report& report) {
   const News& news = report.news;
   if (view_ && news.job != 0 && news.job != view_->job) return;
   if (!view_ && sought_job_ != 0 && news.job != 0 && news.job != sought_job_) return;
-  // A member knows this very process, so the job has started with it. After a failure its table may never come.
-  if (!view_ && introducers_.empty() && report.is_member && report.receiver == self_ && news.revoked)
+  // A member knows this very process, so the job has started with it. After a failure its table may never come,
+  // and without a view it cannot refute.
+  const bool needs_view = news.revoked || news.suspicions.suspected(self_.slot);
+  if (!view_ && introducers_.empty() && report.is_member && report.receiver == self_ && needs_view)
     introduce_to({sender}, news.job);
   if (news.job != 0 && participates()) catch_up(report);
   const bool may_sponsor = report.is_member && news.view_number >= news_.view_number && !introducers_.empty();

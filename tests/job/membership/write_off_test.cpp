@@ -15,11 +15,15 @@ constexpr Duration kPeerTimeout = 8500ms, kStep = 100ms;
 
 class SmallJob {
  public:
-  explicit SmallJob(Slot slots, Slot per_machine = 1) {
+  /// The rank `late` is not told of the job's first view.
+  explicit SmallJob(Slot slots, Slot per_machine = 1, Slot late = kNoSlot) {
     std::vector<Member> founders;
     for (Slot slot = 0; slot < slots; ++slot)
       founders.push_back({.slot = slot, .monitor = Address::ipv4(slot / per_machine, slot + 1), .incarnation = 1});
-    for (const Member& member : founders) processes_.emplace_back(member, kPeerTimeout).found(View::found(founders));
+    for (const Member& member : founders) {
+      processes_.emplace_back(member, kPeerTimeout);
+      if (member.slot != late) processes_.back().found(View::found(founders));
+    }
     pass(kStep);
   }
 
@@ -131,6 +135,13 @@ TEST(WriteOff, AnOverdueMemberThatRefutesCostsNoEpoch) {
   job.pass(20s);
   EXPECT_FALSE(job[1].revoked());
   EXPECT_TRUE(job[1].news().suspicions.suspected().empty());
+}
+
+TEST(WriteOff, ARankThatStillAwaitsTheAddressTableCanRefute) {
+  SmallJob job(3, 1, 2);
+  job[0].contact_overdue(job[2].self());
+  job.pass(20s);
+  EXPECT_FALSE(job[0].revoked());
 }
 
 TEST(WriteOff, AMinorityThatAFirewallHasStrandedTakesNoMajorityWithIt) {
