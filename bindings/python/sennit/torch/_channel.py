@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import threading
 import time
+import weakref
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -24,6 +25,18 @@ _UNMATCHED_TAG = 1 << 31
 STORE_TAGS = range(_UNMATCHED_TAG + 1, 1 << 32)
 # How long a rank that has timed out waits to hear how far the others have come.
 _INQUIRY_SECONDS = 1.0
+
+_closed_ranks: weakref.WeakKeyDictionary[Job, set[int | str]] = weakref.WeakKeyDictionary()
+
+
+def _has_closed(job: Job, rank: int) -> bool:
+    """Each event comes once, and so is kept for all groups of the job."""
+    closed = _closed_ranks.setdefault(job, set())
+    with contextlib.suppress(Error):
+        while (event := job.next_event()) is not None:
+            if event.kind == "closed":
+                closed.add(event.peer)
+    return rank in closed
 
 
 class Channel:
@@ -70,9 +83,15 @@ class Channel:
                 read.wait(deadline - time.monotonic())
         return [rank for rank, started in zip(self.ranks, calls) if started < number]
 
+    def watch_senders(self) -> None:
+        """Only a receive that names a peer fails when that peer dies. So this keeps one for each, which no message matches."""
+        with self._watching:
+            if len(self._watches) < len(self.ranks) - 1:
+                for rank in set(self.ranks) - {self.job.rank, *self._watches}:
+                    self._watches[rank] = self.job.receive(rank, self.tag_for(0) | _UNMATCHED_TAG, bytearray())
+
     def failure_of_a_sender(self) -> Error | None:
-        """Only a receive that names a peer fails when that peer dies. So this posts one for each that no message matches.
-        A rank that has merely finished is no failure, unless it was the last."""
+        """A rank that has merely finished is no failure, unless it was the last."""
         failures = [failure for rank in self.ranks if rank != self.job.rank and (failure := self._failure_of(rank))]
         if failures and len(failures) == len(self.ranks) - 1:
             failures.sort(key=lambda failure: failure.code == "peer_closed")
@@ -81,15 +100,16 @@ class Channel:
 
     def _failure_of(self, rank: int) -> Error | None:
         try:
-            with self._watching:
-                if rank not in self._watches:
-                    self._watches[rank] = self.job.receive(rank, self.tag_for(0) | _UNMATCHED_TAG, bytearray())
-            if (watch := self._watches[rank]).done():
+            self.watch_senders()
+            if (watch := self._watches.get(rank)) is not None and watch.done():
                 watch.wait()
         except Error as failure:
+            if failure.code == "peer_unreachable" and _has_closed(self.job, rank):  # It had gone before it was watched.
+                return error_for("peer_closed", f"rank {rank} has finished", rank)
             # A peer that was only out of reach may be back for the next receive.
             if failure.code != "peer_closed":
-                self._watches.pop(rank, None)
+                with self._watching:
+                    self._watches.pop(rank, None)
             return failure
         return None
 

@@ -241,6 +241,7 @@ class ProcessGroup(dist.ProcessGroup):
 
     @_message
     def recv_anysource(self, tensors: Any, tag: int) -> Operation:
+        self._channel.watch_senders()  # At once, so as to hear from those that finish that they have not died.
         return self._receive(ReceiveFromAny, "recv from any rank", tensors, ANY_PEER, tag)
 
     def _receive(self, kind: type[Receive], name: str, tensors: Any, peer: int, tag: int) -> Operation:

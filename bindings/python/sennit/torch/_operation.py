@@ -17,7 +17,7 @@ from ._errors import for_torch
 from ._shapes import require_described
 from ._tensors import Flat
 
-# A receive from any rank that has waited for so long begins to watch the ranks that could send to it.
+# A receive from any rank looks this often whether one of the ranks that could send to it has failed.
 _WATCH_PERIOD_SECONDS = 0.5
 
 
