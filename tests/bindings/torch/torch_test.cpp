@@ -61,6 +61,7 @@ TEST(Torch, EveryWaitNamesARankThatWasKilled) {
 
 TEST(Torch, EveryWayToWaitOrPollEndsWithTheTrueReason) {
   expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/waits.py death || true"), 2);
+  expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/waits.py death file://$dir/store || true"), 2);
   expect_all_ok(script("sennit run -n 3 -- $python $here/waits.py revocation"), 3);
 }
 

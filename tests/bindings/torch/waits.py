@@ -61,8 +61,7 @@ def wait_in_every_way():
         waits = {(call, way): threads.submit(WAYS[way], CALLS[call]()) for call, way in itertools.product(CALLS, WAYS)}
         waits["backward"] = threads.submit(model(torch.ones(1)).backward)
         waits["monitored_barrier"] = threads.submit(dist.monitored_barrier, apart[1])
-        if dies:
-            waits["new_group without this rank"] = threads.submit(dist.new_group, [2])
+        waits["new_group"] = threads.submit(dist.new_group, [0, 2])
         threads.submit(dist.send, torch.ones(1), 2)
     for name, wait in waits.items():
         error = wait.exception()
@@ -75,7 +74,7 @@ def train(_):
 
 
 if dies:
-    dist.init_process_group("sennit")
+    dist.init_process_group("sennit", *sys.argv[2:], rank=int(os.environ["RANK"]), world_size=3)
     survivors = dist.new_group([0, 1])
     wait_in_every_way()
     dist.barrier(survivors)

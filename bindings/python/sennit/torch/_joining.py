@@ -103,6 +103,17 @@ def store_under_launcher(timeout: timedelta) -> tuple[dist.Store, int, int]:
     return dist.PrefixStore(str(next(_rendezvous_numbers)), joined.store), joined.job.rank, joined.job.size
 
 
+def meet_in_job(timeout: timedelta) -> bool:
+    """A barrier of the job, if the default group is Sennit's. Returns whether it is."""
+    if _current is None or not isinstance(dist.group.WORLD, ProcessGroup):
+        return False
+    try:
+        _current.job.world.async_barrier().wait(timeout.total_seconds())
+    except Error as error:
+        raise for_torch(error, "making a process group") from None
+    return True
+
+
 def _innermost(store: Any) -> Any:
     while isinstance(store, dist.PrefixStore):
         store = store.underlying_store
@@ -146,6 +157,4 @@ def create_group(options: Any, _: object) -> ProcessGroup:
 def _create_subgroup(options: Any, ranks: list[int]) -> ProcessGroup:
     if _current is None or not isinstance(dist.group.WORLD, ProcessGroup):
         raise RuntimeError('a "sennit" group needs a "sennit" default group: call init_process_group("sennit")')
-    group = _current.make_group(options.group_id, ranks, options.timeout)
-    group.barrier().wait()  # torch's own barrier comes next, and would not notice a dead rank.
-    return group
+    return _current.make_group(options.group_id, ranks, options.timeout)

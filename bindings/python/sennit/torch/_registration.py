@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import functools
 import os
+from datetime import timedelta
 from typing import Any, Iterator
 
 import torch.distributed as dist
+from torch.distributed import distributed_c10d
 from torch.distributed.rendezvous import _rendezvous_handlers
 
 from . import _joining, _signals
@@ -23,6 +25,7 @@ def register() -> None:
             os.environ.setdefault(theirs, os.environ.get(ours, "0"))
     _extend_env_rendezvous()
     _extend_monitored_barrier()
+    _extend_store_barrier()
     _signals.put_off_handlers_in_backward(_joining.has_joined)
 
 
@@ -36,6 +39,17 @@ def _extend_env_rendezvous() -> None:
         return original(url, timeout=timeout, **options)  # type: ignore[no-any-return]
 
     _rendezvous_handlers["env"] = rendezvous
+
+
+def _extend_store_barrier() -> None:
+    """After making a group, torch counts the ranks in its store. It would wait there for a dead one until its timeout."""
+    original = distributed_c10d._store_based_barrier
+
+    def barrier(rank: int, store: dist.Store, timeout: timedelta) -> None:
+        if not _joining.meet_in_job(timeout):
+            original(rank, store, timeout)
+
+    distributed_c10d._store_based_barrier = barrier
 
 
 def _extend_monitored_barrier() -> None:

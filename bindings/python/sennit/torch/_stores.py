@@ -14,14 +14,12 @@ import torch.distributed as dist
 
 from .. import _values
 from .._core import ANY_PEER
-from ..errors import Canceled, Closed, Error, TimedOut
+from ..errors import Canceled, Closed, Error
 from ..job import Job
-from ..request import Request
 from ._channel import STORE_TAGS
 from ._errors import for_torch
 from ._operation import timed_out
 
-_BARRIER_KEY = "store_based_barrier_key"
 # How often a rank asks for a key that has yet to be set. torch asks as often in its barrier.
 _POLL_SECONDS = 0.01
 _REQUEST_TAG = STORE_TAGS[0]
@@ -30,19 +28,12 @@ _TICKETS = STORE_TAGS[1:-1:2]  # The tag after each is for its answer's header.
 
 class NoStore(dist.Store):
     """For a job that survives failures. A real store lives on one machine, and would die with it. Groups of Sennit's need
-    none. torch only counts the ranks in it after making a group, and is told that all have come."""
-
-    def __init__(self, job: Job):
-        super().__init__()
-        self._job = job
-
-    def add(self, key: str, amount: int) -> int:
-        return self._job.size
+    none."""
 
     def set(self, *_: Any) -> Any:
         raise RuntimeError('a job that survives failures has no store, so all of its groups must be "sennit" groups')
 
-    get = wait = set  # type: ignore[assignment]
+    add = get = wait = set  # type: ignore[assignment]
 
 
 class JobStore(dist.Store):
@@ -57,7 +48,6 @@ class JobStore(dist.Store):
         super().__init__()
         self._job = job
         self._tickets = itertools.count()
-        self._barrier: Request[None] | None = None
         self._table = _Table()
         if job.rank == 0:
             threading.Thread(target=self._serve, name="sennit-store", daemon=True).start()
@@ -69,7 +59,7 @@ class JobStore(dist.Store):
         return bytes(self._await(key, time.monotonic(), self.timeout))
 
     def add(self, key: str, amount: int) -> int:
-        return self._count_ranks(arrives=amount != 0) if _BARRIER_KEY in key else int(self._ask("add", key, amount))
+        return int(self._ask("add", key, amount))
 
     def compare_set(self, key: str, expected: Any, desired: Any) -> bytes:
         return bytes(self._ask("compare_set", key, _bytes_of(expected), _bytes_of(desired)))
@@ -89,18 +79,6 @@ class JobStore(dist.Store):
         began = time.monotonic()
         for key in keys:
             self._await(key, began, self.timeout if timeout is None else timeout)
-
-    def _count_ranks(self, arrives: bool) -> int:
-        """After making a group, torch adds one and asks until all ranks have. A barrier also notices a dead rank."""
-        try:
-            if arrives or self._barrier is None:
-                self._barrier = self._job.world.async_barrier()
-            self._barrier.wait(_POLL_SECONDS)
-            return self._job.size
-        except TimedOut:
-            return 0
-        except Error as error:
-            raise for_torch(error, "making a process group") from None
 
     def _await(self, key: str, began: float, timeout: timedelta) -> Any:
         while (value := self._ask("get", key)) is None:

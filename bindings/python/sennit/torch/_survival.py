@@ -73,7 +73,7 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
                            "`init_process_group`")
     state._check(allow_pickle)
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True, **_joining.SETTINGS), from_launcher=True, survives=True)
-    job, store, sharing = joined.job, NoStore(joined.job), _Sharing(joined.job, state, allow_pickle)
+    job, store, sharing = joined.job, NoStore(), _Sharing(joined.job, state, allow_pickle)
     while True:
         undoer = None
         try:
