@@ -61,8 +61,8 @@ TEST(OneRankOutOfMemory, StillLearnsWhomARecoveryHasLost) {
   });
 }
 
-TEST(OneRankOutOfMemory, LeavesTheJobIfItsMonitorRunsOut) {
-  Settings settings = private_settings("udp");
+void starve_a_monitor(const char* providers) {
+  Settings settings = private_settings(providers);
   settings.log = LogLevel::off;
   Team::run(kRanks, [&](const Team& team) {
     Job job = join_surviving(team, settings);
@@ -77,6 +77,9 @@ TEST(OneRankOutOfMemory, LeavesTheJobIfItsMonitorRunsOut) {
     EXPECT_THAT([&] { job.recover(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("ran out of memory")));
   });
 }
+
+TEST(OneRankOutOfMemory, LeavesTheJobIfItsMonitorRunsOut) { starve_a_monitor("udp"); }
+TEST(OneRankOutOfMemory, LeavesTheJobIfItsMonitorRunsOutInSharedMemory) { starve_a_monitor("shm,udp"); }
 
 TEST(OneRankOutOfMemory, GetsAnErrorInC) {
   sennit_address address;

@@ -84,8 +84,11 @@ SocketName SocketName::marker(const Address& address, const Secret& key, bool in
   return SocketName(fmt::format("sennit/job/{:016x}{}", signature, in_user_namespace ? "/userns" : ""));
 }
 
+// It allocates nothing, since an endpoint that stops for lack of memory still wakes its peers.
 SocketName SocketName::doorbell(Incarnation incarnation) {
-  return SocketName(fmt::format("sennit/life/{:016x}", static_cast<std::uint64_t>(incarnation)));
+  char text[32];
+  const char* const end = fmt::format_to(text, "sennit/life/{:016x}", static_cast<std::uint64_t>(incarnation));
+  return SocketName(std::string_view(text, end));
 }
 
 Secret marker_key(const Secret& job_key) {
