@@ -100,6 +100,7 @@ class SENNIT_API Job {
   /// Collectives start afresh with the next one, which is the restarted rank's
   /// first. A rank that restarts on the same machine gets its old address, so messages reach it even without this.
   /// Throws `Error` if the bootstrap server is gone; nothing else needs it once the job has started.
+  /// Throws `Errc::written_off` if another process has taken this rank.
   std::vector<int> refresh(const OnWait& on_wait = {});
 
   // These are for a job that was joined with `survive`; docs/recovery.md has the details. When a rank fails, the job's

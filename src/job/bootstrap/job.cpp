@@ -4,6 +4,7 @@
 // application.
 #include "sennit/job.hpp"
 
+#include <algorithm>
 #include <atomic>
 #include <list>
 #include <mutex>
@@ -11,6 +12,7 @@
 
 #include "base/at_exit.hpp"
 #include "base/job_key.hpp"
+#include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
 #include "job/bootstrap/departure.hpp"
 #include "job/bootstrap/hosts.hpp"
@@ -163,6 +165,7 @@ void Job::State::register_rank(const JoinWait& wait) {
 }
 
 void Job::State::adopt_address_table() {
+  note_replaced(address_table.replaced);
   for (const RankAddress& member : address_table.rank_addresses)
     list_rank(member.address, member.control(), member.incarnation);
   start_collectives();
@@ -304,6 +307,12 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.size == 1) return {};
   std::unique_lock lock(job.refreshing);
   const Rejoined rejoined = job.ask_server(lock, on_wait);
+  const auto has_our_rank = [&](const Member& member) {
+    return member.rank == job.rank && member.rank_address.incarnation != job.incarnation;
+  };
+  if (std::ranges::any_of(rejoined.members, has_our_rank))
+    throw Error(Errc::written_off, "another process has rejoined the job as this rank; let this one exit");
+  note_replaced(rejoined.replaced);
   // All the new incarnations are named first, so that none is taken for the old one of a rank whose address it has got.
   for (const Member& member : rejoined.members)
     job.control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
@@ -312,6 +321,8 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
     job.peers.restarted(Peer(member.rank), member.rank_address.address).check();
     job.peers.insert(member.rank_address.address, member.rank_address.incarnation);
+    // The server's list is bounded.
+    if (rank_address.incarnation != member.rank_address.incarnation) note_replaced({&rank_address.incarnation, 1});
     rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }

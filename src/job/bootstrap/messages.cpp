@@ -35,11 +35,24 @@ bool take_members(ConstBytes in, std::vector<Member>& members) {
   return in.empty();
 }
 
+void put_replaced(Message& out, const std::vector<std::uint64_t>& replaced) {
+  put(out, static_cast<std::uint32_t>(replaced.size()));
+  for (const std::uint64_t incarnation : replaced) put(out, incarnation);
+}
+
+bool take_replaced(ConstBytes& in, std::vector<std::uint64_t>& replaced) {
+  std::uint32_t count = 0;
+  if (!take(in, count)) return false;
+  for (std::uint64_t incarnation = 0; count > 0 && take(in, incarnation); --count) replaced.push_back(incarnation);
+  return count == 0;
+}
+
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = std::ranges::any_of(
       address_table.rank_addresses, [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
   put(out, address_table.epoch, address_table.job, address_table.name,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
+  put_replaced(out, address_table.replaced);
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
     const Ip ip = rank_address->address.ip;
     const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
@@ -55,6 +68,7 @@ void put_body(Message& out, const AddressTable& address_table) {
 
 void put_body(Message& out, const Rejoined& rejoined) {
   put(out, rejoined.epoch, rejoined.job, rejoined.name);
+  put_replaced(out, rejoined.replaced);
   for (const Member& member : rejoined.members) put(out, member);
 }
 
@@ -72,6 +86,7 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
   AddressTable address_table;
   std::uint8_t flags = 0;
   if (!take(in, address_table.epoch, address_table.job, address_table.name, flags)) return std::nullopt;
+  if (!take_replaced(in, address_table.replaced)) return std::nullopt;
   address_table.pass_on = (flags & kPassOn) != 0;
   while (!in.empty()) {
     RankAddress rank_address;
@@ -90,7 +105,8 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
 
 std::optional<Answer> decode_rejoined(ConstBytes in) {
   Rejoined rejoined;
-  if (!take(in, rejoined.epoch, rejoined.job, rejoined.name) || !take_members(in, rejoined.members))
+  if (!take(in, rejoined.epoch, rejoined.job, rejoined.name) || !take_replaced(in, rejoined.replaced) ||
+      !take_members(in, rejoined.members))
     return std::nullopt;
   return rejoined;
 }

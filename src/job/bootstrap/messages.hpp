@@ -102,6 +102,8 @@ struct AddressTable {
   std::vector<RankAddress> rank_addresses;
   JobId job = 0;
   JobName name{};
+  /// The incarnations whose places others have taken, oldest first: at most `most_replaced`. They may still be running.
+  std::vector<std::uint64_t> replaced{};
 
   bool operator==(const AddressTable&) const = default;
 };
@@ -112,6 +114,8 @@ struct Rejoined {
   std::vector<Member> members;
   JobId job = 0;
   JobName name{};
+  std::vector<std::uint64_t>
+      replaced{};  ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
 
   bool operator==(const Rejoined&) const = default;
 };
@@ -146,7 +150,12 @@ Message encode(const Answer& answer);
 std::optional<Request> decode_request(ConstBytes bytes);
 std::optional<Answer> decode_answer(ConstBytes bytes);
 
+/// How many of the latest incarnations to be replaced the bootstrap server remembers, in a job of this size.
+constexpr std::size_t most_replaced(std::size_t job_size) { return 1024 + job_size; }
+
 /// The most bytes that an answer can have, in a job of this size.
-constexpr std::size_t max_answer_bytes(std::size_t job_size) { return Request::kMaxBytes + sizeof(Member) * job_size; }
+constexpr std::size_t max_answer_bytes(std::size_t job_size) {
+  return Request::kMaxBytes + sizeof(Member) * job_size + sizeof(std::uint64_t) * most_replaced(job_size);
+}
 
 }  // namespace sennit::bootstrap

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace sennit::bootstrap {
 namespace {
@@ -86,6 +87,7 @@ Answer Registry::answer_refresh(const Request& request) const {
     if (epoch > request.epoch)
       rejoined.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
   }
+  if (!rejoined.members.empty()) rejoined.replaced = replaced_;
   return rejoined;
 }
 
@@ -171,11 +173,17 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
       replies.push_back({to, also_claimed(member.rank, rank_addresses_[member.rank])});
       return std::nullopt;
     }
-    rank_addresses_[member.rank] = member.rank_address;
+    const std::uint64_t earlier = std::exchange(rank_addresses_[member.rank], member.rank_address).incarnation;
+    if (earlier != member.rank_address.incarnation) note_replaced(earlier);
     rejoined_in = ++epoch_;
   }
   replies.push_back({to, table(false)});
   return std::nullopt;
+}
+
+void Registry::note_replaced(std::uint64_t incarnation) {
+  if (replaced_.size() == most_replaced(size())) replaced_.erase(replaced_.begin());
+  replaced_.push_back(incarnation);
 }
 
 void Registry::forget_arrivals() {

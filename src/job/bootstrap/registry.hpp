@@ -42,7 +42,7 @@ class Registry {
   bool registered(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
   bool is_for_our_job(const Request& request, const JobName& name) const;
   bool awaits_ended_rank(Time now) const;
-  AddressTable table(bool pass_on) const { return {epoch_, pass_on, rank_addresses_, job_, name_}; }
+  AddressTable table(bool pass_on) const { return {epoch_, pass_on, rank_addresses_, job_, name_, replaced_}; }
 
   std::vector<Reply> take_announcement(const Request& request);
   void take_ended(const Request& request, Time now);
@@ -54,6 +54,7 @@ class Registry {
                                       std::vector<Reply>& replies);
   std::optional<Notice::Reason> answer_late(const Request& request, const Member& member, Time now,
                                             std::vector<Reply>& replies);
+  void note_replaced(std::uint64_t incarnation);
   void forget_arrivals();
 
   const JobName own_name_;  ///< The name that the server's own launcher gave.
@@ -65,7 +66,8 @@ class Registry {
   std::uint32_t epoch_ = 0;
   /// For each rank that has restarted, the epoch that began when it last rejoined.
   std::map<Rank, std::uint32_t> rejoined_in_;
-  std::map<Rank, Time> ended_;  ///< The ranks that will not be restarted, and when that was said.
+  std::vector<std::uint64_t> replaced_;  ///< See `AddressTable::replaced`.
+  std::map<Rank, Time> ended_;           ///< The ranks that will not be restarted, and when that was said.
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
 };

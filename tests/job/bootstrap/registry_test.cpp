@@ -102,6 +102,24 @@ TEST_F(RegistryTest, ARestartedRankIsShownItsOldAddressAndItsNewOneCountsOnceItR
   EXPECT_EQ(ask(refresh, 0, 1).at(0).answer, Answer(Rejoined{1, {}, job}));
 }
 
+TEST_F(RegistryTest, EveryLifeThatWasReplacedIsNamedToNewcomersAndByRefreshUpToABound) {
+  start();
+  Member life = successor(3);
+  std::vector<std::uint64_t> replaced{rank_addresses[3].incarnation};
+  for (std::uint32_t epoch = 0; epoch < most_replaced(kSize) + 2; ++epoch) {
+    const Answer answer = registry.handle({rejoin, epoch, {life}, job}).at(0).answer;
+    ASSERT_EQ(std::get<AddressTable>(answer).replaced, replaced);
+    const Answer refreshed = ask(refresh, 0).at(0).answer;
+    ASSERT_EQ(std::get<Rejoined>(refreshed).replaced, replaced);
+    for (const Answer& each : {answer, refreshed}) {
+      ASSERT_LE(encode(each).size(), max_answer_bytes(kSize));
+      ASSERT_EQ(decode_answer(encode(each)), each);
+    }
+    if (replaced.size() == most_replaced(kSize)) replaced.erase(replaced.begin());
+    replaced.push_back(life.rank_address.incarnation++);
+  }
+}
+
 TEST_F(RegistryTest, ARankThatRepeatsItsRequestGetsATableThatIsOverdueAndPassesItOn) {
   start();
   EXPECT_THAT(ask(repeat, 4), IsEmpty());
