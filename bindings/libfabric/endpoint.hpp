@@ -30,6 +30,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   void finish(Duration linger);
 
   /// The library's endpoint, for posting to.
+  void disown_buffers() { native_.disown_buffers(); }
   sennit::Endpoint& native() {
     require(enabled_, FI_EOPBADSTATE, "the endpoint is not enabled");
     return native_;

@@ -71,6 +71,9 @@ void OpenEndpoints::wait_for_receivers() {
 
 void OpenEndpoints::finish_all() {
   const std::lock_guard lock(mutex_);
+  for (const Entry& entry : entries_) {
+    if (entry.opener == getpid()) entry.endpoint->disown_buffers();
+  }
   if (exits_well_) wait_for_receivers();
   const Time deadline = std::chrono::steady_clock::now() + Endpoint::kLinger;
   for (const Entry& entry : entries_) {

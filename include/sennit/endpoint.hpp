@@ -48,6 +48,9 @@ struct EndpointOptions {
   /// Whether the caller never reads `next_event`. If a peer then restarts and no operation has failed to say so, the
   /// reads, writes and atomics that find its new incarnation fail, since that may have chosen the old keys again.
   bool reads_no_events = false;
+  /// Whether no exit handler or static destructor frees the buffers of its operations. Those of any other endpoint are
+  /// disowned once these have run: see `Endpoint::disown_buffers`.
+  bool buffers_outlast_exit = false;
 };
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.
@@ -203,10 +206,10 @@ class SENNIT_API Endpoint {
   /// Begins to close, and waits until each of `which` has ended or been adopted: for as long as a live peer has no room
   /// for one. Returns false if the time ran out. Call `close` next, which then waits for no adopted message.
   bool hand_over(Sends which, Duration timeout = kForever);
-  /// For a process that is exiting, whose buffers may have gone with `main`. The endpoint begins to close, or aborts if
-  /// an operation of ours is using a buffer. All of the domain's regions close, though a reply that has been sent from
-  /// one may be sent again. What fails of this is not reported, so no thread that waits for it wakes. Call `close`
-  /// next.
+  /// For a process that is exiting, whose buffers may have gone with `main`. None is touched again: all of the domain's
+  /// regions close, receives end, and a session ends if it comes to need bytes that a send or write has not copied.
+  /// The endpoint begins to close, and still delivers its injects. What fails of this is not reported, so no thread
+  /// that waits for it wakes. Call `close` next. An exit takes every endpoint's buffers away by itself.
   void disown_buffers();
   /// Closes at once, as a crash would. Everything that is pending fails with `reason`, and so does every later call.
   void abort(Status reason = Errc::closed);

@@ -1,6 +1,8 @@
 #include "base/at_exit.hpp"
 
+#include <pthread.h>
 #include <unistd.h>
+#include <unwind.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -13,7 +15,7 @@
 namespace sennit {
 
 struct AtExit::Entry {
-  std::function<void()> action;  ///< Empty once it has been withdrawn.
+  Actions actions;  ///< Empty once they have been withdrawn.
   std::mutex running{};
   const OwningProcess owner{};
 };
@@ -45,17 +47,71 @@ bool in_signal_handler() {
   return false;
 }
 
-void run_actions() {
+void for_each_owner(const std::function<void(const AtExit::Actions&)>& visit) {
   const Entries all = (ForksHeldOff(), entries());
   for (const auto& entry : all) {
     if (entry->owner.inherited()) continue;
     const std::scoped_lock running(entry->running);
-    if (entry->action) entry->action();
+    visit(entry->actions);
   }
 }
 
+void disown(AddressRange gone) {
+  for_each_owner([gone](const AtExit::Actions& actions) {
+    if (actions.disown) actions.disown(gone);
+  });
+}
+
+/// The stack pointer of the function that has called `exit`, below which no frame of the program is alive. If that is
+/// not to be found, the address of this frame.
+[[gnu::noinline]] std::uintptr_t stack_pointer_at_exit() {
+  struct Search {
+    std::uintptr_t pointer;
+    bool follows_exit;
+  } search{reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)), false};
+  const auto visit = [](_Unwind_Context* frame, void* state) {
+    auto& [pointer, follows_exit] = *static_cast<Search*>(state);
+    if (follows_exit) return pointer = _Unwind_GetCFA(frame), _URC_END_OF_STACK;
+    follows_exit = _Unwind_GetRegionStart(frame) == reinterpret_cast<std::uintptr_t>(&std::exit);
+    return _URC_NO_REASON;
+  };
+  _Unwind_Backtrace(visit, &search);
+  return search.pointer;
+}
+
+void disown_stack_below(pthread_t thread, std::uintptr_t pointer) {
+  pthread_attr_t attributes;
+  if (pthread_getattr_np(thread, &attributes) != 0) return;
+  void* lowest = nullptr;
+  std::size_t size_bytes = 0;
+  pthread_attr_getstack(&attributes, &lowest, &size_bytes);
+  pthread_attr_destroy(&attributes);
+  const auto begin = reinterpret_cast<std::uintptr_t>(lowest);
+  if (begin < pointer && pointer - begin <= size_bytes) disown({begin, pointer});
+}
+
+/// `exit` destroys its thread's own objects before it runs any handler.
+struct EndOfMain {
+  ~EndOfMain() {
+    if (process_with_entries != getpid()) return;
+    run_while_exiting(
+        [thread = pthread_self(), pointer = stack_pointer_at_exit()] { disown_stack_below(thread, pointer); });
+  }
+};
+
+[[gnu::constructor]] void watch_for_end_of_main() {
+  if (gettid() != getpid()) return;
+  thread_local const EndOfMain watch;
+}
+
 void run_at_exit(int /*status*/, void* /*unused*/) {
-  if (process_with_entries == getpid()) run_while_exiting(run_actions);
+  if (process_with_entries != getpid()) return;
+  run_while_exiting([] {
+    disown({});
+    for_each_owner([](const AtExit::Actions& actions) {
+      if (actions.close) actions.close();
+    });
+  });
 }
 
 // A finalizer follows all of the program's handlers, but another library's static objects may be destroyed after it.
@@ -66,7 +122,7 @@ void run_at_exit(int /*status*/, void* /*unused*/) {
 
 }  // namespace
 
-void run_while_exiting(void (*action)()) try {
+void run_while_exiting(const std::function<void()>& action) try {
   if (in_signal_handler()) return;
   const auto task = std::make_shared<std::packaged_task<void()>>(action);
   const std::future<void> done = task->get_future();
@@ -76,7 +132,8 @@ void run_while_exiting(void (*action)()) try {
   return;  // The exit is then as abrupt as a crash.
 }
 
-AtExit::AtExit(std::function<void()> action) : entry_(new Entry{std::move(action)}) {
+AtExit::AtExit(Actions actions) : entry_(new Entry{std::move(actions)}) {
+  watch_for_end_of_main();  // Another thread may have loaded the library.
   const ForksHeldOff held_off;
   entries().push_back(entry_);
   process_with_entries = getpid();
@@ -84,7 +141,7 @@ AtExit::AtExit(std::function<void()> action) : entry_(new Entry{std::move(action
 
 AtExit::~AtExit() {
   const std::scoped_lock running(entry_->running);
-  entry_->action = nullptr;
+  entry_->actions = {};
   const ForksHeldOff held_off;
   std::erase(entries(), entry_);
   if (entries().empty()) process_with_entries = 0;

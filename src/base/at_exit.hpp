@@ -1,20 +1,32 @@
-// Runs an action if the process exits normally, by `exit` or by returning from `main`, while its owner still exists.
+// Runs actions if the process exits normally, by `exit` or by returning from `main`, while their owner still exists.
 //
-// It runs after all exit handlers and static destructors of the program and its libraries, which may still use the
-// owner. It does not run in a forked child, nor if `exit` is called by a signal handler, which may have interrupted
-// anything.
+// An exit takes the program's memory away in two steps, and the library's threads run on through both. The locals of
+// `main` go when it returns, and the exit handlers then use that stack. All else may have gone once the exit handlers
+// and static destructors of the program and its libraries have run; until then they may still use the owner. Every
+// owner is told of each step before any of them lingers.
+//
+// Nothing runs in a forked child, nor if `exit` is called by a signal handler, which may have interrupted anything.
 #pragma once
 
 #include <functional>
 #include <memory>
 
+#include "base/memory_range.hpp"
+
 namespace sennit {
 
 class AtExit {
  public:
-  /// The action runs on a thread of its own, and the exit waits for all actions together for at most 10 s.
-  explicit AtExit(std::function<void()> action);
-  /// Withdraws the action, or waits for it if it has begun.
+  /// They run on a thread of their own. At each step the exit waits for all owners together for at most 10 s.
+  struct Actions {
+    /// Stops using the program's memory at these addresses.
+    std::function<void(AddressRange gone)> disown{};
+    /// Ends in good order, which may take time.
+    std::function<void()> close{};
+  };
+
+  explicit AtExit(Actions actions);
+  /// Withdraws the actions, or waits for one that has begun.
   ~AtExit();
   AtExit(const AtExit&) = delete;
   AtExit& operator=(const AtExit&) = delete;
@@ -26,6 +38,6 @@ class AtExit {
 };
 
 /// For an exit handler: runs an action as those of `AtExit` are run, on a thread and with a deadline, or not at all.
-void run_while_exiting(void (*action)());
+void run_while_exiting(const std::function<void()>& action);
 
 }  // namespace sennit

@@ -1,4 +1,4 @@
-// Telling a range of bytes that a process could own from one that is surely the caller's mistake.
+// Ranges of a process's addresses, and telling one that it could own from one that is surely the caller's mistake.
 #pragma once
 
 #include <algorithm>
@@ -6,6 +6,17 @@
 #include <span>
 
 namespace sennit {
+
+/// The addresses from `begin` up to `end`. The default is all of them.
+struct AddressRange {
+  std::uintptr_t begin = 0, end = UINTPTR_MAX;
+
+  bool is_everything() const { return begin == 0 && end == UINTPTR_MAX; }
+  bool overlaps(std::span<const std::byte> bytes) const {
+    const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
+    return !bytes.empty() && start < end && begin < start + bytes.size();
+  }
+};
 
 /// No process has so many bytes of address space, even with five levels of page tables. A negative size is above it.
 inline constexpr std::uint64_t kAddressSpaceBytes = std::uint64_t{1} << 56;

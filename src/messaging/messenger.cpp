@@ -3,6 +3,7 @@
 #include <set>
 
 #include "messaging/mechanisms.hpp"
+#include "messaging/memory/disowning.hpp"
 #include "messaging/record_input.hpp"
 #include "messaging/record_scheduler.hpp"
 
@@ -10,6 +11,8 @@ namespace sennit::messaging {
 
 struct Messenger::Parts : Mechanisms {
   using Mechanisms::Mechanisms;
+
+  Disowning disowning{peer_states, buffers, requests, matcher.receives()};
 
   [[gnu::noinline]] void take_any(PeerState& peer_state, ConstBytes header, std::size_t payload_size,
                                   ConstBytes first) {
@@ -180,11 +183,7 @@ bool Messenger::handed_over() const { return parts_->requests.handed_over(); }
 
 bool Messenger::settled() const { return parts_->requests.settled() && parts_->matcher.receives().all().lent() == 0; }
 
-bool Messenger::uses_callers_memory() const {
-  bool uses = parts_->matcher.receives().all().lent() != 0;
-  parts_->requests.all().for_each([&](const Request& request) { uses = uses || !(request.injected || request.ping); });
-  return uses;
-}
+void Messenger::disown(AddressRange gone) { parts_->disowning.disown(gone); }
 
 CloseReport Messenger::abandon() {
   parts_->peer_states.detach();

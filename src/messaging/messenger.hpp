@@ -102,8 +102,9 @@ class Messenger final : public TransportClient {
   bool handed_over() const;
   /// Whether every operation that was accepted has ended or, after a hand-over, been adopted.
   bool settled() const;
-  /// Whether a receive, or any request but an inject, may yet touch the application's memory.
-  bool uses_callers_memory() const;
+  /// For a process that is exiting: makes sure that no pending operation touches this memory again. If that throws
+  /// `std::bad_alloc`, `abandon` must follow.
+  void disown(AddressRange gone);
   /// Completes every remaining operation as `canceled`, without waiting for the transport, which must never run again.
   /// The caller adds the peers that still linger to the report's `unconfirmed_peers`.
   CloseReport abandon();

@@ -158,6 +158,8 @@ class TransportNotes {
   virtual void watch(PeerIndex peer) = 0;
   /// End the session. No more of its records are delivered or pulled, and `session_ended` follows with this reason.
   virtual void abort(PeerIndex peer, Errc reason) = 0;
+  /// The memory of the payloads with this loan has gone. The session ends, unless they need never be read again.
+  virtual void loan_lost(PeerIndex peer, std::uint64_t /*loan*/) { abort(peer, Errc::canceled); }
   /// Makes sure that no handshake which the peer began before `now` opens a session. Only a transport whose handshakes
   /// can be delayed needs this.
   virtual void void_handshakes(PeerIndex /*peer*/, Time /*now*/) {}

@@ -103,6 +103,20 @@ static void inject_after_a_read(void) {
   if (sennit_rank(job) == 0) OK(sennit_next(job, NULL, -1));
 }
 
+static void await_reply(void) {
+  OK(sennit_inject(job, 1 - sennit_rank(job), 0, "hello", 6));
+  OK(sennit_next(job, NULL, -1));
+}
+
+/* `exit` leaves its callers' frames alive, so a handler may still wait for a receive into one. */
+static void exit_with_a_local_buffer(void) {
+  char reply[6];
+  OK(sennit_receive(job, 1 - sennit_rank(job), 0, 0, reply, sizeof reply, NULL));
+  last_barrier();
+  atexit(await_reply);
+  exit(0);
+}
+
 int main(int argc, char** argv) {
   if (argc != 5) return 2;
   const char* const ending = argv[4];
@@ -119,6 +133,7 @@ int main(int argc, char** argv) {
   fflush(stdout);
 
   if (is(ending, "abrupt") || is(ending, "flush")) _exit(0);
+  if (is(ending, "live_frame")) exit_with_a_local_buffer();
   if (is(ending, "thread_in_collective")) leave_waiting(wait_in_a_collective);
   if (is(ending, "thread_in_receive")) leave_waiting(wait_for_a_message);
   if (is(ending, "signal")) {

@@ -5,6 +5,17 @@
 
 namespace sennit {
 
+void fabric::DomainState::disown(AddressRange gone) {
+  const std::scoped_lock locked(progress);
+  regions.close_all_in(gone);
+  // From the back, since a stack that runs out of memory stops, and leaves the list.
+  for (std::size_t index = inspector.stacks().size(); index-- > 0;) {
+    Stack& stack = *inspector.stacks()[index];
+    if (!gone.is_everything() || !stack.port().options().buffers_outlast_exit) stack.disown(gone);
+  }
+  progress.posted();
+}
+
 void fabric::DomainState::incarnations_replaced() {
   if (progress.inherited()) return;
   const std::scoped_lock locked(progress);

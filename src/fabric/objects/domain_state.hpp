@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/at_exit.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/fabric_state.hpp"
@@ -28,6 +29,11 @@ class DomainState final : public ReplacementListener {
   Status remote_failure;                              ///< The latest argument of `Domain::fail_remote_counters`.
   Inspector inspector;
   Progress progress{inspector.side_task()};
+
+ private:
+  void disown(AddressRange gone);
+
+  AtExit at_exit_{{.disown = [this](AddressRange gone) { disown(gone); }}};
 };
 
 /// A base for the state of whatever belongs to a domain, and keeps it alive.

@@ -142,11 +142,10 @@ Inspection EndpointState::inspect() {
 void EndpointState::disown_buffers() {
   if (inherited()) return;
   const auto locked = lock();
-  domain().regions.close_all();
+  domain().regions.close_all_in({});
+  if (health() == Errc::ok) stack_->disown({});
   if (health() != Errc::ok) return;
-  stack_->reporter().withhold_failures();
-  messaging::Messenger& messenger = stack_->messenger();
-  if (!try_allocating([&] { messenger.begin_close(); }) || messenger.uses_callers_memory()) return stop(Errc::closed);
+  if (!try_allocating([&] { stack_->messenger().begin_close(); })) return stop(Errc::closed);
   progress().posted();
 }
 

@@ -61,8 +61,8 @@ inline QueueState* Reporter::queue_for(const Completion& completion) const {
 }
 
 void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
+  if (silent_) return;
   if (!completion.status.ok()) {
-    if (withholds_failures_) return;
     note_failure(completion, peer);
     if (completion.buffered && late_failures_) late_failures_->count(completion.status);
   }

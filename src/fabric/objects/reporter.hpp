@@ -31,8 +31,8 @@ class Reporter final : public messaging::Sink {
     events_ended_ = true;
     event_ready_.raise();
   }
-  /// From now on, an operation that fails is neither reported nor counted.
-  void withhold_failures() { withholds_failures_ = true; }
+  /// For a process that is exiting: reports no more failures, and touches no more counters, which may have gone.
+  void fall_silent() { silent_ = true; }
 
   /// Call when a peer number changes its meaning. Receives of messages that came before `next` then give the address
   /// too.
@@ -65,8 +65,8 @@ class Reporter final : public messaging::Sink {
   ReadyFlag event_ready_;
   Claim renumbered_before_{};
   Status cancel_cause_ = Errc::canceled;
-  bool withholds_failures_ = false;
   bool events_ended_ = false;
+  bool silent_ = false;
 };
 
 }  // namespace sennit::fabric

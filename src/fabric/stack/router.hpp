@@ -61,6 +61,9 @@ class Router final : public TransportNotes {
     if (polled == nullptr || !polled->transport().watching(peer)) note(peer, &TransportNotes::watch);
   }
   void abort(PeerIndex peer, Errc reason) override;
+  void loan_lost(PeerIndex peer, std::uint64_t loan) override {
+    if (PolledTransport* polled = in_use_for(peer)) polled->noted().loan_lost(peer, loan);
+  }
   /// Whether there is a session with the peer, or an attempt at one.
   bool in_contact(PeerIndex peer) const {
     const Record* record = records_.find(peer);

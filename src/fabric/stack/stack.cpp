@@ -8,6 +8,7 @@
 #include "base/library_epoch.hpp"
 #include "base/naming.hpp"
 #include "base/replaced_incarnations.hpp"
+#include "base/try_allocating.hpp"
 #include "base/uncancelable.hpp"
 #include "paths/machine_notes.hpp"
 #include "reliable/reliable_transport.hpp"
@@ -234,6 +235,12 @@ CloseReport Stack::close(Duration linger) {
   closed_in_order_ = true;
   stop(Errc::closed);
   return report_;
+}
+
+// While the program has memory left, it also has exit handlers to run, which may wait for what ends here.
+void Stack::disown(AddressRange gone) {
+  if (gone.is_everything()) reporter_.fall_silent();
+  if (!try_allocating([&] { messenger_.disown(gone); })) stop(Errc::closed);
 }
 
 std::size_t Stack::lingering_peers() const {

@@ -47,6 +47,8 @@ class Stack {
 
   // As on `Endpoint`.
   Status put_back(const Completion& received, ConstBytes bytes);
+  /// Makes sure that no operation touches this memory again. See `Messenger::disown`.
+  void disown(AddressRange gone);
   void give_up(PeerIndex peer) { router_.abort(peer, Errc::peer_unreachable); }
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);

@@ -135,7 +135,7 @@ void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wa
   if (options.survive) return survival.emplace(*this).join(wait);
   if (size > 1) register_rank(wait);
   adopt_address_table();
-  at_exit.emplace([this] { close_at_exit(); });
+  at_exit.emplace(AtExit::Actions{.close = [this] { close_at_exit(); }});
 }
 
 void Job::State::find_root(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {

@@ -24,7 +24,8 @@ Mailbox::Mailbox(Domain& domain, const Address& address, std::uint64_t incarnati
                  .peers_have_started = true,
                  .epoch = epoch,
                  .incarnation = incarnation,
-                 .deepest_queues = true}) {}
+                 .deepest_queues = true,
+                 .buffers_outlast_exit = true}) {}
 
 Mailbox::Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch)
     : peers_(domain), queue_(domain), endpoint_(predecessor.endpoint_.successor(peers_, queue_, epoch)) {}

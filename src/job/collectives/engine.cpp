@@ -53,6 +53,21 @@ std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& colle
 
 void Engine::abort(Communicator& group) { fail(group, {.sequence = group.oldest_sequence(), .culprit = group.rank()}); }
 
+void Engine::abort_calls_in(AddressRange range) {
+  const auto uses_range = [range](const std::shared_ptr<Call>& call) {
+    const Arguments& arguments = call->arguments();
+    const auto overlaps = [range](const auto& message) { return range.overlaps(message.bytes); };
+    return !call->done() &&
+           (range.overlaps(arguments.in) || range.overlaps(arguments.out) ||
+            std::ranges::any_of(arguments.sends, overlaps) || std::ranges::any_of(arguments.receives, overlaps));
+  };
+  for (auto& [context, group] : groups_) {
+    if (std::ranges::any_of(group.calls(), uses_range))
+      group.fail({.sequence = group.oldest_sequence(), .culprit = group.rank()});
+  }
+  tidy();
+}
+
 void Engine::fail(Communicator& group, const Failure& failure) {
   group.fail(failure);
   tidy();

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/memory_range.hpp"
 #include "job/collectives/communicator.hpp"
 #include "job/collectives/failure_notices.hpp"
 
@@ -32,6 +33,8 @@ class Engine {
   std::shared_ptr<Call> start(Communicator& group, const Collective& collective, CallOptions options = {});
   /// Fails, on every member, the calls that this rank has not finished and all later ones.
   void abort(Communicator& group);
+  /// Aborts each group in which an unfinished call has an array in this range.
+  void abort_calls_in(AddressRange range);
   void fail(Communicator& group, const Failure& failure);
   /// Takes the completion of a transfer that was posted on the channel.
   void completed(const Completion& completion);

@@ -43,6 +43,7 @@ Runtime::Runtime(Resources resources)
   try {
     background_counter_.descriptor();
     stop_.descriptor();
+    at_exit_.emplace(AtExit::Actions{.disown = [this](AddressRange gone) { disown(gone); }});
     background_ = start_library_thread("sennit-groups", [this] { run_background(); });
   } catch (...) {
     // The engine has receives posted, whose completions no later runtime must see. A recovery may yet use the port.
@@ -284,6 +285,15 @@ Duration Runtime::look_if_due() {
 
 void Runtime::hand_looks_over() {
   if (!closed_ && !std::exchange(background_takes_looks_, true)) background_counter_.add(1);
+}
+
+// An exit amid a call stays a crash, and wakes no thread that waits for the call.
+void Runtime::disown(AddressRange gone) {
+  const Lock lock(mutex_);
+  if (closed_ || engine_.idle()) return;
+  if (gone.is_everything()) return resources_.endpoint.disown_buffers();
+  if (!try_allocating([&] { engine_.abort_calls_in(gone); })) resources_.endpoint.close(Duration::zero());
+  wake_waiters();
 }
 
 // Nothing says which transfer the completion was for, so its call would wait for ever.

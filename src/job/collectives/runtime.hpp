@@ -16,6 +16,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/at_exit.hpp"
 #include "base/fork.hpp"
 #include "job/collectives/endpoint_channel.hpp"
 #include "job/collectives/engine.hpp"
@@ -83,6 +84,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Duration look_if_due();
   /// Has the background thread take the looks, for a caller that may not be there to.
   void hand_looks_over();
+  /// Stops the calls whose arrays an exit has taken away.
+  void disown(AddressRange gone);
   void forget_transfers();
   void run_computations(Lock& lock);
   /// Returns what stands for its exception, if any, and leaves the exception itself in `thrown`.
@@ -119,6 +122,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// It posts receives into itself as it is made, so no member that can throw comes after it.
   Engine engine_{channel_};
   std::jthread background_;
+  std::optional<AtExit> at_exit_;
 };
 
 /// What a `Group` holds.

@@ -25,6 +25,7 @@ struct Receive {
   bool quiet = false;
   /// Whether it can still be matched with a message. False once it is used up, canceled or failed.
   bool accepting = true;
+  bool disowned = false;  ///< Whether the application's buffer has gone. See `Disowning`.
   Role role = Role::receive;
   Buffer buffer;
   void* context = nullptr;

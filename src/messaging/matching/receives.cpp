@@ -65,6 +65,7 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
   }
   receive->quiet = options.quiet;
   receive->accepting = true;
+  receive->disowned = false;
   receive->role = role;
   receive->context = options.context;
   receive->counter = options.counter;

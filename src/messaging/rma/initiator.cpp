@@ -23,17 +23,6 @@ std::uint64_t reply_size(const Request& request) {
   return request.operation == Operation::read || fetches(request) ? request.size() : 0;
 }
 
-/// Where a fetching atomic's results go, from `offset` to the end of that piece. The list of a scattered result lies,
-/// unaligned, behind the operands in the request's buffer.
-Bytes result_at(const Request& request, std::uint64_t offset) {
-  const std::size_t list_bytes = request.buffer.size - request.until;
-  if (list_bytes == 0) return Bytes(request.result, request.size()).subspan(offset);
-  std::array<Bytes, Limits::pieces> pieces;
-  std::memcpy(static_cast<void*>(pieces.data()), request.result, list_bytes);
-  const Bytes piece = piece_at(pieces, offset);
-  return piece.first(std::min<std::uint64_t>(piece.size(), request.size() - offset));
-}
-
 bool reads_bytes(const Request& request) { return request.operation == Operation::read && request.buffer.size != 0; }
 
 std::uint32_t cost_of(const Request& request) { return window_cost(fetches(request) ? request.size() : 0); }
@@ -162,6 +151,16 @@ Request* Initiator::find_replied(const PeerState& peer_state, std::uint32_t id, 
   return size <= reply_size(*request) - request->moved ? request : nullptr;
 }
 
+// The list of a scattered result lies, unaligned, behind the operands in the request's buffer.
+Bytes Initiator::result_at(const Request& request, std::uint64_t offset) {
+  const std::size_t list_bytes = request.disowned ? 0 : request.buffer.size - request.until;
+  if (list_bytes == 0) return Bytes(request.result, request.size()).subspan(offset);
+  std::array<Bytes, Limits::pieces> pieces;
+  std::memcpy(static_cast<void*>(pieces.data()), request.result, list_bytes);
+  const Bytes piece = piece_at(pieces, offset);
+  return piece.first(std::min<std::uint64_t>(piece.size(), request.size() - offset));
+}
+
 Bytes Initiator::landing(const Request& request) {
   if (request.operation == Operation::read) return request.buffer.at(request.moved);
   return result_at(request, request.moved);
@@ -175,6 +174,7 @@ void Initiator::landed(PeerState& peer_state, Request& request, std::size_t size
 
 void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
   SENNIT_ASSERT(request.stage == Stage::awaiting && cost_of(request) <= peer_state.window_used);
+  if (request.disowned && status.ok() && reply_size(request) != 0) status = {Errc::canceled, Outcome::happened};
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);
   peer_state.requests.reads_under_way -= reads_bytes(request) ? 1 : 0;

@@ -40,6 +40,8 @@ class Initiator {
 
   /// Our request that a `reply` record names, or null unless it still lacks at least `size` bytes.
   Request* find_replied(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
+  /// Where a fetching atomic's results go, from `offset` to the end of that piece.
+  static Bytes result_at(const Request& request, std::uint64_t offset);
   static Bytes landing(const Request& request);
   void landed(PeerState& peer_state, Request& request, std::size_t size);
 

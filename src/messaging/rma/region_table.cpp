@@ -44,6 +44,13 @@ Status RegionTable::open(RegionKey key, IoVec memory, const RegionOptions& optio
 
 void RegionTable::close(RegionKey key) { regions_.erase(key); }
 
+void RegionTable::close_all_in(AddressRange range) {
+  std::erase_if(regions_, [range](const auto& entry) {
+    return range.is_everything() ||
+           std::ranges::any_of(entry.second.pieces, [range](Bytes piece) { return range.overlaps(piece); });
+  });
+}
+
 void RegionTable::set_write_counter(RegionKey key, Counter* counter) {
   if (const auto found = regions_.find(key); found != regions_.end()) found->second.write_counter = counter;
 }

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/memory_range.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/memory_region.hpp"
 #include "sennit/status.hpp"
@@ -49,7 +50,8 @@ class RegionTable {
   Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
   /// Removes the region. No messenger or transport touches its memory afterwards.
   void close(RegionKey key);
-  void close_all() { regions_.clear(); }
+  /// Removes the regions that have a piece in the range. A sparse region has none, and goes only with everything.
+  void close_all_in(AddressRange range);
   void set_write_counter(RegionKey key, Counter* counter);
 
   /// The region with this key, or null. The pointer is good until the table changes.

@@ -62,6 +62,10 @@ void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
 
 void RendezvousReceiver::finish(PeerState& peer_state, Receive& receive, const MessageHeader& message,
                                 Receives::Share share) {
+  if (receive.disowned) [[unlikely]] {
+    control_messages_.urgent(peer_state, Failed{message.id, Errc::peer_closed, Outcome::may_have_happened});
+    return receives_.conclude(receive, message, {}, {Errc::canceled, Outcome::may_have_happened});
+  }
   const bool keeps = receive.role <= Role::multi_receive;
   if (keeps && share.size < message.size) [[unlikely]] {
     ++statistics_.messages_truncated;

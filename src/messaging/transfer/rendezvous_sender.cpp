@@ -123,6 +123,7 @@ std::uint64_t RendezvousSender::backlog(const PeerState& peer_state) {
 bool RendezvousSender::next_candidate(PeerState& peer_state, OutRecord& record) {
   if (HeldSends::answers_due(peer_state) == 0) return false;
   if (Request* request = held_.next_candidate(peer_state)) {
+    if (request->disowned) return peer_states_.abort(peer_state.peer, Errc::canceled), false;
     request->moved = 0;
     if (request->buffer.size > kInlineBytes) request->until = 0;
     announce(*request, kCandidate, 0, record);
@@ -212,6 +213,7 @@ bool RendezvousSender::take(PeerState& peer_state, const ClearToSend& control_me
   if (request == nullptr || (request->stage != Stage::announced && request->stage != Stage::held)) return false;
   if (control_message.from >= control_message.until || control_message.until > request->buffer.size) return false;
   if (control_message.from != 0 && control_message.from != request->until) return false;
+  if (request->disowned) return peer_states_.abort(peer_state.peer, Errc::canceled), true;
 
   if (request->stage == Stage::held) held_.remove(peer_state, *request);
   if (control_message.from == 0) {

@@ -53,7 +53,9 @@ struct Request {
   bool ping = false;
   bool adopted = false;  ///< Whether its receiver keeps it whole, and will when we have closed: see `Closing`.
   bool owed = false;     ///< Whether a hand-over waits for it to be delivered or adopted.
-  Status status;         ///< Its result. Valid once `answered` is set.
+  /// Whether the application's memory has gone. See `Disowning`.
+  bool disowned = false;
+  Status status;  ///< Its result. Valid once `answered` is set.
   PeerIndex peer{};
   ThreadNumber poster{};  ///< For an inject, the thread that posted it.
   Tag tag = 0;            ///< The message's tag or, for an RMA operation, the region's key.

@@ -92,6 +92,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->injected = draft.injected;
   request->buffered = draft.buffered;
   request->awaited = true;
+  request->disowned = false;
   request->ping = draft.ping;
   pings_ += draft.ping ? 1 : 0;
   request->quiet = options.quiet;

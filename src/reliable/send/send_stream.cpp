@@ -52,6 +52,12 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   end_ = record.end();
 }
 
+void SendStream::lose(std::uint64_t loan) {
+  for (SentRecord* record = records_.front(); record; record = record->hook.next) {
+    if (record->loan == loan) readable_from_ = std::max(readable_from_, record->end());
+  }
+}
+
 void SendStream::detach(ConstBytes memory) {
   for (SentRecord* record = records_.front(); record; record = record->hook.next) {
     if (overlap(record->payload, memory)) record->key.reset();

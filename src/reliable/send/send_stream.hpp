@@ -102,6 +102,10 @@ class SendStream {
 
   /// Call when the application deregisters this memory. Payloads in it lose their keys.
   void detach(ConstBytes memory);
+  /// Call when the memory of the payloads with this loan has gone.
+  void lose(std::uint64_t loan);
+  /// The offset before which no byte may be sent again, because a payload there has been lost.
+  wire::Offset readable_from() const { return readable_from_; }
 
  private:
   /// Adds the record to the end of the stream. Its header must already have been written into `record.head`.
@@ -112,6 +116,7 @@ class SendStream {
   SentRecord* cursor_ = nullptr;
   wire::Offset acknowledged_;
   wire::Offset end_;
+  wire::Offset readable_from_ = 0;
   std::size_t record_count_ = 0;
 };
 

@@ -150,6 +150,9 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
 void Transmitter::Turn::send_retransmissions() {
   while (out_.must_retransmit()) {
     wire::Range range = out_.loss_detector.first_loss();
+    if (range.begin < out_.stream.readable_from()) [[unlikely]] {
+      return tx_.sessions_.abort(active_.peer, Errc::canceled);
+    }
     range.end = std::min(range.end, range.begin + payload_);
     // A small tail shares its packet with the ACK frame.
     const bool alone = !pads() && ack_fits_after(range);

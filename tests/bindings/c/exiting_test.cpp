@@ -45,6 +45,10 @@ TEST(CExit, NoPeerReachesTheBuffersOfAMainThatHasReturned) {
     expect_all_ok(shell("sennit run -n 2 --providers " + providers + " -- c_exiting all_reduce 8 3 open_buffers"), 2);
 }
 
+TEST(CExit, AnExitHandlerMayUseTheBuffersOfFramesThatAreAlive) {
+  expect_all_ok(shell("sennit run -n 2 -- c_exiting all_reduce 8 3 live_frame"), 2);
+}
+
 TEST(CExit, AReadThatLacksItsLastAcknowledgementCostsNoInject) {
   for (int attempt = 0; attempt < 30; ++attempt) {
     expect_all_ok(shell("SENNIT_INJECT_LOSS=30 sennit run -n 2 --providers udp -- c_exiting all_reduce 8 0 after_read"),

@@ -51,6 +51,7 @@ struct Participant {
   bool finished = false, failed = false, wrong = false;
   bool holds_back = false;          ///< It has the group, and makes no call.
   bool aborts = false;              ///< It aborts the group in its next turn.
+  bool shortens_messages = false;   ///< Its peers seem to send half of what they should.
   std::size_t notices_to_lose = 0;  ///< It takes so many notices, and then acts as if they had never come.
 };
 
@@ -68,6 +69,7 @@ class SimulatedJob {
             completion.tag == collectives::kFailureNoticeTag && completion.operation == Operation::receive;
         Completion seen = completion;
         if (is_notice && each.notices_to_lose != 0) --each.notices_to_lose, seen.size = 0;
+        if (each.shortens_messages && !is_notice && seen.operation == Operation::receive) seen.size /= 2;
         each.channel.completed(seen);
       };
     }
@@ -297,6 +299,34 @@ TEST(CollectivesUnderFaults, ANoticeThatIsLostWithItsCarriersStillEndsEveryCall)
     ASSERT_TRUE(cluster.run_until(1s, [&] { return job.is_past_exchange(); }));
     job[aborter].aborts = true;
     EXPECT_TRUE(job.fails_by(cluster.now() + 10s, {})) << "rank " << aborter;
+  }
+}
+
+// The rank through which the reason must pass is paused, and those behind it find that the leaver has closed.
+TEST(CollectivesUnderFaults, ARankThatLeavesAfterTheExchangeIsNotBlamed) {
+  constexpr Node kRanks = 12, kLeaver = 11, kCarrier = 0;
+  Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+  SimulatedJob job(cluster, {{.kind = Collective::Kind::all_to_all, .bytes = 2 << 20}});
+  for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now());
+  ASSERT_TRUE(cluster.run_until(1s, [&] { return job.is_past_exchange(); }));
+  cluster[kCarrier].process().pause_until(cluster.now() + 150ms);
+  job[kLeaver].aborts = true;
+  ASSERT_TRUE(
+      cluster.run_until(1s, [&] { return job[kLeaver].world->failure() && !job[kLeaver].engine->sending_notices(); }));
+  cluster[kLeaver].start(cluster.now(), [&] { return cluster[kLeaver].process().close(1ms), true; });
+  ASSERT_TRUE(job.fails_by(cluster.now() + 10s, {kLeaver}));
+  for (Node rank = 0; rank < kLeaver; ++rank)
+    EXPECT_EQ(job[rank].call->failure()->cause, collectives::Failure::Cause::aborted) << "rank " << rank;
+}
+
+TEST(CollectivesUnderFaults, AMessageThatIsTooShortIsAProtocolError) {
+  for (const std::size_t bytes : {64, 400'000}) {
+    Cluster cluster({.topology = {.nodes_per_host = 1}}, 3);
+    SimulatedJob job(cluster, {{.kind = Collective::Kind::all_reduce, .bytes = bytes}});
+    job[1].shortens_messages = true;
+    for (Node rank = 0; rank < 3; ++rank) job.start(rank, cluster.now());
+    ASSERT_TRUE(job.fails_by(cluster.now() + 1s, {0, 2}));
+    EXPECT_EQ(job[1].call->failure()->code, Errc::protocol_error);
   }
 }
 
