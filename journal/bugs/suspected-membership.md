@@ -13,3 +13,6 @@ These were suspected from reading, and have been tried.
 
 A machine whose watchers have all vanished with it is found by those who take their place. They used to take it after a timeout, and now do at the first suspicion, after a quarter of one.
 Survivors always learnt of the failure in time, from the first loss. What was late was the end of the recovery.
+
+With 75 of 250 machines silent (`sennit sim recovery --ranks 500 --per-host 2 --silent --machines 75 --round-trip-us 1000 --tunnel-us 100 --queue 4M`, network seeds 1 to 3), the recovery
+took 1.4 to 9.3 s from the detection, and now takes 3.0 to 7.3 s. So it is shorter at worst, but each further layer of lost watchers still costs about 2 s.
