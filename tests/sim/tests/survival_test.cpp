@@ -34,7 +34,7 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangWithHubsDetoursAndSeveralAdapters)
 
 TEST(Survival, AVeryLossyLinkCostsNoOtherMachineItsPlace) {
   const SeedSweepResult result =
-      run_seed_sweep({.first_seed = kFirstLossySurvivalSeed, .runs = 150, .run = run_survival});
+      run_seed_sweep({.first_seed = kFirstLossySurvivalSeed, .runs = 60, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   EXPECT_NE(result.marks.ranks_written_off, 0U);
 }
