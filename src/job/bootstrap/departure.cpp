@@ -1,10 +1,11 @@
 #include "job/bootstrap/departure.hpp"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <cstdlib>
 
 #include "base/at_exit.hpp"
-#include "base/fork.hpp"
 
 namespace sennit::bootstrap {
 namespace {
@@ -17,17 +18,17 @@ struct OwnEnd {
   Address root;
   Member self;
   JobId job;
-  OwningProcess owner{};
 };
 
 /// The end of the job that this process has joined last. Whoever takes it out owns it.
 constinit std::atomic<OwnEnd*> own_end = nullptr;
+constinit std::atomic<pid_t> process_with_end = 0;  ///< A forked child is not the rank.
 
 void report_own_end(int status, void* /*unused*/) {
-  if (status != 0) return;
+  if (status != 0 || process_with_end != getpid()) return;
   run_while_exiting([] {
     const std::unique_ptr<OwnEnd> end(own_end.exchange(nullptr));
-    if (end && !end->owner.inherited()) Departures(end->settings, end->root).report(end->self, end->job, {});
+    if (end) Departures(end->settings, end->root).report(end->self, end->job, {});
   });
 }
 
@@ -44,6 +45,7 @@ void Departures::report(const Member& member, JobId job, const JobName& name) {
 
 void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job) {
   const std::unique_ptr<OwnEnd> earlier(own_end.exchange(new OwnEnd{settings, root, self, job}));
+  process_with_end = getpid();
   if (!earlier) (void)on_exit(report_own_end, nullptr);
 }
 
