@@ -28,9 +28,9 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   bool hand_over(Duration timeout) { return native_.hand_over(serves_mpi() ? Sends::all : Sends::copied, timeout); }
   /// Lets what was sent arrive, for at most `linger`. Only the first call does anything.
   void finish(Duration linger);
+  void disown_buffers() { native_.disown_buffers(); }
 
   /// The library's endpoint, for posting to.
-  void disown_buffers() { native_.disown_buffers(); }
   sennit::Endpoint& native() {
     require(enabled_, FI_EOPBADSTATE, "the endpoint is not enabled");
     return native_;
