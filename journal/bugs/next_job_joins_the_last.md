@@ -14,4 +14,4 @@ A process that has found a finished job starts over.
 One that comes by the same command after the job has finished waits for a next job, where it was refused at once.
 
 **What cannot be told apart.** A newcomer with the same command, for a rank that has failed, is what a restart looks like. Under torchrun-style variables without `TORCHELASTIC_RUN_ID` no command is known, and a rank
-that ends by `_exit(0)` looks like one that has crashed. Hashing the process's own arguments was rejected, since a restart often gains a flag such as `--resume`.
+that ends by `_exit(0)` looks like one that has crashed: [that is still open](next_job_joins_after_abrupt_exit.md). Hashing the process's own arguments was rejected, since a restart often gains a flag such as `--resume`.
