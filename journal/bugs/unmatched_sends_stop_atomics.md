@@ -12,4 +12,5 @@ counts as a small copy, or nothing would hold back a stream of them on such an e
 **Tests.** The first four of `Room`, and `tests/bugs/unmatched_sends_stop_atomics`.
 
 **Cost.** At worst an endpoint holds twice `send_queue` operations, 9 MiB of copies in place of 3, and one more operation of each kind for each peer. A busy
-peer's state is 8 bytes larger.
+peer's state is 8 bytes larger. What a receiver holds is capped as before: 11.8 MB in `sennit sim flood --messages 2000000` both before and after,
+and 14.4 and 14.8 MiB in `sennit bench flood` with three senders.

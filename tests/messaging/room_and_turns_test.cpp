@@ -105,6 +105,20 @@ TEST_F(Turns, AStreamIntoAnOlderMultiReceiveLetsAHeldMessageThrough) { EXPECT_TR
 TEST_F(Turns, AStreamIntoANewerMultiReceiveLetsAHeldMessageThrough) { EXPECT_TRUE(reaches_held_message(false, false)); }
 TEST_F(Turns, AReceiveBehindAMultiReceiveLetsAHeldMessageThrough) { EXPECT_TRUE(reaches_held_message(true, true)); }
 
+TEST_F(Turns, AnUntaggedPeekEndsThoughAStreamFlowsIntoAnOlderMultiReceive) {
+  settings.unexpected_messages = 4;
+  ASSERT_OK(a()->receive(kB, 0, buffer, {.untagged = true, .multi_min_free = 1}));
+  for (Tag tag = 0; tag < 10; ++tag) ASSERT_OK(b()->send(kA, tag, {}, {}));
+  world().settle();
+  ASSERT_OK(a()->peek(kB, 0, PeekAction::look, {.context = context(1), .untagged = true}));
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_OK(b()->send(kA, 0, {}, {.untagged = true}));
+    ASSERT_TRUE(world().pull_record(kB, kA, 1400));
+    exchange(kA, kB);
+  }
+  EXPECT_EQ(a().take(1).value_or(Report{}).status, Errc::no_message);
+}
+
 TEST_F(Turns, ASendLeavesThoughDeliveryAcksNeverRunOut) {
   const auto produce = [&](int count) {
     for (int i = 0; i < count; ++i) {

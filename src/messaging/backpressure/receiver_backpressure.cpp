@@ -133,7 +133,21 @@ void ReceiverBackpressure::next_round(BackpressureState& backpressure) {
   if (!begun) between_rounds_.push_back(backpressure);
 }
 
+// An untagged receive matches all of the peer's untagged messages. So while one waits before the watermark, none is
+// forgotten. Asking would be no use, either: a stream into a multi-receive would void every round.
+void ReceiverBackpressure::pass_untagged_receives(BackpressureState& backpressure) {
+  PostedReceives& posted = receives_.posted();
+  std::uint64_t& watermark = backpressure.watermarks[1];
+  const Receive* first = posted.earliest(state_of(backpressure), {.peer = backpressure.peer, .untagged = true});
+  if (first == nullptr || first->order >= watermark) return;
+  posted.for_each_from(state_of(backpressure), std::exchange(watermark, posted.next_order()), [this](Receive& receive) {
+    if (receive.pattern.untagged) not_held_here(receive);
+    return true;
+  });
+}
+
 bool ReceiverBackpressure::ask(BackpressureState& backpressure) {
+  if (backpressure.untagged && backpressure.bypassed) pass_untagged_receives(backpressure);
   return ask_about(backpressure, !backpressure.untagged) || ask_about(backpressure, backpressure.untagged);
 }
 

@@ -129,6 +129,7 @@ class ReceiverBackpressure {
   void wake(BackpressureState& backpressure);
   void answered(BackpressureState& backpressure);
   void next_round(BackpressureState& backpressure);
+  void pass_untagged_receives(BackpressureState& backpressure);
   bool ask(BackpressureState& backpressure);
   bool ask_about(BackpressureState& backpressure, bool untagged);
   bool request_headers(BackpressureState& backpressure);
