@@ -1,0 +1,313 @@
+// node FOLDER NODE LIFE SEED PACE: one life of one node. It posts random operations to all other nodes, and records
+// each, with what it then finds in its own memory and in its peer's. It draws no conclusion: judge_mesh.py does.
+// PACE is `busy`, `sparse` (a few operations a second), `flood` (sends only) or `sink` (is slow to receive).
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <fstream>
+#include <map>
+#include <random>
+#include <utility>
+
+#include WIRE
+
+using namespace std::chrono_literals;
+using sennit::Errc;
+constexpr u64 kSecond = 1'000'000'000;
+
+class Node {
+ public:
+  Node(std::string folder, u64 node, u64 life, u64 seed, std::string pace)
+      : folder_(folder), node_(node), life_(life), pace_(pace), random_(seed) {
+    fill(me_.exposed.windows[kNodes], kWindow, life);
+    for (u64 slot = 0; slot < kSlots; ++slot) free_slots_.push_back({slot});
+    board_.lives[life].ready = now();
+    std::atomic_ref(board_.current[node]) = life;
+    while (phase() == kStarting) usleep(1000);
+    for (u64 n = 0; n < board_.nodes; ++n) {
+      peers_[n].life = std::atomic_ref(board_.current[n]);
+      wire_.insert(board_.lives[peers_[n].life], draw(2));
+    }
+    if (pace == "sink") lazy_until_ = now() + 25 * kSecond;
+  }
+
+  void run() {
+    for (u64 awake = now(), measured = 0; phase() != kStopping && !order(); awake = note_absence(awake, 0)) {
+      follow_restarts(awake);
+      if (phase() == kRunning && !among(board_.mute)) post_operations(), be_moody(awake);
+      if (among(board_.deaf))
+        cancel_receives(kSlots);
+      else if (phase() == kDraining || now() > lazy_until_)
+        post_receives();
+      flush();
+      take(2ms);
+      if (now() - measured > kSecond) measured = now(), measure_memory();
+    }
+    if (order() == 'x') std::exit(0);  // with everything open
+    Row& closing = add({.kind = kClose});
+    closing.value = wire_.close();
+    closing.done = now();
+    while (closing.value && take(0ms)) {
+    }
+    closing.ends = 1;
+  }
+
+ private:
+  struct Peer {
+    u64 life = 0, pending = 0;
+    bool writing = false;
+    Row* written = nullptr;  // the last write, if it succeeded and no other has been posted since
+  };
+  struct FreeSlot {
+    u64 slot, wiped = 0;
+    Row* user = nullptr;
+  };
+
+  u64 draw(u64 bound) { return random_() % bound; }
+  u64 draw_size(u64 most) { return std::min(most, 8 + draw(8ULL << draw(std::bit_width(most) - 3))); }
+  u64 phase() { return std::atomic_ref(board_.phase); }
+  bool among(u64& nodes) { return std::atomic_ref(nodes) >> node_ & 1; }
+  u64 order() { return std::atomic_ref(board_.lives[life_].order); }
+  u64 id_of(const Row& row) { return life_ << 32 | (&row - me_.rows); }
+  Life& file_of(u64 life) {
+    if (!files_[life]) files_[life] = map_file<Life>(folder_ + "/life-" + std::to_string(life));
+    return *files_[life];
+  }
+
+  Row& add(Row row) {
+    if (!row.posted) row.posted = now();
+    me_.rows[me_.count] = row;
+    return me_.rows[std::atomic_ref(me_.count)++];
+  }
+
+  /// Records time in which no completion was taken. `tag` says whether the program chose that.
+  u64 note_absence(u64 since, u64 chosen) {
+    if (now() - since > kSecond / 10) add({.kind = kAway, .tag = chosen, .posted = since, .done = now()});
+    return now();
+  }
+
+  void measure_memory() {
+    std::ifstream status("/proc/self/status");
+    u64 kib = 0;
+    for (std::string name; status >> name && !(name == "RssAnon:" && status >> kib);) {
+    }
+    add({.kind = kMemory, .size = most_held_, .value = kib << 10});
+  }
+
+  /// At times it computes, is slow to receive, or changes its mind about a receive.
+  void be_moody(u64& awake) {
+    if (now() < next_mood_) return;
+    next_mood_ = now() + draw(kSecond / 5);
+    cancel_receives(1);
+    if (draw(60) == 0) lazy_until_ = std::max(lazy_until_, now() + draw(draw(4) ? 2 * kSecond : 12 * kSecond));
+    if (draw(200) == 0) usleep(draw(draw(3) ? 1'000'000 : 11'000'000)), awake = note_absence(awake, 1);
+  }
+
+  /// A peer on another port must be reported to the library. One on its old port is, half of the time.
+  void follow_restarts(u64& awake) {
+    for (u64 n = 0; n < board_.nodes; ++n) {
+      const u64 life = std::atomic_ref(board_.current[n]), old = peers_[n].life;
+      if (life == old) continue;
+      const bool moved = board_.lives[life].port != board_.lives[old].port, report = moved || draw(2);
+      if (report) wire_.restarted(n, board_.lives[life]);
+      while (take(0ms)) {
+      }
+      add({.kind = kTold,
+           .peer = n,
+           .life = life,
+           .tag = report && (Wire::kFollowsMoves || !moved),
+           .slot = old,
+           .done = now(),
+           .value = std::atomic_ref(me_.exposed.counters[old])});
+      peers_[n].life = life, peers_[n].written = nullptr;
+      awake = note_absence(awake, 1);
+    }
+  }
+
+  Row* post(Row wanted, void* data) {
+    wanted.life = wanted.peer == kAny ? 0 : peers_[wanted.peer].life;
+    Row& row = add(wanted);
+    if (row.kind == kMark) row.tag = offsetof(Exposed, cells) + life_ * kRows + (&row - me_.rows);
+    if (row.kind == kSend || row.kind == kBuffered || row.kind == kWrite) fill(data, row.size, id_of(row));
+    row.code = u64(wire_.post(row, data, board_.lives[row.life].key));
+    if (!row.code) return &row;
+    row.outcome = u64(sennit::Outcome::did_not_happen), row.done = now(), row.ends = 1;
+    return nullptr;
+  }
+
+  void post_operations() {
+    if (pace_ == "sink" || now() < next_post_ || me_.count > (pace_ == "flood" ? 50'000 : kRows / 2)) return;
+    const bool flood = pace_ == "flood", sparse = pace_ == "sparse";
+    next_post_ = now() + draw(sparse ? kSecond / 4 : kSecond / 100);
+    for (u64 left = flood ? 40 : sparse ? 1 : 1 + draw(16), n = draw(board_.nodes); left > 0; --left) {
+      if (draw(2)) n = draw(board_.nodes);
+      if (flood) n = 0;
+      if (n == node_ || peers_[n].pending >= (flood ? 30'000 : 64) || held_ > (flood ? 160 : 24) << 20) continue;
+      Row row = draw_operation(n, flood);
+      if (row.kind == kWrite) look_again(peers_[n]);
+      void* data = std::malloc(row.size);
+      Row* posted = post(row, data);
+      if (!posted) {
+        std::free(data);
+        continue;
+      }
+      if (row.kind == kWrite) peers_[n].writing = true;
+      if (row.kind == kBuffered) batch_.push_back(posted);
+      buffers_[posted] = data, most_held_ = std::max(most_held_, held_ += row.size), ++peers_[n].pending;
+      if (row.kind == kBuffered && row.size % 2 && row.size <= sennit::Limits::inject_bytes) release(*posted);
+    }
+  }
+
+  /// Tags 0 and 1 are for small messages, and 2 for large ones.
+  Row draw_operation(u64 n, bool flood) {
+    const u64 dice = draw(board_.lives[peers_[n].life].only_receives ? 50 : 100);
+    const u64 windows = offsetof(Exposed, windows), counter = draw(2) ? life_ : 511;
+    if (draw(flood ? 2000 : 150) == 0) return {.kind = kSend, .peer = n, .tag = 2, .size = 8 + draw(kLarge - 8)};
+    if (flood) return {.kind = kSend, .peer = n, .tag = draw(2), .size = 4096};
+    const bool may_buffer = Wire::kHasFlush && !flushing_ && (batch_.empty() || batch_[0]->peer == n);
+    if (dice < 50)
+      return {
+          .kind = may_buffer && dice < 25 ? kBuffered : kSend, .peer = n, .tag = draw(2), .size = draw_size(kSmall)};
+    if (dice < 60 && !peers_[n].writing)
+      return {.kind = kWrite, .peer = n, .tag = windows + node_ * kWindow, .size = draw_size(kWindow)};
+    if (dice < 68) return {.kind = kRead, .peer = n, .tag = windows + kNodes * kWindow, .size = draw_size(kWindow)};
+    if (dice < 84) return {.kind = kMark, .peer = n, .size = 1};
+    return {.kind = kFetch, .peer = n, .tag = offsetof(Exposed, counters) + 8 * counter, .size = 8, .slot = counter};
+  }
+
+  /// The last slot of each size takes any message, so that none waits for ever.
+  void post_receives() {
+    for (u64 left = free_slots_.size(); left > 0; --left) {
+      const FreeSlot free = free_slots_.front();
+      free_slots_.pop_front();
+      std::byte* buffer = me_.slots[free.slot];
+      if (free.wiped && (buffer[0] != std::byte{} || std::memcmp(buffer, buffer + 1, free.wiped - 1)))
+        free.user->flaws |= kTouched;
+      const bool large = free.slot >= kSmallSlots, open = free.slot % 8 == 7, masked = open || draw(2);
+      const u64 from = open || draw(8) == 0 ? kAny : (node_ + 1 + draw(board_.nodes - 1)) % board_.nodes;
+      receives_[free.slot] = post({.kind = kReceive,
+                                   .peer = from,
+                                   .tag = large ? 2 : draw(2),
+                                   .ignore = masked ? large ? 3U : 1U : 0U,
+                                   .size = large ? kLarge : kSmall,
+                                   .slot = free.slot},
+                                  buffer);
+      if (!receives_[free.slot]) free_slots_.push_back({free.slot});
+    }
+  }
+
+  void cancel_receives(u64 count) {
+    for (u64 i = 0, first = draw(kSlots); i < count; ++i)
+      if (Row* row = receives_[(first + i) % kSlots]) wire_.cancel(*row);
+  }
+
+  /// Buffered sends go to one peer at a time, and end with the flush that follows them.
+  void flush() {
+    if (batch_.empty() || !(flushing_ = flushing_ || draw(20) == 0)) return;
+    if (std::ranges::any_of(batch_, [&](Row* row) { return buffers_.contains(row); })) return;
+    const sennit::Status status = wire_.flush();
+    if (status == Errc::timed_out) return;
+    for (Row* row : batch_) {
+      // One that found no room for its copy was an ordinary send, and has had a completion of its own.
+      if (row->kind != kBuffered) continue;
+      if (status.ok()) look_for_message(*row);
+      row->code = u64(status.code()), row->done = now(), row->ends = 1, row->slot = batch_[0]->posted;
+      row->outcome = u64(status.ok() ? sennit::Outcome::happened : sennit::Outcome::may_have_happened);
+    }
+    batch_.clear(), flushing_ = false;
+  }
+
+  bool take(sennit::Duration timeout) {
+    const auto taken = wire_.take(timeout);
+    for (const sennit::Completion& done : taken) {
+      if (!done.context) continue;  // a buffered send has failed, which the flush says too
+      Row& row = *static_cast<Row*>(done.context);
+      if (row.kind == kBuffered && done.buffered && done.status.ok()) {
+        release(row);
+        continue;
+      }
+      if (row.kind == kBuffered) row.kind = kSend;
+      if (!row.ends) row.kind == kReceive ? end_receive(row, done) : end_operation(row, done.status.ok());
+      const bool named = done.peer != sennit::kAnyPeer && done.peer != sennit::kUnlistedPeer;
+      if (named && row.peer != kAny && u64(done.peer) != row.peer) row.flaws |= kMisreported;
+      row.code = u64(done.status.code()), row.outcome = u64(done.status.outcome()), row.done = now();
+      ++std::atomic_ref(row.ends);
+    }
+    return !taken.empty();
+  }
+
+  void end_receive(Row& row, const sennit::Completion& done) {
+    std::byte* buffer = me_.slots[row.slot];
+    if (done.status.ok()) {
+      std::memcpy(&row.value, buffer, 8);
+      row.size = done.size;
+      if (!holds(buffer, done.size, row.value) || row.value >> 32 >= kLives)
+        row.flaws |= kCorrupt;
+      else
+        ++std::atomic_ref(me_.exposed.cells[row.value >> 32][row.value % kRows]);
+    }
+    std::memset(buffer, 0, row.size);
+    free_slots_.push_back({row.slot, row.size, &row}), receives_[row.slot] = nullptr;
+  }
+
+  void end_operation(Row& row, bool ok) {
+    if (row.kind == kWrite) peers_[row.peer].writing = false;
+    if (ok && row.kind == kSend) look_for_message(row);
+    if (ok && row.kind == kRead && !holds(buffers_[&row], row.size, row.life)) row.flaws |= kCorrupt;
+    if (ok && row.kind == kMark && !file_of(row.life).exposed.cells[life_][id_of(row) % kRows]) row.flaws |= kNotThere;
+    if (ok && row.kind == kWrite) {
+      if (!holds(file_of(row.life).exposed.windows[node_], row.size, id_of(row))) row.flaws |= kNotThere;
+      peers_[row.peer].written = &row;
+    }
+    release(row);
+  }
+
+  /// No late copy of an earlier write, from this life or a former one, may have landed on the last.
+  void look_again(Peer& peer) {
+    Row* row = std::exchange(peer.written, nullptr);
+    if (row && !holds(file_of(row->life).exposed.windows[node_], row->size, id_of(*row))) row->flaws |= kSpoiled;
+  }
+
+  /// At the instant of success, the message must be in a buffer of the peer, or have been taken from one.
+  void look_for_message(Row& row) {
+    const u64 id = id_of(row);
+    for (u64 life = row.life; life < kLives; ++life) {
+      if (life > row.life && !(board_.lives[life].ready && board_.lives[life].port % 100 == row.peer)) continue;
+      if (board_.lives[life].only_receives) return;  // Python's buffers are its own
+      Life& peer = file_of(life);
+      const std::atomic_ref taken(peer.exposed.cells[life_][id % kRows]);
+      if (taken) return;
+      for (const auto& slot : peer.slots)
+        if (holds(slot, 8, id) && holds(slot, row.size, id)) return;
+      if (taken) return;
+    }
+    row.flaws |= kNotThere;
+  }
+
+  /// Overwrites the buffer, so that a late read of it by the library shows at the peer.
+  void release(Row& row) {
+    void* data = buffers_.extract(&row).mapped();
+    explicit_bzero(data, row.size), std::free(data);
+    held_ -= row.size, --peers_[row.peer].pending;
+  }
+
+  const std::string folder_;
+  const u64 node_, life_;
+  const std::string pace_;
+  std::mt19937_64 random_;
+  Life* files_[kLives]{};
+  Board& board_ = *map_file<Board>(folder_ + "/board");
+  Life& me_ = file_of(life_);
+  Wire wire_{me_.exposed, board_.lives[life_]};
+  Peer peers_[kNodes];
+  std::deque<FreeSlot> free_slots_;
+  Row* receives_[kSlots]{};
+  std::map<Row*, void*> buffers_;
+  std::vector<Row*> batch_;
+  bool flushing_ = false;
+  u64 held_ = 0, most_held_ = 0, lazy_until_ = 0, next_post_ = 0, next_mood_ = 0;
+};
+
+int main(int, char** argv) {
+  (new Node(argv[1], std::stoul(argv[2]), std::stoul(argv[3]), std::stoul(argv[4]), argv[5]))->run();
+}

@@ -1,0 +1,167 @@
+"""Plants one error at a time in a copy of a true record. The judge must then find more violations of that promise."""
+import judge_mesh
+from judge_jobs import only
+from record import *
+from verdict import SECOND, Verdict
+
+
+def some(record, kind, **fields):
+    """The life with most such rows, and one from their middle."""
+    for life in record.lives:
+        life.prepare()
+    life = max(record.lives, key=lambda life: len(life.where(kind, **fields)))
+    found = life.where(kind, **fields)
+    return life, found[len(found) // 2]
+
+
+def change(kind, fields, **values):
+    def plant(record):
+        life, index = some(record, kind, **fields)
+        for name, value in values.items():
+            life.rows[name][index] = value(life.rows[name][index]) if callable(value) else value
+    return plant
+
+
+def lose(kind):
+    def plant(record):
+        sender, index = some(record, kind, ok=True)
+        for life in record.lives:
+            life.rows.kind[life.where(RECEIVE, value=sender.number << 32 | index)] = NONE
+    return plant
+
+
+def two_receives(record):
+    life, first = some(record, RECEIVE, ok=True, ignore=1, peer=0)
+    alike = life.where(RECEIVE, ok=True, ignore=1, peer=0)
+    return life.rows, first, alike[alike > first][0]
+
+
+def double(record):
+    rows, first, second = two_receives(record)
+    rows.value[second], rows["size"][second] = rows.value[first], rows["size"][first]
+
+
+def swap(record):
+    rows, first, second = two_receives(record)
+    rows[[first, second]] = rows[[second, first]]
+
+
+def apply(times):
+    def plant(record):
+        life, index = some(record, MARK, ok=True)
+        record.lives[life.rows.life[index] - 1].file["cells"][life.number, index] = times
+    return plant
+
+
+def fail_late(record):
+    life, index = some(record, READ, ok=True)
+    posted, peer = int(life.rows.posted[index]), int(life.rows.life[index])
+    record.truth["faults"].append(dict(kind="pause", lives=[peer], inner=[posted, posted + 60 * SECOND], outer=[0, 0]))
+    life.rows.done[index] += 60 * SECOND
+
+
+def deliver_stale(record):
+    for life in record.lives:
+        life.prepare()
+        for told in life.rows[life.where(TOLD, tag=1)]:
+            got = life.where(RECEIVE, ok=True)
+            life.rows.done[got[life.rows.value[got] >> 32 == told.slot][-1:]] = told.done + 1
+
+
+def keep_plain_send(record):
+    """The last ordinary message that came of a life that has ended was asked for only a minute later."""
+    for life in record.lives:
+        life.prepare()
+        got = life.where(RECEIVE, ok=True)
+        for old in (old for old in record.lives if old is not record.of(old.node)[-1]):
+            mine = got[life.rows.value[got] >> 32 == old.number]
+            life.rows.posted[mine[old.rows.kind[life.rows.value[mine] % ROWS] == SEND][-1:]] = old.dead + 60 * SECOND
+
+
+def keep_inject(how):
+    """An inject was asked for a minute after its sender had ended. That is wrong after a kill, and after `restarted`."""
+    def plant(record):
+        for life in record.lives:
+            life.prepare()
+            got = life.where(RECEIVE, ok=True)
+            for old in (old for old in record.lives if old is not record.of(old.node)[-1]):
+                old.how, old.status = how, -9 if how == "kill" else 0
+                mine = got[life.rows.value[got] >> 32 == old.number]
+                last = mine[old.rows.kind[life.rows.value[mine] % ROWS] == BUFFERED][-1:]
+                life.rows["posted" if how == "kill" else "done"][last] = old.dead + 600 * SECOND
+    return plant
+
+
+def fail_at_start(record):
+    life = record.lives[0]
+    life.prepare()
+    life.rows.code[life.where(READ)[0]] = CODES.index("peer_unreachable")
+
+
+def stand_still(record):
+    life = record.lives[0]
+    life.prepare()
+    life.rows.posted[life.where(READ)[0]] -= 6 * SECOND
+
+
+MESH = [(1, "a confirmed message is lost", lose(SEND)),
+        (1, "a send succeeds early", change(SEND, dict(ok=True), flaws=NOT_THERE)),
+        (2, "a message is cut short", change(RECEIVE, dict(ok=True), size=lambda size: size - 1)),
+        (3, "a message comes twice", double), (4, "two messages change places", swap),
+        (5, "an atomic is applied twice", apply(2)), (5, "an atomic is lost", apply(0)),
+        (5, "a fetch sees the future", change(FETCH, dict(ok=True), value=10**9)),
+        (6, "a write is not visible", change(WRITE, dict(ok=True), flaws=NOT_THERE)),
+        (7, "an error comes late", fail_late), (8, "a read is wrong", change(READ, dict(ok=True), flaws=CORRUPT)),
+        (9, "an old life's message is delivered", deliver_stale), (9, "an ordinary send outlives its sender", keep_plain_send),
+        (9, "an inject outlives a kill", keep_inject("kill")), (9, "an adopted inject outlives `restarted`", keep_inject("close")),
+        (10, "memory grows", change(MEMORY, {}, value=1 << 30)),
+        (14, "a failure has no cause", fail_at_start), (16, "two completions", change(WRITE, dict(ok=True), ends=2)),
+        (17, "an atomic 'did not happen', but did", change(MARK, dict(ok=True), code=CODES.index("peer_exited"), outcome=DID_NOT_HAPPEN)),
+        (18, "a flushed message is lost", lose(BUFFERED)), (24, "an access stands still", stand_still)]
+
+
+def edit(kind, story=None, **values):
+    """Changes the last good event of a kind, in the long job or in a short one with this story."""
+    def plant(record):
+        events = [event for job in record.jobs if job.story == story for event in job.events] if story else record.events
+        event = [event for event in only(events, kind) if getattr(event, "right", 1)][-1]
+        for name, value in values.items():
+            setattr(event, name, value(getattr(event, name)) if callable(value) else value)
+    return plant
+
+
+def forget_faults(record):
+    record.truth["faults"] = record.truth["overload"] = []
+
+
+def hide_kill(record):
+    first = only(record.events, "saved")[0]
+    record.truth["faults"] = [dict(kind="kill", lives=[first.process], inner=[first.at] * 2, outer=[first.at] * 2)]
+    for failure in only(record.events, "failed"):
+        failure.at += 11 * SECOND
+
+
+JOBS = [(32, "a wrong sum", edit("called", right=0)), (33, "a call begins after it has ended elsewhere", edit("calls", at=2**61)),
+        (40, "a kill goes unnoticed", hide_kill), (41, "a rank has another size", edit("entered", size=99)),
+        (42, "a message crosses a recovery", edit("received", got=1)),
+        (43, "two processes hold a rank", edit("entered", rank=lambda rank: rank ^ 1)),
+        (44, "a recovery has no cause", forget_faults), (45, "a rank does not finish", edit("finished", what="nothing")),
+        (46, "a restore goes back", edit("restored", stamp=-1)), (47, "a restore has other bytes", edit("restored", parts=[[0, 0]]))]
+EXITS = [(34, "a mistake is blamed on a peer", edit("failed", "disagree", code="peer_closed")),
+         (35, "a death is reported late", edit("dies", "die", at=lambda at: at - 20 * SECOND)),
+         (36, "a last call fails", edit("finished", "succeed", what="failed")),
+         (37, "a read gets reused memory", edit("reused", "regions", right=0))]
+TORCH = [(48, "a gradient counts twice", edit("stepped", weights=[1, 1]))]
+
+
+def try_all(judge, folder, true):
+    record, missed = judge.Record(folder), 0
+    plants = MESH if judge is judge_mesh else EXITS if record.jobs else TORCH if only(record.events, "stepped") else JOBS
+    for promise, name, plant in plants:
+        record, verdict = judge.Record(folder), Verdict()
+        plant(record)
+        judge.judge(record, verdict)
+        caught = verdict.broken[promise] > true.broken[promise]
+        missed += not caught
+        print(f"{'caught' if caught else 'MISSED':7}promise {promise}: {name}")
+    return missed
