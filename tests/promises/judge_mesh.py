@@ -5,6 +5,7 @@ from record import *
 from verdict import NEVER, SECOND, awake, long_outages, merged, overdue, separates
 
 OK, CANCELED, BAD_KEY, CLOSED, RESTARTED = map(CODES.index, ["ok", "canceled", "bad_key", "peer_closed", "peer_restarted"])
+WRITTEN_OFF = CODES.index("written_off")
 PEER_FAILURES = range(CODES.index("no_route"), CODES.index("revoked"))
 
 
@@ -55,7 +56,7 @@ def judge(record, verdict):
     verdict.totals["faults"] += len(record.truth["faults"]) + sum(life.dying < record.truth["calm"] for life in record.lives)
     for life in record.lives:
         verdict.totals["operations"] += len(life.where(*range(SEND, TOLD)))
-        for rule in messages, order, atomics, accesses, fresh, completions, health:
+        for rule in messages, order, atomics, accesses, fresh, replaced, completions, misfits, events, health:
             rule(record, life, verdict)
         for node in {other.node for other in record.lives} - {life.node}:
             for rule in bounded, needless, prompt:
@@ -70,7 +71,7 @@ def messages(record, life, verdict):
         got = got[receiver.rows.value[got] >> 32 == life.number]
         index = np.minimum(receiver.rows.value[got] % ROWS, len(rows) - 1)
         sent, taken = rows[index], receiver.rows[got]
-        fits = np.isin(sent.kind, [SEND, BUFFERED]) & (sent.peer == receiver.node) & (sent["size"] == taken["size"])
+        fits = np.isin(sent.kind, [SEND, BUFFERED, INJECT]) & (sent.peer == receiver.node) & (sent["size"] == taken["size"])
         fits &= ((sent.tag ^ taken.tag) & ~taken.ignore == 0) & np.isin(taken.peer, [ANY, life.node])
         verdict.check(2, fits, receiver.tell(got, "it got a message that was not sent so"))
         if receiver.program != "python":
@@ -83,14 +84,21 @@ def messages(record, life, verdict):
                 arrivals[ident % ROWS] += 1
         if receiver.stranger != life.stranger:
             verdict.check(50, len(got) == 0 and not receiver.file["cells"][life.number].any(), lambda _: f"life {life.number} reached {receiver.number}")
-    for promise, kind in (1, SEND), (18, BUFFERED):
+    for promise, kind in (1, SEND), (18, BUFFERED), (18, INJECT):
         sent = life.where(kind, ok=True)
         verdict.check(promise, arrivals[sent] > 0, life.tell(sent, "the receiving program never got it"))
         verdict.check(promise, rows.flaws[sent] & NOT_THERE == 0, life.tell(sent, "it was not in the receiver's buffer then"))
-    sent = life.where(SEND, BUFFERED)
+    sent = life.where(SEND, BUFFERED, INJECT)
     verdict.check(3, arrivals[sent] <= 1, life.tell(sent, "it arrived twice"))
     denied = sent[(rows.code[sent] != OK) & (rows.outcome[sent] == DID_NOT_HAPPEN)]
     verdict.check(17, arrivals[denied] == 0, life.tell(denied, "it 'did not happen', but arrived"))
+    for reader in (record.lives[number - 1] for closing in record.truth.get("closings", []) if life.number in closing["lives"] for number in closing["readers"]):
+        # Unless the reader said `restarted` before it had asked for them.
+        asked = reader.rows.posted[reader.where(RECEIVE, peer=ANY)]
+        fenced = reader.rows.done[reader.where(TOLD, slot=life.number, tag=1)].min(initial=NEVER)
+        if awake(asked[asked > life.dead].min(initial=NEVER), fenced, reader.absences[:-1]) > SECOND:
+            last = life.where(INJECT, peer=reader.node, ends=0)
+            verdict.check(55, arrivals[last] > 0, life.tell(last, "its sender closed in good order, and it never arrived"))
     got = life.where(RECEIVE, ok=True)
     verdict.check(2, rows.flaws[got] & CORRUPT == 0, life.tell(got, "its bytes are wrong"))
 
@@ -122,6 +130,7 @@ def atomics(record, life, verdict):
         verdict.check(5, kept, initiator.tell(marks, "it was not applied once"))
         denied = (rows.code != OK) & (rows.outcome == DID_NOT_HAPPEN)
         verdict.check(17, times[denied] == 0, initiator.tell(marks[denied], "it 'did not happen', but was applied"))
+        glances(initiator, life, verdict)
         for counter in initiator.number, 511:
             mine = initiator.where(FETCH, life=life.number, slot=counter)
             good = mine[initiator.ok[mine]]
@@ -133,6 +142,14 @@ def atomics(record, life, verdict):
         about = f"counter {counter} of life {life.number} is {total} after {len(values)} successes"
         verdict.check(5, np.diff(values, append=total) > 0, lambda case: f"{about}, and {values[case]} was fetched twice or too soon")
         verdict.check(5, total <= len(values) + sum(part[1] for part in parts), lambda _: about)
+
+
+def glances(initiator, life, verdict):
+    """A counter that only grows is read between the atomics that add to it. A read may see later atomics, but misses no earlier one."""
+    seen = initiator.where(GLANCE, FETCH, life=life.number, slot=511, ok=True)
+    values = initiator.rows.value[seen]
+    least = np.maximum.accumulate(values + (initiator.rows.kind[seen] == FETCH))
+    verdict.check(21, values[1:] >= least[:-1], initiator.tell(seen[1:], "it saw an older state than an earlier read or atomic"))
 
 
 def accesses(record, life, verdict):
@@ -160,8 +177,8 @@ def fresh(record, life, verdict):
         if old.node == life.node or old is record.of(old.node)[-1]:
             continue
         received = got[senders == old.number]
-        accessed, told = life.where(WRITE, READ, MARK, FETCH, ok=True), life.where(TOLD, peer=old.node, tag=1)
-        failures = life.where(SEND, WRITE, READ, MARK, FETCH, RECEIVE, life=old.number, failed=True)
+        accessed, told = life.where(*ACCESSES, ok=True), life.where(TOLD, peer=old.node, tag=1)
+        failures = life.where(SEND, *ACCESSES, RECEIVE, life=old.number, failed=True)
         # Only a failure that surely came after the death: it was posted later, or was seen to be pending later.
         since_death = (rows.posted[failures] > old.dead) | (awake(old.dead, rows.done[failures], life.absences) > SECOND // 2)
         failures = failures[since_death & ~np.isin(rows.code[failures], [CLOSED, RESTARTED])]
@@ -171,7 +188,7 @@ def fresh(record, life, verdict):
         fenced = rows.done[told[(rows.life[told] > old.number) & named]].min(initial=NEVER)
         known = rows.done[np.concatenate(signs)].min(initial=fenced)
         asked = first_asked(life, received)
-        adopted = (old.how == "close") & (old.rows.kind[np.minimum(rows.value[received] % ROWS, len(old.rows) - 1)] == BUFFERED)
+        adopted = (old.how == "close") & np.isin(old.rows.kind[np.minimum(rows.value[received] % ROWS, len(old.rows) - 1)], [BUFFERED, INJECT])
         # Python takes the completions of its receives in no fixed order.
         taken = asked if life.program == "python" else rows.done[received]
         verdict.check(9, taken < np.where(adopted, fenced, known), life.tell(received, f"it got a message of life {old.number}, whose end was known"))
@@ -184,6 +201,63 @@ def fresh(record, life, verdict):
         verdict.check(9, adopted | (waited < 10 * SECOND), life.tell(received, f"it got a message of life {old.number}, dead for over 10 s"))
         told = told[rows.slot[told] == old.number]
         verdict.check(9, rows.value[told] == life.file["counters"][old.number], life.tell(told, "an atomic of the old life came later"))
+
+
+def replaced(record, life, verdict):
+    """Nothing succeeds that a life posts to a node which has said that it is replaced. Nor does a held packet take effect after 10 s."""
+    for other in record.lives:
+        fenced = other.rows.done[other.where(TOLD, slot=life.number, tag=1)].min(initial=NEVER)
+        if getattr(life, "supplanted", False) and fenced < NEVER:
+            later = life.where(SEND, BUFFERED, *ACCESSES, life=other.number)
+            later = later[life.rows.posted[later] > fenced]
+            verdict.check(56, ~life.ok[later], life.tell(later, "its node had been replaced"))
+            if len(later) and awake(life.rows.posted[later[0]], life.dead, life.absences) > 5 * SECOND:
+                verdict.check(56, WRITTEN_OFF in life.rows.code[life.where(*range(SEND, TOLD), life=other.number)], life.tell(later, "it was never told why"))
+    marks = life.where(MARK)
+    for note in (note for note in record.truth.get("applied", []) if note["by"] == life.number):
+        file = record.lives[note["at"] - 1].file
+        applied = file["cells"][life.number][marks].sum() + file["counters"][life.number]
+        verdict.check(9, applied == note["count"], lambda _: f"life {note['at']} applied {applied - note['count']} atomics of life {life.number}, dead for 10 s")
+
+
+def misfits(record, life, verdict):
+    """A message that is too large for its receive fails on both sides, and a forked child is refused."""
+    rows, sent, taken, forks = life.rows, life.where(OVERSIZED), life.where(CRAMPED), life.where(FORK)
+    both = np.concatenate([sent, taken])
+    truncated = rows.code == CODES.index("truncated")
+    verdict.check(20, (truncated | life.failed | (rows.ends == 0) | (~life.ok & (rows.done > life.dying)))[both], life.tell(both, "it did not fail as too large"))
+    verdict.check(20, rows.flaws[taken] & TOUCHED == 0, life.tell(taken, "it wrote beyond its buffer"))
+    if life.dying > record.truth["end"]:
+        own = life.where(OVERSIZED, INJECT)
+        own = own[rows.posted[own] < record.truth["end"]]
+        verdict.check(13, life.end[own] < record.truth["end"], life.tell(own, "it was still pending 46 s after the last fault"))
+        forks = forks[rows.posted[forks] < record.truth["end"]]
+    else:
+        forks = forks[rows.ends[forks] == 1]  # the parent may have been killed before it forked
+    verdict.check(27, rows.code[forks] == CODES.index("closed"), life.tell(forks, "the child did not get `closed`"))
+
+
+def events(record, life, verdict):
+    """A peer that an operation found silent or gone has raised an event since its last success. A neighbour proves a crash within a second."""
+    rows = life.rows
+    for node in {other.node for other in record.lives} - {life.node} if life.program == "node" else []:
+        mine, raised = life.where(SEND, *ACCESSES, peer=node), rows.posted[life.where(EVENT, peer=node)]
+        lost = mine[np.isin(rows.code[mine], [CODES.index("peer_unreachable"), CODES.index("peer_exited")]) & (rows.done[mine] < life.dying - SECOND)]
+        told = rows.done[life.where(TOLD, peer=node, tag=1)]  # `restarted` fails what is pending, and the program knows why
+        good = mine[life.ok[mine]]
+        since = np.concatenate([[0], rows.posted[good]])[np.searchsorted(good, lost)]
+        signs = np.sort(np.concatenate([raised, told, [NEVER]]))
+        verdict.check(26, awake(rows.done[lost], np.maximum(rows.done[lost], signs[np.searchsorted(signs, since)]), life.absences[:-1]) < SECOND,
+                      life.tell(lost, "no event told of that"))
+    troubles = [fault["outer"] for fault in record.truth["faults"]] + record.truth["overload"]
+    for dead in record.lives:
+        span = dead.dying - 3 * SECOND, dead.dead + 2 * SECOND
+        witnessed = any(other.host == dead.host and other.stranger == dead.stranger and other.ready < span[0] and other.dying > span[1] for other in record.lives)
+        if dead.how == "kill" and witnessed and dead.ready < span[0] and record.truth["loss"] <= 1 and awake(*span, troubles) == span[1] - span[0] \
+                and life.stranger == dead.stranger and life.ready < span[0] and life.program != "python":
+            waits = life.where(SEND, RECEIVE, *ACCESSES, life=dead.number)
+            waits = waits[(rows.posted[waits] < dead.dying) & (life.end[waits] > dead.dead)]
+            verdict.check(26, awake(dead.dead, life.end[waits], life.absences) < SECOND, life.tell(waits, "a neighbour could have proved the crash a second earlier"))
 
 
 def completions(record, life, verdict):
@@ -296,6 +370,6 @@ def prompt(record, life, node, verdict):
                 if separates(fault, life.host, lives[0].host) or fault["kind"] in ("flows", "unplug")]
     troubles += sum((pauses(record, other, "outer") for other in lives + [life]), [])
     for peer in lives:
-        mine = life.where(WRITE, READ, MARK, FETCH, life=peer.number)
+        mine = life.where(*ACCESSES, life=peer.number)
         waited = awake(rows.posted[mine], life.end[mine], troubles + life.absences + [[peer.dying, NEVER]])
         verdict.check(24, waited < 5 * SECOND, life.tell(mine, "it stood still while nothing was wrong between the two"))

@@ -3,6 +3,7 @@
 //   succeed    the last call succeeds                  disagree   one rank gives it another size
 //   die        one rank is killed before or in it      freeze     one rank stops for good, and perhaps a second later
 //   on throw      one rank's operation throws             regions    even ranks exit while odd ones access their memory
+//   linger     ranks stay for up to 2 s after their last call
 #include <csignal>
 #include <thread>
 
@@ -77,6 +78,8 @@ int main(int, char** argv) {
       else if (story == "freeze" && u64(job->rank()) == seed / 100 % (2 * job->size()))
         die_after(random() % 8'000'000, true), sleep(random() % 2 * 9);  // perhaps it is late for the call
       for (u64 index = 3;; ++index) call(job->world(), seed, index);
+    } else if (story == "linger") {
+      usleep(random() % 4 == 0 ? random() % 2'000'000 : 0);
     } else if (story == "regions") {
       fill(memory, kBytes, job->rank());
       const auto remotes = job->all_gather((new sennit::MemoryRegion(job->domain(), memory))->remote());

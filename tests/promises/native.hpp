@@ -33,17 +33,23 @@ class Wire {
     const sennit::SendOptions options{.context = &row};
     switch (row.kind) {
       case kSend:
+      case kOversized:
         return endpoint_.send(peer, row.tag, {data, row.size}, options).code();
       case kBuffered:
         if (row.size % 2 && row.size <= sennit::Limits::inject_bytes)
           return endpoint_.inject(peer, row.tag, {data, row.size}).code();
         return endpoint_.send(peer, row.tag, {data, row.size}, {.context = &row, .buffered = true}).code();
+      case kInject:
+        return endpoint_.inject(peer, row.tag, {data, row.size}).code();
       case kReceive:
+      case kCramped:
         return endpoint_.receive(peer, row.tag, {data, row.size}, {.context = &row, .ignore = row.ignore}).code();
       case kWrite:
         return endpoint_.write(peer, remote, {data, row.size}, options).code();
       case kRead:
         return endpoint_.read(peer, remote, {data, row.size}, options).code();
+      case kGlance:
+        return endpoint_.read(peer, remote, sennit::bytes_of(row.value), options).code();
       case kMark:
         return endpoint_.atomic(peer, remote, {.type = sennit::AtomicType::u8, .operand = &kOne}, options).code();
       default:
@@ -53,7 +59,8 @@ class Wire {
 
   std::span<sennit::Completion> take(sennit::Duration timeout) { return {taken_, queue_.wait(taken_, timeout)}; }
   void cancel(Row& row) { endpoint_.cancel(&row); }
-  sennit::Status flush() { return endpoint_.flush({}); }
+  sennit::Status flush(sennit::Duration timeout = {}) { return endpoint_.flush(timeout); }
+  std::optional<sennit::PeerEvent> next_event() { return endpoint_.next_event(); }
   /// Returns whether what was pending has had its completion.
   bool close() { return endpoint_.close(), true; }
 

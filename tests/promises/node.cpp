@@ -1,25 +1,31 @@
 // node FOLDER NODE LIFE SEED PACE: one life of one node. It posts random operations to all other nodes, and records
 // each, with what it then finds in its own memory and in its peer's. It draws no conclusion: judge_mesh.py does.
 // PACE is `busy`, `sparse` (a few operations a second), `flood` (sends only) or `sink` (is slow to receive).
+// With $EXTRAS it also has threads that inject and flush, reads a counter between its atomics, sends messages that are
+// too large for their receives, forks, and injects a last burst as it closes.
 #include <algorithm>
 #include <atomic>
+#include <csignal>
 #include <deque>
 #include <fstream>
 #include <map>
+#include <mutex>
 #include <random>
+#include <thread>
 #include <utility>
 
 #include WIRE
 
 using namespace std::chrono_literals;
 using sennit::Errc;
-constexpr u64 kSecond = 1'000'000'000;
+constexpr u64 kSecond = 1'000'000'000, kCrampedBytes = 64;
 
 class Node {
  public:
   Node(std::string folder, u64 node, u64 life, u64 seed, std::string pace)
       : folder_(folder), node_(node), life_(life), pace_(pace), random_(seed) {
     fill(me_.exposed.windows[kNodes], kWindow, life);
+    fill(cramped_buffer_ + kCrampedBytes, kCrampedBytes, 1);
     for (u64 slot = 0; slot < kSlots; ++slot) free_slots_.push_back({slot});
     board_.lives[life].ready = now();
     std::atomic_ref(board_.current[node]) = life;
@@ -32,6 +38,9 @@ class Node {
   }
 
   void run() {
+    std::unique_lock lock(mutex_);
+    std::vector<std::jthread> threads;
+    while (extras_ && threads.size() < 3) threads.emplace_back(&Node::inject_and_flush, this);
     for (u64 awake = now(), measured = 0; phase() != kStopping && !order(); awake = note_absence(awake, 0)) {
       follow_restarts(awake);
       if (phase() == kRunning && !among(board_.mute)) post_operations(), be_moody(awake);
@@ -40,16 +49,18 @@ class Node {
       else if (phase() == kDraining || now() > lazy_until_)
         post_receives();
       flush();
-      take(2ms);
+      take(extras_ ? 0ms : 2ms);
+      if (extras_) lock.unlock(), usleep(1000), lock.lock();
       if (now() - measured > kSecond) measured = now(), measure_memory();
     }
     if (order() == 'x') std::exit(0);  // with everything open
+    for (u64 i = 0; extras_ && i < 8 * board_.nodes; ++i) inject(i % board_.nodes);
     Row& closing = add({.kind = kClose});
     closing.value = wire_.close();
     closing.done = now();
     while (closing.value && take(0ms)) {
     }
-    closing.ends = 1;
+    closing.ends = 1, closed_ = true, lock.unlock();
   }
 
  private:
@@ -99,15 +110,48 @@ class Node {
     if (now() < next_mood_) return;
     next_mood_ = now() + draw(kSecond / 5);
     cancel_receives(1);
+    if (extras_ && draw(30) == 0) fork_child();
     if (draw(60) == 0) lazy_until_ = std::max(lazy_until_, now() + draw(draw(4) ? 2 * kSecond : 12 * kSecond));
     if (draw(200) == 0) usleep(draw(draw(3) ? 1'000'000 : 11'000'000)), awake = note_absence(awake, 1);
+  }
+
+  /// The child tries the endpoint, and may outlive its parent.
+  void fork_child() {
+    Row& row = add({.kind = kFork, .peer = (node_ + 1) % board_.nodes, .size = 8});
+    std::signal(SIGCHLD, SIG_IGN);
+    if (fork() != 0) return;
+    Row attempt{.kind = kInject, .peer = row.peer, .size = 8};
+    row.code = u64(wire_.post(attempt, &row.value, 0)), row.done = now(), row.ends = 1;
+    usleep(draw(2) * draw(12'000'000));
+    std::exit(0);
+  }
+
+  Row* inject(u64 n) {
+    if (n == node_) return nullptr;
+    alignas(8) std::byte data[2048];
+    return post({.kind = kInject, .peer = n, .tag = draw(2), .size = draw_size(sizeof data)}, data);
+  }
+
+  /// What one thread injects ends with that thread's own flush, whichever others flush meanwhile.
+  void inject_and_flush() {
+    for (std::unique_lock lock(mutex_); !closed_;) {
+      std::vector<Row*> batch;
+      const bool posts = phase() == kRunning && !among(board_.mute) && me_.count < kRows / 2;
+      for (u64 left = posts ? 1 + draw(4) : 0, n = draw(board_.nodes); left > 0; --left)
+        if (Row* row = inject(n)) batch.push_back(row);
+      const u64 work = draw(draw(8) ? 20'000 : 1'000'000);
+      lock.unlock(), usleep(work);
+      const sennit::Status status = batch.empty() ? sennit::Status{} : wire_.flush(sennit::kForever);
+      lock.lock();
+      for (Row* row : batch) end_flushed(*row, status);
+    }
   }
 
   /// A peer on another port must be reported to the library. One on its old port is, half of the time.
   void follow_restarts(u64& awake) {
     for (u64 n = 0; n < board_.nodes; ++n) {
       const u64 life = std::atomic_ref(board_.current[n]), old = peers_[n].life;
-      if (life == old) continue;
+      if (life == old || n == node_) continue;
       const bool moved = board_.lives[life].port != board_.lives[old].port, report = moved || draw(2);
       if (report) wire_.restarted(n, board_.lives[life]);
       while (take(0ms)) {
@@ -128,7 +172,8 @@ class Node {
     wanted.life = wanted.peer == kAny ? 0 : peers_[wanted.peer].life;
     Row& row = add(wanted);
     if (row.kind == kMark) row.tag = offsetof(Exposed, cells) + life_ * kRows + (&row - me_.rows);
-    if (row.kind == kSend || row.kind == kBuffered || row.kind == kWrite) fill(data, row.size, id_of(row));
+    if (row.kind == kSend || row.kind == kBuffered || row.kind == kInject || row.kind == kWrite)
+      fill(data, row.size, id_of(row));
     row.code = u64(wire_.post(row, data, board_.lives[row.life].key));
     if (!row.code) return &row;
     row.outcome = u64(sennit::Outcome::did_not_happen), row.done = now(), row.ends = 1;
@@ -158,13 +203,17 @@ class Node {
     }
   }
 
-  /// Tags 0 and 1 are for small messages, and 2 for large ones.
+  /// Tags 0 and 1 are for small messages, 2 for large ones, and 4 for those that are too large for their receives.
   Row draw_operation(u64 n, bool flood) {
     const u64 dice = draw(board_.lives[peers_[n].life].only_receives ? 50 : 100);
     const u64 windows = offsetof(Exposed, windows), counter = draw(2) ? life_ : 511;
     if (draw(flood ? 2000 : 150) == 0) return {.kind = kSend, .peer = n, .tag = 2, .size = 8 + draw(kLarge - 8)};
     if (flood) return {.kind = kSend, .peer = n, .tag = draw(2), .size = 4096};
-    const bool may_buffer = Wire::kHasFlush && !flushing_ && (batch_.empty() || batch_[0]->peer == n);
+    if (extras_ && draw(100) == 0)
+      return {.kind = kOversized, .peer = n, .tag = 4, .size = kCrampedBytes + draw_size(kWindow)};
+    if (extras_ && draw(4) == 0)
+      return {.kind = kGlance, .peer = n, .tag = offsetof(Exposed, counters) + 8 * 511, .size = 8, .slot = 511};
+    const bool may_buffer = Wire::kHasFlush && !extras_ && !flushing_ && (batch_.empty() || batch_[0]->peer == n);
     if (dice < 50)
       return {
           .kind = may_buffer && dice < 25 ? kBuffered : kSend, .peer = n, .tag = draw(2), .size = draw_size(kSmall)};
@@ -177,6 +226,8 @@ class Node {
 
   /// The last slot of each size takes any message, so that none waits for ever.
   void post_receives() {
+    if (extras_ && (!cramped_ || cramped_->ends))
+      cramped_ = post({.kind = kCramped, .peer = kAny, .tag = 4, .size = kCrampedBytes}, cramped_buffer_);
     for (u64 left = free_slots_.size(); left > 0; --left) {
       const FreeSlot free = free_slots_.front();
       free_slots_.pop_front();
@@ -210,11 +261,15 @@ class Node {
     for (Row* row : batch_) {
       // One that found no room for its copy was an ordinary send, and has had a completion of its own.
       if (row->kind != kBuffered) continue;
-      if (status.ok()) look_for_message(*row);
-      row->code = u64(status.code()), row->done = now(), row->ends = 1, row->slot = batch_[0]->posted;
-      row->outcome = u64(status.ok() ? sennit::Outcome::happened : sennit::Outcome::may_have_happened);
+      row->slot = batch_[0]->posted, end_flushed(*row, status);
     }
     batch_.clear(), flushing_ = false;
+  }
+
+  void end_flushed(Row& row, sennit::Status status) {
+    if (status.ok()) look_for_message(row);
+    row.outcome = u64(status.ok() ? sennit::Outcome::happened : sennit::Outcome::may_have_happened);
+    row.code = u64(status.code()), row.done = now(), row.ends = 1;
   }
 
   bool take(sennit::Duration timeout) {
@@ -233,6 +288,8 @@ class Node {
       row.code = u64(done.status.code()), row.outcome = u64(done.status.outcome()), row.done = now();
       ++std::atomic_ref(row.ends);
     }
+    while (const auto event = wire_.next_event())
+      add({.kind = kEvent, .peer = u64(event->peer), .tag = u64(event->kind), .code = u64(event->reason)});
     return !taken.empty();
   }
 
@@ -251,6 +308,10 @@ class Node {
   }
 
   void end_operation(Row& row, bool ok) {
+    if (row.kind == kCramped) {
+      if (!holds(cramped_buffer_ + kCrampedBytes, kCrampedBytes, 1)) row.flaws |= kTouched;
+      return;
+    }
     if (row.kind == kWrite) peers_[row.peer].writing = false;
     if (ok && row.kind == kSend) look_for_message(row);
     if (ok && row.kind == kRead && !holds(buffers_[&row], row.size, row.life)) row.flaws |= kCorrupt;
@@ -265,7 +326,8 @@ class Node {
   /// No late copy of an earlier write, from this life or a former one, may have landed on the last.
   void look_again(Peer& peer) {
     Row* row = std::exchange(peer.written, nullptr);
-    if (row && !holds(file_of(row->life).exposed.windows[node_], row->size, id_of(*row))) row->flaws |= kSpoiled;
+    if (!row || holds(file_of(row->life).exposed.windows[node_], row->size, id_of(*row))) return;
+    if (std::atomic_ref(board_.current[node_]) == life_) row->flaws |= kSpoiled;  // else the window is our successor's
   }
 
   /// At the instant of success, the message must be in a buffer of the peer, or have been taken from one.
@@ -304,7 +366,11 @@ class Node {
   Row* receives_[kSlots]{};
   std::map<Row*, void*> buffers_;
   std::vector<Row*> batch_;
-  bool flushing_ = false;
+  const bool extras_ = getenv("EXTRAS") != nullptr;
+  std::mutex mutex_;  // of all else here, for the threads
+  Row* cramped_ = nullptr;
+  alignas(8) std::byte cramped_buffer_[2 * kCrampedBytes];  // the second half must stay as it is
+  bool flushing_ = false, closed_ = false;
   u64 held_ = 0, most_held_ = 0, lazy_until_ = 0, next_post_ = 0, next_mood_ = 0;
 };
 

@@ -120,6 +120,41 @@ MESH = [(1, "a confirmed message is lost", lose(SEND)),
         (18, "a flushed message is lost", lose(BUFFERED)), (24, "an access stands still", stand_still)]
 
 
+def glance_back(record):
+    life, index = some(record, GLANCE, ok=True)
+    life.rows.value[index] = -1
+
+
+def forget_events(record):
+    for life in record.lives:
+        life.rows.kind[life.rows.kind == EVENT] = NONE
+
+
+def lose_last_injects(record):
+    for life in record.lives:
+        for closing in record.truth["closings"]:
+            for closer in closing["lives"]:
+                last = closer << 32 | record.lives[closer - 1].where(INJECT, ends=0)
+                life.rows.kind[(life.rows.kind == RECEIVE) & np.isin(life.rows.value, last)] = NONE
+
+
+def revive(record):
+    for life in record.lives:
+        life.rows.code[life.where(READ, code=CODES.index("written_off"))[-1:]] = 0
+
+
+def apply_late(record):
+    record.truth["applied"][0]["count"] -= 1
+
+
+EXTRAS = [(18, "a thread's flush succeeds for a lost inject", lose(INJECT)), (21, "a read sees the past", glance_back),
+          (20, "a send that was too large succeeds", change(OVERSIZED, dict(code=CODES.index("truncated")), code=0)),
+          (26, "a failure raises no event", forget_events), (27, "a child may inject", change(FORK, dict(ends=1), code=0))]
+ZOMBIES = [(56, "a replaced life reads", revive)]
+HELD = [(9, "a held atomic is applied", apply_late)]
+CLOSERS = [(55, "a closing sender's injects are lost", lose_last_injects)]
+
+
 def edit(kind, story=None, **values):
     """Changes the last good event of a kind, in the long job or in a short one with this story."""
     def plant(record):
@@ -154,10 +189,20 @@ EXITS = [(34, "a mistake is blamed on a peer", edit("failed", "disagree", code="
 TORCH = [(48, "a gradient counts twice", edit("stepped", weights=[1, 1]))]
 
 
-def try_all(judge, folder, true):
-    record, missed = judge.Record(folder), 0
-    plants = MESH if judge is judge_mesh else EXITS if record.jobs else TORCH if only(record.events, "stepped") else JOBS
-    for promise, name, plant in plants:
+def expel_neighbour(record):
+    first = record.truth["faults"][0]
+    victim = next(event for event in record.events if event.at > first["inner"][1] and event.host not in first["side"] and event.what == "calls")
+    victim.what, victim.code = "failed", "written_off"
+    record.truth["faults"], record.truth["overload"] = [fault | dict(side=first["side"]) for fault in record.truth["faults"]], []
+
+
+SICK = [(57, "a healthy rank is written off", expel_neighbour)]
+PLANTS = dict(storm=MESH, extras=EXTRAS, zombies=ZOMBIES, held=HELD, closers=CLOSERS, replace=JOBS, sick=SICK, exits=EXITS, torch=TORCH)
+
+
+def try_all(trial, judge, folder, true):
+    missed = 0
+    for promise, name, plant in PLANTS.get(trial, MESH if judge is judge_mesh else JOBS):
         record, verdict = judge.Record(folder), Verdict()
         plant(record)
         judge.judge(record, verdict)

@@ -86,7 +86,8 @@ class Wire {
     return {taken_, std::size_t(count)};
   }
   void cancel(Row& row) { fi_cancel(&endpoint_->fid, &row); }
-  sennit::Status flush() { return {}; }
+  sennit::Status flush(sennit::Duration = {}) { return {}; }
+  std::optional<sennit::PeerEvent> next_event() { return {}; }
   bool close() { return fi_close(&endpoint_->fid), false; }
 
  private:

@@ -26,11 +26,17 @@ enum Kind : u64 {
   kRead,
   kMark,
   kFetch,
+  kGlance,
   kTold,
   kAway,
   kMemory,
   kClose,
-  kGivenUp
+  kGivenUp,
+  kInject,
+  kOversized,
+  kCramped,
+  kFork,
+  kEvent
 };
 enum Flaw : u64 { kCorrupt = 1, kNotThere = 2, kMisreported = 4, kTouched = 8, kSpoiled = 16 };
 enum Phase : u64 { kStarting, kRunning, kDraining, kStopping };
@@ -39,7 +45,7 @@ enum Phase : u64 { kStarting, kRunning, kDraining, kStopping };
 struct Row {
   u64 kind, peer, life;  // `life` is the one that the node believed its peer to be in
   u64 tag, ignore, size, slot, posted, done, ends, code, outcome;
-  u64 value;  // of a receive, the id of its message; of a fetch, the old value
+  u64 value;  // of a receive, the id of its message; of a fetch or a glance, what the counter held
   u64 flaws;  // what the node saw when it looked at the bytes
 };
 

@@ -2,8 +2,9 @@
 import numpy as np
 
 NODES, LIVES, ROWS, ANY, SLOTS, LARGE, WINDOW = 12, 96, 1 << 19, 255, 48, 2 << 20, 512 << 10
-KINDS = "none send buffered receive write read mark fetch told away memory close given_up".split()
-NONE, SEND, BUFFERED, RECEIVE, WRITE, READ, MARK, FETCH, TOLD, AWAY, MEMORY, CLOSE, GIVEN_UP = range(len(KINDS))
+KINDS = "none send buffered receive write read mark fetch glance told away memory close given_up inject oversized cramped fork event".split()
+NONE, SEND, BUFFERED, RECEIVE, WRITE, READ, MARK, FETCH, GLANCE, TOLD, AWAY, MEMORY, CLOSE, GIVEN_UP, INJECT, OVERSIZED, CRAMPED, FORK, EVENT = range(len(KINDS))
+ACCESSES = WRITE, READ, MARK, FETCH, GLANCE
 CORRUPT, NOT_THERE, MISREPORTED, TOUCHED, SPOILED = 1, 2, 4, 8, 16
 STARTING, RUNNING, DRAINING, STOPPING = range(4)
 CODES = """ok try_again invalid_argument unknown_peer too_large truncated no_message canceled bad_key out_of_bounds
