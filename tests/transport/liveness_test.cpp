@@ -155,6 +155,34 @@ TEST_F(Watch, TwoPausesOfFourAndAHalfSecondsInTurnFailNothing) {
   EXPECT_FALSE(given_up);
 }
 
+TEST_F(Watch, TwoPausesOfFourSecondsInTurnFailNothingWithAPeerThatAdvertisesALongGap) {
+  liveness.contract().take_advertised(kPeer, 20s);
+  for (int i = 0; i < 200; ++i) {
+    answers = true;
+    run_for(4s + i * 13ms);
+    answers = false;
+    if (i % 2 == 0) run_for(4s);
+    now += 4s;
+    if (i % 2 != 0) run_for(4s);
+  }
+  EXPECT_FALSE(given_up);
+}
+
+TEST_F(Watch, APauseThatBeginsAtAnyMomentIsTakenForShortAtNineSecondsAndForLongAtTen) {
+  for (int i = 0; i < 200; ++i) {
+    const bool is_long = i % 2 == 0;
+    given_up.reset();
+    liveness.watch(kPeer, now);
+    answers = true;
+    run_for(4s + i * 13ms);
+    answers = false;
+    const Time woke = now += is_long ? 10s : 9250ms;
+    run_for(is_long ? 6s : 2s);
+    ASSERT_TRUE(given_up);
+    ASSERT_GE(*given_up - woke, is_long ? 5s : 1s);
+  }
+}
+
 TEST_F(Watch, WhatIsPostedJustAfterALongPauseGetsAWholeDeadline) {
   now += 1min;
   liveness.alive_at(kPeer, now);

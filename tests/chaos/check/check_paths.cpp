@@ -11,6 +11,10 @@ namespace {
 constexpr Instant kHang = 30 * kSecond;
 /// The longest that a running worker takes to see a completion that is in its queue.
 constexpr Instant kNews = 500 * kMillisecond;
+/// How long a process may listen after a pause. It knows a pause's length only to within the gap between two
+/// keepalives, which is longest at a hub.
+constexpr Instant kListening = 2 * kSecond, kListeningAfterLongPause = 6 * kSecond;
+constexpr Instant kLongPause = kDeadline - 1750 * kMillisecond;
 
 class PathChecker {
  public:
@@ -89,6 +93,7 @@ class PathChecker {
       const Span during = pending.within(outage.time);
       if (!outage.only_large_packets) {
         measure(wait, during, outage.cause, path_.away);
+        check_clock(wait, during, outage.cause);
       } else if (!is_receive(wait.kind)) {
         // The peer still answers, so a wait for it to post a receive is no more bounded than on a good path.
         measure(wait, during, outage.cause, is_access(wait.kind) ? away_or_fenced_ : either_away_);
@@ -114,6 +119,21 @@ class PathChecker {
     raise(figures_.longest_to_error[static_cast<std::size_t>(wait.kind)]);
     if (wait.half_received != 0) raise(figures_.longest_half_received);
     if (away == 0) raise(figures_.longest_undisturbed);
+  }
+
+  /// The owner's own pauses do not put the deadline off, except that it may listen after it wakes.
+  void check_clock(const Wait& wait, Span unanswered, std::string_view cause) {
+    if (unanswered.length() <= kDeadline) return;
+    const Spans busy = digest_.noted({Note::Topic::starved, Note::Topic::computing});
+    Instant due = busy.advance(unanswered.begin, kDeadline);
+    for (const auto& [stopped, woke] : digest_.noted({Note::Topic::frozen})) {
+      const Instant listening = woke - stopped >= kLongPause ? kListeningAfterLongPause : kListening;
+      if (stopped <= due) due = std::max(due, busy.advance(woke, listening));
+    }
+    if (unanswered.end <= due || unanswered.length() - path_.away.overlap(unanswered) > kDeadline) return;
+    verdict_.violation(Check::bounded,
+                       "{}: {:.3f} s by the clock, pauses of its own included, with its peer {} from {}",
+                       describe(wait), seconds(unanswered.length()), cause, time_text(unanswered.begin));
   }
 
   void check_hang(const Wait& wait) {

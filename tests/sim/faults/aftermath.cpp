@@ -138,9 +138,14 @@ class Aftermath {
       perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
       settle();
       if (message.done() || (peek != nullptr && peek->succeeded())) return;
-      if (peek == nullptr || peek->status == Errc::no_message) break;
+      if (peek == nullptr || !may_have_met_gap(*peek)) break;
     }
     throw Violation(kProgress, "no peek finds {}", message.name());
+  }
+
+  bool may_have_met_gap(const Op& peek) const {
+    const auto left_gap = [&](const Incarnation& sender) { return ledger_.may_meet_gap(peek, sender.node); };
+    return is_peer_failure(peek.status.code()) && std::ranges::any_of(ledger_.incarnations, left_gap);
   }
 
   static Op* post_greeting(Actor& actor, Op& op) {

@@ -4,14 +4,17 @@
 #include <algorithm>
 
 #include "sim/faults/checkers/checker.hpp"
+#include "sim/faults/hub_plan.hpp"
 
 namespace sennit::sim {
 namespace {
 
 constexpr Duration kBound = std::chrono::seconds(10);
 constexpr Duration kListening = std::chrono::seconds(2), kListeningAfterLongPause = std::chrono::seconds(6);
-// A process knows the length of its pause only to within the gap between two of its keepalives.
-constexpr Duration kLongPause = kBound - std::chrono::milliseconds(1750);
+// A process knows the length of its pause only to within the gap between two of its keepalives, which is
+// longer at a hub.
+constexpr Duration kLongPause = kBound - std::chrono::milliseconds(750);
+constexpr Duration kLongPauseWithHubs = kBound - std::chrono::milliseconds(1750);
 constexpr Duration kMoment = std::chrono::milliseconds(10);
 
 class Bounded final : public Checker {
@@ -61,9 +64,10 @@ class Bounded final : public Checker {
 
   /// When the 10 s began in which the operation's owner must notice something that happened at `begin`.
   Time counts_from(const Op& op, Time begin) const {
+    const Duration long_pause = has_hubs(ledger_.plan.seed) ? kLongPauseWithHubs : kLongPause;
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind == Fault::Kind::pause && fault.node == op.owner->node && fault.begin <= begin + kBound) {
-        const Duration listening = fault.end - fault.begin >= kLongPause ? kListeningAfterLongPause : kListening;
+        const Duration listening = fault.end - fault.begin >= long_pause ? kListeningAfterLongPause : kListening;
         begin = std::max(begin, fault.end + listening - kBound);
       }
     }

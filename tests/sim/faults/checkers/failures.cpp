@@ -1,10 +1,12 @@
 // A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's
 // incarnation, or 5 s of pause or cut, that the pair has not got over since. Loss and other network faults are no
 // excuse. One of the two must have been awake for those 5 s. Pauses in turn, or together, add up only where the bound
-// on errors demands it: beyond 8 s, and never with a pause of the one that judges that is itself beyond the bound.
+// on errors demands it: beyond 9 s, if the one that judges has then listened for a second, and never with a pause of
+// its own that is itself beyond the bound.
 #include <algorithm>
 
 #include "sim/faults/checkers/checker.hpp"
+#include "sim/faults/hub_plan.hpp"
 
 namespace sennit::sim {
 namespace {
@@ -12,7 +14,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHarmless = 5s;
-constexpr Duration kHarmlessInTurn = 8s;
+// A hub is asked less often, so its last proof may be older when an outage begins.
+constexpr Duration kHarmlessInTurn = 9s, kHarmlessInTurnWithHubs = 8s;
+constexpr Duration kListening = 1s;
 constexpr Duration kBound = 10s;
 // Under heavy loss a pair needs this long to be sure of each other again. Faults closer together count as one.
 constexpr Duration kRecovery = 2s;
@@ -83,14 +87,14 @@ class Failures final : public Checker {
     return awake;
   }
 
-  /// Whether an outage was too long by the clock, and was not over when `node` last woke.
+  /// Whether an outage was too long by the clock, and was not over soon after `node` last woke.
   bool outlasts_own_pauses(Node node, Time begin, Time end) const {
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind != Fault::Kind::pause || fault.node != node || fault.begin >= end) continue;
-      if (fault.end >= end) return false;
+      if (fault.end + kListening >= end) return false;
       if (fault.end - fault.begin >= kBound) begin = std::max(begin, fault.end);
     }
-    return end - begin > kHarmlessInTurn;
+    return end - begin > (has_hubs(ledger_.plan.seed) ? kHarmlessInTurnWithHubs : kHarmlessInTurn);
   }
 
   /// As `node` saw it.
