@@ -225,7 +225,7 @@ def misfits(record, life, verdict):
     rows, sent, taken, forks = life.rows, life.where(OVERSIZED), life.where(CRAMPED), life.where(FORK)
     both = np.concatenate([sent, taken])
     truncated = rows.code == CODES.index("truncated")
-    verdict.check(20, (truncated | life.failed | (rows.ends == 0) | (~life.ok & (rows.done > life.dying)))[both], life.tell(both, "it did not fail as too large"))
+    verdict.check(20, (truncated | life.failed | (rows.ends == 0) | (~life.ok & (rows.done > min(life.dying, record.truth["end"]))))[both], life.tell(both, "it did not fail as too large"))
     verdict.check(20, rows.flaws[taken] & TOUCHED == 0, life.tell(taken, "it wrote beyond its buffer"))
     if life.dying > record.truth["end"]:
         own = life.where(OVERSIZED, INJECT)
