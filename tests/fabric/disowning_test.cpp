@@ -24,6 +24,7 @@ class Disowning : public testing::TestWithParam<const char*> {
   }
   ~Disowning() override {
     exiting_.endpoint.abort();
+    staying_.endpoint.abort();
     munmap(memory_.data(), memory_.size());
   }
 

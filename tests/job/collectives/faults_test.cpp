@@ -306,14 +306,14 @@ TEST(CollectivesUnderFaults, ANoticeThatIsLostWithItsCarriersStillEndsEveryCall)
 TEST(CollectivesUnderFaults, ARankThatLeavesAfterTheExchangeIsNotBlamed) {
   constexpr Node kRanks = 12, kLeaver = 11, kCarrier = 0;
   Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
-  SimulatedJob job(cluster, {{.kind = Collective::Kind::all_to_all, .bytes = 2 << 20}});
+  SimulatedJob job(cluster, {{.kind = Collective::Kind::all_reduce, .bytes = 4 << 20}});
   for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now());
   ASSERT_TRUE(cluster.run_until(1s, [&] { return job.is_past_exchange(); }));
   cluster[kCarrier].process().pause_until(cluster.now() + 150ms);
   job[kLeaver].aborts = true;
   ASSERT_TRUE(
       cluster.run_until(1s, [&] { return job[kLeaver].world->failure() && !job[kLeaver].engine->sending_notices(); }));
-  cluster[kLeaver].start(cluster.now(), [&] { return cluster[kLeaver].process().close(1ms), true; });
+  cluster[kLeaver].start(cluster.now(), [&] { return cluster[kLeaver].process().close(20ms), true; });
   ASSERT_TRUE(job.fails_by(cluster.now() + 10s, {kLeaver}));
   for (Node rank = 0; rank < kLeaver; ++rank)
     EXPECT_EQ(job[rank].call->failure()->cause, collectives::Failure::Cause::aborted) << "rank " << rank;
