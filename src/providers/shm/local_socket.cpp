@@ -6,6 +6,8 @@
 
 #include <array>
 #include <cerrno>
+#include <cinttypes>
+#include <cstdio>
 #include <cstring>
 #include <fstream>
 
@@ -87,8 +89,8 @@ SocketName SocketName::marker(const Address& address, const Secret& key, bool in
 // It allocates nothing, since an endpoint that stops for lack of memory still wakes its peers.
 SocketName SocketName::doorbell(Incarnation incarnation) {
   char text[32];
-  const char* const end = fmt::format_to(text, "sennit/life/{:016x}", static_cast<std::uint64_t>(incarnation));
-  return SocketName(std::string_view(text, end));
+  std::snprintf(text, sizeof text, "sennit/life/%016" PRIx64, static_cast<std::uint64_t>(incarnation));
+  return SocketName(text);
 }
 
 Secret marker_key(const Secret& job_key) {
