@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Sennit VERSION 0.3.0 LANGUAGES C CXX DESCRIPTION "Reliable messages, remote memory and atomics for clusters")
+project(Sennit VERSION 0.4.0 LANGUAGES C CXX DESCRIPTION "Reliable messages, remote memory and atomics for clusters")
 
 option(SENNIT_TESTS "A developer's build: the tests, the simulator, the fault lab, the benchmarks and the examples" OFF)
 option(SENNIT_LTO "Optimise the library as a whole, which makes it faster and its links slow" ON)

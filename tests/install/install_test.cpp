@@ -37,15 +37,15 @@ TEST(Install, PkgConfigBuildsCppAndC) {
     export LD_LIBRARY_PATH=$(pkg-config --variable libdir sennit)
     c++ -std=c++20 -Wall -Werror hello.cpp -o hello $(pkg-config --cflags --libs sennit)
     cc -std=c99 -pedantic -Wall -Werror ring.c -o ring $(pkg-config --cflags --libs sennit)
-    readelf -d ring | grep -F '[libsennit.so.0.3]'
+    readelf -d ring | grep -F '[libsennit.so.0.4]'
     sennit run -n 2 -- ./hello; sennit run -n 3 -- ./ring)"));
 }
 
 TEST(Install, FindPackageRefusesTheSeriesBefore) {
   const ShellResult result = with_installation(R"(
-    sed -i 's/Sennit 0.3/Sennit 0.2/' CMakeLists.txt; cmake -S . -B out -G Ninja -DCMAKE_PREFIX_PATH=$dir/usr)");
+    sed -i 's/Sennit 0.4/Sennit 0.3/' CMakeLists.txt; cmake -S . -B out -G Ninja -DCMAKE_PREFIX_PATH=$dir/usr)");
   EXPECT_NE(result.status, 0);
-  EXPECT_THAT(result.output, HasSubstr("version: 0.3")) << result;
+  EXPECT_THAT(result.output, HasSubstr("version: 0.4")) << result;
 }
 
 TEST(Install, EveryLinkInTheDocumentsLeadsSomewhere) {
@@ -132,7 +132,7 @@ TEST(Install, TheDebianPackagePutsThingsWhereTheSystemLooks) {
     dpkg-deb --field sennit_*.deb Depends | grep libisal
     dpkg-deb --raw-extract sennit_*.deb root
     libraries=root/usr/lib/$(c++ -print-multiarch)
-    ls $libraries/{libsennit.so.0.3,pkgconfig/sennit.pc,cmake/Sennit/SennitConfig.cmake} root/usr/include/sennit/sennit.h
+    ls $libraries/{libsennit.so.0.4,pkgconfig/sennit.pc,cmake/Sennit/SennitConfig.cmake} root/usr/include/sennit/sennit.h
     grep ldconfig root/DEBIAN/*
     root/usr/bin/sennit run -n 2 -- true
     grep Apache-2.0 root/usr/share/doc/sennit/copyright
