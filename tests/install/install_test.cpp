@@ -111,7 +111,7 @@ TEST(Install, TheLibraryExportsOnlyWhatThePublicHeadersName) {
   const ShellResult symbols =
       shell("nm -DC --defined-only -j " SENNIT_BUILD_DIR "/lib/libsennit.so | grep -v '^SENNIT_0'");
   const std::regex api(
-      R"((?:\w+ (?:name )?for )?(?:sennit::(?:(\w+)::(?:\w+::)?)?([~\w]+)(?:=| co_await|\[abi:cxx11\])?(?:\(.*)?|(sennit_\w+))@@SENNIT_0\.3)");
+      R"((?:\w+ (?:name )?for )?(?:sennit::(?:(\w+)::(?:\w+::)?)?([~\w]+)(?:=| co_await|\[abi:cxx11\])?(?:\(.*)?|(sennit_\w+))@@SENNIT_0\.4)");
   std::istringstream lines(symbols.output);
   int count = 0;
   for (std::string line; std::getline(lines, line); ++count) {
