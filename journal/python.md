@@ -71,6 +71,7 @@ A message that was put back now outlives its sender. It was delivered while that
 
 Receives still match in the order of posting. If the program has been given the result of a later receive, and only then gives up on an earlier one, the earlier
 message is the next that it gets. No design can prevent that without making `second.wait()` wait for `first`.
+That is done only where it cannot deadlock, between the tasks of one event loop: see [python_tasks_see_messages_reordered](bugs/python_tasks_see_messages_reordered.md).
 
 ## The collector inside a reduction
 

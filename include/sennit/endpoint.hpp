@@ -133,7 +133,11 @@ class SENNIT_API Endpoint {
   /// the order of arrival, for a receive or peek to match again. The message stays whatever becomes of its sender,
   /// until you call `AddressVector::restarted` for that. After that call it is refused, as it is if it came to another
   /// endpoint or epoch, or if the completion has no address and its peer has been removed or replaced since.
-  Status put_back(const Completion& received, ConstBytes bytes);
+  /// Give that receive's `ignore`, so that another like it gets the message at once even under backpressure.
+  Status put_back(const Completion& received, ConstBytes bytes, Tag ignore = 0);
+  /// Whether the receive with this context is still taking in a message of the sender whose later message was
+  /// `received`. If it is put back, the two have been seen out of order.
+  bool is_overtaken(void* context, const Completion& received);
 
   Status read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options = {});
   Status write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options = {});

@@ -11,4 +11,4 @@ A program that asked again inside its `except` block got 1, 0, 2.
 **Cost.** A program that times out on a receive, and then needs the peer's send to complete before it asks again, must say `keep_posted`.
 
 **A bug that the fix caused.** Under backpressure a held message goes only to a receive that stays posted for a round trip, so polls that were shorter never got it.
-A wait that times out now first lets such senders answer, for at most 100 ms (`tests/bindings/python/held_poll.py`). That costs a peek for each timeout. A cancelled `await` never did wait for them.
+A wait that times out now first lets such senders answer, for at most 100 ms (`tests/bindings/python/held_poll.py`). That costs a peek for each timeout. For a cancelled `await`, see [python_short_polls_starve](python_short_polls_starve.md).

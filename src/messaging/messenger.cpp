@@ -116,8 +116,16 @@ bool Messenger::cancel(void* context) { return parts_->matcher.receives().cancel
 
 bool Messenger::withdraw(void* context) { return parts_->matcher.receives().withdraw(context); }
 
-Status Messenger::put_back(PeerIndex from, const Completion& received, ConstBytes bytes) {
-  return parts_->matcher.returned().put_back(from, received, bytes);
+Status Messenger::put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore) {
+  return parts_->matcher.returned().put_back(from, received, bytes, ignore);
+}
+
+bool Messenger::is_overtaken(void* context, PeerIndex from, Claim place) {
+  const PeerState* peer_state = parts_->peer_states.find(from);
+  for (const Delivery* each = peer_state ? peer_state->deliveries.front() : nullptr; each; each = each->hook.next) {
+    if (each->receive->context == context) return Claim{each->receive->order} < place;
+  }
+  return false;
 }
 
 Claim Messenger::next_claim() const { return parts_->matcher.receives().next_claim(); }

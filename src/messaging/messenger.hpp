@@ -58,7 +58,9 @@ class Messenger final : public TransportClient {
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
   bool withdraw(void* context);
-  Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
+  Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore = 0);
+  /// Whether the receive with this context is taking in a message of the peer's that came before `place`.
+  bool is_overtaken(void* context, PeerIndex from, Claim place);
   /// A claim that is higher than that of every message that has arrived so far.
   Claim next_claim() const;
   /// Call when the application says that the peer has restarted. No message of its earlier incarnations is given back

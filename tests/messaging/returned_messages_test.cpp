@@ -13,7 +13,9 @@ class PutBack : public Fixture {
     EXPECT_TRUE(b()->receive(from, 1, bytes_of(got), {.context = context(1)}).ok());
     return outcome(b(), 1);
   }
-  Status put_back(const Completion& received) { return b()->put_back(kA, received, bytes_of(received.data)); }
+  Status put_back(const Completion& received, Tag ignore = 0) {
+    return b()->put_back(kA, received, bytes_of(received.data), ignore);
+  }
   bool nothing_is_left() {
     EXPECT_TRUE(b()->peek(kAnySource, 1, PeekAction::look, {.context = context(9)}).ok());
     return outcome(b(), 9).status == Errc::no_message;
@@ -58,11 +60,21 @@ TEST_F(PutBack, AMessageDoesNotOvertakeThoseThatItsSenderIsHolding) {
   }
 }
 
+TEST_F(PutBack, AMessageBehindHeldOnesGoesAtOnceToAReceiveThatAsksForNoMoreThanItsFirst) {
+  settings.unexpected_messages = 0;
+  for (const std::uint64_t value : {2, 1}) send(value, value);
+  ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {.context = context(1), .ignore = 4}));
+  ASSERT_OK(put_back(outcome(b(), 1), 4));
+  ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {.context = context(1), .ignore = 4}));
+  EXPECT_EQ(b().take(1).value().data, 1);
+}
+
 TEST_F(PutBack, AMessageThatWaitsBehindHeldOnesOutlivesItsSendersClosing) {
   settings.unexpected_messages = 0;
   for (const std::uint64_t value : {2, 1}) send(value, value);
   ASSERT_OK(put_back(receive()));
-  ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {.context = context(1)}));
+  ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {.context = context(1), .ignore = 4}));
+  EXPECT_FALSE(b().take(1));
   b()->session_ended(kA, Errc::peer_closed);
   EXPECT_EQ(b().take(1).value().data, 1);
 }
@@ -86,6 +98,7 @@ class RandomPutBack {
     PeerIndex from;
     Tag tag;
     bool waiting = true;
+    Tag ignore = 0;  ///< That of the receive that had it last.
   };
 
   Settings little_room() {
@@ -102,7 +115,7 @@ class RandomPutBack {
   void put_back() {
     std::swap(taken_[random_.below(taken_.size())], taken_.back());
     Message& message = sent_[taken_.back().data];
-    ASSERT_OK(world_[kB]->put_back(message.from, taken_.back(), payload_));
+    ASSERT_OK(world_[kB]->put_back(message.from, taken_.back(), payload_, message.ignore));
     message.waiting = true;
     taken_.pop_back();
   }
@@ -136,6 +149,7 @@ class RandomPutBack {
     ASSERT_EQ(report.data, earliest - sent_.begin());
     if (report.operation == Operation::peek) return;
     earliest->waiting = false;
+    earliest->ignore = pattern.ignore;
     taken_.push_back(report);
   }
 

@@ -21,6 +21,13 @@ def seconds(timeout: float | None) -> float:
     return -1.0 if timeout is None else max(timeout, 0.0)
 
 
+def task_number() -> int:
+    """Stands for the running task, or is 0. Its name helps, since a new task often gets the memory of the last."""
+    loop = asyncio._get_running_loop()
+    task = None if loop is None else asyncio.current_task(loop)
+    return 0 if task is None else abs(hash((id(task), task.get_name())))
+
+
 def _call_each(callbacks: dict[Callable[[], object], int]) -> None:
     for callback in list(callbacks):
         callback()

@@ -10,7 +10,7 @@ import numpy as np
 
 from . import _core
 from ._core import Completion, Op, PeerEvent
-from ._loop import change_of, seconds
+from ._loop import change_of, seconds, task_number
 from .counter import Counter, core_of
 from .errors import Closed, error_for
 from .memory import Region, RemoteAddress
@@ -86,12 +86,13 @@ class Endpoint:
         that were posted meanwhile; with `keep_posted` it stays posted and keeps its place instead. Closing or dropping
         the request withdraws it too, but a dropped one with a `counter` goes on.
         """
-        return Receive(self._core, self._core.receive(self._number(source), tag, ignore, buffer, core_of(counter), keep_posted))
+        core = self._core.receive(self._number(source), tag, ignore, buffer, core_of(counter), keep_posted, task_number())
+        return Receive(self._core, core)
 
     def peek(self, source: Peer, tag: int, ignore: int = 0, *, claim: bool = False) -> Request[Completion | None]:
         """Gives the message that such a receive would get now, with its `message_size`, or None. With `claim`, the
         message is reserved for `receive_claimed` or `discard`."""
-        return Receive(self._core, self._core.peek(self._number(source), tag, ignore, claim))
+        return Receive(self._core, self._core.peek(self._number(source), tag, ignore, claim, task_number()))
 
     def receive_claimed(self, claimed: Completion, buffer: Buffer) -> Request[Completion]:
         return Receive(self._core, self._core.receive_claimed(claimed, buffer))

@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 from . import _core
 from ._collective import BytesRequest, CollectiveRequest, Operation
 from ._guard import guarded
-from .errors import Error, error_for
+from .errors import Error, PeerFailed, error_for
 from .request import Request
 
 Counts = Optional[Sequence[int]]
@@ -29,6 +29,8 @@ def _starting(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[
     def run(self: Group, /, *arguments: _P.args, **keywords: _P.kwargs) -> Request[_T]:
         try:
             return start(self, *arguments, **keywords)
+        except PeerFailed:
+            raise  # The others know. Another thread may have recovered since, and then the group is a new one.
         except Error:
             with contextlib.suppress(Error):
                 self._core.check()  # One that has failed already may be of an earlier epoch.

@@ -75,6 +75,7 @@ class Request(Coroutine[Any, Any, T]):
         return self._result()
 
     async def _end(self) -> None:
+        self._core.resume()
         await self._until(self._core.look)
 
     async def _until(self, over: Callable[[], bool]) -> None:
@@ -107,10 +108,16 @@ class Receive(Request[T]):
     async def _wait_in_loop(self, thrown: BaseException | None = None) -> T:
         core = self._core
         unseen = core.completion is None
+        loop = id(asyncio.get_running_loop())
         try:
             try:
-                core.begin_wait()
+                core.begin_wait(loop)
                 return await super()._wait_in_loop(thrown)
+            except asyncio.CancelledError:
+                if (answers := core.ask_holders()) is not None:
+                    with contextlib.suppress(asyncio.TimeoutError):
+                        await asyncio.wait_for(Request(self._endpoint, answers)._end(), _core.LONGEST_WAIT_FOR_HOLDERS)
+                raise
             finally:
                 core.end_wait()
         except BaseException as error:

@@ -50,7 +50,7 @@ class AwaitedReceive final : public Awaitable {
   Requests::Topic topic() const override { return static_cast<PendingOperation*>(receive_.get()); }
 
   bool wait(Duration timeout) override {
-    begin_wait();
+    ++waiters_;
     bool ended = false;
     try {
       ended = poll(timeout) || is_too_late_to_give_up();
@@ -63,9 +63,40 @@ class AwaitedReceive final : public Awaitable {
     await_landing();
     return ended;
   }
-  void begin_wait() override { ++waiters_; }
+  void begin_wait(std::uint64_t loop) override {
+    ++waiters_;
+    loop_ = loop;
+    if (!keep_posted_) receive_->loop = loop;
+  }
   void end_wait() override {
-    if (--waiters_ == 0 && !keep_posted_) give_up();
+    if (--waiters_ != 0 || keep_posted_ || owner().inherited()) return;
+    receive_->loop = 0;
+    for (const Requests::Topic follower : std::exchange(receive_->followers, {})) owner().requests.wake(follower);
+    give_up();
+  }
+  void resume() override {
+    if (receive_->result) return;
+    owner().queue();
+    if (receive_->stage == Receive::Stage::withdrawn) owner().receives.enter(*receive_);
+    if (is_posted()) owner().requests.record_now();
+  }
+  bool look_in_turn() override {
+    Receive* leader = owner().inherited() ? nullptr : owner().receives.leader_of(*receive_, loop_);
+    if (leader != nullptr) leader->followers.insert(topic());
+    return leader == nullptr && look();
+  }
+  std::unique_ptr<Awaitable> ask_holders() override {
+    if (waiters_ != 1 || keep_posted_ || owner().inherited() || !is_posted()) return nullptr;
+    Requests& requests = owner().requests;
+    const auto [source, tag, ignore] = receive_->pattern;
+    const auto peek = std::make_shared<PendingOperation>();
+    requests.expect(peek);
+    if (!owner().endpoint().peek(source, tag, PeekAction::look, {.context = peek.get(), .ignore = ignore}).ok()) {
+      requests.forget(*peek);
+      return nullptr;
+    }
+    requests.record_now();
+    return peek->completion ? nullptr : await_operation(owner(), peek);
   }
   bool is_landing() const override {
     return receive_->returning && receive_->stage == Receive::Stage::landing && !receive_->spare && receive_->buffer &&
@@ -80,26 +111,15 @@ class AwaitedReceive final : public Awaitable {
   /// For a wait that has timed out. If the receive has matched, this waits for the rest of its message, and shows it.
   bool is_too_late_to_give_up() {
     if (waiters_ != 1 || keep_posted_ || receive_->returning) return false;
-    await_holders();
+    if (const std::unique_ptr<Awaitable> answers = ask_holders()) {
+      owner().requests.wait(kLongestWaitForHolders, [&] { return answers->look() || !is_posted(); });
+    }
     owner().receives.stop_matching(*receive_);
     owner().requests.wait(kForever, [&] { return receive_->stage != Receive::Stage::landing; });
     return look();
   }
-  /// A sender that is holding messages, for lack of room here, gives one only to a receive that stays posted for a
-  /// round trip. A peek behind the receive ends when all such senders have answered, and at once if there are none.
-  void await_holders() {
-    Requests& requests = owner().requests;
-    const auto is_posted = [&] {
-      return receive_->stage == Receive::Stage::posted && receive_->epoch == requests.epoch();
-    };
-    if (!is_posted()) return;
-    const auto [source, tag, ignore] = receive_->pattern;
-    const auto peek = std::make_shared<PendingOperation>();
-    requests.expect(peek);
-    if (!owner().endpoint().peek(source, tag, PeekAction::look, {.context = peek.get(), .ignore = ignore}).ok()) {
-      return requests.forget(*peek);
-    }
-    requests.wait(kLongestWaitForHolders, [&] { return peek->completion || !is_posted(); });
+  bool is_posted() const {
+    return receive_->stage == Receive::Stage::posted && receive_->epoch == owner().requests.epoch();
   }
   void give_up() {
     if (owner().inherited()) return;
@@ -114,6 +134,7 @@ class AwaitedReceive final : public Awaitable {
   std::shared_ptr<Receive> receive_;
   bool keep_posted_;
   int waiters_ = 0;
+  std::uint64_t loop_ = 0;
 };
 
 class AwaitedWrite final : public Awaitable {
@@ -181,6 +202,7 @@ std::unique_ptr<Awaitable> await_write(EndpointHandle& owner) {
 }
 
 void define_requests(py::module_& module) {
+  module.attr("LONGEST_WAIT_FOR_HOLDERS") = std::chrono::duration<double>(kLongestWaitForHolders).count();
   py::class_<Alarm, std::shared_ptr<Alarm>>(module, "Alarm")
       .def(py::init<>())
       .def("descriptor", &Alarm::descriptor)
@@ -188,7 +210,9 @@ void define_requests(py::module_& module) {
       .def("pop", &Alarm::pop);
   py::class_<Awaitable>(module, "Request")
       .def_property_readonly("completion", [](const Awaitable& self) { return self.result(); })
-      .def("look", &Awaitable::look)
+      .def("resume", &Awaitable::resume)
+      .def("look", &Awaitable::look_in_turn)
+      .def("ask_holders", &Awaitable::ask_holders)
       .def("done", [](Awaitable& self) { return self.poll(Duration::zero()); })
       .def("wait", [](Awaitable& self, double timeout) { return self.wait(timeout_from_seconds(timeout)); })
       .def("unsee", &Awaitable::unsee)

@@ -25,8 +25,16 @@ class Awaitable {
   /// The same, and never gives up.
   bool poll(Duration timeout);
   /// These surround a wait in an event loop, which must then go on for as long as `is_landing`.
-  virtual void begin_wait() {}
+  virtual void begin_wait(std::uint64_t /*loop*/) {}
   virtual void end_wait() {}
+  /// Readies it for the first look of such a wait, which may be the only one.
+  virtual void resume() {}
+  /// As `look`, in such a wait.
+  virtual bool look_in_turn() { return look(); }
+  /// A sender that is holding messages, for lack of room here, gives one only to a receive that stays posted for a
+  /// round trip. So a wait that is about to withdraw one first waits for this, unless it is null: a peek behind the
+  /// receive, which ends when all such senders have answered.
+  virtual std::unique_ptr<Awaitable> ask_holders() { return nullptr; }
   /// Whether a message is still landing in the buffer of a receive that was given up.
   virtual bool is_landing() const { return false; }
   /// Gives up at once, unless somebody is waiting for it.

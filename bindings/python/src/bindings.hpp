@@ -38,6 +38,7 @@ class EndpointHandle {
 
   bool has_job() const { return job_.has_value(); }
   Job& job() { return *job_.value(); }
+  const Settings& settings() { return job_ ? job().settings() : (*alone_)->fabric.settings(); }
   Domain& domain() { return job_ ? job().domain() : (*alone_)->domain; }
   AddressVector& peers() { return job_ ? job().peers() : (*alone_)->peers; }
   CompletionQueue& queue() { return job_ ? job().queue() : (*alone_)->queue; }

@@ -32,10 +32,12 @@ std::unique_ptr<Awaitable> start(Self& self, py::handle memory, Buffer::Access a
   return await_operation(self, operation);
 }
 
-std::shared_ptr<Receive> make_receive(Receive::Kind kind, Pattern pattern, py::object memory, py::object counter) {
+std::shared_ptr<Receive> make_receive(Receive::Kind kind, Pattern pattern, py::object memory, py::object counter,
+                                      std::uint64_t task) {
   auto receive = std::make_shared<Receive>();
   receive->kind = kind;
   receive->pattern = pattern;
+  receive->task = task;
   receive->memory = std::move(memory);
   counter_from(counter);  // Throws unless it is a counter or `None`.
   receive->counter = std::move(counter);
@@ -49,19 +51,20 @@ auto send(Self& self, int to, Tag tag, py::handle data, Immediate immediate, py:
   });
 }
 
-auto receive(Self& self, int from, Tag tag, Tag ignore, py::object buffer, py::object counter, bool keep_posted) {
+auto receive(Self& self, int from, Tag tag, Tag ignore, py::object buffer, py::object counter, bool keep_posted,
+             std::uint64_t task) {
   const Pattern pattern{Peer(from), tag, ignore};
-  return await_receive(self, make_receive(Receive::Kind::plain, pattern, std::move(buffer), std::move(counter)),
+  return await_receive(self, make_receive(Receive::Kind::plain, pattern, std::move(buffer), std::move(counter), task),
                        keep_posted);
 }
 
-auto peek(Self& self, int from, Tag tag, Tag ignore, bool claim) {
+auto peek(Self& self, int from, Tag tag, Tag ignore, bool claim, std::uint64_t task) {
   const Receive::Kind kind = claim ? Receive::Kind::claiming_peek : Receive::Kind::looking_peek;
-  return await_receive(self, make_receive(kind, {Peer(from), tag, ignore}, {}, py::none()), !claim);
+  return await_receive(self, make_receive(kind, {Peer(from), tag, ignore}, {}, py::none(), task), !claim);
 }
 
 auto receive_claimed(Self& self, const Completion& claimed, py::object buffer) {
-  auto receive = make_receive(Receive::Kind::of_claimed, {claimed.peer, claimed.tag}, std::move(buffer), py::none());
+  auto receive = make_receive(Receive::Kind::of_claimed, {claimed.peer, claimed.tag}, std::move(buffer), py::none(), 0);
   receive->claimed = claimed;
   return await_receive(self, std::move(receive), false);
 }

@@ -14,16 +14,30 @@ Tag random_tag() {
   return std::uniform_int_distribution<Tag>()(source);
 }
 
+void add(std::set<Poller>& pollers, const Poller& poller) {
+  if (pollers.size() == kMostPollersOfPeer) pollers.erase(pollers.begin());
+  pollers.insert(poller);
+}
+
+bool has_any_task_of(const std::set<Poller>& pollers, const Poller& poller) {
+  const auto first = pollers.lower_bound({poller.thread, poller.pattern});
+  return first != pollers.end() && first->thread == poller.thread && first->pattern == poller.pattern;
+}
+
 }  // namespace
 
 PolledPeers::PolledPeers(EndpointHandle& owner) : owner_(owner), unmatched_tag_(random_tag()) {}
 
-void PolledPeers::polled_in_vain(const Pattern& pattern, bool by_peek, const Completion* failure) {
+void PolledPeers::polled_in_vain(const Poller& poller, bool by_peek, const Completion* failure) {
+  const Pattern& pattern = poller.pattern;
   if (!pattern.names_peer()) return;
   std::shared_ptr<Watch>& watch = watches_[pattern.source];
   if (!watch) watch = std::make_shared<Watch>();
-  if (watch->pollers.size() == kMostPollersOfPeer) watch->pollers.erase(watch->pollers.begin());
-  watch->pollers.emplace(std::this_thread::get_id(), pattern);
+  // The watch has had the same failure, and those who have been told of it are not to be told again.
+  if (failure != nullptr && !watch->told.empty() && watch->failure.status == failure->status.code()) {
+    return add(watch->untold, poller);
+  }
+  add(watch->pollers, poller);
   watch->has_receive |= !by_peek;
   if (failure != nullptr) return watch->fail(*failure);
   if (watch->posted) return;
@@ -39,28 +53,33 @@ void PolledPeers::Watch::ended(EndpointHandle&) {
 
 void PolledPeers::Watch::fail(const Completion& reason) {
   failure = reason;
+  failed_at = std::chrono::steady_clock::now();
+  told.clear();
   untold.merge(pollers);
   pollers.clear();
   while (untold.size() > kMostPollersOfPeer) untold.erase(untold.begin());
   tells_any_receive |= std::exchange(has_receive, false);
 }
 
-const Completion* PolledPeers::failure_for(const Pattern& pattern, bool by_peek) const {
-  const auto entry = watches_.find(pattern.source);
+const Completion* PolledPeers::failure_for(const Poller& poller, bool by_peek) const {
+  const auto entry = watches_.find(poller.pattern.source);
   if (entry == watches_.end()) return nullptr;
   const Watch& watch = *entry->second;
-  const bool untold =
-      (watch.tells_any_receive && !by_peek) || watch.untold.contains({std::this_thread::get_id(), pattern});
-  return untold ? &watch.failure : nullptr;
+  if ((watch.tells_any_receive && !by_peek) || watch.untold.contains(poller)) return &watch.failure;
+  if (!has_any_task_of(watch.untold, poller) || watch.told.contains(poller)) return nullptr;
+  const bool fell_silent_lately = watch.failure.status == Errc::peer_unreachable &&
+                                  std::chrono::steady_clock::now() - watch.failed_at < owner_.settings().peer_timeout;
+  return fell_silent_lately || !has_any_task_of(watch.told, poller) ? &watch.failure : nullptr;
 }
 
-void PolledPeers::told(const Pattern& pattern) {
-  const auto entry = watches_.find(pattern.source);
+void PolledPeers::told(const Poller& poller) {
+  const auto entry = watches_.find(poller.pattern.source);
   if (entry == watches_.end()) return;
   Watch& watch = *entry->second;
   watch.has_receive = watch.tells_any_receive = false;
-  for (Pollers* set : {&watch.pollers, &watch.untold}) set->erase({std::this_thread::get_id(), pattern});
-  if (watch.pollers.empty() && watch.untold.empty()) forget(pattern.source);
+  for (Pollers* set : {&watch.pollers, &watch.untold}) set->erase(poller);
+  add(watch.told, poller);
+  if (watch.pollers.empty() && watch.untold.empty()) forget(poller.pattern.source);
 }
 
 void PolledPeers::forget(Peer peer) {

@@ -23,25 +23,37 @@ struct Pattern {
   }
 };
 
+/// One of the program's loops that poll.
+struct Poller {
+  std::thread::id thread;
+  Pattern pattern;
+  std::uint64_t task = 0;  ///< Stands for the task of asyncio that made the request, if one did.
+
+  auto operator<=>(const Poller&) const = default;
+};
+
 /// The library watches a peer only while an operation waits for it, and a program that polls has none between its
 /// polls. So a peer that was polled in vain gets a *watch*, a receive that no message matches. If that fails, the
-/// failure is kept for the next poll of each thread and pattern. All is forgotten once an operation with the peer
-/// succeeds.
+/// failure is kept for the next poll of each poller. All is forgotten once an operation with the peer succeeds.
+///
+/// A loop may make each poll in a new task, as `wait_for` does with a coroutine. So a task that has not polled yet is
+/// told too, in place of one with its thread and pattern that has not come back: the first always, and the others for
+/// as long as it would take to find the peer silent again.
 class PolledPeers {
  public:
   explicit PolledPeers(EndpointHandle& owner);
 
-  /// Call when this thread has found no message. `failure` is what ended its receive, if it has not seen that.
-  void polled_in_vain(const Pattern& pattern, bool by_peek, const Completion* failure = nullptr);
-  /// The failure that this thread's poll has yet to be told of, or null.
-  const Completion* failure_for(const Pattern& pattern, bool by_peek) const;
-  /// Call when this thread's poll reports the peer's failure.
-  void told(const Pattern& pattern);
+  /// Call when a poll has found no message. `failure` is what ended its receive, if it has not seen that.
+  void polled_in_vain(const Poller& poller, bool by_peek, const Completion* failure = nullptr);
+  /// The failure that the poller has yet to be told of, or null.
+  const Completion* failure_for(const Poller& poller, bool by_peek) const;
+  /// Call when a poll reports the peer's failure.
+  void told(const Poller& poller);
   void forget(Peer peer);
   void forget_all();
 
  private:
-  using Pollers = std::set<std::pair<std::thread::id, Pattern>>;
+  using Pollers = std::set<Poller>;
 
   struct Watch : PendingOperation {
     void ended(EndpointHandle& owner) override;
@@ -51,7 +63,9 @@ class PolledPeers {
     Pollers pollers;           ///< Those that have polled since the last failure.
     bool has_receive = false;  ///< Whether one of them did so by a receive, and not a peek.
     Completion failure;
+    Time failed_at;
     Pollers untold;  ///< Those that had polled before `failure`, and have not been told of it.
+    Pollers told;
     /// Whether the next receive that names the peer is told too. A program may use a new tag or thread for each poll.
     bool tells_any_receive = false;
   };

@@ -12,7 +12,7 @@ void use_spare(Receive& receive, std::size_t size) {
 }
 
 ConstBytes message_of(const Receive& receive) {
-  return receive.room.first(std::min(receive.completion.value().size, receive.room.size()));
+  return receive.room.first(std::min(receive.completion ? receive.completion->size : 0, receive.room.size()));
 }
 
 bool has_message(const Receive& receive) {
@@ -28,6 +28,11 @@ std::shared_ptr<Buffer> view_for(const Receive& receive) {
 }
 
 }  // namespace
+
+void Receive::ended(EndpointHandle& owner) {
+  if (stage == Stage::landing && !returning) owner.requests.wake_all();  // Another may be waiting for its buffer.
+  stage = Stage::ended;
+}
 
 void Receives::enter(Receive& receive) {
   std::shared_ptr<Buffer> view = view_for(receive);
@@ -99,17 +104,36 @@ bool Receives::look(Receive& receive) {
 
   PolledPeers& polled_peers = owner_.polled_peers;
   const bool found_nothing = receive.completion && receive.completion->status == Errc::no_message;
-  const Completion* failure = of_this_epoch ? polled_peers.failure_for(receive.pattern, receive.is_peek()) : nullptr;
+  const Completion* failure = of_this_epoch ? polled_peers.failure_for(receive.poller(), receive.is_peek()) : nullptr;
   if (failure != nullptr && (found_nothing || (receive.stage == Stage::posted && unpost(receive)))) {
     show_failure(receive, failure->status, failure->address);
   } else if (receive.stage == Stage::ended && copy_from_spare(receive)) {
-    if (found_nothing && of_this_epoch) polled_peers.polled_in_vain(receive.pattern, true);
+    if (found_nothing && of_this_epoch) polled_peers.polled_in_vain(receive.poller(), true);
     show(receive, receive.completion.value());
   }
   if (receive.result && of_this_epoch && is_peer_failure(receive.result->status.code())) {
-    polled_peers.told(receive.pattern);
+    polled_peers.told(receive.poller());
   }
   return receive.result.has_value();
+}
+
+Receive* Receives::leader_of(Receive& receive, std::uint64_t loop) {
+  const auto has_news = [&] { return has_message(receive) && !receive.result && !receive.returning; };
+  if (!has_news() || receive.epoch != owner_.requests.epoch() || receive.kind != Kind::plain) return nullptr;
+  const Completion message = receive.completion.value();
+  std::vector<Receive*> earlier;
+  for (auto each = unseen_.begin(); each != unseen_.end() && each->first < receive.order; ++each) {
+    Receive* other = each->second;
+    if (other->loop != loop || !other->pattern.overlaps({message.peer, message.tag})) continue;
+    if (other->stage != Stage::ended && owner_.endpoint().is_overtaken(other, message)) return other;
+    earlier.push_back(other);
+  }
+  if (earlier.empty()) return nullptr;
+  owner_.requests.record_now();
+  const auto leader = std::ranges::find_if(earlier, [&](const Receive* other) {
+    return has_message(*other) && other->completion.value().address == message.address;
+  });
+  return has_news() && leader != earlier.end() ? *leader : nullptr;
 }
 
 void Receives::show(Receive& receive, Completion completion) {
@@ -147,7 +171,7 @@ bool Receives::cancel(Receive& receive) {
 void Receives::stop_matching(Receive& receive) {
   if (receive.stage != Stage::posted || receive.epoch != owner_.requests.epoch()) return;
   // First, so that the peer's silence is never forgotten.
-  if (receive.kind == Kind::plain) owner_.polled_peers.polled_in_vain(receive.pattern, false);
+  if (receive.kind == Kind::plain) owner_.polled_peers.polled_in_vain(receive.poller(), false);
   unpost(receive);
 }
 
@@ -157,7 +181,7 @@ void Receives::give_up(Receive& receive) {
   if (receive.stage == Stage::withdrawn || receive.stage == Stage::unposted) return leave(receive);
   returning_.push_back(receive.shared_from_this());
   receive.returning = true;
-  return_messages();
+  owner_.requests.record_now();  // The program may write to the buffer next, so a whole message must leave it now.
 }
 
 // The counter of a counted receive tells the program of its message, so that receive goes on.
@@ -238,7 +262,7 @@ bool Receives::try_to_return(Receive& given_up) {
     post_all(affected);
   }
   if (has_lost_peer(given_up)) {
-    owner_.polled_peers.polled_in_vain(given_up.pattern, given_up.is_peek(), &given_up.completion.value());
+    owner_.polled_peers.polled_in_vain(given_up.poller(), given_up.is_peek(), &given_up.completion.value());
   }
   if (has_message(given_up)) given_up.completion.reset();  // The program has had the library discard it.
   given_up.returning = false;
@@ -285,7 +309,8 @@ bool Receives::start_unclaiming(Receive& peek) {
 }
 
 bool Receives::put_back(Receive& receive) {
-  const Status status = owner_.endpoint().put_back(receive.completion.value(), message_of(receive));
+  const Status status =
+      owner_.endpoint().put_back(receive.completion.value(), message_of(receive), receive.pattern.ignore);
   // No message may vanish in silence. This is what the library does when a pass runs out of memory.
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
   if (!status.ok()) return false;
@@ -297,7 +322,7 @@ bool Receives::put_back(Receive& receive) {
 /// Makes an affected receive that has ended `unposted`, unless it has a result that cannot be had again.
 void Receives::start_over(Receive& receive) {
   if (has_lost_peer(receive) && receive.pattern.names_peer()) {
-    owner_.polled_peers.polled_in_vain(receive.pattern, false, &receive.completion.value());
+    owner_.polled_peers.polled_in_vain(receive.poller(), false, &receive.completion.value());
     receive.completion.reset();
   } else if (!has_message(receive) || !put_back(receive)) {
     return;
@@ -326,17 +351,27 @@ void Receives::set_aside(Receive& receive) {
   std::ranges::copy(message, receive.room.begin());
 }
 
-/// Returns false if a withdrawn receive's message is still landing in the buffer.
-bool Receives::copy_from_spare(Receive& receive) {
-  if (!receive.spare || !receive.buffer) return true;
-  const Bytes target = receive.buffer->bytes();
-  for (Receive* occupant : occupants_of(target)) {
-    if (occupant->stage == Stage::ended) {
-      set_aside(*occupant);
-    } else if (occupant->returning) {
-      return false;
-    }
+/// Moves it to spare memory. Returns false if its message is landing.
+bool Receives::evict(Receive& occupant) {
+  std::vector<Receive*> unposted;
+  // Later receives are posted again too, so that they stay behind it. The last goes first, as in `unpost_all`.
+  for (auto each = unseen_.rbegin(); each != unseen_.rend() && occupant.stage == Stage::posted; ++each) {
+    if (each->second->stage != Stage::posted) continue;
+    stop_matching(*each->second);
+    unposted.push_back(each->second);
   }
+  const bool is_free = occupant.stage != Stage::landing;
+  if (is_free) set_aside(occupant);
+  std::ranges::reverse(unposted);
+  post_all(unposted);
+  return is_free;
+}
+
+/// Returns false if another receive's message is landing in the buffer.
+bool Receives::copy_from_spare(Receive& receive) {
+  if (!receive.spare || !receive.buffer || message_of(receive).empty()) return true;
+  const Bytes target = receive.buffer->bytes();
+  if (!std::ranges::all_of(occupants_of(target), [&](Receive* occupant) { return evict(*occupant); })) return false;
   std::ranges::copy(message_of(receive), target.begin());
   return true;
 }

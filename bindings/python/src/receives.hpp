@@ -7,7 +7,9 @@
 // - Other receives that could have had its message show nothing until that is back. Then they give back what they have
 //   matched, and are posted again, in their order.
 // - A receive whose buffer holds, or may come to hold, another's unseen message lands in spare memory. It is copied
-//   when it is shown, once the other's message has been set aside.
+//   when it is shown, once the other has been moved to spare memory too.
+//
+// A task may be cancelled at any moment, so the tasks of one event loop are shown a sender's messages in their order.
 //
 // No method blocks or gives up the GIL, and only `enter` and `unsee` may run Python code, before they change anything.
 #pragma once
@@ -26,7 +28,8 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
     ended,
   };
 
-  void ended(EndpointHandle&) override { stage = Stage::ended; }
+  void ended(EndpointHandle& owner) override;
+  Poller poller() const { return {std::this_thread::get_id(), pattern, task}; }
   bool is_peek() const { return kind == Kind::looking_peek || kind == Kind::claiming_peek; }
   /// Whether nothing of its message can be known to the program before it is shown, so that it may swap it for another.
   bool may_start_over() const { return kind == Kind::plain && counter.is_none() && !returning; }
@@ -36,6 +39,10 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   std::optional<Completion> claimed;  ///< The peek whose message it receives.
   py::object memory;                  ///< What `buffer` is a view of. It is null for a peek.
   std::uint32_t epoch = 0;
+  std::uint64_t task = 0;  ///< See `Poller`.
+
+  std::uint64_t loop = 0;  ///< Stands for the event loop in which a task is waiting for it, and may give it up.
+  std::set<Requests::Topic> followers;  ///< The later receives that are not shown until that wait has ended.
 
   Stage stage = Stage::withdrawn;
   std::uint64_t order = 0;  ///< Counts up with each `enter`.
@@ -53,6 +60,8 @@ class Receives {
   void enter(Receive& receive);
   /// Returns whether the receive has a `result`, and gives it one if it can. Posts it again if it was withdrawn.
   bool look(Receive& receive);
+  /// The receive that a task of `loop` is waiting for, and which has an older message that this one could have had.
+  Receive* leader_of(Receive& receive, std::uint64_t loop);
   /// Takes back a message that `look` has shown, but which an exception has kept from the program.
   void unsee(Receive& receive);
   /// Gives it the result `canceled`, and returns true, unless it has matched.
@@ -88,6 +97,7 @@ class Receives {
   std::vector<Receive*> occupants_of(ConstBytes bytes) const;
   void vacate(Receive& receive);
   void set_aside(Receive& receive);
+  bool evict(Receive& occupant);
   bool copy_from_spare(Receive& receive);
 
   EndpointHandle& owner_;

@@ -1,13 +1,6 @@
-#include <array>
-
 #include "bindings.hpp"
 
 namespace sennit::python {
-namespace {
-
-constexpr std::size_t kBatch = 16;
-
-}  // namespace
 
 void PendingOperation::ended(EndpointHandle& owner) { owner.requests.let_go(std::move(buffer)); }
 
@@ -44,16 +37,33 @@ void Requests::catch_up() {
   }
 }
 
+void Requests::record_now() {
+  CompletionQueue& queue = owner_.queue();
+  if (taking_) queue.interrupt();
+  const std::lock_guard lock(batch_mutex_);
+  record_batch();
+  for (bool more = true; more;) {
+    unrecorded_ = queue.poll(batch_);
+    more = unrecorded_ == kBatch;
+    record_batch();
+    more |= owner_.receives.return_messages();
+  }
+  wake_threads();
+}
+
 bool Requests::take(Duration timeout) {
   CompletionQueue& queue = owner_.queue();
-  std::array<Completion, kBatch> batch;
   const InUse use(owner_, InUse::even_in_recover);
   taking_ = true;
   ++takes_;
-  const std::size_t count =
-      (GilReleased(), timeout > Duration::zero() ? queue.wait(batch, timeout) : queue.poll(batch));
+  std::size_t count = 0;
+  {
+    const GilReleased released;
+    const std::lock_guard lock(batch_mutex_);
+    unrecorded_ = count = timeout > Duration::zero() ? queue.wait(batch_, timeout) : queue.poll(batch_);
+  }
   taking_ = false;
-  for (Completion& completion : std::span(batch).first(count)) record(completion);
+  record_batch();
   if (count < kBatch) emptied_by_take_ = takes_;
   collect_at_ = 2 * pending_.size() + kBatch;
   const bool posted_again = owner_.receives.return_messages();
@@ -66,6 +76,10 @@ void Requests::follow(Duration timeout) {
   const GilReleased released;
   std::unique_lock lock(turn_mutex_);
   turn_changed_.wait_for(lock, timeout, [&] { return turn_ != seen; });
+}
+
+void Requests::record_batch() {
+  for (Completion& completion : std::span(batch_).first(std::exchange(unrecorded_, 0))) record(completion);
 }
 
 void Requests::record(Completion& completion) {
@@ -81,7 +95,8 @@ void Requests::record(Completion& completion) {
     wake(completion.context);
     let_go(std::move(entry.mapped()));
   }
-  if (completion.status.ok()) owner_.polled_peers.forget(completion.peer);
+  // A peek may find the same message for as long as its sender is dead.
+  if (completion.status.ok() && completion.operation != Operation::peek) owner_.polled_peers.forget(completion.peer);
   if (completion.status == Errc::revoked) {
     revocation_ = Status(Errc::revoked).caused_by(completion.status.failed_rank());
     wake(&writes_);

@@ -5,6 +5,7 @@
 // runs while that state changes: references to Python objects go to `let_go`, and are dropped only afterwards.
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -71,6 +72,8 @@ class Requests {
   void drain();
   /// Returns once all completions that have come so far are recorded, by whichever thread, or `recover` has taken over.
   void catch_up();
+  /// As `catch_up`, but it keeps the GIL and runs no Python code. Call it only for a request of the present epoch.
+  void record_now();
 
   /// Makes the alarm ring at the topic's next `wake`.
   void subscribe(Topic topic, std::shared_ptr<Alarm> alarm, Alarm::Token token);
@@ -93,6 +96,8 @@ class Requests {
   Status revocation() const { return revocation_; }
 
  private:
+  static constexpr std::size_t kBatch = 16;
+
   struct Sleeper {
     std::shared_ptr<Alarm> alarm;
     Alarm::Token token;
@@ -102,6 +107,7 @@ class Requests {
   /// Returns whether the queue is empty now.
   bool take(Duration timeout);
   void follow(Duration timeout);
+  void record_batch();
   void record(Completion& completion);
   void wake_threads();
 
@@ -113,6 +119,10 @@ class Requests {
   std::vector<std::shared_ptr<void>> garbage_;
   std::uint32_t epoch_ = 0;
   Status revocation_ = Errc::revoked;
+
+  std::array<Completion, kBatch> batch_;
+  std::size_t unrecorded_ = 0;  ///< How many completions are in `batch_`.
+  std::mutex batch_mutex_;      ///< Held by the thread that is filling `batch_`, and never while it waits for the GIL.
 
   bool taking_ = false;                ///< One thread sleeps in the queue. The others sleep until `turn_` changes.
   std::uint64_t takes_ = 0;            ///< How many batches have been asked for.

@@ -80,7 +80,13 @@ bool Endpoint::withdraw(void* context) {
   return withdrawn;
 }
 
-Status Endpoint::put_back(const Completion& received, ConstBytes bytes) { return state_->put_back(received, bytes); }
+Status Endpoint::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
+  return state_->put_back(received, bytes, ignore);
+}
+
+bool Endpoint::is_overtaken(void* context, const Completion& received) {
+  return state_->is_overtaken(context, received);
+}
 
 Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {

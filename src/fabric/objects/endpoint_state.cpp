@@ -42,8 +42,13 @@ void EndpointState::count_late_failures(const Counter* counter) {
   stack_->reporter().count_late_failures(counter);
 }
 
-Status EndpointState::put_back(const Completion& received, ConstBytes bytes) {
-  return post(ReceiveOptions{}, [&](messaging::Messenger&) { return stack_->put_back(received, bytes); });
+Status EndpointState::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
+  return post(ReceiveOptions{}, [&](messaging::Messenger&) { return stack_->put_back(received, bytes, ignore); });
+}
+
+bool EndpointState::is_overtaken(void* context, const Completion& received) {
+  const auto locked = lock();
+  return health() == Errc::ok && stack_->is_overtaken(context, received);
 }
 
 Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {

@@ -75,7 +75,8 @@ class EndpointState : public InDomain {
     return post(ReceiveOptions{}, call).ok();
   }
 
-  Status put_back(const Completion& received, ConstBytes bytes);
+  Status put_back(const Completion& received, ConstBytes bytes, Tag ignore);
+  bool is_overtaken(void* context, const Completion& received);
   Status flush(Duration timeout, const OnWait& on_wait);
   std::optional<PeerEvent> next_event(Duration timeout);
   int event_descriptor();

@@ -120,15 +120,21 @@ void Stack::register_with_witnesses() {
                         datagrams_ ? datagrams_->incarnation() : 0, port_.peers_have_started());
 }
 
-Status Stack::put_back(const Completion& received, ConstBytes bytes) {
-  std::optional<PeerIndex> from;
-  if (received.address != Address{}) {
-    from = peers_->table().find(received.address);
-  } else if (const auto since = renumbered_.find(received.peer);
-             since == renumbered_.end() || received.claim >= since->second) {
-    from = peers_->index_of(received.peer);
-  }
-  return from ? messenger_.put_back(*from, received, bytes) : Errc::unknown_peer;
+std::optional<PeerIndex> Stack::sender_of(const Completion& received) {
+  if (received.address != Address{}) return peers_->table().find(received.address);
+  const auto since = renumbered_.find(received.peer);
+  if (since != renumbered_.end() && received.claim < since->second) return std::nullopt;
+  return peers_->index_of(received.peer);
+}
+
+Status Stack::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
+  const std::optional<PeerIndex> from = sender_of(received);
+  return from ? messenger_.put_back(*from, received, bytes, ignore) : Errc::unknown_peer;
+}
+
+bool Stack::is_overtaken(void* context, const Completion& received) {
+  const std::optional<PeerIndex> from = sender_of(received);
+  return from && messenger_.is_overtaken(context, *from, received.claim);
 }
 
 void Stack::leave_last_words(std::uint64_t words) {

@@ -46,7 +46,8 @@ class Stack {
   void renumbered(Peer peer) { reporter_.renumbered(renumbered_[peer] = messenger_.next_claim()); }
 
   // As on `Endpoint`.
-  Status put_back(const Completion& received, ConstBytes bytes);
+  Status put_back(const Completion& received, ConstBytes bytes, Tag ignore);
+  bool is_overtaken(void* context, const Completion& received);
   /// Makes sure that no operation touches this memory again. See `Messenger::disown`.
   void disown(AddressRange gone);
   void give_up(PeerIndex peer) { router_.abort(peer, Errc::peer_unreachable); }
@@ -70,6 +71,7 @@ class Stack {
   bool hand_over(Sends which, Duration timeout);
 
  private:
+  std::optional<PeerIndex> sender_of(const Completion& received);
   void open_shm();
   void open_datagrams();
   void register_with_witnesses();

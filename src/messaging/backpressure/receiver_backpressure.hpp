@@ -24,7 +24,7 @@
 // more, the sender is released.
 //
 // A message that was put back counts as held while a forgotten one may be older: it goes only to a receive before the
-// watermark, or in place of a younger candidate.
+// watermark, in place of a younger candidate, or to a new receive that asks for no more than the one that first had it.
 #pragma once
 
 #include <array>

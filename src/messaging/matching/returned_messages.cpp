@@ -5,7 +5,7 @@
 
 namespace sennit::messaging {
 
-Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, ConstBytes bytes) {
+Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore) {
   if (completions_.closing()) return Errc::closed;
   const bool whole = received.operation == Operation::receive && received.status.ok() && bytes.size() == received.size;
   if (!whole || received.untagged || !receives_.has_issued(received.claim) || messages_.contains(received.claim)) {
@@ -22,7 +22,7 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
   PeerState* peer_state = peer_states_.get(from);
   if (peer_state == nullptr) return Errc::out_of_resources;
   const bool kept = try_allocating(
-      [&] { entry = messages_.emplace(received.claim, Message{header, {bytes.begin(), bytes.end()}}).first; });
+      [&] { entry = messages_.emplace(received.claim, Message{header, {bytes.begin(), bytes.end()}, ignore}).first; });
   if (kept) offer(*peer_state, entry);
   peer_states_.tidy(*peer_state);
   return kept ? Errc::ok : Errc::out_of_resources;
@@ -65,6 +65,17 @@ bool ReturnedMessages::is_fenced(PeerIndex peer, Claim claim) const {
 bool ReturnedMessages::is_behind_held(PeerIndex peer, Claim place) const {
   const PeerState* peer_state = peer_states_.find(peer);
   return peer_state && peer_state->backpressure && place > peer_state->backpressure->earliest_held;
+}
+
+bool ReturnedMessages::needs_no_match_request(const Receive& receive, Claim place) {
+  const auto entry = messages_.find(place);
+  const Envelope& envelope = entry->second.header.envelope;
+  const auto is_rival = [&](const auto& older) {
+    const Envelope& other = older.second.header.envelope;
+    return !older.second.claimed && other.peer == envelope.peer && receive.pattern.matches(other);
+  };
+  return (receive.pattern.ignore & ~entry->second.ignore) == 0 && std::none_of(messages_.begin(), entry, is_rival) &&
+         receives_.posted().earliest(*peer_states_.find(envelope.peer), envelope) == nullptr;
 }
 
 void ReturnedMessages::offer_all(const PeerState& peer_state) {

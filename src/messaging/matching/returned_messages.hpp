@@ -22,7 +22,7 @@ class ReturnedMessages {
       : peer_states_(peer_states), completions_(completions), receives_(receives) {}
 
   /// Keeps a copy of a message that has been received, so that it matches again. See `Endpoint::put_back`.
-  Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
+  Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore);
   bool empty() const { return messages_.empty(); }
   /// Completes a receive or peek with the earliest returned message that it matches and for which
   /// `is_next(sender, place)` holds. Returns false if there is none.
@@ -38,6 +38,9 @@ class ReturnedMessages {
   }
   /// Whether the peer may be holding, under backpressure, a message that is older than the one at this place.
   bool is_behind_held(PeerIndex peer, Claim place) const;
+  /// Whether the message at this place is due to a receive that is not posted yet, whatever its sender is holding.
+  /// The receive that first had it left no older match held, so there is none for one that asks for no more.
+  bool needs_no_match_request(const Receive& receive, Claim place);
   /// Gives the peer's returned messages to the posted receives for which they need no longer wait behind held ones.
   void offer_all(const PeerState& peer_state);
 
@@ -54,6 +57,7 @@ class ReturnedMessages {
   struct Message {
     MessageHeader header;
     std::vector<std::byte> bytes;
+    Tag ignore = 0;  ///< That of the receive that gave it back.
     bool claimed = false;
   };
   using Messages = std::map<Claim, Message>;

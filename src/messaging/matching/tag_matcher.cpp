@@ -30,7 +30,7 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
 [[gnu::noinline]] bool TagMatcher::fill_from_returned(Receive& receive) {
   const UnexpectedMessage* rival = unexpected_.find(receive.pattern);
   return returned_.give_earliest(receive, [&](PeerIndex from, Claim place) {
-    if (returned_.is_behind_held(from, place)) return false;
+    if (returned_.is_behind_held(from, place) && !returned_.needs_no_match_request(receive, place)) return false;
     if (rival == nullptr) return true;
     // Held messages join the unexpected queue late, so only one sender's are there in the order of their places.
     Pattern from_sender = receive.pattern;

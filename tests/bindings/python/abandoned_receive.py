@@ -1,6 +1,7 @@
 """The message of a receive that was given up crosses neither a recovery ("epoch") nor a `refresh` ("restart").
 
-It is tried with a request that is dropped before that, with one that is dropped after, and with one whose buffer is reused.
+It is tried with a request that is dropped before that, with one that is dropped after, with one whose buffer is reused,
+and with one that was kept posted after a timeout, whose completion no wait has taken.
 """
 
 import contextlib
@@ -13,23 +14,27 @@ import sennit
 by_recovery = sys.argv[1] == "epoch"
 restarted = os.environ["SENNIT_JOB_RESTARTS"] != "0"
 job = sennit.join(survive=by_recovery)
-TAGS = range(3)
+TAGS, LATE = range(4), 3
 
 if job.rank == 0:
     assert not restarted
     buffers = [bytearray(3) for _ in TAGS]
-    requests = [job.receive(1, tag, buffers[tag]) for tag in TAGS]
+    requests = [job.receive(1, tag, buffers[tag], keep_posted=tag == LATE) for tag in TAGS]
     for tag in TAGS:
         assert not requests[tag].done()
+    with contextlib.suppress(sennit.TimedOut):
+        requests[LATE].wait(0)
+    buffers[LATE] = bytearray(3)
     job.barrier()
     job.receive(1, 8, bytearray()).wait()
     requests[0] = None
     job.inject(1, 9, b"")
 elif not restarted:
     job.barrier()
-    for tag in (*TAGS, 8):
+    for tag in (*TAGS[:LATE], 8):
         job.send(0, tag, b"old" if tag in TAGS else b"").wait()
     job.receive(0, 9, bytearray()).wait()
+    job.send(0, LATE, b"old").wait()
     if not by_recovery:
         os._exit(1)
 
@@ -47,7 +52,7 @@ if job.rank == 0:
     job.barrier()
     for request in fresh:
         request.wait()
-    assert buffers == [b"new"] * 3, buffers
+    assert buffers == [b"new"] * 4, buffers
 else:
     job.barrier()
     for tag in TAGS:

@@ -99,13 +99,23 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         await sending
 
     def test_a_polling_loop_gets_every_message_once_and_in_order(self):
+        self.poll_in_a_loop(lambda request: request.done())
+
+    def test_so_does_one_whose_receives_are_kept_posted_after_their_timeouts(self):
+        def poll(request):
+            with contextlib.suppress(sennit.TimedOut):
+                return request.wait(0)
+
+        self.poll_in_a_loop(poll, keep_posted=True)
+
+    def poll_in_a_loop(self, poll, **options):
         shared = bytearray(1)
         for next_buffer in (lambda: shared, lambda: bytearray(1)):
             got = []
             while len(got) < 30:
                 buffer = next_buffer()
-                request = self.receiver.receive(ANY_PEER, 1, buffer)
-                if request.done() if len(got) % 3 == 0 else request.wait(30):
+                request = self.receiver.receive(ANY_PEER, 1, buffer, **options)
+                if poll(request) if len(got) % 3 == 0 else request.wait(30):
                     got.append(buffer[0])
                 else:  # Three come: one for the receive that is about to be dropped, and two more.
                     first, *_ = [self.send(bytes([len(got) + number])) for number in range(3)]
@@ -268,6 +278,79 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             await arrival
             gc.collect()
             self.assertEqual(await self.next_message(), b"news")
+
+    def test_a_buffer_may_be_written_once_the_receive_that_filled_it_is_dropped(self):
+        def drop_and_write():
+            buffer = bytearray(5)
+            request = self.receiver.receive(ANY_PEER, 1, buffer)
+            self.send(b"first").wait(30)
+            del request
+            buffer[:] = b"wrong"
+            self.receiver.receive(ANY_PEER, 1, buffer).wait(30)
+            self.assertEqual(buffer, b"first")
+
+        drop_and_write()
+        endless = self.receiver.receive(ANY_PEER, 2, bytearray())
+        taker = threading.Thread(target=self.assertRaises, args=(sennit.Canceled, endless.wait))
+        taker.start()
+        self.addCleanup(lambda: (endless.cancel(), taker.join()))
+        for _ in range(200):
+            drop_and_write()
+
+    def test_two_receives_into_one_buffer_do_not_overwrite_each_others_messages(self):
+        for size in (1, 2_000_000):
+            for first_comes_early in (False, True):
+                buffer, behind = np.zeros(size, np.uint8), np.zeros(1, np.uint8)
+                first, later = self.receiver.receive(ANY_PEER, 1, buffer), self.receiver.receive(ANY_PEER, 1, behind)
+                second, marker = self.receiver.receive(ANY_PEER, 2, buffer), self.receiver.receive(ANY_PEER, 3, bytearray())
+                self.send(np.full(size, 2, np.uint8), tag=2).wait(30), self.send(b"", tag=3), marker.wait(30)
+                if first_comes_early:
+                    self.send(np.full(size, 1, np.uint8)).wait(30)
+                second.wait(30)
+                if not first_comes_early:
+                    self.send(np.full(size, 1, np.uint8)).wait(30)
+                self.assertEqual(set(np.unique(buffer)), {2})
+                self.send(bytes([3])), first.wait(30), later.wait(30)
+                self.assertEqual((set(np.unique(buffer)), behind[0]), ({1}, 3))
+
+    async def test_a_request_that_is_awaited_again_gets_a_waiting_message_however_short_the_timeout(self):
+        request = self.receiver.receive(ANY_PEER, 1, bytearray(9))
+        request.close()
+        self.send(b"first")
+        while not self.receiver.peek(ANY_PEER, 1).wait():
+            pass
+        self.assertEqual((await asyncio.wait_for(request, 1e-9)).size, 5)
+
+    async def test_tasks_that_poll_for_the_same_messages_get_each_once_and_in_order(self):
+        count, got = 1500, []
+
+        def send_all():
+            for first in range(0, count, 10):
+                for send in [self.send(np.full(random.choice((1, 1, 50_000)), first + i)) for i in range(10)]:
+                    send.wait(100)
+
+        async def work(source):
+            buffer, mine = np.zeros(50_000, np.int64), []
+            got.append(mine)
+            while sum(map(len, got)) < count:
+                with contextlib.suppress(asyncio.TimeoutError):
+                    await asyncio.wait_for(self.receiver.receive(source, 1, buffer), random.choice((1e-5, 1e-4, 1e-3)))
+                    mine.append(int(buffer[0]))
+
+        workers = [work(source) for source in (ANY_PEER, self.sender.address) * 4]
+        await asyncio.wait_for(asyncio.gather(asyncio.to_thread(send_all), *workers), 100)
+        self.assertEqual(sorted(sum(got, [])), list(range(count)))
+        self.assertEqual(got, [sorted(mine) for mine in got])
+
+    async def test_no_task_is_shown_a_later_message_while_another_may_give_an_earlier_one_back(self):
+        buffers = bytearray(1), bytearray(1)
+        first = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 1, buffers[0]))
+        await asyncio.sleep(0)
+        second = self.receiver.receive(ANY_PEER, 1, buffers[1])
+        self.send(b"1").wait(30), self.send(b"2").wait(30)
+        first.cancel()
+        await second
+        self.assertEqual((buffers[1], await self.next_message()), (b"1", b"2"))
 
     def test_a_write_is_taken_only_by_the_request_that_reports_it(self):
         with self.receiver.register(bytearray(1)) as region:

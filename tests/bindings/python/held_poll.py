@@ -1,11 +1,13 @@
 """The shortest poll gets a message that its sender has been told to hold, although asking for it takes a round trip.
 
-Rank 1 is stopped for the first 10 ms of each poll, which stands for the network's delay.
+Rank 1 is stopped for the first 10 ms of each poll, which stands for the network's delay. The argument is the way to poll.
 """
 
+import asyncio
 import contextlib
 import os
 import signal
+import sys
 import threading
 import time
 from pathlib import Path
@@ -14,6 +16,12 @@ import sennit
 
 job = sennit.join(unexpected_messages=16)
 pid = job.all_gather(os.getpid())[1]
+loop = asyncio.new_event_loop()
+poll = {
+    "wait": lambda request: request.wait(0),
+    "wait_for": lambda request: loop.run_until_complete(asyncio.wait_for(request, 1e-3)),
+    "done": lambda request: request.wait() if request.done() else None,
+}[sys.argv[1]]
 if job.rank == 1:
     for send in [job.send(0, tag, b"x") for tag in [2] * 100 + [1]]:
         send.wait()
@@ -29,8 +37,9 @@ else:
         while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pid}/task").glob("*/stat")):
             os.sched_yield()
         (delay := threading.Timer(0.01, os.kill, (pid, signal.SIGCONT))).start()
-        with contextlib.suppress(sennit.TimedOut):
-            done = job.receive(1, 1, bytearray(1)).wait(0)
+        request = job.receive(1, 1, bytearray(1), ignore=4)
+        with contextlib.suppress(TimeoutError):
+            done = poll(request)
         delay.join()
     for _ in range(100):
         job.receive(1, 2, bytearray(1)).wait()

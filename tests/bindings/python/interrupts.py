@@ -18,6 +18,13 @@ job = sennit.join(survive=survive)
 aside = job.world.split(0)
 
 
+def stop(pid):
+    """`kill` returns before the threads have stopped, and one of them could still answer."""
+    os.kill(pid, signal.SIGSTOP)
+    while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pid}/task").glob("*/stat")):
+        os.sched_yield()
+
+
 def interrupt(call):
     """Each of the calls would last for 8 s or more, and Python would raise afterwards even if it ignored the signal."""
     late = threading.Timer(7, faulthandler.dump_traceback_later, (0.001,), {"exit": True})
@@ -55,7 +62,7 @@ def close():
 def refresh():
     if job.rank == 1:
         launcher = os.getppid()  # It is the bootstrap server.
-        os.kill(launcher, signal.SIGSTOP)
+        stop(launcher)
         try:
             interrupt(job.refresh)
         finally:
@@ -73,7 +80,7 @@ def refresh_in_handler():
         answers = []
         faulthandler.dump_traceback_later(30, exit=True)
         signal.signal(signal.SIGALRM, handle)
-        os.kill(os.getppid(), signal.SIGSTOP)
+        stop(os.getppid())
         signal.alarm(1)
         assert job.refresh() == [] and answers == [[]]
     job.barrier()
@@ -89,12 +96,6 @@ def recover_in_handler():
         expect_raises(sennit.PeerFailed, lambda: job.next_write().wait())
     job.recover()
     job.finish()
-
-
-def stop(pid):
-    os.kill(pid, signal.SIGSTOP)
-    while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pid}/task").glob("*/stat")):
-        os.sched_yield()
 
 
 def inject_in_flush():

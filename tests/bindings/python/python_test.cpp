@@ -103,8 +103,14 @@ TEST(Python, AnyMixtureOfWaysToGiveUpGetsEachMessageOnceAndInOrder) {
 
 TEST(Python, TheShortestPollGetsAMessageThatItsSenderIsHolding) {
   for (const std::string providers : {"shm", "udp"}) {
-    expect_all_ok(python("-n 2 --providers " + providers, "tests/bindings/python/held_poll.py"), 2);
+    for (const std::string way : {"wait", "wait_for", "done"}) {
+      expect_all_ok(python("-n 2 --providers " + providers, "tests/bindings/python/held_poll.py " + way), 2);
+    }
   }
+}
+
+TEST(Python, AllTasksThatPollAPeerLearnOfItsSilenceTogether) {
+  expect_all_ok(python("-n 2 --keep-going --providers udp", "tests/bindings/python/polling_tasks.py || true"), 1);
 }
 
 TEST(Python, EveryWaitEndsWhenItsPeerIsKilled) {
