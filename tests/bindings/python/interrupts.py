@@ -246,6 +246,35 @@ def return_of_a_child():
     job.finish()
 
 
+def refused_amid_recover():
+    """Another thread's `recover` refuses a collective, and returns before that refusal has reached the program."""
+    def let_recover_return(frame, event, _):
+        if event == "exception":
+            os.kill(pids[1], signal.SIGUSR1)
+            recovering.join()
+        return let_recover_return
+
+    go_on = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: go_on.set())
+    pids = job.all_gather(os.getpid())
+    if job.rank == 0:
+        job.receive(1, 1, bytearray()).wait()
+        (recovering := threading.Thread(target=job.recover)).start()
+        with expect_raises(sennit.PeerFailed):
+            while job.world.size:
+                os.sched_yield()
+        sys.settrace(let_recover_return)
+        expect_raises(sennit.PeerFailed, job.world.async_barrier)
+        sys.settrace(None)
+    else:
+        job.inject(0, 1, b"")
+        while not go_on.wait(0.1):
+            pass
+        job.recover()
+    job.barrier()
+    job.finish()
+
+
 def counter_seen_by_another():
     """Each waiter must learn of a failure, although another has seen it between two of its slices."""
     counter = job.counter()
@@ -279,6 +308,7 @@ else:
      "fork_in_close": fork_in_close,
      "exit_of_a_child": exit_of_a_child,
      "return_of_a_child": return_of_a_child,
+     "refused_amid_recover": refused_amid_recover,
      "counter_seen_by_another": counter_seen_by_another,
      }[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

@@ -221,6 +221,10 @@ TEST(Python, AChildThatIsForkedAmidAWaitOrARecoveryDoesNotHang) {
   expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py return_of_a_child survive"), 2);
 }
 
+TEST(Python, ACollectiveThatARecoveryRefusesDoesNotRevokeTheNextEpoch) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py refused_amid_recover survive"), 2);
+}
+
 TEST(Python, EveryWaiterOfACounterLearnsOfAFailure) {
   expect_all_ok(python("-n 1", "tests/bindings/python/interrupts.py counter_seen_by_another"), 1);
 }
