@@ -13,5 +13,4 @@ A process that has found a finished job starts over.
 **Cost.** A new format. Without `survive`, a launcher that outlasts the root's machine waits 1 s for it at its end, and so does a rank under torchrun-style variables. A replacement with another command needs `--join`.
 One that comes by the same command after the job has finished waits for a next job, where it was refused at once.
 
-**What cannot be told apart.** A newcomer with the same command, for a rank that has failed, is what a restart looks like. Under torchrun-style variables without `TORCHELASTIC_RUN_ID` no command is known, and a rank
-that ends by `_exit(0)` looks like one that has crashed: [that is still open](next_job_joins_after_abrupt_exit.md). Hashing the process's own arguments was rejected, since a restart often gains a flag such as `--resume`.
+**What cannot be told apart.** A newcomer with the same command, for a rank that has failed, is what a restart looks like. For hand-set variables, see [next_job_joins_after_abrupt_exit](next_job_joins_after_abrupt_exit.md).

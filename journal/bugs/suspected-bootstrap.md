@@ -8,4 +8,4 @@ Items about joining and `sennit run` that were only suspected.
   again, a peer timeout each time, until it had seen a bounce for every absent member. A machine sends only about one ICMP error a second, and those that answered a further flow were never read, so each round was a lottery.
   That cause is inferred from the logs and from [minority_waits_for_ever](minority_waits_for_ever.md), whose fix reads them. The test is unchanged.
 
-Still so: if *every* rank of a surviving job dies and is restarted while its bootstrap server lives on, the new processes wait for the dead job until `join` times out.
+For the death of *every* rank of a surviving job, see [newcomer_waits_for_dead_job](newcomer_waits_for_dead_job.md).

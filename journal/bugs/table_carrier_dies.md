@@ -5,7 +5,7 @@ The ranks below it waited for `join`'s timeout.
 **Cause.** A subtree counted as served once its head had the table, and a rank asked again only at its deadline.
 
 **Fix.** A waiting rank repeats its request every 2 s, through the relay. The server sends an overdue table to the lowest rank of the request, which passes it on. That replaces `TableDelivery`, which went round dead ranks.
-A rank whose server has died and stays away fails after the peer timeout. `sennit run` reports a rank that ends without arriving, and the others are told 5 s later.
+A rank whose server has died and stays away fails after the peer timeout. `sennit run` reports a rank that ends without arriving, and the others are told 11 s later.
 
 **Tests.** `tests/bugs/table_carrier_dies`; `DeathWhileJoining.*`, which kills at random moments; `Joining.FailsWhenTheBootstrapServerDies...`.
 

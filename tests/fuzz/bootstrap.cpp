@@ -39,7 +39,7 @@ void attack(Input input) {
   const unsigned choice = input.get();
   if (choice % 2 == 0) return read_as_answer(input.bytes(Request::kMaxBytes));
   const std::uint32_t job_size = 1 + choice / 2 % 6;
-  Registry registry(job_size);
+  Registry registry(job_size, {.command = choice >> 5 & 1}, Naming((choice >> 6) % 3));
   JobId job = 3;
   for (Time now{}; !input.empty(); now += std::chrono::seconds(1)) {
     const auto request = input.flag() ? decode_request(input.bytes(input.get())) : forge_request(input, job_size, job);

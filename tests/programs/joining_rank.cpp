@@ -23,6 +23,7 @@ int main() try {
     }).detach();
   }
   Job job = Job::join({.timeout = kForever, .survive = survive});
+  if (doomed) fmt::print(stderr, "joined\n");
   while (doomed) pause();
   while (true) {
     try {

@@ -11,10 +11,11 @@ constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name)
+BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name,
+                                 Naming naming)
     : domain_(fabric),
       mailbox_(std::in_place, domain_, address),
-      registry_(job_size, name),
+      registry_(job_size, name, naming),
       log_(fabric.settings()),
       thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 
@@ -60,6 +61,7 @@ void BootstrapServer::take_turn() {
   if (transfer->status == Errc::out_of_resources) std::this_thread::sleep_for(kPauseAfterFailure);
   if (const JobId owner = new_owner_.exchange(0)) registry_.belong_to(owner);
   if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request, now()));
+  started_ = registry_.started();
 }
 
 void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {

@@ -18,10 +18,12 @@ namespace sennit::bootstrap {
 class BootstrapServer {
  public:
   /// It takes announcements only of a job that matches `name`.
-  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name = {});
+  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name = {},
+                  Naming naming = Naming::by_command);
   ~BootstrapServer();
 
   Address address() const { return address_; }
+  bool has_started_a_job() const { return started_; }
   /// Makes it a contact point of this job, whichever other has announced itself here.
   void belong_to(JobId job) { new_owner_ = job; }
 
@@ -41,7 +43,7 @@ class BootstrapServer {
   Reminder reminder_;
   std::atomic<JobId> new_owner_ = 0;
   const Log log_;
-  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> started_ = false, stopping_ = false;
   std::jthread thread_;
 };
 

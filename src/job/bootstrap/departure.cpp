@@ -18,17 +18,24 @@ struct OwnEnd {
   Address root;
   Member self;
   JobId job;
+  std::optional<Departures> departures{};
+  std::optional<AtExit> at_exit{};
 };
 
 /// The end of the job that this process has joined last. Whoever takes it out owns it.
 constinit std::atomic<OwnEnd*> own_end = nullptr;
 constinit std::atomic<pid_t> process_with_end = 0;  ///< A forked child is not the rank.
 
+// The program's static objects are going meanwhile. So the wait for the server comes only once they are disowned.
 void report_own_end(int status, void* /*unused*/) {
   if (status != 0 || process_with_end != getpid()) return;
   run_while_exiting([] {
-    const std::unique_ptr<OwnEnd> end(own_end.exchange(nullptr));
-    if (end) Departures(end->settings, end->root).report(end->self, end->job, {});
+    OwnEnd* const end = own_end.exchange(nullptr);  // Its own `at_exit` holds it from here on.
+    if (end == nullptr) return;
+    end->at_exit.emplace(AtExit::Actions{.close = [end] {
+      if (end->departures) end->departures->flush();
+    }});
+    end->departures.emplace(end->settings, end->root).report(end->self, end->job, {});
   });
 }
 
@@ -36,7 +43,7 @@ void report_own_end(int status, void* /*unused*/) {
 
 Departures::Departures(const Settings& settings, const Address& root) : fabric_(settings), root_(root) {}
 
-Departures::~Departures() { mailbox_.endpoint().close(kReportTimeout); }
+void Departures::flush() { mailbox_.endpoint().close(kReportTimeout); }
 
 void Departures::report(const Member& member, JobId job, const JobName& name) {
   mailbox_.send(root_, kRequestTag,

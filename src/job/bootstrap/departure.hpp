@@ -9,11 +9,12 @@ namespace sennit::bootstrap {
 class Departures {
  public:
   Departures(const Settings& settings, const Address& root);
-  /// Waits briefly for the server to take the reports. It may well be gone.
-  ~Departures();
+  ~Departures() { flush(); }
 
   /// Does not wait. `job` is 0 for a rank that never joined.
   void report(const Member& member, JobId job, const JobName& name);
+  /// Waits briefly for the server to take the reports, and makes no more. It may well be gone.
+  void flush();
 
  private:
   Fabric fabric_;

@@ -142,7 +142,7 @@ void Job::State::find_root(Pmix* pmix, const JoinOptions& options, const JoinWai
   if (!launch.root.empty()) {
     root = resolve_root(launch.root, address, wait);
     if (launch.hosts_root && options.survive) try_to_host_root();
-    if (launch.hosts_root && !options.survive) server.emplace(fabric, root, size, launch.name);
+    if (launch.hosts_root && !options.survive) server.emplace(fabric, root, size, launch.name, launch.naming);
   } else if (launch.hosts_root) {
     root = server.emplace(fabric, Address{address.ip}, size).address();
     options.manual ? options.manual->announce(root) : pmix->publish_root(root);
@@ -161,7 +161,8 @@ void Job::State::register_rank(const JoinWait& wait) {
   }
   joining.reset();
   record.write({root, {.job = address_table.job}});
-  if (launch.reports_own_end && !server) report_end_at_exit(fabric.settings(), root, self(), address_table.job);
+  if (launch.naming == Naming::by_hand && !server)
+    report_end_at_exit(fabric.settings(), root, self(), address_table.job);
 }
 
 void Job::State::adopt_address_table() {
@@ -241,7 +242,7 @@ Job Job::join(const JoinOptions& options) {
     } catch (const StartOver&) {
       state->survival.reset();
       if (now() < wait.deadline()) continue;
-      throw Error(Errc::timed_out, "cannot join the job: the one at this root has finished, and no other has begun");
+      throw Error(Errc::timed_out, "cannot join the job: the one at this root has ended, and no other has begun");
     }
     state->is_founder = (state->survival ? state->survival->epoch() : state->restarts.load()) == 0;
     if (state->peers.size() == state->size) return Job(std::move(state));

@@ -24,7 +24,7 @@ struct JobState {
   /// Opens the bootstrap server, unless this or another process has it. That may be a contact point of ours or, for a
   /// while, of the job before.
   void try_to_host_root() try {
-    if (!server) server.emplace(fabric, root, size, launch.name);
+    if (!server) server.emplace(fabric, root, size, launch.name, launch.naming);
   } catch (const Error&) {
     return;
   }

@@ -4,6 +4,8 @@
 
 #include <charconv>
 #include <cstdlib>
+#include <fstream>
+#include <sstream>
 
 #include "base/secret.hpp"
 #include "sennit/limits.hpp"
@@ -16,6 +18,7 @@ constexpr std::uint32_t kFirstSlurmPort = 20000;
 constexpr std::uint32_t kSlurmPorts = 12007;
 constexpr std::uint32_t kSlurmStepsPerJob = 101;
 constexpr const char* kTorchDefaultPort = "29500";
+constexpr const char* kTorchDefaultRunId = "none";
 
 std::uint32_t number_in(const Environment& environment, const char* name) {
   const std::string text = environment(name);
@@ -56,6 +59,13 @@ Launch from_slurm(const Environment& environment) {
   return launch;
 }
 
+/// This process's program and arguments.
+std::string own_command() {
+  std::ostringstream text;
+  text << "command " << std::ifstream("/proc/self/cmdline").rdbuf();
+  return text.str();
+}
+
 }  // namespace
 
 JobName name_job(std::string_view root, std::string_view command) {
@@ -68,15 +78,20 @@ Launch read_launch(const Environment& environment) {
   // Launchers nest, and the inner one counts: srun may start torchrun, and either may start `sennit run`.
   Launch launch;
   std::string command;
+  const bool says_restart = has(kRestartsVariable) && environment(kRestartsVariable) != "0";
   if (has(kRankVariable)) {
     launch = place_from(environment, kRankVariable, kSizeVariable);
     launch.key = environment(kKeyVariable);
     launch.record = environment(kRecordVariable);
+    launch.naming = Naming::by_command;
     command = environment(kCommandVariable);
   } else if (has("RANK") && has("WORLD_SIZE")) {
     launch = from_torch(environment);
     command = environment("TORCHELASTIC_RUN_ID");
-    launch.reports_own_end = command.empty();  // torchrun itself waits for all machines.
+    if (command.empty() || command == kTorchDefaultRunId) {
+      launch.naming = Naming::by_hand;
+      command = says_restart ? "" : own_command();
+    }
   } else {
     // mpirun starts its daemons with srun, whose variables then describe those and not us.
     if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) {
@@ -87,6 +102,7 @@ Launch read_launch(const Environment& environment) {
     launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
     if (has("PMIX_HOSTNAME")) launch.hosts.push_back(environment("PMIX_HOSTNAME"));
   }
+  launch.says_restart = says_restart;
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   const bool has_root_name = has(kRankVariable) && has(kRootNameVariable);
   launch.name = name_job(has_root_name ? environment(kRootNameVariable) : launch.root, command);

@@ -17,6 +17,7 @@ inline constexpr const char* kKeyVariable = "SENNIT_JOB_KEY";
 inline constexpr const char* kRootNameVariable = "SENNIT_JOB_ROOT_NAME";  // The root, as the user wrote it.
 inline constexpr const char* kCommandVariable = "SENNIT_JOB_COMMAND";     // A hash. It is empty under `--join`.
 inline constexpr const char* kRecordVariable = "SENNIT_JOB_RECORD";
+inline constexpr const char* kRestartsVariable = "SENNIT_JOB_RESTARTS";  // Another launcher may set it too.
 
 struct Launch {
   Rank rank = 0;
@@ -29,11 +30,11 @@ struct Launch {
   /// The names of a few of the job's machines, if the launcher tells any. They show which interface faces the job.
   std::vector<std::string> hosts;
   JobName name{};
+  Naming naming = Naming::by_launcher;
   /// Whether the root may be that of an earlier job too, whose server is then waited out.
   bool follows_other_jobs = false;
-  /// Whether nothing but the process itself can tell the bootstrap server that it has ended in order.
-  bool reports_own_end = false;
-  std::string record{};  ///< Where the rank's `RankRecord` is, if it has one.
+  bool says_restart = false;  ///< Whether whoever started this process has said that it is a restart.
+  std::string record{};       ///< Where the rank's `RankRecord` is, if it has one.
 };
 
 /// Makes a job's name from the texts of its two parts, either of which may be empty.

@@ -121,7 +121,7 @@ std::optional<Answer> decode_refusal(ConstBytes in) {
 
 std::optional<Answer> decode_notice(ConstBytes in) {
   Notice notice;
-  if (!take(in, notice.reason) || notice.reason > Notice::Reason::other_job) return std::nullopt;
+  if (!take(in, notice.reason) || notice.reason > Notice::Reason::taken) return std::nullopt;
   if (!take_members(in, notice.members) || notice.members.size() > Request::kMaxMembers) return std::nullopt;
   return notice;
 }

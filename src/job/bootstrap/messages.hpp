@@ -39,6 +39,13 @@ struct JobName {
   bool operator==(const JobName&) const = default;
 };
 
+/// What the `command` of a `JobName` comes from, and so how far it can be trusted.
+enum class Naming : std::uint8_t {
+  by_command,   ///< `sennit run`'s command. The machines of one job may have different ones.
+  by_launcher,  ///< A name that the launcher gives to all ranks of the job, and to no others.
+  by_hand,      ///< The process's own arguments, since no launcher names the job or sees its ranks end.
+};
+
 /// Where a rank's endpoints are: the application's, and beside it the library's own.
 struct RankAddress {
   Address address;
@@ -126,6 +133,8 @@ struct Notice {
     admitted,   ///< They will get the address table.
     running,    ///< A job that survives failures is running, and they can only be its replacements.
     other_job,  ///< The server belongs to another job, or to one in which their ranks have ended.
+    /// The receiver's rank is that of the one member named, and nothing shows that the receiver is its restart.
+    taken,
   };
 
   Reason reason = Reason::admitted;

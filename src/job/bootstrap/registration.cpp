@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "job/bootstrap/hosts.hpp"
+#include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/rank_tree.hpp"
 
 namespace sennit::bootstrap {
@@ -76,7 +77,7 @@ std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWa
     } else if (transfer->message == in_flight_) {
       report_ended(transfer->status);
     } else if (transfer->received(kAnswerTag)) {
-      if (auto address_table = take(*transfer)) return address_table;
+      if (auto address_table = take(*transfer, wait)) return address_table;
       mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self_.job_size));
       wait.interrupt();
     }
@@ -89,7 +90,9 @@ void Registration::still_waiting(const JoinWait& wait) const {
   const std::string_view what = !heard_                      ? "an answer from"
                                 : heard_ == Reason::admitted ? "the other ranks to report to"
                                 : heard_ == Reason::running  ? "a rank of the running job, which is known to"
-                                                             : "another job to end, which has";
+                                : heard_ == Reason::taken
+                                    ? "another job to end, or to call `refresh` if this is its restart; it has"
+                                    : "another job to end, which has";
   const bool speaks = relay_ || (heard_ != Reason::admitted && target_ == job_.root);
   wait.still_waiting(fmt::format("{} the bootstrap server at {} (this is rank {} of {})", what, job_.root.to_string(),
                                  self_.rank, self_.job_size),
@@ -143,21 +146,33 @@ void Registration::report_ended(Status status) {
                             "about encryption: give every machine the same SENNIT_KEY or key file",
                             root));
   }
-  const bool stays_away = heard_ == Reason::admitted && now() - heard_at_ >= job_.fabric.settings().peer_timeout;
-  if ((stays_away && !options_.outwaits_server) || options_.rejoins != nullptr) {
+  const bool has_answered = status == Errc::session_reset || status == Errc::peer_restarted;
+  const bool stays_away =
+      !has_answered && heard_ == Reason::admitted && now() - heard_at_ >= job_.fabric.settings().peer_timeout;
+  if (stays_away && options_.replaces_server) return replace_server();
+  if (stays_away || options_.rejoins != nullptr) {
     throw Error(status.code(), fmt::format("cannot join the job: the bootstrap server at {} has gone: {}", root,
                                            explain(status.code())));
   }
 }
 
-std::optional<AddressTable> Registration::take(const TransferResult& transfer) {
+// A running job finds its replacements through the new server. A job that has yet to start fails, unless rank 0
+// returns.
+void Registration::replace_server() {
+  job_.try_to_host_root();
+  if (!job_.server) return;  // Another rank has done so, or the server is only paused.
+  mailbox_.send(job_.root, kRequestTag,
+                encode(Request{.kind = Kind::ended, .members = {{0, self_.job_size, {}}}, .name = request_.name}));
+}
+
+std::optional<AddressTable> Registration::take(const TransferResult& transfer, const JoinWait& wait) {
   if (!transfer.status.ok() && transfer.status != Errc::truncated) return std::nullopt;
   std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer || std::holds_alternative<Rejoined>(*answer)) throw_nonsense();
   if (const auto* refusal = std::get_if<Refusal>(&*answer))
     throw Error(refusal->code, "cannot join the job: " + refusal->text);
   if (const auto* notice = std::get_if<Notice>(&*answer)) {
-    take(*notice);
+    take(*notice, wait);
     return std::nullopt;
   }
   auto& table = std::get<AddressTable>(*answer);
@@ -172,7 +187,13 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer) {
   return std::move(table);
 }
 
-void Registration::take(const Notice& notice) {
+void Registration::take(const Notice& notice, const JoinWait& wait) {
+  if (notice.reason == Reason::taken) {
+    if (notice.members.size() != 1) throw_nonsense();
+    if (std::exchange(heard_, notice.reason) != notice.reason)
+      refuse_if_held(job_.domain, self_, notice.members[0].rank_address, wait);
+    return;
+  }
   for (const Member& member : notice.members) {
     if (relay_ && member != self_) relay_->tell(member, notice.reason);
   }
@@ -200,11 +221,19 @@ void Registration::throw_unserved() const {
   const std::string root = job_.root.to_string();
   if (heard_ == Reason::running)
     throw Error(Errc::timed_out, "cannot join the job: waited in vain for a running rank to answer");
+  if (heard_ == Reason::taken) {
+    throw Error(Errc::timed_out, fmt::format("cannot join the job: the one at {} has had a rank {} already, and may be "
+                                             "another. If this process restarts that rank, set {}=1",
+                                             root, self_.rank, kRestartsVariable));
+  }
   if (heard_ == Reason::other_job) {
     throw Error(job_.launch.follows_other_jobs ? Errc::timed_out : Errc::written_off,
                 fmt::format("cannot join the job: the one at {} has finished, or is another: it has another size or "
-                            "command, or its rank {} has ended in order",
-                            root, self_.rank));
+                            "command, or its rank {} has ended in order{}",
+                            root, self_.rank,
+                            job_.launch.naming == Naming::by_hand
+                                ? ". A replacement with other arguments needs SENNIT_JOB_RESTARTS=1"
+                                : ""));
   }
   throw Error(
       Errc::timed_out,

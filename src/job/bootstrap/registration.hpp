@@ -20,8 +20,8 @@ class Registration {
   struct Options {
     /// For a restarted rank's second request: the table that showed its predecessor, whose place it now takes.
     const AddressTable* rejoins = nullptr;
-    /// Whether to go on waiting when a server that had admitted this rank has stayed away for the peer timeout.
-    bool outwaits_server = false;
+    /// Whether to open a server in place of one that had admitted this rank, and has stayed away for the peer timeout.
+    bool replaces_server = false;
     /// Called on each notice that a surviving job is running. Without it, that is an error.
     std::function<void()> on_running{};
   };
@@ -41,8 +41,9 @@ class Registration {
   void repeat();
   void report();
   void report_ended(Status status);
-  std::optional<AddressTable> take(const TransferResult& answer);
-  void take(const Notice& notice);
+  void replace_server();
+  std::optional<AddressTable> take(const TransferResult& answer, const JoinWait& wait);
+  void take(const Notice& notice, const JoinWait& wait);
   void pass_on(const AddressTable& address_table, const std::shared_ptr<Message>& encoded);
   [[noreturn]] void throw_unserved() const;
 

@@ -31,6 +31,7 @@ std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) 
     case Kind::inquire:
       return answer_inquiry(request);
     case Kind::refresh:
+      refreshed_ |= started() && request.job == job_;
       return {{request.reply_to, answer_refresh(request)}};
     default:
       return take_arrivals(request, now);
@@ -47,6 +48,13 @@ void Registry::belong_to(JobId job) {
 bool Registry::is_for_our_job(const Request& request, const JobName& name) const {
   const auto fits = [this](const Member& member) { return member.fits(size()); };
   return std::ranges::all_of(request.members, fits) && (request.job != 0 ? request.job == job_ : name_.matches(name));
+}
+
+// With no launcher to see how a rank has ended, its next process may be a restart or the next job of a script. So
+// somebody must say which: the newcomer, which then gives no command, or a member, by asking who has restarted.
+bool Registry::may_be_next_job(const Request& request) const {
+  return naming_ == Naming::by_hand && request.job == 0 && request.name.command != 0 &&
+         !(refreshed_ && name_.matches(request.name.at_any_root()));
 }
 
 std::vector<Registry::Reply> Registry::take_announcement(const Request& request) {
@@ -74,9 +82,22 @@ void Registry::take_ended(const Request& request, Time now) {
 }
 
 std::vector<Registry::Reply> Registry::answer_inquiry(const Request& request) const {
-  if (!announced_ || !is_for_our_job(request, request.name)) return {};
+  if (!is_for_our_job(request, request.name)) return {};
+  if (!announced_ && started() && survives()) return {{request.reply_to, some_founders()}};
+  if (!announced_) return {};
   if (finished()) return {{request.reply_to, Refusal{Errc::written_off, "it has finished"}}};
   return {{request.reply_to, *announced_}};
+}
+
+// They may all have died before one could announce the job.
+Rejoined Registry::some_founders() const {
+  Rejoined referral{.job = job_, .name = name_};
+  const std::size_t count = std::min(size(), Request::kMaxMembers);
+  for (std::size_t i = 0; i < count; ++i) {
+    const auto rank = static_cast<Rank>(i * size() / count);
+    referral.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
+  }
+  return referral;
 }
 
 Answer Registry::answer_refresh(const Request& request) const {
@@ -115,8 +136,10 @@ bool Registry::awaits_ended_rank(Time now) const {
 
 std::optional<Reason> Registry::admit(const Request& request, const Member& member, Time now,
                                       std::vector<Reply>& replies) {
-  // The ranks of a job may run different commands. But one that has been in a job begins anew only under the same.
-  if (request.job != 0 && !own_name_.matches(request.name)) return Reason::other_job;
+  // The ranks of a job may run different commands. But one that has been in a job, or has ended, begins anew only under
+  // the same.
+  if ((request.job != 0 || ended_.contains(member.rank)) && !own_name_.matches(request.name)) return Reason::other_job;
+  if (naming_ == Naming::by_launcher && !own_name_.matches(request.name.at_any_root())) return Reason::other_job;
   const auto refuse = [&](const RankAddress& whom, Refusal refusal) {
     replies.push_back({whom.joining(), std::move(refusal)});
     return std::nullopt;
@@ -163,9 +186,13 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
     replies.push_back({to, table(request.kind != Kind::give_up && epoch_ == 0)});
     return std::nullopt;
   }
+  if (!survives() && member.fits(size()) && !ended_.contains(member.rank) && may_be_next_job(request)) {
+    replies.push_back({to, Notice{Reason::taken, {{member.rank, member.job_size, rank_addresses_[member.rank]}}}});
+    return std::nullopt;
+  }
   if (!is_for_our_job(request, request.name.at_any_root()) || finished()) return Reason::other_job;
   // A replacement gets the view from some member, so that this one machine need not send every one of them a table.
-  if (!started() || rank_addresses_[0].monitor_port != 0) return Reason::running;
+  if (survives()) return Reason::running;
   if (ended_.contains(member.rank)) return Reason::other_job;
   if (request.kind == Kind::rejoin) {
     std::uint32_t& rejoined_in = rejoined_in_[member.rank];

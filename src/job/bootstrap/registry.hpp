@@ -19,15 +19,19 @@ class Registry {
   };
 
   /// How long a rank that has ended without arriving has to come from another launcher, before the others are told.
-  static constexpr Duration kTimeToRelaunch = std::chrono::seconds(5);
+  /// The launcher that saw it fail stays for 6 s of that, so a retry has 5 s.
+  static constexpr Duration kTimeToRelaunch = std::chrono::seconds(11);
 
-  explicit Registry(std::uint32_t job_size, const JobName& name = {}) : own_name_(name), rank_addresses_(job_size) {}
+  /// It takes announcements only of a job that matches `name`.
+  explicit Registry(std::uint32_t job_size, const JobName& name = {}, Naming naming = Naming::by_command)
+      : own_name_(name), naming_(naming), rank_addresses_(job_size) {}
 
   std::vector<Reply> handle(const Request& request, Time now = {});
   /// Forgets what any other job has announced, and ignores those from now on.
   void belong_to(JobId job);
   /// Unless the job has started, tells those who are waiting which ranks never came, and forgets them.
   std::vector<Reply> abandon();
+  bool started() const { return arrived_ == size(); }
   /// Whether some ranks have arrived and others have not.
   bool waiting() const { return arrived_ != 0 && !started(); }
   /// The ranks that have not arrived, as text such as "ranks 1, 3-5".
@@ -35,18 +39,21 @@ class Registry {
 
  private:
   std::size_t size() const { return rank_addresses_.size(); }
-  bool started() const { return arrived_ == size(); }
   bool finished() const { return announced_ && announced_->members.empty(); }
   /// Whether ranks that arrive are collected for a new job.
   bool open() const { return !started() && (job_ == 0 || finished()); }
+  /// Whether the server's job survives failures. Only such a job is known to a server that has not started it.
+  bool survives() const { return !started() || rank_addresses_[0].monitor_port != 0; }
   bool registered(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
   bool is_for_our_job(const Request& request, const JobName& name) const;
+  bool may_be_next_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
   AddressTable table(bool pass_on) const { return {epoch_, pass_on, rank_addresses_, job_, name_, replaced_}; }
 
   std::vector<Reply> take_announcement(const Request& request);
   void take_ended(const Request& request, Time now);
   std::vector<Reply> answer_inquiry(const Request& request) const;
+  Rejoined some_founders() const;
   Answer answer_refresh(const Request& request) const;
   std::vector<Reply> take_arrivals(const Request& request, Time now);
   // These two return why the member must wait, or nothing if they have added its answer to `replies`.
@@ -58,6 +65,8 @@ class Registry {
   void forget_arrivals();
 
   const JobName own_name_;  ///< The name that the server's own launcher gave.
+  const Naming naming_;
+  bool refreshed_ = false;  ///< Whether a member of the job has ever asked who has rejoined.
   JobId job_ = 0;
   JobName name_;  ///< What the names of the job's ranks have in common.
   std::vector<RankAddress> rank_addresses_;

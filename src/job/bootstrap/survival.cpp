@@ -110,9 +110,10 @@ void Survival::find_job(const JoinWait& wait) {
 }
 
 void Survival::register_rank(const JoinWait& wait) {
-  // On the root's machine we may be a replacement that the job has yet to call, so we outwait a server that has gone.
+  // On the root's machine we may be a replacement that the job has yet to call, so the port must stay open.
   Registration arrival(job_, {job_.rank, job_.size, monitor_.rank_address()},
-                       {.outwaits_server = is_this_machine(job_.root), .on_running = [this] {
+                       {.replaces_server = is_this_machine(job_.root), .on_running = [this] {
+                          give_up_dead_job();
                           monitor_.inquire_at_root();
                           const auto has_view = [](const Membership& membership) {
                             return membership.view() != nullptr;
@@ -147,6 +148,7 @@ void Survival::await_admission(const JoinWait& wait) {
       throw Error(Errc::written_off,
                   fmt::format("cannot join the job: it has finished, or has gone on without rank {}", job_.rank));
     }
+    give_up_dead_job();
     if (epoch != ready_in) {
       prepare(*epoch + 1);
       discard_completions();
@@ -160,6 +162,15 @@ void Survival::await_admission(const JoinWait& wait) {
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }
+}
+
+// If others were left, they would agree on a new view and refer us to that.
+void Survival::give_up_dead_job() {
+  if (!monitor_.wait_until(&Membership::introducers_have_exited, now())) return found_dead_.reset();
+  if (!found_dead_) found_dead_ = now();
+  if (now() - *found_dead_ < job_.fabric.settings().peer_timeout) return;
+  if (job_.launch.follows_other_jobs && !is_restart_ && !job_.launch.says_restart) throw StartOver();
+  throw Error(Errc::written_off, "cannot join the job: its members have all exited, so it must be started anew");
 }
 
 void Survival::prepare(std::uint32_t epoch) {

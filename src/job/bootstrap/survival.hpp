@@ -42,6 +42,8 @@ class Survival {
   void find_job(const JoinWait& wait);
   void register_rank(const JoinWait& wait);
   void await_admission(const JoinWait& wait);
+  /// Throws if all the members that this candidate was referred to have exited, and no others have turned up since.
+  void give_up_dead_job();
   /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
   void prepare(std::uint32_t epoch);
   /// The status with which operations fail when the epoch ends: `revoked`, with the rank that the monitor knows to have
@@ -72,6 +74,7 @@ class Survival {
   /// The view of the epoch that the application is in. Null until it has joined.
   std::shared_ptr<const membership::View> view_;
   const bool is_restart_ = job_.record.read().has_value();  ///< Whether the rank's last process has left a record.
+  std::optional<Time> found_dead_;  ///< Since when all the members that this candidate was referred to have been gone.
   /// Whether this process has found the job. Until it has, `join` uses the job's endpoints.
   std::atomic<bool> joined_ = false;
   EpochEndpoints endpoints_{job_};

@@ -50,6 +50,14 @@ void Membership::introduce_to(std::vector<Member> members, std::uint64_t job) {
       std::ranges::find_if(members, [this](const Member& member) { return member.shares_machine(self_); });
   if (local != members.end()) std::iter_swap(members.begin(), local);
   if (standing_ == Standing::candidate) introducers_ = std::move(members);
+  std::erase_if(exited_introducers_,
+                [this](const Member& member) { return std::ranges::count(introducers_, member) == 0; });
+}
+
+bool Membership::introducers_have_exited() const {
+  const auto has_exited = [this](const Member& member) { return exited_introducers_.contains(member); };
+  return standing_ == Standing::candidate && !sponsor_ && !introducers_.empty() &&
+         std::ranges::all_of(introducers_, has_exited);
 }
 
 void Membership::revoke(Slot failed) {
@@ -257,6 +265,7 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
   // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
   if (reason == Errc::session_reset && in_view) revoke();
   if (!means_exit(reason) && !means_silence(reason)) return;
+  if (means_exit(reason) && std::ranges::count(introducers_, contact) != 0) exited_introducers_.insert(contact);
   sponsored_.erase(contact);
   std::erase_if(view_holders_, [&](const auto& entry) { return entry.second == contact; });
   if (sponsor_ == contact) sponsor_.reset();

@@ -85,6 +85,8 @@ class Membership {
   /// Whether the view's epoch is over, or is about to be.
   bool revoked() const { return news_.revoked; }
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }
+  /// Whether this is a candidate without a sponsor, and all those that it was last introduced to have exited.
+  bool introducers_have_exited() const;
   /// A member whose failure has ended the epoch, or `kNoSlot`. It serves error messages, and decides nothing.
   Slot failed_slot() const;
   const News& news() const { return news_; }
@@ -163,7 +165,8 @@ class Membership {
   std::map<decltype(Address::ip), Member> view_holders_;
   std::optional<Member> sponsor_;    ///< While this process is a candidate, the member that it reports to.
   std::vector<Member> introducers_;  ///< The members that this candidate asks, in turn, to be its sponsor.
-  std::uint64_t sought_job_ = 0;     ///< The job that they were members of, or 0 if that is not known.
+  std::set<Member> exited_introducers_;
+  std::uint64_t sought_job_ = 0;  ///< The job that the introducers were members of, or 0 if that is not known.
   std::size_t attempts_ = 0;
   /// The latest reports that came before this process had a view, kept until it has: by slot and `is_member`.
   std::map<std::pair<Slot, bool>, Report> early_;

@@ -92,5 +92,81 @@ TEST(Joining, GoesOnAtABootstrapServerThatHasRestarted) {
                 3);
 }
 
+TEST(Joining, FailsOnTheRootsMachineTooWhenRank0OfASurvivingJobDiesAndStaysAway) {
+  const ShellResult result = job_script(R"(
+    export WORLD_SIZE=4 MASTER_ADDR=$host SENNIT_PEER_TIMEOUT=3s SURVIVE=1
+    RANK=0 joining_rank 2>$dir/server & server=$!
+    for rank in 1 2; do RANK=$rank timeout 60 joining_rank & started; done
+    until grep -qs 'so far for rank 3$' $dir/server; do sleep 0.1; done
+    kill -KILL $server; wait_all)");
+  EXPECT_EQ(occurrences(result, "error: "), 2) << result;
+}
+
+TEST(Joining, OutlastsAPauseOfTheWaitingRankItself) {
+  expect_all_ok(job_script(R"(
+    export WORLD_SIZE=3 MASTER_ADDR=$host
+    RANK=0 joining_rank 2>$dir/server & server=$!; started
+    RANK=1 joining_rank & waiter=$!; started
+    until grep -qs 'so far for rank 2$' $dir/server; do sleep 0.1; done
+    kill -STOP $server; sleep 2.2  # A request is then on its way.
+    kill -STOP $waiter; kill -CONT $server; sleep 13; kill -CONT $waiter; sleep 3
+    RANK=2 timeout 30 joining_rank || kill $server $waiter
+    wait_all)"),
+                3);
+}
+
+TEST(Joining, TakesARankWhoseLauncherIsRunAgainAsSoonAsItHasFailed) {
+  expect_all_ok(job_script(R"(
+    launch() { timeout 60 sennit run -n 2 --nodes 2 --node-rank $1 --root $host:7000 -- sh -c '$RUN'; }
+    export SENNIT_INTERFACE=$host
+    RUN=joining_rank launch 0 & started
+    sleep 0.7; RUN=false launch 1 || RUN=joining_rank launch 1 & started
+    wait_all)"),
+                2);
+}
+
+TEST(DeathOfEveryRank, EndsTheJoiningOfTheirRestarts) {
+  for (const char* providers : {"udp", "shm,udp"}) {
+    const ShellResult result = job_script(fmt::format(R"(
+      export SENNIT_PEER_TIMEOUT=3s
+      timeout 50 sennit run -n 3 --restart 1 --providers {} -- sh -c '
+        [ $SENNIT_JOB_RESTARTS = 0 ] && export DIE_AFTER_US=2000000 || sleep 2; SURVIVE=1 exec joining_rank')",
+                                                      providers));
+    EXPECT_NE(result.status, 124) << result;
+  }
+}
+
+/// Ranks 0 and 1 are in a job, and a second rank 1 waits for the first to fail. Then both members die.
+constexpr const char* kJobDiesUnderANewcomer = R"(
+    export WORLD_SIZE=2 MASTER_ADDR=$host SENNIT_PEER_TIMEOUT=3s SURVIVE=1
+    for rank in 0 1; do RANK=$rank DIE_AFTER_US=500000000 joining_rank 2>$dir/$rank & members+=($!); done
+    until grep -qs joined $dir/0 && grep -qs joined $dir/1; do sleep 0.1; done
+    RANK=1 SENNIT_JOB_RESTARTS=$restarts timeout 100 joining_rank 2>$dir/said & newcomer=$!
+    until grep -qs 'to take this process\|error' $dir/said; do sleep 0.1; done
+    kill -KILL ${members[@]}
+)";
+
+TEST(DeathOfEveryRank, EndsTheWaitOfAReplacement) {
+  const ShellResult result =
+      job_script(std::string("restarts=1") + kJobDiesUnderANewcomer + "wait $newcomer; cat $dir/said");
+  EXPECT_THAT(result.output, testing::HasSubstr("error: cannot join the job: its members have all exited"));
+}
+
+TEST(DeathOfEveryRank, LetsARetryOfTheWholeJobBegin) {
+  expect_all_ok(job_script(std::string("restarts=0") + kJobDiesUnderANewcomer +
+                           "RANK=0 timeout 60 joining_rank && wait $newcomer"),
+                2);
+}
+
+TEST(Joining, FailsForARankThatComesJustAfterTheOnlyRankOfTheFirstMachineHasFailed) {
+  const ShellResult result = job_script(R"(
+    launch() { timeout 30 sennit run -n 2 --nodes 2 --node-rank $1 --root $host:7000 -- sh -c "$2"; }
+    export SENNIT_INTERFACE=$host dir
+    launch 1 'touch $dir/up; until grep -qs exited $dir/log; do sleep 0.05; done; sleep 0.2; joining_rank' &
+    until [ -e $dir/up ]; do sleep 0.05; done
+    launch 0 false 2>$dir/log; wait)");
+  EXPECT_THAT(result.output, testing::HasSubstr("rank 0 never arrived"));
+}
+
 }  // namespace
 }  // namespace sennit::test

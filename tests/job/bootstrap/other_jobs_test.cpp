@@ -79,5 +79,49 @@ TEST(Restart, NeedsNeitherTheRootNorTheContactPointOfItsMachine) {
   EXPECT_EQ(occurrences(result, " of 5\n"), 5) << result;
 }
 
+// Rank 1 of the first job fails before it joins, while rank 0 is slow to start.
+TEST(OtherJobs, ARankOfTheNextJobDoesNotStandInForOneThatNeverArrived) {
+  const ShellResult result = job_script(R"(
+    export SENNIT_INTERFACE=$host dir
+    launch() { timeout 50 sennit run -n 2 --nodes 2 --node-rank $1 --root $host:7000 -- sh -c "$2"; }
+    first='[ $SENNIT_JOB_RANK = 0 ] || exit 1; touch $dir/up; until [ -e $dir/go ]; do sleep 0.1; done; joining_rank >&2'
+    (launch 0 "$first" 2>$dir/first; launch 0 joining_rank) & started
+    until [ -e $dir/up ]; do sleep 0.1; done
+    (launch 1 "$first"; launch 1 joining_rank 2>$dir/second) & started
+    for _ in {1..300}; do grep -qs 'waited\|error' $dir/second && break; sleep 0.1; done
+    touch $dir/go; wait_all; status=$?; cat $dir/first; exit $status)");
+  expect_all_ok(result, 2);
+  EXPECT_THAT(result.output, HasSubstr("never arrived"));
+}
+
+TEST(Restart, UnderHandSetVariablesMustSayThatItIsOneIfItsCommandIsAnother) {
+  const ShellResult result = job_script(R"(
+    export WORLD_SIZE=2 MASTER_ADDR=$host
+    RANK=0 timeout 100 job_rank restart & started
+    export RANK=1
+    job_rank restart
+    JOIN_SECONDS=5 job_rank ring
+    SENNIT_JOB_RESTARTS=1 job_rank ring && wait_all)");
+  EXPECT_THAT(result.output, HasSubstr("set SENNIT_JOB_RESTARTS=1"));
+  expect_all_ok(result, 2);
+}
+
+TEST(Restart, UnderHandSetVariablesNeedsOnlyItsOldCommandIfTheOthersCallRefresh) {
+  expect_all_ok(job_script(R"(
+    export WORLD_SIZE=2 MASTER_ADDR=$host
+    RANK=0 timeout 100 job_rank threads & started
+    until RANK=1 JOIN_SECONDS=30 job_rank threads; do (($? == 137)) || exit 1; done
+    wait_all)"),
+                2);
+}
+
+TEST(OtherJobs, RanksThatTheirLaunchersHaveNamedDifferentlyStartNoJobTogether) {
+  const ShellResult result = job_script(R"(
+    export WORLD_SIZE=2 MASTER_ADDR=$host JOIN_SECONDS=3
+    RANK=0 TORCHELASTIC_RUN_ID=first job_rank ring &
+    RANK=1 TORCHELASTIC_RUN_ID=second job_rank ring; wait)");
+  EXPECT_EQ(occurrences(result, "error: cannot join"), 2) << result;
+}
+
 }  // namespace
 }  // namespace sennit::test

@@ -185,6 +185,32 @@ TEST_F(RegistryTest, RefersToOneJobOnlyAndOnlyThoseWhoAskForIt) {
   EXPECT_EQ(referred_to(kName, job + 2), std::nullopt);
 }
 
+TEST_F(RegistryTest, RefersToTheFoundersOfASurvivingJobThatHasNotAnnouncedItself) {
+  for (RankAddress& each : rank_addresses) each.monitor_port = 5;
+  start();
+  EXPECT_EQ(referred_to(kName), job);
+}
+
+TEST_F(RegistryTest, TakesNoOtherCommandForARankThatHasEndedWithoutArriving) {
+  registry.handle({ended, 0, {member(1)}, 0, kName}, time);
+  EXPECT_EQ(notice_for(member(1), kOtherCommand), Reason::other_job);
+  EXPECT_EQ(notice_for(member(2), kOtherCommand), Reason::admitted);
+  EXPECT_EQ(notice_for(member(1)), Reason::admitted);
+}
+
+TEST_F(RegistryTest, WithoutALauncherSomebodyMustSayThatANewcomerIsARestart) {
+  Registry by_hand(kSize, kName, Naming::by_hand);
+  for (Rank rank = 0; rank < kSize; ++rank) by_hand.handle({arrive, 0, {member(rank)}, 0, kName});
+  const auto is_taken_for_restart = [&](const JobName& name) {
+    return std::holds_alternative<AddressTable>(by_hand.handle({arrive, 0, {successor(1)}, 0, name}).at(0).answer);
+  };
+  EXPECT_FALSE(is_taken_for_restart(kName));
+  EXPECT_TRUE(is_taken_for_restart({.root = kName.root}));
+  by_hand.handle({refresh, 0, {}, job});
+  EXPECT_TRUE(is_taken_for_restart(kName));
+  EXPECT_FALSE(is_taken_for_restart(kOtherCommand));
+}
+
 TEST_F(RegistryTest, IgnoresAnAnnouncementWithRanksThatTheJobHasNot) {
   registry.handle({announce, 1, {{kSize, kSize, rank_addresses[0]}}, job, kName});
   EXPECT_EQ(referred_to(kName), std::nullopt);

@@ -1,0 +1,13 @@
+# What happened
+
+When every member of a surviving job had died, processes that had come to replace them waited for `join`'s timeout: all restarts under a launcher that lived on, or one replacement whose last member died.
+A rank of a retry of the whole job, which had met the old members while they were dying, never turned to the new server, so the new job never started.
+
+**Cause.** A candidate asked its introducers for ever.
+
+**Fix.** If all of them have provably exited, and it is referred to no others for a peer timeout, it gives the job up. A restart fails with `written_off`, and a first start begins anew.
+A server refers to the founders of a job that has died before it could announce itself. Silence is no proof, so a replacement still outwaits a partition.
+
+**Tests.** `DeathOfEveryRank.*`, `RegistryTest.RefersToTheFounders*`.
+
+**Cost.** A referral names only some of the members of a large job. A replacement fails if all of those have exited while it is cut off from the rest.
