@@ -63,9 +63,11 @@ struct Bindings {
 };
 
 struct CloseReport {
-  std::uint64_t undelivered_injects = 0;  ///< How many injects since the last `flush` were not known to be delivered.
-  std::uint64_t canceled = 0;             ///< How many other operations were still pending. Each got its completion.
-  std::uint64_t unconfirmed_peers = 0;    ///< How many peers may lack our last acknowledgements.
+  /// How many injects were not known to be delivered, of those since the last `flush` and of the calling thread's since
+  /// its own last one.
+  std::uint64_t undelivered_injects = 0;
+  std::uint64_t canceled = 0;           ///< How many other operations were still pending. Each got its completion.
+  std::uint64_t unconfirmed_peers = 0;  ///< How many peers may lack our last acknowledgements.
 
   bool clean() const { return undelivered_injects == 0 && canceled == 0 && unconfirmed_peers == 0; }
 };

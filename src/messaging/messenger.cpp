@@ -175,6 +175,10 @@ bool Messenger::flushed(const FlushMark& mark) const { return parts_->requests.i
 
 Status Messenger::flush_result(const FlushMark& mark) { return parts_->requests.injects().report(mark); }
 
+std::uint64_t Messenger::losses_reported_to_others(ThreadNumber thread) const {
+  return parts_->requests.injects().reported_to_others(thread);
+}
+
 void Messenger::begin_close() {
   if (!parts_->completions.begin_close()) return;
   parts_->requests.await_all();

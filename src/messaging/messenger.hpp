@@ -93,6 +93,8 @@ class Messenger final : public TransportClient {
   /// The error of an inject that had not been reported when the mark was taken, or ok. So all flushes that wait
   /// together learn of it. Of later ones, only the first by the thread that posted it does.
   Status flush_result(const FlushMark& mark);
+  /// How many of the thread's lost injects only other threads have been told of. `abandon` does not count those.
+  std::uint64_t losses_reported_to_others(ThreadNumber thread) const;
 
   // Closing: `begin_close`; progress until `settled`; `Transport::begin_close`; progress until no peer lingers; destroy
   // the transport; `abandon`. Either wait may be cut short.

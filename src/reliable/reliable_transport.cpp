@@ -122,6 +122,7 @@ class ReliableTransport final : public Transport {
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const override {
     return exit_proofs_.last_words_of(peer, now);
   }
+  bool seems_vacant(PeerIndex peer, Time now) const override { return exit_proofs_.seems_vacant(peer, now); }
 
   Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
   PathState path_to(PeerIndex peer, Time now) const override {

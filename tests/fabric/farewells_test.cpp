@@ -31,6 +31,19 @@ TEST(Farewells, ACloseThatTimesOutStillTellsThePeerThatItClosed) {
   EXPECT_EQ(staying.next().status, Errc::peer_closed);
 }
 
+TEST(Farewells, APeerThatClosedIsStillClosedThoughItHasNoWitness) {
+  Settings settings = private_settings("udp");
+  settings.peer_timeout = 1s;
+  Node staying(settings), leaving(settings, {.address = Address::parse("127.0.0.3:0")});
+  const Peer peer = staying.peers.insert(leaving.endpoint.address());
+  leaving.endpoint.receive(kAnyPeer, 1, {}).check();
+  staying.finish(staying.endpoint.send(peer, 1, {}));
+  leaving.endpoint.close();
+  EXPECT_EQ(staying.endpoint.next_event(kPatience).value().kind, PeerEvent::Kind::closed);
+  EXPECT_EQ(staying.outcome(staying.endpoint.send(peer, 1, {})), Errc::peer_closed);
+  EXPECT_EQ(staying.outcome(staying.endpoint.receive(peer, 1, {})), Errc::peer_closed);
+}
+
 class PutBackUnderANumber : public testing::Test {
  protected:
   Completion message_from(Node& sender) {

@@ -36,6 +36,27 @@ TEST(Threads, ABusyThreadDoesNotWakeASleepingOneWhichStillGetsItsEvent) {
   peer.endpoint.close();
 }
 
+TEST(Threads, CloseCountsTheCallersLostInjectsWhoeverHasFlushed) {
+  const Settings settings = private_settings("shm");
+  for (const bool poster_closes : {true, false}) {
+    Node node(settings), peer(settings);
+    const Peer to = node.peers.insert(peer.endpoint.address());
+    const auto lose_injects = [&] {
+      for (int i = 0; i < 2; ++i) node.endpoint.inject(to, 1, {}).check();
+      node.endpoint.give_up(to);
+    };
+    const auto flush = [&] { EXPECT_EQ(node.endpoint.flush(kPatience), Errc::peer_unreachable); };
+    if (poster_closes) {
+      lose_injects();
+      std::thread(flush).join();
+    } else {
+      std::thread(lose_injects).join();
+      flush();
+    }
+    EXPECT_EQ(node.endpoint.close().undelivered_injects, poster_closes ? 2U : 0U);
+  }
+}
+
 TEST(Threads, ACallerThatNearlyAlwaysHoldsTheLockAndMakesNoProgressStillServesItsPeers) {
   const Settings settings = private_settings("udp");
   Node busy(settings), caller(settings);

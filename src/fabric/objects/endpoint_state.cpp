@@ -200,7 +200,11 @@ bool EndpointState::hand_over(Sends which, Duration timeout) {
 CloseReport EndpointState::close(Duration linger) {
   if (inherited()) return {};
   const auto locked = lock();
-  if (stack_) return stack_->close(linger);
+  if (stack_) {
+    CloseReport report = stack_->close(linger);
+    report.undelivered_injects += stack_->messenger().losses_reported_to_others(this_thread_number());
+    return report;
+  }
   closed_unused_ = true;
   port_.release();
   return {};

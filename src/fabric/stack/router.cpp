@@ -1,5 +1,7 @@
 #include "fabric/stack/router.hpp"
 
+#include "base/clock.hpp"
+
 namespace sennit::fabric {
 namespace {
 
@@ -124,10 +126,15 @@ void Router::ended(PeerIndex peer, Route route, Errc reason) {
   report_end(peer, vanished ? Errc::peer_exited : reason);
 }
 
+bool Router::found_vacant(PeerIndex peer, Errc reason) const {
+  return reason == Errc::peer_exited || (reason == Errc::peer_unreachable && polled_datagrams_ != nullptr &&
+                                         polled_datagrams_->noted().seems_vacant(peer, now()));
+}
+
 void Router::report_end(PeerIndex peer, Errc reason) {
-  // An address that is found vacant after an orderly close shows nothing new.
+  // An address that is found vacant after an orderly close shows nothing new. Mere silence may be a successor's.
   if (reason == Errc::peer_closed) closed_in_order_[peer] = true;
-  if (const bool* closed = closed_in_order_.find(peer); reason == Errc::peer_exited && closed != nullptr && *closed)
+  if (const bool* closed = closed_in_order_.find(peer); closed != nullptr && *closed && found_vacant(peer, reason))
     reason = Errc::peer_closed;
   observer_.noticed(TraceEvent::session_ended, peer, std::uint64_t(reason));
   client_.session_ended(peer, reason);

@@ -154,6 +154,8 @@ class Router final : public TransportNotes {
   bool is_local(PeerIndex peer) const;
   void opened(PeerIndex peer, Route route, bool new_incarnation);
   void ended(PeerIndex peer, Route route, Errc reason);
+  /// Whether an attempt that ended for this reason has found nothing at the peer's address.
+  bool found_vacant(PeerIndex peer, Errc reason) const;
   void report_end(PeerIndex peer, Errc reason);
   void dismiss(PeerIndex peer, Route route);
   void repeat_notes(PeerIndex peer);

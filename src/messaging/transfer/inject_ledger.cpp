@@ -9,7 +9,8 @@ namespace sennit::messaging {
 
 void InjectLedger::note_failure(ThreadNumber poster, Status status) {
   if (failures_++ == reported_) first_failure_ = status;
-  if (!try_allocating([&] { untold_.try_emplace(poster, status); })) failure_for_all_ = status;
+  if (!try_allocating([&] { ++untold_.try_emplace(poster, Untold{status}).first->second.failures; }))
+    failure_for_all_ = status;
 }
 
 void InjectLedger::ended(std::uint32_t epoch, ThreadNumber poster, Status status) {
@@ -32,9 +33,16 @@ FlushMark InjectLedger::mark(ThreadNumber thread) {
 }
 
 Status InjectLedger::report(const FlushMark& mark) {
-  reported_ = failures_;
-  if (const auto own = untold_.extract(mark.thread)) return own.mapped();
+  if (std::exchange(reported_, failures_) != failures_) {
+    for (auto& [thread, untold] : untold_) untold.reported = untold.failures;
+  }
+  if (const auto own = untold_.extract(mark.thread)) return own.mapped().first;
   return failures_ != mark.reported ? first_failure_ : failure_for_all_;
+}
+
+std::uint64_t InjectLedger::reported_to_others(ThreadNumber thread) const {
+  const auto own = untold_.find(thread);
+  return own != untold_.end() ? own->second.reported : 0;
 }
 
 }  // namespace sennit::messaging

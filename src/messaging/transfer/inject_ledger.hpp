@@ -39,11 +39,20 @@ class InjectLedger {
   /// flush had reported when the mark was taken; or ok. All count as reported afterwards.
   Status report(const FlushMark& mark);
   std::uint64_t unreported() const { return failures_ - reported_; }
+  /// How many of the thread's own failed injects have so far been reported to other threads only.
+  std::uint64_t reported_to_others(ThreadNumber thread) const;
 
  private:
   struct Epoch {
     std::uint64_t number = 0;
     std::uint64_t pending = 0;
+  };
+
+  /// A thread's failed injects since its own last flush.
+  struct Untold {
+    Status first;
+    std::uint64_t failures = 0;
+    std::uint64_t reported = 0;  ///< How many of them a flush of another thread has covered.
   };
 
   [[gnu::cold]] void note_failure(ThreadNumber poster, Status status);
@@ -54,7 +63,7 @@ class InjectLedger {
   Status first_failure_;
   std::uint64_t failures_ = 0;
   std::uint64_t reported_ = 0;
-  std::map<ThreadNumber, Status> untold_;  ///< Each thread's first failed inject since its own last flush.
+  std::map<ThreadNumber, Untold> untold_;
   /// A failure that there was no memory to keep in `untold_`, so that every flush must report it; or ok.
   Status failure_for_all_;
 };

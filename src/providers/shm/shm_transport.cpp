@@ -135,6 +135,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     hold_.polled(now);
     bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); },
                               [this](PolledSession& session) { traffic_paused(session); });
+    last_look_ = now;
     if (poll_set_.idle()) {
       poll_set_.confirm_announcements();
       bounce_pool_.prefetch_returned();
@@ -329,8 +330,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (caller.receives == 0 && caller.awaited_sends != 0) session.waiting_for_ack();
   }
 
+  // A frame proves only that the peer ran after our last look, which is long ago if we have been paused since.
   [[gnu::noinline]] void note_liveness(Record& record, Time now) {
-    liveness_.alive_at(record.session->peer(), now);
+    liveness_.alive_at(record.session->peer(), last_look_);
     record.next_proof = now + kProofGap;
     record.session->set_high_fan_in(open_sessions_ > kHighFanIn);
   }
@@ -508,6 +510,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   std::vector<PeerIndex> unswept_;
   PollSet poll_set_;
   std::size_t open_sessions_ = 0;
+  Time last_look_{};  ///< When the rings were last polled, before the present poll.
   Time next_listen_{};
   Time next_timer_ = kNever;
   Time next_sweep_ = kNever;

@@ -73,9 +73,13 @@ std::optional<std::uint64_t> ExitProofs::last_words_of(PeerIndex peer, Time now)
   const auto testimony = testimonies_.find(peer);
   if (testimony != testimonies_.end() && testimony->second.incarnation == session->peer_incarnation)
     return testimony->second.last_words;
-  const auto bounce = bounced_at_.find(peer);
-  if (bounce != bounced_at_.end() && now - bounce->second < options_.settings.peer_timeout) return 0;
+  if (seems_vacant(peer, now)) return 0;
   return std::nullopt;
+}
+
+bool ExitProofs::seems_vacant(PeerIndex peer, Time now) const {
+  const auto bounce = bounced_at_.find(peer);
+  return bounce != bounced_at_.end() && now - bounce->second < options_.settings.peer_timeout;
 }
 
 bool ExitProofs::has_started(PeerIndex peer, const Session& session) const {

@@ -41,6 +41,8 @@ class ExitProofs {
   void void_challenges() { ++generation_; }
   /// The number that the peer left for others when it exited, if its exit is known. See `Endpoint::last_words_of`.
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const;
+  /// Whether a packet has bounced within the last timeout, when the peer had already been silent for long.
+  bool seems_vacant(PeerIndex peer, Time now) const;
 
  private:
   struct Testimony {

@@ -83,6 +83,26 @@ TEST(Session, APeerPausedFromTheStartTimesOutAndIsReachableLater) {
   EXPECT_TRUE(delivers(a, b, 100));
 }
 
+TEST(Session, AFrameThatWaitedThroughOurOwnPauseDoesNotRenewTheDeadline) {
+  Station a({.peer_timeout = 850ms}), b;
+  ASSERT_TRUE(delivers(a, b, 1));
+  a.await(b.address());
+  Time clock = now();
+  const auto run_for = [&](Duration span) {
+    for (const Time end = clock + span; clock < end; clock += 1ms) {
+      a.transport().receive(clock);
+      a.transport().transmit(clock, Moment::posting);
+    }
+  };
+  run_for(10ms);
+  b.send(a.address(), 1);
+  b.step();
+  clock += 600ms;
+  run_for(390ms);
+  EXPECT_EQ(a.log(b.address()).received, 1U);
+  EXPECT_THAT(a.log(b.address()).endings, ElementsAre(Errc::peer_unreachable));
+}
+
 TEST(Session, ManyPausedPeersDoNotBlockConnectingToAHealthyOne) {
   Station a({.peer_timeout = 1h}), b;
   std::list<Station> paused(100);
