@@ -28,8 +28,32 @@ def steps_with(group, trial):
     return lambda: model(torch.ones(32)).sum().backward()
 
 
+class Nesting(torch.autograd.Function):
+    """Had a `backward` within another replaced the handlers again, a signal could keep it from putting them back."""
+
+    @staticmethod
+    def forward(context, values):
+        return values.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        (inner := torch.ones((), requires_grad=True)).register_hook(lambda _: handlers.append(signal.getsignal(signal.SIGALRM)))
+        handlers.append(signal.getsignal(signal.SIGALRM))
+        inner.backward()
+        return gradient
+
+
+@torch.jit.script
+def gradient_of_squares(values):  # TorchScript must still know the function that the back end has wrapped.
+    torch.autograd.backward([values.square().sum()])
+    return values.grad
+
+
 signal.signal(signal.SIGALRM, stop)
 dist.init_process_group("sennit")
+handlers = []
+Nesting.apply(torch.ones((), requires_grad=True)).backward()
+assert handlers[0] is handlers[1]
 steps = [steps_with(dist.new_group(), trial) for trial in range(300)]  # All are kept: Python ignores what a finalizer raises.
 for trial, step in enumerate(steps):
     try:

@@ -50,6 +50,25 @@ class States(unittest.TestCase):
         (state := State())._check(allow_pickle=False)
         self.assertRaisesRegex(TypeError, "allow_pickle", setattr, state, "log", Slotted(1))
 
+    def test_what_cannot_be_copied_after_training_is_kept_by_those_who_have_it(self):
+        def state_with(held):
+            optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1)
+            optimizer.param_groups[0]["note"] = Slotted(held)
+            return State(optimizer=optimizer, log=[held, Slotted(held), collections.defaultdict(lambda: 0), Slotted(optimizer)])
+
+        same, other, furthest = state_with(1), state_with(2), state_with(1)
+        self.assertRaises(Exception, furthest._save)
+        log = list(furthest.log)
+        with self.assertLogs("sennit"):
+            saved = furthest._save(has_trained=True)
+        for state in same, other, furthest:
+            state._load(saved)
+        self.assertEqual(furthest.log, log)
+        self.assertEqual((same.log[1].held, same.optimizer.param_groups[0]["note"].held, other.log[0]), (1, 1, 1))
+        for stand_in in other.log[1], other.optimizer.param_groups[0]["note"]:
+            self.assertRaisesRegex(AttributeError, "not copied.*allow_pickle", getattr, stand_in, "held")
+        self.assertEqual(taken(same, other).log[1].held, 1)
+
     def test_tensors_keep_their_types_and_layouts(self):
         tensors = [torch.rand(2, 3, 4, 5).contiguous(memory_format=torch.channels_last), torch.rand(3, 2).T.bfloat16(),
                    torch.tensor(True), torch.empty(0, 2), torch.rand(2, dtype=torch.complex64).conj()]

@@ -76,6 +76,27 @@ TEST(Torch, AFailureLeavesNoTraceInTheWeights) {
   }
 }
 
+TEST(Torch, WhatCannotBeCopiedDoesNotCostTheTraining) {
+  expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/late_objects.py"), 3);
+}
+
+/// The arguments of first_state.py, and what each of the two survivors must say.
+class FirstState : public testing::TestWithParam<std::pair<const char*, const char*>> {};
+
+TEST_P(FirstState, IsNeverALesserOneInAJobThatShrinks) {
+  const auto [arguments, outcome] = GetParam();
+  const ShellResult result =
+      script(fmt::format("sennit run -n 3 --keep-going -- $python $here/first_state.py {}", arguments));
+  EXPECT_THAT(result.output, ContainsRegex(fmt::format("(outcome: {}.*){{2}}", outcome)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Torch, FirstState,
+                         testing::Values(std::pair("0 unannounced 0 1000", "a rank that may have held"),
+                                         std::pair("0 announced 0 1000", "the rank that started at step 1000"),
+                                         std::pair("0 announced 0 0", "a rank that may have held"),
+                                         std::pair("0 announced 012 1000", "42"), std::pair("2 announced 0 0", "42")),
+                         [](const auto& info) { return std::to_string(info.index); });
+
 TEST(Torch, WithReplacementsTrainingEndsWithTheWeightsOfAFaultlessRun) {
   expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/surviving.py"), 3);
 }

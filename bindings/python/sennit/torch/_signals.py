@@ -15,6 +15,7 @@ from types import CodeType, FrameType
 from typing import Any, Callable
 
 import torch
+from torch.jit._builtins import _register_builtin
 
 from .._core import replace_handler
 
@@ -25,12 +26,20 @@ _CALLED_FOR_THE_BACK_END = ("sennit.torch.", "torch._jit_internal")
 class _PutOff:
     """Stands in for the handlers during one call of torch's `backward`, whose code it is given."""
 
+    latest: _PutOff | None = None
+
+    @staticmethod
+    def is_in_force() -> bool:
+        """It then also serves any `backward` within that one, such as activation checkpointing makes."""
+        return _PutOff.latest is not None and _PutOff.latest._due is not None
+
     def __init__(self, backward: CodeType):
         self._backward = backward
         self._replaced: list[tuple[int, object, Any]] = []  # The signal, the stand-in and the program's handler.
         self._due: contextlib.ExitStack | None = contextlib.ExitStack()  # The calls that were put off, until they are made.
 
     def begin(self) -> None:
+        _PutOff.latest = self
         for number in range(1, signal.NSIG):
             if callable(handler := _signal.getsignal(number)):
                 self._replaced.append((number, stand_in := functools.partial(self._handle, handler), handler))
@@ -65,7 +74,7 @@ def put_off_handlers_in_backward(is_in_use: Callable[[], bool]) -> None:
 
     @functools.wraps(original)
     def backward(*arguments: Any, **keywords: Any) -> None:
-        if not is_in_use() or threading.current_thread() is not threading.main_thread():
+        if not is_in_use() or _PutOff.is_in_force() or threading.current_thread() is not threading.main_thread():
             return original(*arguments, **keywords)
         put_off = _PutOff(original.__code__)
         try:
@@ -75,3 +84,4 @@ def put_off_handlers_in_backward(is_in_use: Callable[[], bool]) -> None:
             put_off.end()
 
     torch.autograd.backward = backward
+    _register_builtin(backward, "aten::backward")  # TorchScript knows the original by its identity.

@@ -3,17 +3,20 @@
 from __future__ import annotations
 
 import copy
+import functools
 import io
+import logging
 import pickle
 import types
 import weakref
 from itertools import chain, repeat
-from typing import Any, NamedTuple
+from typing import Any, Callable, NamedTuple
 
 import numpy as np
 import torch
 
 from .. import _values
+from ._not_copied import NotCopied
 from ._parameters import has_gradient, is_in_place, is_parameter, parameters_in, set_gradient
 from ._plain import from_plain, to_plain
 
@@ -48,8 +51,17 @@ class State:
             _values.dumps(values, to_plain=to_plain)
         self._is_plain = not allow_pickle
 
-    def _save(self, allow_pickle: bool = False) -> np.ndarray:
-        values = {name: _saved(value, name) for name, value in vars(self).items()}
+    def _save(self, allow_pickle: bool = False, has_trained: bool = False) -> np.ndarray:
+        try:
+            return self._save_with(_unchanged, allow_pickle)
+        except Exception as error:
+            if not has_trained:
+                raise
+            logging.getLogger("sennit").warning("part of the state is not copied, and ranks that lack it cannot use it: %s", error)
+        return self._save_with(functools.partial(_if_copyable, allow_pickle=allow_pickle), allow_pickle)
+
+    def _save_with(self, screen: _Screen, allow_pickle: bool) -> np.ndarray:
+        values = {name: _saved(value, name, screen=screen) for name, value in vars(self).items()}
         gradients = {path: has_gradient(parameter) for path, parameter in parameters_in(vars(self)).items()}
         if not allow_pickle:
             return np.frombuffer(_values.dumps((values, gradients), to_plain=to_plain), np.uint8)
@@ -95,19 +107,42 @@ def _mapped(container: Any, values: Any) -> Any:
     return result
 
 
-def _saved(value: Any, name: str, whole: bool = True) -> Any:
+_Screen = Callable[[Any, str], Any]
+"""Is given a part of the attribute with this name, and returns what is to be saved in its place."""
+
+
+def _unchanged(value: Any, _: str) -> Any:
+    return value
+
+
+def _if_copyable(value: Any, name: str, allow_pickle: bool) -> Any:
+    """The elements of a list or tuple, and the values of a dictionary, are screened by themselves."""
+    if type(value) in (int, float, str, list, tuple):
+        return value
+    shell = _mapped(value, repeat(None)) if isinstance(value, dict) else value
+    try:
+        if not isinstance(shell, torch.Tensor):
+            _Inspector(name).dump(shell)
+        _values.dumps(shell, allow_pickle, to_plain)
+    except Exception as error:
+        return NotCopied.of(value, error)
+    return value
+
+
+def _saved(value: Any, name: str, whole: bool = True, screen: _Screen = _unchanged) -> Any:
     """Unless it is `whole`, this leaves out what is restored in place."""
     if not whole and (is_in_place(value) or is_parameter(value)):
         return None
     if is_in_place(value):
-        return _InPlace(_without_code(value.state_dict()), _switches_of(value))
+        return _InPlace(_without_code(value.state_dict(), name, screen), _switches_of(value))
     if is_parameter(value):
         return _Parameter(value.detach(), value.requires_grad)
+    value = screen(value, name)
     if isinstance(value, dict):
         _Inspector(name).dump(list(value))
-        return _mapped(value, [_saved(each, name, whole) for each in value.values()])
+        return _mapped(value, [_saved(each, name, whole, screen) for each in value.values()])
     if type(value) in (list, tuple):
-        return _mapped(value, [_saved(each, name, whole) for each in value])
+        return _mapped(value, [_saved(each, name, whole, screen) for each in value])
     if type(value) not in (int, float, str):  # A history may have millions.
         _Inspector(name).dump(value)
     return value
@@ -129,6 +164,8 @@ def _restored(own: Any, given: Any, name: str) -> Any:
         else:
             own.data = given.data
         return own.requires_grad_(given.requires_grad)
+    if type(given) is NotCopied:
+        return given.unless_it_is(own)
     pairs = _paired(own, given)
     return given if pairs is None else _mapped(given, [_restored(*pair, name) for pair in pairs])
 
@@ -148,9 +185,10 @@ def _code_of(value: Any) -> _Code | None:
     return _Code(function.__qualname__) if is_code else None
 
 
-def _without_code(value: Any) -> Any:
+def _without_code(value: Any, name: str, screen: _Screen) -> Any:
+    value = _code_of(value) or screen(value, name)
     pairs = _paired(None, value)
-    return _code_of(value) or value if pairs is None else _mapped(value, [_without_code(each) for _, each in pairs])
+    return value if pairs is None else _mapped(value, [_without_code(each, name, screen) for _, each in pairs])
 
 
 def _with_code(own: Any, given: Any) -> Any:
@@ -158,13 +196,15 @@ def _with_code(own: Any, given: Any) -> Any:
         if _code_of(own) != given:
             raise TypeError(f"a `state_dict` of the other ranks holds the function {given.name}, and this rank's does not")
         return own
+    if type(given) is NotCopied:
+        return given.unless_it_is(own)
     pairs = _paired(own, given)
     return given if pairs is None else _mapped(given, [_with_code(*pair) for pair in pairs])
 
 
 def _load_state_dict(own: Any, state_dict: Any) -> None:
     def has_code(value: Any) -> bool:
-        return type(value) is _Code or any(has_code(each) for _, each in _paired(None, value) or ())
+        return type(value) in (_Code, NotCopied) or any(has_code(each) for _, each in _paired(None, value) or ())
 
     if has_code(state_dict):
         state_dict = _with_code(own.state_dict(), state_dict)

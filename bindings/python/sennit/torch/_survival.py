@@ -30,32 +30,37 @@ class _Sharing:
 
     def __init__(self, job: Job, state: State, allow_pickle: bool):
         self._job, self._state, self._allow_pickle = job, state, allow_pickle
-        self._is_original = job.epoch == 0
+        self._first_size = job.size if job.epoch == 0 else 0  # A replacement does not know it.
         self._is_up_to_date = False  # Whether this rank has ever had the job's state, and not only the one it started with.
-        self._first_step = state.step  # The highest step that a rank is known to have started with.
+        self._first_step = 0  # The highest step that the ranks started with, once all of them have told theirs.
+        self._was_chosen = False  # Whether this rank's state is the one that they then chose to start from.
 
     def run(self) -> None:
         job, state = self._job, self._state
         leader = self._choose_leader()
         if job.size > 1:
-            saved = state._save(self._allow_pickle) if job.rank == leader else np.empty(0, np.uint8)
+            saved = state._save(self._allow_pickle, self._is_up_to_date) if job.rank == leader else np.empty(0, np.uint8)
             size = job.world.broadcast(saved.size, leader)
             saved = job.world.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), leader)
             state._load(saved, self._allow_pickle)  # The leader too, since loading need not give back just what was saved.
         self._is_up_to_date = True
 
     def _choose_leader(self) -> int:
-        own = np.array([self._state.step, self._first_step, self._is_up_to_date, self._is_original], np.int64)
-        steps, first_steps, up_to_date, original = self._job.world.all_gather(own).T
+        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen], np.int64)
+        steps, up_to_date, first_sizes, first_steps, chosen = self._job.world.all_gather(own).T
         if up_to_date.any():
             return int(max(np.flatnonzero(up_to_date), key=lambda rank: steps[rank]))
-        if not original.any():
+        if not first_sizes.any():
             raise Error("every rank that held the training state has been lost")
         # This is still the start, so a replacement's state counts as much as that of the rank before it did.
-        self._first_step = int(first_steps.max())
-        if steps.max() < self._first_step:
-            raise Error(f"the rank that started at step {self._first_step} was lost before it had passed its state on")
-        return int(steps.argmax())
+        if steps.max() < first_steps.max():
+            raise Error(f"the rank that started at step {first_steps.max()} was lost before it had passed its state on")
+        # States at step 0 need not be alike: one rank alone may have loaded weights to begin with.
+        if self._job.size < first_sizes.max() and not chosen.any() and not first_steps.any():
+            raise Error("a rank that may have held the state to start from was lost before it had passed that on")
+        leader = int(steps.argmax())
+        self._first_step, self._was_chosen = int(steps.max()), leader == self._job.rank
+        return leader
 
 
 def survive(train: Callable[[State], T], state: State, *, wait_for_replacements: float | None = None,
