@@ -100,10 +100,12 @@ const wire::Envelope* Paths::open(Bytes bytes) {
   return &*last_opened_;
 }
 
-bool Paths::is_own_envelope(Bytes quoted, const Address& peer) const {
+bool Paths::is_own_envelope(Bytes quoted, const Address& peer, Time now) const {
   if (wire::claimed_source(quoted) != options_.own()) return false;
   const std::optional<wire::Envelope> envelope = key_.open(quoted.first(wire::Envelope::kBytes), peer);
-  return envelope && envelope->purpose == Purpose::deliver;
+  if (!envelope || envelope->purpose != Purpose::deliver || envelope->step == Step::none) return false;
+  return now - wire::time_of(wire::widen_own_timestamp(envelope->timestamp, wire::timestamp_of(now))) <
+         options_.deadline;
 }
 
 Path Paths::path_back(const wire::Envelope& envelope, std::uint8_t adapter) const {

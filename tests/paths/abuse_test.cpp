@@ -34,6 +34,23 @@ std::size_t sent_by_relay(const Datagram& datagram, const Settings& settings = {
   return sent;
 }
 
+TEST(Bounce, OfATrialCountsOnlyWithinThePeerTimeout) {
+  for (const Duration age : {100ms, 60'000ms}) {
+    Mesh mesh(2);
+    ASSERT_TRUE(mesh.transfer(100, 1s));
+    mesh.run(1min);
+    mesh.passes = [](Datagram&) { return false; };
+    mesh[0].send_to(1, 100);
+    mesh.run(7s);
+    Datagram trial = sealed_for(
+        1, {.step = Step::challenge, .source = address_of(0), .timestamp = wire::timestamp_of(mesh.now - age)});
+    mesh.inject({.from = 1, .to = 0, .bytes = trial.bytes, .bounced = true});
+    mesh.run(3s);
+    const PeerIndex peer = mesh[0].client.peers.intern(address_of(1));
+    EXPECT_EQ(mesh[0].client.transport->last_words_of(peer, mesh.now).has_value(), age < 1s);
+  }
+}
+
 TEST(Relay, ForwardsForAHolderOfTheKey) { EXPECT_EQ(sent_by_relay(sealed_for(kRelay, forward_to(1))), 1U); }
 
 TEST(Relay, IgnoresEveryEnvelopeOfAnotherKey) {

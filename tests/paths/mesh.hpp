@@ -15,6 +15,7 @@ struct Datagram {
   std::size_t from = 0, to = 0;
   std::uint8_t flow = 0;
   Packet bytes;
+  bool bounced = false;  ///< Whether it is the receiver's own packet, which ICMP returns.
 
   bool between(std::size_t a, std::size_t b) const { return (from == a && to == b) || (from == b && to == a); }
   bool in_envelope() const { return wire::kind_of(bytes) == wire::Kind::envelope; }
@@ -61,7 +62,7 @@ class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
       if (incoming.empty()) return 0;
       Address from = address_of(incoming.front().from);
       from.port += incoming.front().flow;
-      deliver(from, std::move(incoming.front().bytes));
+      deliver(from, std::move(incoming.front().bytes), incoming.front().bounced);
       incoming.pop_front();
       return Mailbox::receive(arrivals);
     }

@@ -4,7 +4,7 @@ namespace sennit::reliable {
 
 void Demultiplexer::take(const Arrival& arrival, Time now) {
   if (arrival.bounced) [[unlikely]] {
-    const bool in_own_envelope = paths_.is_own_envelope(arrival.bytes, arrival.from);
+    const bool in_own_envelope = paths_.is_own_envelope(arrival.bytes, arrival.from, now);
     return exit_proofs_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), in_own_envelope, now);
   }
   const Time arrived = std::min(arrival.at.value_or(now), now);
