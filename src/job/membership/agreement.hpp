@@ -3,10 +3,10 @@
 // A member keeps a tally of all the votes that it has heard of, its own included. Tallies merge in any order and by any
 // route, as in ULFM's agreement (Herault et al., 2015), so nothing here depends on the tree or on time.
 //
-// The leader proposes once every member has promised or is suspected: the highest earlier proposal if there is one, and
-// otherwise what the members' wishes call for. The change is decided once every member has accepted it or is suspected.
-// Suspicion may be wrong, but never makes two members decide differently. A fresh proposal waits until each suspect has
-// refuted, has exited, or has been found silent by a quorum (see silences.hpp).
+// The leader proposes once every member has promised or is accused: the highest earlier proposal if there is one, and
+// otherwise what the members' wishes call for. The change is decided once every member has accepted it or is accused.
+// Accusations may be wrong, but never make two members decide differently. A fresh proposal waits until each of the
+// accused has refuted, has exited, or has been found silent by a quorum (see silences.hpp).
 //
 // Both steps need a quorum: a majority of the view, or exactly half if that includes its first member, as in
 // dynamic-linear voting (Jajodia and Mutchler, 1990). So of the sides of a partition at most one goes on. A minority
@@ -42,7 +42,7 @@ struct Ballot {
 /// What the leader knows besides the votes.
 struct Situation {
   const View& view;
-  const SlotSet& present;  ///< The members that are not suspected.
+  const SlotSet& present;  ///< The members whose votes are awaited.
   const Minority& minority;
   bool revoked;
   bool suspects_may_go;  ///< Whether the members that are not `present` may be written off.

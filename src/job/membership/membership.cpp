@@ -130,7 +130,7 @@ void Membership::take(const Report& report) {
 
 // A neighbour is told all news anyway, and its report has merely crossed ours.
 void Membership::tell(const Member& member) {
-  const bool is_neighbour = is_parent(member) || is_among(neighbours_.children, member) ||
+  const bool is_neighbour = is_parent(member) || is_among(voting_.children, member) ||
                             is_among(neighbours_.ahead, member) || is_among(neighbours_.behind, member);
   if (standing_ != Standing::member || !is_neighbour) replies_.try_emplace(member, false);
 }
@@ -182,7 +182,7 @@ void Membership::enter(View view, Change change) {
     standing_ = Standing::member;
     if (view_->phase == Phase::running || !overlay_) {
       last_running_view_ = view_;
-      neighbours_ = {};
+      neighbours_ = voting_ = {};
       overlay_.emplace(view_, self_.slot, radix_);
     }
     tally_ = {.promised = {1, overlay_->first_of(members_).slot}};
@@ -255,7 +255,7 @@ void Membership::follow_last_words(const Member& contact, std::uint64_t last_wor
 }
 
 void Membership::contact_overdue(const Member& contact) {
-  if (standing_ == Standing::member && !finished() && view_->contains(contact)) accuse(contact, true);
+  if (standing_ == Standing::member && !finished() && view_->contains(contact)) suspect(contact, true);
 }
 
 void Membership::contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words) {
@@ -279,13 +279,16 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
 
   const SlotSet exited = news_.suspicions.exited();
   const bool first = !revoked() || news_.suspicions.suspected().empty();
-  accuse(contact, silent);
+  suspect(contact, silent);
   if (silent) revoke(contact.slot);
   questioned_.erase(contact);
   const std::vector<const Member*> others = silent ? others_on_machine_of(contact) : std::vector<const Member*>{};
   const auto is_suspected = [this](const Member* other) { return news_.suspicions.suspected(other->slot); };
-  if (!exited.contains(contact.slot))
-    accusations_.push_back({contact, reason, !others.empty() && std::ranges::all_of(others, is_suspected), first});
+  const bool whole_machine = !others.empty() && std::ranges::all_of(others, is_suspected);
+  SlotSet accused = SlotSet::of(contact.slot);
+  for (const Member* other : others) accused |= whole_machine ? SlotSet::of(other->slot) : SlotSet{};
+  news_.suspicions.confirm(accused);
+  if (!exited.contains(contact.slot)) accusations_.push_back({contact, reason, whole_machine, first});
 }
 
 std::vector<const Member*> Membership::others_on_machine_of(const Member& member) const {
@@ -297,13 +300,13 @@ std::vector<const Member*> Membership::others_on_machine_of(const Member& member
 }
 
 // Other machines watch only two of a machine's members. When a second one is missed there, they must not wait for the
-// rest in turn. So they accuse all of them at once, as Rapid does (Suresh et al., 2018), and the machines that watch it
-// in the ring ask each: the living refute, and of those that have exited there is proof.
-void Membership::accuse(const Member& member, bool of_silence) {
+// rest in turn. So they suspect all of them at once, as Rapid does (Suresh et al., 2018), and the machines that watch
+// it in the ring ask each: the living refute, and of those that have exited there is proof.
+void Membership::suspect(const Member& member, bool of_silence) {
   Suspicions& suspicions = news_.suspicions;
   const SlotSet before = suspicions.suspected();
-  if (of_silence && before.contains(member.slot) && accused_.contains(member.slot)) return;
-  if (of_silence) accused_ |= SlotSet::of(member.slot);
+  if (of_silence && before.contains(member.slot) && missed_.contains(member.slot)) return;
+  if (of_silence) missed_ |= SlotSet::of(member.slot);
   of_silence ? suspicions.note_silence(member.slot) : suspicions.note_exit(member.slot);
 
   const std::vector<const Member*> others = others_on_machine_of(member);
@@ -321,8 +324,7 @@ Time Membership::run(Time now) {
   for (std::shared_ptr<const View> before; standing_ == Standing::member && before != view_;) {
     before = view_;
     follow_suspicions();
-    silences_.vote(self_.slot);
-    if (silences_.found_any()) revoke(silent_.bounds.front());
+    judge_silences();
     if (deciding()) decide();
   }
   const Time next_count = standing_ == Standing::member && !finished() ? silences_.next_count() : kNever;
@@ -343,16 +345,20 @@ void Membership::follow_suspicions() {
   if (followed_ == suspicions || finished()) return;
   const SlotSet exited = suspicions.exited();
   if (exited.contains(self_.slot)) return end_as(Standing::written_off);
-  if (suspicions.suspected(self_.slot)) suspicions.raise(SlotSet::of(self_.slot), suspicions.counter(self_.slot) + 1);
-  if (!exited.empty()) revoke();
-  const SlotSet suspected = suspicions.suspected();
-  silent_ = suspected - exited;
-  present_ = members_ - suspected;
-  accused_ = accused_ & silent_;
+  if (suspicions.suspected(self_.slot)) suspicions.refute(self_.slot);
+  // An accusation may have outlasted an epoch, if a leader fell silent just as it had decided to go on.
+  const SlotSet accused = suspicions.accusations().suspected();
+  if (!exited.empty() || !accused.empty()) revoke(accused.empty() ? kNoSlot : accused.bounds.front());
+  const SlotSet possible = members_ - exited, unsuspected = members_ - suspicions.suspected();
+  const bool has_quorum = is_quorum(*view_, unsuspected);
+  silent_ = possible - unsuspected;
+  present_ = has_quorum ? possible - accused : unsuspected;
+  missed_ = missed_ & silent_;
 
-  const SlotSet fresh = silences_.follow(suspicions, is_quorum(*view_, present_));
+  const SlotSet fresh = silences_.follow(suspicions, has_quorum);
   std::erase_if(questioned_, [this](const Member& member) { return !silent_.contains(member.slot); });
-  const Overlay::Neighbours last = std::exchange(neighbours_, overlay_->neighbours(present_, members_ - exited));
+  const Overlay::Neighbours last = std::exchange(neighbours_, overlay_->neighbours(unsuspected, possible));
+  voting_ = present_ == unsuspected ? neighbours_ : overlay_->neighbours(present_, possible);
   for (const auto& list : {{last.parent}, last.children, last.ahead, last.behind, last.second_ahead}) {
     for (const Member* member : list) {
       if (member != nullptr && fresh.contains(member->slot)) questioned_.insert(*member);
@@ -361,12 +367,21 @@ void Membership::follow_suspicions() {
   followed_ = suspicions;
 }
 
+// Most members of a large job are watched by few others, who may be gone too. So anybody's finding is an accusation.
+void Membership::judge_silences() {
+  const SlotSet found = silences_.found();
+  if (found.empty() || standing_ != Standing::member || finished()) return;
+  news_.suspicions.confirm(found);
+  follow_suspicions();
+  silences_.vote(self_.slot);
+}
+
 // Without a quorum nobody is found silent. `Minority` then demands proof that all the absent have exited.
 void Membership::decide() {
   tally_.vote(self_.slot, wish_, view_->phase);
-  if (neighbours_.parent != nullptr) return;
+  if (voting_.parent != nullptr) return;
   const bool may_go =
-      silent_.empty() || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);
+      present_.includes(silent_) || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);
   const Situation situation{*view_, present_, minority_, revoked(), may_go, ready_candidates()};
   std::optional<Change> change = tally_.lead(self_.slot, situation);
   if (!change && tally_.hopeless(situation)) strand(present_);
@@ -388,7 +403,7 @@ std::vector<Member> Membership::ready_candidates() const {
   if (standing_ == Standing::candidate) return is_ready(wish_) ? std::vector{self_} : std::vector<Member>{};
   std::vector<Member> ready;
   for (const auto& [child, candidates] : ready_below_) {
-    if (!candidates.empty() && (sponsored_.contains(child) || is_among(neighbours_.children, child)))
+    if (!candidates.empty() && (sponsored_.contains(child) || is_among(voting_.children, child)))
       ready.insert(ready.end(), candidates.begin(), candidates.end());
   }
   std::ranges::sort(ready);
@@ -398,7 +413,7 @@ std::vector<Member> Membership::ready_candidates() const {
 
 // It changes when the whole subtree has taken a step, and so a parent gets one report for each.
 std::uint64_t Membership::votes_for_parent() const {
-  const SlotSet& subtree = neighbours_.subtree;
+  const SlotSet& subtree = voting_.subtree;
   if (!deciding() || !tally_.promisers.includes(subtree)) return 0;
   const bool accepted = tally_.proposed == tally_.promised && tally_.acceptors.includes(subtree);
   std::uint64_t digest = digest_of(view_->number, tally_.promised.round, tally_.promised.leader, accepted);
@@ -419,20 +434,22 @@ Membership::Links Membership::links() const {
   for (const Member* member : neighbours_.second_ahead) links[*member] = {true, true};
   for (const Member* member : neighbours_.behind) links[*member].gets_news = true;
   for (const Member* member : neighbours_.ahead) links[*member] = {true, true};
+  for (const Member* member : neighbours_.children) links[*member] = {true, true};
+  if (neighbours_.parent != nullptr) links[*neighbours_.parent] = {true, true};
   for (const Member& member : questioned_) links[member] = {true, true};
   // Every view begins with its first ballot open, which the children need not be told.
   const auto [promised, proposed] = std::pair(tally_.promised, tally_.proposed);
   const std::uint64_t ballots =
       digest_of(view_->number, promised.round, promised.leader, proposed.round, proposed.leader);
-  for (const Member* child : neighbours_.children)
+  for (const Member* child : voting_.children)
     links[*child] = {true, true, promised.round + proposed.round > 1 ? ballots : 0};
-  if (neighbours_.parent != nullptr) links[*neighbours_.parent] = {true, true, votes_for_parent()};
+  if (voting_.parent != nullptr) links[*voting_.parent] = {true, true, votes_for_parent()};
   for (const Member& candidate : sponsored_) links[candidate].watched = true;
   // At the end the second of a machine is told too, in case its head is lost just then.
   for (auto& [member, link] : links) link = finished() ? Link{.gets_news = true} : link;
 
   // A leader without a quorum needs the last words of all that are absent, and asks for a batch at a time.
-  if (neighbours_.parent != nullptr || !deciding() || is_quorum(*view_, present_)) return links;
+  if (voting_.parent != nullptr || !deciding() || is_quorum(*view_, present_)) return links;
   for (std::size_t asked = 0; const Member& member : view_->members) {
     if (!present_.contains(member.slot) && !minority_.knows(member) && asked++ < radix_ * radix_)
       links[member] = {true, true};
@@ -442,7 +459,8 @@ Membership::Links Membership::links() const {
 
 // Who has exited elsewhere matters only to a machine's head. Its other members hear of that in the proposal.
 std::uint64_t Membership::news_for(const Member& contact) const {
-  const bool inwards = overlay_ && contact.shares_machine(self_) && !is_parent(contact);
+  const bool upwards = is_parent(contact) || (neighbours_.parent != nullptr && *neighbours_.parent == contact);
+  const bool inwards = overlay_ && contact.shares_machine(self_) && !upwards;
   return inwards ? news_.digest(overlay_->local()) : news_.digest();
 }
 

@@ -2,9 +2,10 @@
 // and out come its own reports and the contacts that should have them. docs/recovery.md has the whole picture.
 //
 // While all is well a member only watches its neighbours in the `Overlay`. One that is overdue is *suspected*: the
-// overlay goes round it, and all begin to time its silence, until it refutes. A failure, or the application's own word,
-// *revokes* the epoch. All that news is flooded. Then ballots and proposals go down the tree, and each member sends its
-// parent the `Tally` once all below it have voted. The decision is news again. A replacement takes part as a
+// news and the watches go round it, and all begin to time its silence, until it refutes. A failure, or the
+// application's own word, *revokes* the epoch. All that news is flooded. Then ballots and proposals go down the tree,
+// and each member sends its parent the `Tally` once all below it have voted. That tree goes round only the accused, so
+// short pauses delay a ballot, but never end it. The decision is news again. A replacement takes part as a
 // *candidate*: it makes some member its parent, and has no vote until a change admits it.
 //
 // A fresh proposal keeps only members that have promised in the present view. So no member is ever more than one view
@@ -111,7 +112,7 @@ class Membership {
   /// Whether a change is due, so that this member votes.
   bool deciding() const { return standing_ == Standing::member && !finished() && (revoked() || wish_ == Wish::finish); }
   bool is_parent(const Member& member) const {
-    return neighbours_.parent != nullptr ? *neighbours_.parent == member : sponsor_ == member;
+    return voting_.parent != nullptr ? *voting_.parent == member : sponsor_ == member;
   }
   std::vector<Member> ready_candidates() const;
   std::uint64_t votes_for_parent() const;
@@ -127,8 +128,9 @@ class Membership {
   void follow_last_words(const Member& contact, std::uint64_t last_words);
   void look_for_predecessor(const Member& candidate);
   std::vector<const Member*> others_on_machine_of(const Member& member) const;
-  void accuse(const Member& member, bool of_silence);
+  void suspect(const Member& member, bool of_silence);
   void follow_suspicions();
+  void judge_silences();
   void decide();
   void repeat();
 
@@ -148,13 +150,16 @@ class Membership {
 
   // A member's place, which follows the view and the suspicions in `run`.
   std::optional<Overlay> overlay_;
-  Overlay::Neighbours neighbours_;
-  SlotSet members_, present_, silent_;
+  /// Its neighbours among the members that are not suspected, and among those that are `present_`.
+  Overlay::Neighbours neighbours_, voting_;
+  SlotSet members_, silent_;
+  SlotSet present_;  ///< The members whose votes are awaited. If there is a quorum, only an accusation or an exit ends
+                     ///< that.
   std::optional<Suspicions> followed_;
   /// Neighbours that the overlay has gone round because they are suspected. They stay linked until they refute or fail.
   /// At the end of the job, also those whom a neighbour that has exited should have told.
   std::set<Member> questioned_;
-  SlotSet accused_;  ///< The suspects that this member has accused of silence itself.
+  SlotSet missed_;  ///< The suspects that this member has missed itself.
   Time next_repeat_{};
 
   std::map<Member, std::vector<Member>>

@@ -31,7 +31,7 @@ struct Report {
   Slot failed = kNoSlot;  ///< A member whose failure has ended the epoch, or `kNoSlot`. It serves only error messages.
   News news;
   Tally tally;
-  SlotSet finders;  ///< The members that have found silent all who are suspected of that in `news`.
+  SlotSet finders;  ///< The members that have found silent all who are accused of that in `news`.
   /// In a report to a parent, the ready replacements at and below the sender. In one to a candidate, another candidate
   /// on its machine that has the view.
   std::vector<Member> candidates;

@@ -10,7 +10,7 @@ void Silences::count(Time now) {
 }
 
 SlotSet Silences::follow(const Suspicions& suspicions, bool has_quorum) {
-  const Suspicions before = std::exchange(followed_, suspicions.of_silence());
+  const Suspicions before = std::exchange(followed_, suspicions.questions());
   SlotSet standing;
   for (const auto& [counter, slots] : before.by_counter) {
     if (followed_.by_counter.contains(counter)) standing |= slots & followed_.by_counter.at(counter);
@@ -20,21 +20,29 @@ SlotSet Silences::follow(const Suspicions& suspicions, bool has_quorum) {
   questions_.push_back({fresh, counted_});
   std::erase_if(questions_, [](const Question& question) { return question.slots.empty(); });
   has_quorum_ = has_quorum;
-  vote_on(followed_);
+  vote_on(suspicions.accusations());
   return fresh;
 }
 
-void Silences::vote_on(const Suspicions& silent) {
-  if (std::exchange(voted_on_, silent) != silent) finders_ = {};
+void Silences::vote_on(const Suspicions& accusations) {
+  if (std::exchange(voted_on_, accusations) != accusations) finders_ = {};
+}
+
+SlotSet Silences::found() const {
+  SlotSet slots;
+  for (const Question& question : questions_) {
+    if (left_of(question) <= Duration::zero()) slots |= question.slots;
+  }
+  return slots;
 }
 
 void Silences::vote(Slot self) {
-  if (!questions_.empty() && left_of(questions_.back()) <= Duration::zero()) finders_ |= SlotSet::of(self);
+  if (!voted_on_.by_counter.empty() && found().includes(voted_on_.suspected())) finders_ |= SlotSet::of(self);
 }
 
 void Silences::merge(const SlotSet& finders, const Suspicions& theirs, const Suspicions& ours) {
-  if (finders.empty() || theirs.of_silence() != ours.of_silence()) return;
-  vote_on(ours.of_silence());
+  if (finders.empty() || theirs.accusations() != ours.accusations()) return;
+  vote_on(ours.accusations());
   finders_ |= finders;
 }
 

@@ -1,9 +1,10 @@
 // When a suspected member may be written off: once a quorum has found it silent, each member for itself.
 //
-// An accusation is only a question, which the accused answers by refuting it. Who asked, and how long ago, counts for
+// A suspicion is only a question, which the suspect answers by refuting it. Who asked, and how long ago, counts for
 // nothing, so no one machine's bad link can cost another its place. Each member times the question from when it heard
-// it, on a clock that runs only while it is awake and in touch with a quorum. When all its questions have stood for the
-// whole peer timeout, it joins the *finders*. That vote holds for exactly those suspicions, at those counters.
+// it, on a clock that runs only while it is awake and in touch with a quorum. When those about all the accused have
+// stood for the whole peer timeout, it joins the *finders*. That vote holds for exactly those accusations, at those
+// counters. Other questions do not hold it up, since in a large and overloaded job there may always be one.
 #pragma once
 
 #include <vector>
@@ -22,13 +23,13 @@ class Silences {
   /// Takes the present suspicions, and whether the members that are not suspected are a quorum. Returns the slots whose
   /// suspicion is new.
   SlotSet follow(const Suspicions& suspicions, bool has_quorum);
-  /// Adds this member to the finders, if it has found all the suspects silent.
+  /// Adds this member to the finders, if it has found all the accused silent.
   void vote(Slot self);
   /// Takes in another member's finders, which are for `theirs`, unless `ours` has moved on from that.
   void merge(const SlotSet& finders, const Suspicions& theirs, const Suspicions& ours);
 
-  /// Whether this member has found any of the suspects silent.
-  bool found_any() const { return !questions_.empty() && left_of(questions_.front()) <= Duration::zero(); }
+  /// The suspects that this member has found silent.
+  SlotSet found() const;
   const SlotSet& finders() const { return finders_; }
   /// When `count` must next be called.
   Time next_count() const;
@@ -43,14 +44,14 @@ class Silences {
   Duration left_of(const Question& question) const { return question.asked + timeout_ - counted_; }
   /// The clock is read this often. Of a much longer gap, in which this process was paused, only two ticks count.
   Duration tick() const { return timeout_ / 32; }
-  void vote_on(const Suspicions& silent);
+  void vote_on(const Suspicions& accusations);
 
   const Duration timeout_;
   Duration counted_{};  ///< For how long this member has been awake and in touch with a quorum, while it had suspects.
   Time last_count_{};
   bool has_quorum_ = true;
   std::vector<Question> questions_;  ///< Oldest first.
-  /// The suspicions of silence that `questions_` follows, and those that `finders_` have voted on.
+  /// The suspicions that `questions_` follows, and the accusations that `finders_` have voted on.
   Suspicions followed_, voted_on_;
   SlotSet finders_;
 };

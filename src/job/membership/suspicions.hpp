@@ -1,6 +1,8 @@
 // Who is thought to have failed, in a form that can be gossiped and merged in any order. As in SWIM (Das, Gupta and
 // Motivala, 2002), each member has a counter: an accuser makes it odd, the accused refutes that by making it even
 // again, and the higher value wins. So the accusations that both sides of a partition have made vanish when it heals.
+// A suspicion begins as a *question*, when a member is overdue, and sets the counter's lowest bit. It becomes an
+// *accusation*, which sets the next bit too, when somebody has missed the member for the whole timeout.
 // That a process has exited is certain, and final.
 #pragma once
 
@@ -26,11 +28,19 @@ struct Suspicions {
     for (const auto& [value, slots] : by_counter) all |= value % 2 == 1 ? slots : SlotSet{};
     return all;
   }
-  /// Only the standing suspicions of silence: neither refutations nor exits.
-  Suspicions of_silence() const {
-    Suspicions silent = *this;
-    std::erase_if(silent.by_counter, [](const auto& entry) { return entry.first % 2 == 0 || entry.first == kExited; });
-    return silent;
+  /// The standing suspicions of silence, each at the counter that it began with.
+  Suspicions questions() const {
+    Suspicions asked;
+    for (const auto& [value, slots] : by_counter) {
+      if (value % 2 == 1 && value != kExited) asked.by_counter[value & ~2U] |= slots;
+    }
+    return asked;
+  }
+  /// Those of them that have become accusations.
+  Suspicions accusations() const {
+    Suspicions made = *this;
+    std::erase_if(made.by_counter, [](const auto& entry) { return entry.first % 4 != 3 || entry.first == kExited; });
+    return made;
   }
 
   void raise(SlotSet slots, std::uint32_t to) {
@@ -39,6 +49,12 @@ struct Suspicions {
     std::erase_if(by_counter, [](const auto& entry) { return entry.second.empty(); });
   }
   void note_silence(Slot slot) { raise(SlotSet::of(slot), counter(slot) | 1); }
+  /// Makes accusations of the questions about these members.
+  void confirm(const SlotSet& slots) {
+    const Suspicions standing = questions();
+    for (const auto& [value, asked] : standing.by_counter) raise(asked & slots, value | 3);
+  }
+  void refute(Slot slot) { raise(SlotSet::of(slot), (counter(slot) | 3) + 1); }
   void note_exit(Slot slot) { raise(SlotSet::of(slot), kExited); }
   /// Takes in what another knows of these members.
   void merge(const Suspicions& other, const SlotSet& members) {

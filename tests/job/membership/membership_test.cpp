@@ -126,7 +126,7 @@ TEST_F(WatchedMachine, ItsRanksAreNotAccusedAgainForOneThatIsStillHung) {
   EXPECT_TRUE(watcher_.links()[member_in(9)].gets_news) << "its new head must hear that it is suspected";
   Report refutation = watcher_.report_for(member_in(0), false);
   refutation.sender = member_in(9);
-  refutation.news.suspicions.raise({{9, 15}}, 2);
+  for (Slot slot = 9; slot < 15; ++slot) refutation.news.suspicions.refute(slot);
   watcher_.take(refutation);
   fails(8, Errc::peer_unreachable);
   EXPECT_EQ(suspected().size(), 2U);

@@ -137,6 +137,22 @@ TEST(WriteOff, AnOverdueMemberThatRefutesCostsNoEpoch) {
   EXPECT_TRUE(job[1].news().suspicions.suspected().empty());
 }
 
+TEST(WriteOff, IsNotHeldUpThoughSomebodyIsAlwaysOverdue) {
+  for (const Errc reason : {Errc::peer_exited, Errc::peer_unreachable}) {
+    SmallJob job(9);
+    job.paused = {8};
+    for (std::size_t turn = 0; turn < 12; ++turn) {
+      job.paused.insert(turn % 3);  // The leader has its turns too.
+      job[5].contact_overdue(job[turn % 3].self());
+      if (turn == 0) job[5].contact_failed(job[8].self(), reason);
+      job.pass(1s);
+      job.paused.erase((turn + 2) % 3);
+      job.pass(1s);
+    }
+    EXPECT_EQ(job.vacant_for(5), std::vector<Slot>{8}) << name(reason);
+  }
+}
+
 TEST(WriteOff, ARankThatStillAwaitsTheAddressTableCanRefute) {
   SmallJob job(3, 1, 2);
   job[0].contact_overdue(job[2].self());

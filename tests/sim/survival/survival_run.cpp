@@ -261,11 +261,13 @@ class SurvivalRun {
       throw Violation("survival-write-off", "slot {} is stranded in a quorum", membership.self().slot);
   }
 
-  /// Ten seconds after the only fault, every other member knows.
-  void check_notice(std::uint32_t epoch, int struck, const std::vector<membership::Member>& asleep) {
+  /// Ten seconds after a fault, every other member knows, unless another outage has got in the way of the news.
+  void check_notice(std::uint32_t epoch, int fault, const std::vector<membership::Member>& asleep) {
+    const auto interferes = [&](const auto& end) { return end.first != fault && end.second > world_.now() - kNotice; };
+    if (std::ranges::any_of(outage_ends_, interferes)) return;
     for (const Rank& rank : ranks_) {
       const Membership& membership = rank.process->membership();
-      if (struck != struck_ || std::ranges::count(asleep, membership.self()) != 0 || !membership.view()) continue;
+      if (std::ranges::count(asleep, membership.self()) != 0 || !membership.view()) continue;
       if (membership.view()->epoch > epoch || membership.revoked() || membership.finished()) continue;
       throw Violation("survival-notice", "{} has not learned of the failure", rank.process->name());
     }
@@ -303,6 +305,8 @@ class SurvivalRun {
     const bool first = ++struck_ == 1;
     const std::uint32_t host = host_of(*victim), hosts = world_.topology().hosts;
     std::vector<membership::Member> asleep;
+    const Membership& victims = victim->process->membership();
+    const std::shared_ptr<const View> view = victims.standing() == Standing::member ? victims.view() : nullptr;
     bool noticeable = length > kNotice;
     harmless_ = first && length < kHarmless;
     switch (random_.below(hosts > 1 ? 7 : 4)) {
@@ -317,6 +321,7 @@ class SurvivalRun {
         victim->process->pause_until(world_.now() + length);
         asleep.push_back(victim->process->membership().self());
         write_offs_.paused(asleep.back(), world_.now(), world_.now() + length);
+        outage_ends_[struck_] = world_.now() + length;
         break;
       case 3:
         harmless_ = false;
@@ -324,16 +329,28 @@ class SurvivalRun {
         for (std::uint32_t next = host + 1; wide_ && random_.chance(0.6); ++next) kill_host(next % hosts, length);
         break;
       case 4:
-      case 5:
-        partition(1 + random_.below((1U << hosts) - 2), length, random_.chance(0.2));
+      case 5: {
+        const bool one_way = random_.chance(0.2);
+        const std::uint32_t side = 1 + random_.below((1U << hosts) - 2);
+        noticeable = noticeable && view && divides(side, *view);
+        partition(side, length, one_way);
         break;
+      }
       default:
         noticeable = false;
         cut(host, (host + 1 + random_.below(hosts - 1)) % hosts, length);
     }
     healed_ = std::max(healed_, world_.now() + length);
-    if (first && noticeable) later(kNotice, [this, asleep] { check_notice(0, 1, asleep); });
+    if (view && noticeable)
+      later(kNotice, [this, epoch = view->epoch, fault = struck_, asleep] { check_notice(epoch, fault, asleep); });
     if (random_.chance(0.5)) later(any_magnitude(random_, kLongestFault), [this] { strike(nullptr); });
+  }
+
+  bool divides(std::uint32_t side, const View& view) const {
+    const auto is_inside = [&](const membership::Member& member) {
+      return (side >> world_.topology().host_of(world_.topology().node_at(member.monitor)) & 1) != 0;
+    };
+    return std::ranges::any_of(view.members, is_inside) && !std::ranges::all_of(view.members, is_inside);
   }
 
   void spoil_a_link(const Climate& healthy) {
@@ -348,7 +365,7 @@ class SurvivalRun {
     write_offs_.lossy(climate.bad_host, world_.now(), world_.now() + length);
     healed_ = std::max(healed_, world_.now() + length);
     harmless_ = false;
-    ++struck_;
+    outage_ends_[++struck_] = world_.now() + length;
   }
 
   /// While it is off, nothing says that its ports are closed.
@@ -373,6 +390,7 @@ class SurvivalRun {
     const Node width = world_.topology().nodes_per_host;
     world_.trace.say("host {} cannot reach host {} for {:.3f} s", from, to, to_seconds(length));
     write_offs_.cut(from, to, world_.now(), world_.now() + length);
+    outage_ends_[struck_] = world_.now() + length;
     world_.network.network_faults().add_cut(
         {.from = from * width, .to = to * width, .begin = world_.now(), .end = world_.now() + length, .width = width});
   }
@@ -393,6 +411,7 @@ class SurvivalRun {
   int faults_left_, struck_ = 0;
   bool harmless_ = true;  ///< So far there has been at most one fault, and that a short one.
   Time healed_{};
+  std::map<int, Time> outage_ends_;  ///< For each fault that was a pause, a cut or a lossy link, by its number.
   std::map<std::uint32_t, View> views_;
   std::set<membership::Member> gone_;  ///< The processes that have exited, or have given up for want of a quorum.
   WriteOffChecker write_offs_{world_.topology()};

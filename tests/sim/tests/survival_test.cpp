@@ -57,6 +57,8 @@ TEST(Survival, AQuorumThatIsInTouchByADetourMayWriteAMemberOff) {
   }
 }
 
+TEST(Survival, AnEpochThatBeginsWithAnAccusedMemberEndsAtOnce) { EXPECT_EQ(run_checkpoints(1009).violation, ""); }
+
 TEST(Survival, CollectivesThatOverloadEveryHostStillEnd) {
   for (const std::uint64_t seed : {8133, 23499, 26985, 27305}) {
     EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
