@@ -6,6 +6,7 @@ A reviewer who had not written the code read the new receives, the event loop, `
 
 | bug | class |
 |---|---|
+| [python_truncation_swallowed](python_truncation_swallowed.md) | lost data |
 | [python_shared_buffer_overwritten](python_shared_buffer_overwritten.md) | wrong answer |
 | [python_dropped_buffer_corrupts_message](python_dropped_buffer_corrupts_message.md) | wrong answer |
 | [python_tasks_see_messages_reordered](python_tasks_see_messages_reordered.md) | wrong answer |
@@ -22,8 +23,6 @@ It and `ASignalHandlerMayRefreshAmidARefresh` now wait until all have stopped, a
 - Senders were paused, killed and restarted at their addresses while six threads, six tasks, or a mixture with shared buffers polled by name and for any peer. Of 35,000 messages none that was confirmed was lost, and none came twice.
   Each of the six threads and of the six tasks saw each sender's in order.
 - A message that was put back is had by a receive that names its sender after that has exited or closed, over either provider.
-
-Not tried: a message that was put back, and is then truncated by a smaller receive that is itself dropped unseen. By the source nobody is told of that.
 
 ## Tests that had been changed
 

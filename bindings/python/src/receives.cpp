@@ -19,6 +19,12 @@ bool has_message(const Receive& receive) {
   return receive.completion && receive.completion->status.ok() && receive.kind != Kind::looking_peek;
 }
 
+/// The program must hear of a truncation, since the message may have been put back before, and its send have succeeded.
+bool has_something_to_return(const Receive& receive) {
+  return has_message(receive) ||
+         (receive.completion && receive.completion->status == Errc::truncated && receive.counter.is_none());
+}
+
 bool has_lost_peer(const Receive& receive) {
   return receive.completion && is_peer_failure(receive.completion->status.code());
 }
@@ -255,9 +261,9 @@ bool Receives::try_to_return(Receive& given_up) {
   }
   const std::vector<Receive*> affected = affected_by(given_up);
   // Even without a message, for a receive may have overtaken one that was left unposted.
-  if (has_message(given_up) || std::ranges::count(affected, Stage::unposted, &Receive::stage) != 0) {
+  if (has_something_to_return(given_up) || std::ranges::count(affected, Stage::unposted, &Receive::stage) != 0) {
     if (!unpost_all(affected)) return false;
-    if (has_message(given_up)) put_back(given_up);
+    if (has_something_to_return(given_up)) put_back(given_up);
     for (Receive* other : affected) start_over(*other);
     post_all(affected);
   }

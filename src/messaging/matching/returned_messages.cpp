@@ -7,14 +7,16 @@ namespace sennit::messaging {
 
 Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore) {
   if (completions_.closing()) return Errc::closed;
-  const bool whole = received.operation == Operation::receive && received.status.ok() && bytes.size() == received.size;
+  const bool truncated = received.status == Errc::truncated;
+  const bool whole =
+      received.operation == Operation::receive && (received.status.ok() || truncated) && bytes.size() == received.size;
   if (!whole || received.untagged || !receives_.has_issued(received.claim) || messages_.contains(received.claim)) {
     return Errc::invalid_argument;
   }
   if (is_fenced(from, received.claim)) return Errc::peer_restarted;
 
   const MessageHeader header{.envelope = {received.tag, from},
-                             .size = bytes.size(),
+                             .size = truncated ? received.message_size : bytes.size(),
                              .data = received.data,
                              .has_data = received.has_data,
                              .place = received.claim};
@@ -95,9 +97,10 @@ void ReturnedMessages::offer(const PeerState& peer_state, Messages::iterator ent
 bool ReturnedMessages::give(Receive& receive, Messages::iterator entry) {
   auto& [claim, message] = *entry;
   const Role role = receive.role;
-  const Receives::Share share = receives_.assign(receive, message.header);
+  Receives::Share share = receives_.assign(receive, message.header);
+  share.size = std::min<std::uint64_t>(share.size, message.bytes.size());
   receive.buffer.write(0, ConstBytes(message.bytes).first(share.size));
-  const bool truncated = role == Role::receive && share.size < message.bytes.size();
+  const bool truncated = role == Role::receive && share.size < message.header.size;
   receives_.conclude(receive, message.header, share, truncated ? Status(Errc::truncated, Outcome::happened) : Status(),
                      role == Role::peek_claim ? claim : Claim{});
   message.claimed = role == Role::peek_claim;

@@ -56,8 +56,8 @@ class ReturnedMessages {
  private:
   struct Message {
     MessageHeader header;
-    std::vector<std::byte> bytes;
-    Tag ignore = 0;  ///< That of the receive that gave it back.
+    std::vector<std::byte> bytes;  ///< Fewer than the header says if it has been truncated.
+    Tag ignore = 0;                ///< That of the receive that gave it back.
     bool claimed = false;
   };
   using Messages = std::map<Claim, Message>;

@@ -352,6 +352,18 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         await second
         self.assertEqual((buffers[1], await self.next_message()), (b"1", b"2"))
 
+    async def test_a_truncation_is_reported_though_its_receive_is_given_up(self):
+        await self.cancel_after_matching(self.receiver.receive(ANY_PEER, 1, bytearray(9)), b"first")
+        self.receiver.receive(ANY_PEER, 1, bytearray(2))
+        self.receiver.peek(ANY_PEER, 1, claim=True)
+        self.send(b"second")
+        buffer = bytearray(9)
+        with self.assertRaises(sennit.Truncated) as raised:
+            self.receiver.receive(ANY_PEER, 1, buffer).wait(30)
+        completion = raised.exception.completion
+        self.assertEqual((buffer[:completion.size], completion.message_size), (b"fi", 5))
+        self.assertEqual(await self.next_message(), b"second")
+
     def test_a_write_is_taken_only_by_the_request_that_reports_it(self):
         with self.receiver.register(bytearray(1)) as region:
             given_up, never_waited_for = self.receiver.next_write(), self.receiver.next_write()
