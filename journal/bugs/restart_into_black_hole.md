@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/restart_into_black_hole`.
 
-**Cost.** None. If an older operation is still pending, its 10 s come first, and the newer ones fail with it.
+**Cost.** None. If an older operation is still pending, its 10 s come first, and the newer ones fail with it: [older_wait_fails_new_peer](older_wait_fails_new_peer.md).
