@@ -4,6 +4,7 @@
 //   die        one rank is killed before or in it      freeze     one rank stops for good, and perhaps a second later
 //   on throw      one rank's operation throws             regions    even ranks exit while odd ones access their memory
 //   linger     ranks stay for up to 2 s after their last call
+//   split      one half of the job disagrees in a group of its own
 #include <csignal>
 #include <thread>
 
@@ -78,6 +79,15 @@ int main(int, char** argv) {
       else if (story == "freeze" && u64(job->rank()) == seed / 100 % (2 * job->size()))
         die_after(random() % 8'000'000, true), sleep(random() % 2 * 9);  // perhaps it is late for the call
       for (u64 index = 3;; ++index) call(job->world(), seed, index);
+    } else if (story == "split") {
+      sennit::Group half = job->world().split(job->rank() % 2, job->rank());
+      const bool is_mistaken = u64(job->rank()) % 2 == odd_one % 2;
+      for (const bool first : {true, false}) {
+        Words values((1 << seed % 16) + (first && u64(job->rank()) == odd_one));
+        const bool fails = !half.async_all_reduce(values, values).wait().status.ok();
+        note("half", "'right':%d", fails == is_mistaken);
+      }
+      call(job->world(), seed, 3);
     } else if (story == "linger") {
       usleep(random() % 4 == 0 ? random() % 2'000'000 : 0);
     } else if (story == "regions") {

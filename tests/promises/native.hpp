@@ -43,6 +43,9 @@ class Wire {
         return endpoint_.inject(peer, row.tag, {data, row.size}).code();
       case kReceive:
       case kCramped:
+        if (row.outcome == kClaims)
+          return endpoint_.peek(peer, row.tag, sennit::PeekAction::claim, {.context = &row, .ignore = row.ignore})
+              .code();
         return endpoint_.receive(peer, row.tag, {data, row.size}, {.context = &row, .ignore = row.ignore}).code();
       case kWrite:
         return endpoint_.write(peer, remote, {data, row.size}, options).code();
@@ -58,6 +61,9 @@ class Wire {
   }
 
   std::span<sennit::Completion> take(sennit::Duration timeout) { return {taken_, queue_.wait(taken_, timeout)}; }
+  void receive_claimed(sennit::Claim claim, Row& row, void* data) {
+    endpoint_.receive_claimed(claim, {data, row.size}, {.context = &row}).check();
+  }
   void cancel(Row& row) { endpoint_.cancel(&row); }
   sennit::Status flush(sennit::Duration timeout = {}) { return endpoint_.flush(timeout); }
   std::optional<sennit::PeerEvent> next_event() { return endpoint_.next_event(); }

@@ -2,7 +2,7 @@
 // each, with what it then finds in its own memory and in its peer's. It draws no conclusion: judge_mesh.py does.
 // PACE is `busy`, `sparse` (a few operations a second), `flood` (sends only) or `sink` (is slow to receive).
 // With $EXTRAS it also has threads that inject and flush, reads a counter between its atomics, sends messages that are
-// too large for their receives, forks, and injects a last burst as it closes.
+// too large for their receives, claims messages by peeks, forks, and injects a last burst as it closes.
 #include <algorithm>
 #include <atomic>
 #include <csignal>
@@ -48,6 +48,8 @@ class Node {
         cancel_receives(kSlots);
       else if (phase() == kDraining || now() > lazy_until_)
         post_receives();
+      else if (extras_ && draw(20) == 0)
+        post_receives(true);
       flush();
       take(extras_ ? 0ms : 2ms);
       if (extras_) lock.unlock(), usleep(1000), lock.lock();
@@ -224,11 +226,12 @@ class Node {
     return {.kind = kFetch, .peer = n, .tag = offsetof(Exposed, counters) + 8 * counter, .size = 8, .slot = counter};
   }
 
-  /// The last slot of each size takes any message, so that none waits for ever.
-  void post_receives() {
+  /// The last slot of each size takes any message, so that none waits for ever. A receive that `claims` begins as a
+  /// peek.
+  void post_receives(bool claims = false) {
     if (extras_ && (!cramped_ || cramped_->ends))
       cramped_ = post({.kind = kCramped, .peer = kAny, .tag = 4, .size = kCrampedBytes}, cramped_buffer_);
-    for (u64 left = free_slots_.size(); left > 0; --left) {
+    for (u64 left = std::min(free_slots_.size(), claims ? 2 : kSlots); left > 0; --left) {
       const FreeSlot free = free_slots_.front();
       free_slots_.pop_front();
       std::byte* buffer = me_.slots[free.slot];
@@ -241,7 +244,8 @@ class Node {
                                    .tag = large ? 2 : draw(2),
                                    .ignore = masked ? large ? 3U : 1U : 0U,
                                    .size = large ? kLarge : kSmall,
-                                   .slot = free.slot},
+                                   .slot = free.slot,
+                                   .outcome = claims ? kClaims : 0},
                                   buffer);
       if (!receives_[free.slot]) free_slots_.push_back({free.slot});
     }
@@ -277,6 +281,14 @@ class Node {
     for (const sennit::Completion& done : taken) {
       if (!done.context) continue;  // a buffered send has failed, which the flush says too
       Row& row = *static_cast<Row*>(done.context);
+      if (done.operation == sennit::Operation::peek && done.status.ok()) {
+        wire_.receive_claimed(done.claim, row, me_.slots[row.slot]);
+        continue;
+      }
+      if (done.operation == sennit::Operation::peek && done.status == Errc::no_message) {
+        free_slots_.push_back({row.slot}), receives_[row.slot] = nullptr, row.kind = kNone, row.ends = 1;
+        continue;
+      }
       if (row.kind == kBuffered && done.buffered && done.status.ok()) {
         release(row);
         continue;

@@ -185,7 +185,7 @@ JOBS = [(32, "a wrong sum", edit("called", right=0)), (33, "a call begins after 
 EXITS = [(34, "a mistake is blamed on a peer", edit("failed", "disagree", code="peer_closed")),
          (35, "a death is reported late", edit("dies", "die", at=lambda at: at - 20 * SECOND)),
          (36, "a last call fails", edit("finished", "succeed", what="failed")),
-         (37, "a read gets reused memory", edit("reused", "regions", right=0))]
+         (38, "the other half fails too", edit("half", "split", right=0)), (37, "a read gets reused memory", edit("reused", "regions", right=0))]
 TORCH = [(48, "a gradient counts twice", edit("stepped", weights=[1, 1]))]
 
 
@@ -197,7 +197,9 @@ def expel_neighbour(record):
 
 
 SICK = [(57, "a healthy rank is written off", expel_neighbour)]
-PLANTS = dict(storm=MESH, extras=EXTRAS, zombies=ZOMBIES, held=HELD, closers=CLOSERS, replace=JOBS, sick=SICK, exits=EXITS, torch=TORCH)
+DISTRIBUTED = [(49, "a wrong tensor", edit("result", "torch succeed", right=0)),
+               (49, "a stop is noticed late", edit("dies", "torch freeze", at=lambda at: at - 5 * SECOND))]
+PLANTS = dict(distributed=DISTRIBUTED, storm=MESH, extras=EXTRAS, zombies=ZOMBIES, held=HELD, closers=CLOSERS, replace=JOBS, sick=SICK, exits=EXITS, torch=TORCH)
 
 
 def try_all(trial, judge, folder, true):

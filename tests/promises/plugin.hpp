@@ -85,6 +85,7 @@ class Wire {
     }
     return {taken_, std::size_t(count)};
   }
+  void receive_claimed(sennit::Claim, Row&, void*) {}
   void cancel(Row& row) { fi_cancel(&endpoint_->fid, &row); }
   sennit::Status flush(sennit::Duration = {}) { return {}; }
   std::optional<sennit::PeerEvent> next_event() { return {}; }

@@ -39,6 +39,7 @@ enum Kind : u64 {
   kEvent
 };
 enum Flaw : u64 { kCorrupt = 1, kNotThere = 2, kMisreported = 4, kTouched = 8, kSpoiled = 16 };
+constexpr u64 kClaims = 100;  // the `outcome` of a pending receive that begins as a peek
 enum Phase : u64 { kStarting, kRunning, kDraining, kStopping };
 
 /// One operation. It is written before the call that posts it, and completed when its completion is taken.
