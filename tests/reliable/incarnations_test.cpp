@@ -66,6 +66,36 @@ TEST_F(Incarnations, ARefusalByAnotherWireVersionSaysSo) {
   EXPECT_EQ(a.endings[0], Errc::version_mismatch);
 }
 
+struct LongAwaitedRestart : Incarnations {
+  void SetUp() override {
+    deliver(a, b, 10);
+    cut();
+    a.send_to(b, 10);
+    ASSERT_TRUE(wire.run(a, b, 10s, [&] { return !a.endings.empty(); }));
+    a.send_to(b, 5000);
+    wire.run(a, b, 7s);
+    reborn.send_to(a, 5000);
+  }
+
+  Side reborn{2, "reborn"};
+};
+
+TEST_F(LongAwaitedRestart, WhatHasWaitedReachesTheNewIncarnation) {
+  heal();
+  EXPECT_TRUE(wire.run(a, reborn, 100ms, [&] { return a.received == 5000 && reborn.received == 5000; }));
+}
+
+TEST_F(LongAwaitedRestart, AShortLossOfLargePacketsFailsNothingOfTheNewIncarnation) {
+  wire.state = [&](const Side& from, Packet& packet) {
+    return &from == &reborn && packet.size() > 300 ? std::nullopt : std::optional(20us);
+  };
+  wire.run(a, reborn, 4900ms);
+  EXPECT_EQ(a.endings.size(), 2U);  // What had waited has had its error in time.
+  heal();
+  EXPECT_TRUE(wire.run(a, reborn, 3s, [&] { return a.received == 5000; }));
+  EXPECT_TRUE(reborn.endings.empty());
+}
+
 TEST_F(Incarnations, EncryptionIsNeverNegotiatedAway) {
   Side careful{2, "c", "key", true};
   a.send_to(careful, 10);

@@ -126,13 +126,16 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       break;
     }
     case Sessions::Verdict::open:
-      open(peer, hello, now);
+      needs_padding(peer, hello, now) ? hellos_.send_first(peer, now) : open(peer, hello, now);
       break;
     case Sessions::Verdict::reconfirm: {
       ActiveSession& active = active_sessions_.of(peer, now);
       // The peer has turned our introduction down, and dropped the packet that it came with.
       if (active.confirmation.introduces()) active.out.declare_tail_lost(active.mtu.lone_payload(), now);
       active.confirmation.answer(hello);
+      // The peer may be waiting for a padded hello, and the one that rides on our packets is small.
+      if (hello.padded && hello.echo == 0 && !hello.nothing_taken)
+        hellos_.send(peer, sessions_.hello_to(peer, hello.timestamp, now), true, now);
       // A second answer to our first hellos shows only that the peer is behind with its reading.
       if (hello.echo != session.nonce || !active.confirmation.pending()) {
         confirm(active);
@@ -142,6 +145,14 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       break;
     }
   }
+}
+
+// A session that small hellos opened would inherit what is left of the attempt's deadline, and fail the peer's new
+// operations with ours. A first contact does not wait, since thousands of those may be late just because they are many.
+bool Handshake::needs_padding(PeerIndex peer, const wire::Hello& hello, Time now) const {
+  const Session& session = sessions_[peer];
+  return session.state == Session::State::connecting && session.took_packet && hellos_.long_silent(peer, now) &&
+         !hellos_.padded_both_ways(peer, hello, now);
 }
 
 void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {

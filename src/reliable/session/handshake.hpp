@@ -47,6 +47,8 @@ class Handshake {
   void take_hello(PeerIndex peer, const wire::Hello& hello, Time now);
   void take_dismissal(const wire::Hello& dismissal);
   void take_stateless_reset(const Address& from, std::uint64_t session_id, Time now);
+  /// Whether a hello that could open a session must first come again, at a size which shows that data can pass.
+  bool needs_padding(PeerIndex peer, const wire::Hello& hello, Time now) const;
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void introduce(PeerIndex peer, const wire::Hello& foreseen, Time now);
   /// Opens the session that the hello names, stops repeating our first hello, and queues the session for a turn.
