@@ -39,7 +39,8 @@ The changes that came with [own_pause_delays_error](own_pause_delays_error.md) w
 
 | | finding | now |
 |---|---|---|
-| `no-needless-failure`, in the simulator and `sennit chaos` | It excused pauses in turn from 8 s on, though the documents promise 9. In the simulator it excused a failure at the instant of waking. | 9 s, and a second of listening. With hubs it stays 8 s: there 43 of 200 pairs of 4.5 s do fail, which is now a recorded cost. |
+| `no-needless-failure` in the simulator | It excused pauses in turn from 8 s on, which the rule allows, though the documents promised 9. It also excused a failure at the instant of waking. | A second of listening, and 9 s on a good network. Elsewhere it stays 8 s, which is now a recorded cost: at a hub 43 of 200 pairs of 4.5 s fail, and with 9 s everywhere seeds 2000007004743 and 2000007004939, of 40,000, failed after 8.4 and 8.9 s. |
+| `no-needless-failure` in `sennit chaos` | Its 8 s are right, since any run may have hubs and loss. But they left `Trial.TwoPeersThatPauseInTurnFailNothing`, with its 9.1 s, testing nothing. | That test itself demands that nothing fails, unless a process was also stalled for 0.2 s. |
 | `P4-bounded` in the simulator | It allowed the 6 s after any pause of 8.25 s. | 9.25 s, except with hubs. A process cannot know when between two of its timers it was stopped, so no limit can be exactly 10 s. |
 | `P4-bounded` in `sennit chaos` | It still took all of the owner's pauses off, and so would not have seen the bug. | It also counts by the clock. |
 | The replaced test of `Watch` | It is as strict as the rule. | Two more tests begin the pause at any moment, and use a peer that advertises a long gap. |

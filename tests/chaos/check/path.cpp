@@ -16,10 +16,8 @@ Path::Path(const History& history, const Digest& from, const Neighbour& to)
   for (const auto& [begin, end] : vacant_) {
     if (begin > 0) after_exits_.add({begin, troubled.advance(end, kSettling)});
   }
-  // A hub is asked less often, so its last proof may be older when an outage begins.
-  const Instant harmless_in_turn = (from.totals.facts.workload == Workload::crowd ? 8 : 9) * kSecond;
-  find_long_silences(from.noted({Note::Topic::frozen}), harmless_in_turn);
-  find_long_silences(peer_frozen_, harmless_in_turn);
+  find_long_silences(from.noted({Note::Topic::frozen}));
+  find_long_silences(peer_frozen_);
 }
 
 void Path::add_incarnations(const History& history, Rank rank) {
@@ -64,9 +62,10 @@ void Path::add_faults(const History& history, const Digest& from, const Neighbou
 }
 
 // Either end may give the session up, but only for a silence that it was awake to see. Its own pauses add to that only
-// where the deadline demands it: beyond `harmless_in_turn`, if it has then listened for a second, and unless they
-// outlast the deadline.
-void Path::find_long_silences(const Spans& observer_frozen, Instant harmless_in_turn) {
+// where the deadline demands it: beyond 8 s, if it has then listened for a second, and unless they outlast the
+// deadline.
+void Path::find_long_silences(const Spans& observer_frozen) {
+  constexpr Instant kHarmlessInTurn = 8 * kSecond;
   Instant silence = 0, began = 0, last_end = 0;
   for (const auto& [begin, end] : troubled) {
     if (begin - last_end >= kRespite) silence = 0, began = begin;
@@ -75,7 +74,7 @@ void Path::find_long_silences(const Spans& observer_frozen, Instant harmless_in_
     }
     const Instant harmful_from =
         std::min(silence >= kHarmless ? begin : observer_frozen.advance(begin, kHarmless - silence),
-                 observer_frozen.advance(std::max(began + harmless_in_turn - kSecond, begin), kSecond));
+                 observer_frozen.advance(std::max(began + kHarmlessInTurn - kSecond, begin), kSecond));
     if (harmful_from <= end) after_silences_.add({harmful_from, troubled.advance(end, kSettling)});
     silence += end - begin - observer_frozen.overlap({begin, end});
     last_end = end;

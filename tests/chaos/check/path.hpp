@@ -32,7 +32,7 @@ class Path {
  private:
   void add_incarnations(const History& history, Rank rank);
   void add_faults(const History& history, const Digest& from, const Neighbour& to);
-  void find_long_silences(const Spans& observer_frozen, Instant harmless_in_turn);
+  void find_long_silences(const Spans& observer_frozen);
 
   Spans vacant_, peer_frozen_, after_deaths_, after_silences_;
   Spans after_exits_;  ///< As `after_deaths_`, without the time before the first incarnation.

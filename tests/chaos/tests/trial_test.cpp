@@ -136,6 +136,9 @@ TEST_F(Trial, TwoPeersThatPauseInTurnFailNothing) {
   const ShellResult result =
       trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:pause:6:4.6 1:pause:10.5:4.6");
   EXPECT_EQ(result.status, 0) << result;
+  // The checker excuses over 8 s in turn, as it must at a hub. Here only a stall that prolongs the pauses is an excuse.
+  EXPECT_THAT(result.output, testing::AnyOf(ContainsRegex(" 0 after 5 s of silence"),
+                                            ContainsRegex("or more, the longest ([1-9]|0\\.[2-9])")));
 }
 
 TEST_F(Trial, UnexpectedMessagesOfADeadPeerArePurgedThoughNothingWaitsForIt) {

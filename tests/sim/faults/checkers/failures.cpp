@@ -14,8 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHarmless = 5s;
-// A hub is asked less often, so its last proof may be older when an outage begins.
-constexpr Duration kHarmlessInTurn = 9s, kHarmlessInTurnWithHubs = 8s;
+// The last proof may be older when an outage begins if the peer is a hub, or keepalives are lost.
+constexpr Duration kHarmlessInTurn = 9s, kHarmlessInTurnAfterOldProof = 8s;
 constexpr Duration kListening = 1s;
 constexpr Duration kBound = 10s;
 // Under heavy loss a pair needs this long to be sure of each other again. Faults closer together count as one.
@@ -94,7 +94,13 @@ class Failures final : public Checker {
       if (fault.end + kListening >= end) return false;
       if (fault.end - fault.begin >= kBound) begin = std::max(begin, fault.end);
     }
-    return end - begin > (has_hubs(ledger_.plan.seed) ? kHarmlessInTurnWithHubs : kHarmlessInTurn);
+    return end - begin > (proofs_may_be_old() ? kHarmlessInTurnAfterOldProof : kHarmlessInTurn);
+  }
+
+  bool proofs_may_be_old() const {
+    const Plan& plan = ledger_.plan;
+    return has_hubs(plan.seed) || plan.detours ||
+           std::max({plan.climate.loss, plan.climate.bad_link_loss, plan.climate.burst, plan.climate.corruption}) > 0;
   }
 
   /// As `node` saw it.
