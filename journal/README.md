@@ -27,6 +27,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [first-version.md](first-version.md): all that version 0.1 measured, and the untuned baseline before it.
 - [second-version-speed.md](second-version-speed.md): version 0.2 against 0.1 and the baselines, with every run.
 - [third-version-speed.md](third-version-speed.md): version 0.3 against its targets and both earlier versions, and where bulk loses.
+- [costs-of-0.4.md](costs-of-0.4.md): what the fixes of version 0.4 cost.
+- [bugs/](bugs/README.md): a page for each bug that was found in version 0.3 or in its fixes.
 
 **Messaging and progress**
 

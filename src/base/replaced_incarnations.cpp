@@ -9,9 +9,14 @@
 namespace sennit {
 namespace {
 
+struct Listening {
+  std::weak_ptr<ReplacementListener> listener;
+  OwningProcess owner{};
+};
+
 struct Registry {
   std::set<std::uint64_t> replaced;
-  std::vector<std::weak_ptr<ReplacementListener>> listeners;
+  std::vector<Listening> listeners;
 };
 
 // It is never destroyed, since progress threads outlive `main`. `ForksHeldOff` is its lock, so a child finds it whole.
@@ -27,13 +32,14 @@ Registry& open_registry(const ForksHeldOff& /*locked*/) {
 void listen_for_replacements(std::weak_ptr<ReplacementListener> listener) {
   const ForksHeldOff locked;
   auto& listeners = open_registry(locked).listeners;
-  std::erase_if(listeners, [](const auto& each) { return each.expired(); });
-  listeners.push_back(std::move(listener));
+  // A forked child frees nothing of its parent's, so what it dropped here would leak.
+  std::erase_if(listeners, [](const Listening& each) { return !each.owner.inherited() && each.listener.expired(); });
+  listeners.push_back({std::move(listener)});
 }
 
 void note_replaced(std::span<const std::uint64_t> incarnations) {
   if (std::ranges::all_of(incarnations, [](std::uint64_t each) { return each == 0; })) return;
-  std::vector<std::weak_ptr<ReplacementListener>> listeners;
+  std::vector<Listening> listeners;
   {
     const ForksHeldOff locked;
     Registry& known = open_registry(locked);
@@ -43,7 +49,7 @@ void note_replaced(std::span<const std::uint64_t> incarnations) {
     listeners = known.listeners;
   }
   for (const auto& each : listeners) {
-    if (const auto listener = each.lock()) listener->incarnations_replaced();
+    if (const auto listener = each.listener.lock()) listener->incarnations_replaced();
   }
 }
 
