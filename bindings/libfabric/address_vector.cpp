@@ -74,13 +74,20 @@ fi_addr_t AddressVector::insert_one(const Name& name) {
   if (!address || is_wildcard(*address)) return FI_ADDR_NOTAVAIL;
   std::unique_lock lock(mutex_);
   const std::optional<Peer> listed = native_.find(*address);
-  if (listed) ++repeats_[*listed];
-  const bool inserted_before = listed || removed_.erase(*address) != 0;
+  std::optional<std::uint64_t> named_before;
+  if (listed) {
+    ++repeats_[*listed];
+    named_before = native_.incarnation_of(*listed);
+  } else if (const auto removed = removed_.extract(*address)) {
+    named_before = removed.mapped();
+  }
   const Peer peer = native_.insert(*address, incarnation);
   lock.unlock();
-  if (!inserted_before) return to_fi_addr(peer);
-  // Inserting an address again is libfabric's only way to say that a peer is back.
-  native_.restarted(peer, *address).check();
+  if (!named_before) return to_fi_addr(peer);
+  // Inserting an address again is libfabric's only way to say that a peer is back. But a client that names the same
+  // incarnation again may only have looked it up twice, and must still get what it sent before it closed.
+  const bool names_the_same = incarnation != 0 && incarnation == named_before;
+  (names_the_same ? native_.may_have_restarted(peer) : native_.restarted(peer, *address)).check();
   lock.lock();
   if (native_.find(*address) == peer) native_.insert(*address, incarnation);  // `restarted` has forgotten it.
   return to_fi_addr(peer);
@@ -91,7 +98,8 @@ int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /
   for (const fi_addr_t number : std::span(numbers, count)) {
     const auto repeated = repeats_.find(to_peer(number));
     if (repeated == repeats_.end()) {
-      if (const auto address = native_.address_of(to_peer(number))) removed_.insert(*address);
+      if (const auto address = native_.address_of(to_peer(number)))
+        removed_[*address] = native_.incarnation_of(to_peer(number));
       native_.remove(to_peer(number)).check();
     } else if (--repeated->second == 0) {
       repeats_.erase(repeated);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <mutex>
-#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -52,7 +52,7 @@ class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
   std::mutex mutex_;
   /// An address that was inserted several times stays until it was removed as often.
   std::unordered_map<Peer, std::size_t> repeats_;
-  std::set<Address> removed_;
+  std::map<Address, std::uint64_t> removed_;  ///< With the incarnation that each was named by, or 0.
 };
 
 }  // namespace sennit::plugin

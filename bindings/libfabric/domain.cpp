@@ -7,6 +7,7 @@
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/memory_region.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_mpi_repairs.hpp"
 #include "bindings/libfabric/poll_set.hpp"
 #include "bindings/libfabric/socket_address.hpp"
 
@@ -59,6 +60,7 @@ Domain::Domain(Fabric& fabric, const fi_info& info, void* context)
       serves_mpi_(is_called_by_mpi()) {
   ops = &table;
   mr = &registration_table;
+  if (serves_mpi_) repair_open_mpi_4();
 }
 
 int Domain::bind(::fid* other, std::uint64_t flags) {

@@ -5,12 +5,16 @@
 
 namespace sennit::plugin {
 
-/// Whether an MPI library is among the callers of this function. Another client in an MPI process is not taken for it.
+/// Whether an MPI library is among the callers of this function. Another client in an MPI process is not taken for it,
+/// unless MPI is linked statically: then only FI_SENNIT_MPI tells.
 bool is_called_by_mpi();
 
 /// Whether Open MPI 4 carries this process's messages over libfabric. It follows the context of every error entry,
 /// though libfabric gives an inject's none.
 bool open_mpi_is_client();
+
+/// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
+void* find_in_mpi(const char* symbol);
 
 /// Ends the process with status 1, and so the job. MPI cannot go on past a lost message, and has no way to be told of
 /// one: it ignores the failure of a send that it has called complete, and whatever `fi_close` returns.

@@ -78,7 +78,7 @@ void OpenEndpoints::finish_all() {
   const Time deadline = std::chrono::steady_clock::now() + Endpoint::kLinger;
   for (const Entry& entry : entries_) {
     const Duration left = deadline - std::chrono::steady_clock::now();
-    if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()));
+    if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()), !exits_well_);
   }
 }
 

@@ -78,7 +78,7 @@ void announce() {
 extern "C" SENNIT_API fi_provider* fi_prov_ini() {
   using namespace sennit::plugin;
   provider.fi_version = fi_version();  // Clients that ask for a newer API than a provider declares do not see it.
-  for (const Switch& each : {kReport, kClientKeys})
+  for (const Switch& each : {kReport, kClientKeys, kMpi})
     fi_param_define(&provider, each.name, FI_PARAM_BOOL, "%s", each.help);
   for (const Switch& each : {kCompletion, kAnnounce})
     fi_param_define(&provider, each.name, FI_PARAM_STRING, "%s", each.help);

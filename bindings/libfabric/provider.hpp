@@ -37,6 +37,7 @@ inline constexpr Switch kCompletion{"completion",
 /// Whether `kCompletion` is 'inject'. Refuses a value that is neither.
 bool buffers_sends();
 
+inline constexpr Switch kMpi{"mpi", "The program uses MPI, even if it has loaded no shared MPI library (default: no)"};
 inline constexpr Switch kAnnounce{"announce",
                                   "A line to write to standard error when an endpoint for messages is opened; "
                                   "`sennit mpirun` looks for it (default: none)"};

@@ -41,6 +41,9 @@ class SENNIT_API AddressVector {
   /// endpoints refuse it for good, and its operations fail with `written_off`. So use `replace` for a peer that has
   /// only moved.
   Status restarted(Peer peer, const Address& address);
+  /// As `restarted` at the peer's present address, for a caller that cannot tell. Messages that were adopted when the
+  /// peer closed stay.
+  Status may_have_restarted(Peer peer);
   /// Frees the peer's number. Operations that are pending go on, and complete with `kUnlistedPeer` as their peer.
   Status remove(Peer peer);
   /// Replaces the list of endpoints that have no number here, but may relay for us, and we for them, as those with one

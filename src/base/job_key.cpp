@@ -70,6 +70,11 @@ const char* key_from_mpirun() {
 }  // namespace
 
 Secret job_key(const Settings& settings) {
+  if (settings.encrypt && !settings.key.empty() && secure_getenv(kKeyExportedVariable) != nullptr) {
+    throw Error(Errc::bad_setting,
+                "mpirun has sent SENNIT_KEY in the clear, so it cannot encrypt this job. Choose a new key, and set "
+                "SENNIT_ENCRYPT=1 for `sennit mpirun` itself, which then does not pass it on");
+  }
   if (!settings.key.empty()) return Secret::from_text(settings.key);
   const char* const of_mpirun = key_from_mpirun();
   if (of_mpirun != nullptr && !settings.encrypt) return Secret::from_text(of_mpirun);

@@ -8,6 +8,9 @@
 
 namespace sennit {
 
+/// Set for the ranks by `sennit mpirun` if it passes SENNIT_KEY on. It cannot know whether they will encrypt.
+inline constexpr const char* kKeyExportedVariable = "SENNIT_MPIRUN_EXPORTED_KEY";
+
 /// The job's secret: `Settings::key`, else the key that mpirun drew for the job, else the user's key file. With
 /// encryption mpirun's key is not enough, and is mixed with the file's. Throws `Error`.
 Secret job_key(const Settings& settings);

@@ -31,7 +31,7 @@ struct Messenger::Parts : Mechanisms {
     } else {
       matcher.session_ended(peer_state, reason);
     }
-    if (was_pinged) matcher.drop_orphans(peer_state);
+    if (was_pinged && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
     if (was_pinged || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
     if (was_pinged) matcher.returned().fence(peer);
     const std::uint64_t lost_injects = forget_session(peer_state);
@@ -66,6 +66,8 @@ struct Messenger::Parts : Mechanisms {
   bool reads_no_events = false;
   /// With `reads_no_events`, the peers whose last session ended without failing anything, so that nobody knows.
   std::set<PeerIndex> ended_unseen;
+  /// The peers whose last ping was for a restart that the application only suspected.
+  std::set<PeerIndex> only_suspected;
   /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
   std::uint64_t lost_while_closing = 0;
 };
@@ -135,8 +137,14 @@ void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_succes
   parts_->matcher.returned().fence(peer);
 }
 
+void Messenger::restart_suspected(PeerIndex peer) {
+  parts_->ended_unseen.erase(peer);
+  parts_->only_suspected.insert(peer);
+}
+
 void Messenger::told_of_restart(PeerIndex peer, bool of_this_session_too) {
   parts_->ended_unseen.erase(peer);
+  parts_->only_suspected.erase(peer);
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr) return;
   parts_->matcher.drop_orphans(*peer_state);

@@ -69,6 +69,8 @@ class Messenger final : public TransportClient {
   /// Call when the application says that the peer has restarted. Drops the messages that were adopted in earlier
   /// sessions. The present session's go with it if that is asked for, or if it fails a `ping`.
   void told_of_restart(PeerIndex peer, bool of_this_session_too);
+  /// Call instead if the application cannot tell. Adopted messages stay, even if their session fails the `ping`.
+  void restart_suspected(PeerIndex peer);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

@@ -119,6 +119,15 @@ TEST_F(Adoption, OnlyTheProgramsWordOfARestartDropsThem) {
   EXPECT_EQ(peek(), Errc::no_message);
 }
 
+TEST_F(Adoption, ARestartThatIsOnlySuspectedKeepsThemThoughItsPingFails) {
+  inject(first);
+  ASSERT_TRUE(hands_over());
+  b()->restart_suspected(kA);
+  ASSERT_OK(b()->ping(kA));
+  end_session();
+  expect_next(first);
+}
+
 TEST_F(Adoption, APeerThatIsGivenUpDuringTheCloseIsUnconfirmed) {
   a()->session_ended(kC, Errc::peer_unreachable);
   a()->begin_close();

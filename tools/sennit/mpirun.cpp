@@ -15,6 +15,7 @@
 #include <filesystem>
 
 #include "base/file_descriptor.hpp"
+#include "base/job_key.hpp"
 #include "command.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/status.hpp"
@@ -63,6 +64,13 @@ int open_mpi_version() {
 // `pt2pt`. `sm` serves MPI_Win_allocate_shared.
 const char* one_sided_components() { return open_mpi_version() >= 5 ? "rdma,sm" : "pt2pt,sm"; }
 
+bool exports_key(const std::vector<std::string>& arguments) {
+  const auto exports = [](const std::string& flag, const std::string& word) {
+    return (flag == "-x" || flag == "--x") && word.substr(0, word.find('=')) == kKeyVariable;
+  };
+  return std::ranges::adjacent_find(arguments, exports) != arguments.end();
+}
+
 /// Whether SENNIT_KEY must stay here: Open MPI sends the variables that it exports in the clear.
 bool withholds_key(const std::vector<std::string>& arguments) {
   const auto names_encryption = [](const std::string& word) { return word.find("SENNIT_ENCRYPT=") != word.npos; };
@@ -70,10 +78,7 @@ bool withholds_key(const std::vector<std::string>& arguments) {
   constexpr char kRemedy[] =
       "with encryption, mpirun must not pass SENNIT_KEY on, since it sends it in the clear. Set it on each machine by "
       "other means, or unset it and give all machines the same ~/.sennit/key";
-  const auto exports_key = [](const std::string& flag, const std::string& word) {
-    return (flag == "-x" || flag == "--x") && word.substr(0, word.find('=')) == kKeyVariable;
-  };
-  if (std::ranges::adjacent_find(arguments, exports_key) != arguments.end()) throw Error(Errc::bad_setting, kRemedy);
+  if (exports_key(arguments)) throw Error(Errc::bad_setting, kRemedy);
   if (std::getenv(kKeyVariable) != nullptr) fmt::print(stderr, "sennit: {}.\n", kRemedy);
   return true;
 }
@@ -105,7 +110,9 @@ std::vector<std::string> command_line(const std::vector<std::string>& arguments)
     if (!sets_parameter(arguments, name)) words.insert(words.end(), {"--mca", name, value});
   }
   if (!sets_parameter(arguments, "osc")) words.insert(words.end(), {"--mca", "osc", one_sided_components()});
-  const std::vector<std::string> flags = exports(withholds_key(arguments));
+  std::vector<std::string> flags = exports(withholds_key(arguments));
+  if (exports_key(flags) || exports_key(arguments))
+    flags.insert(flags.end(), {"-x", std::string(kKeyExportedVariable) + "=1"});
   words.insert(words.end(), flags.begin(), flags.end());
   for (const std::string& argument : arguments) {
     words.push_back(argument);
@@ -192,6 +199,7 @@ int run(std::vector<std::string> arguments) {
     arguments.erase(arguments.begin());
   }
   setenv("FI_PROVIDER_PATH", provider_path().c_str(), 1);
+  setenv("FI_SENNIT_MPI", "1", 1);
   setenv("FI_SENNIT_ANNOUNCE", kAnnouncement, 1);
   std::vector<std::string> words = command_line(arguments);
   int ends[2];

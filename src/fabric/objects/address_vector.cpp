@@ -72,7 +72,8 @@ std::vector<std::uint64_t> AddressVectorState::incarnations_at(PeerIndex index) 
   return incarnations;
 }
 
-Status AddressVectorState::restarted(Peer peer, const Address& address, std::vector<std::uint64_t>& replaced) try {
+Status AddressVectorState::restarted(Peer peer, const Address& address, bool keeps_adopted,
+                                     std::vector<std::uint64_t>& replaced) try {
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
   std::vector<std::uint64_t> earlier = incarnations_at(*was_at);
@@ -81,7 +82,7 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, std::vec
   restarts_.insert({*was_at, table_.intern(address)});
   const std::vector<Stack*>& stacks = domain().inspector.stacks();
   for (Stack* stack : stacks) {
-    if (&stack->peers() == this) stack->fence_old_incarnation(*was_at, table_.intern(address));
+    if (&stack->peers() == this) stack->fence_old_incarnation(*was_at, table_.intern(address), keeps_adopted);
   }
   progress().posted();
   progress().poll();
@@ -180,13 +181,24 @@ Status AddressVector::replace(Peer peer, const Address& address) {
   return state_->replace(peer, address);
 }
 
-Status AddressVector::restarted(Peer peer, const Address& address) {
-  if (state_->inherited()) return Errc::closed;
+static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, const Address& address,
+                              bool keeps_adopted) {
+  if (state.inherited()) return Errc::closed;
   std::vector<std::uint64_t> replaced;
-  std::unique_lock locked(state_->progress());
-  const Status status = state_->restarted(peer, address, replaced);
+  std::unique_lock locked(state.progress());
+  const Status status = state.restarted(peer, address, keeps_adopted, replaced);
   locked.unlock();
   return try_allocating([&] { note_replaced(replaced); }) ? status : Errc::out_of_resources;
+}
+
+Status AddressVector::restarted(Peer peer, const Address& address) {
+  return tell_of_restart(*state_, peer, address, false);
+}
+
+Status AddressVector::may_have_restarted(Peer peer) {
+  if (state_->inherited()) return Errc::closed;
+  const std::optional<Address> address = address_of(peer);
+  return address ? tell_of_restart(*state_, peer, *address, true) : Errc::unknown_peer;
 }
 
 Status AddressVector::remove(Peer peer) {

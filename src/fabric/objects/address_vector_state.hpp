@@ -26,7 +26,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Peer insert(const Address& address, std::uint64_t incarnation);
   Status replace(Peer peer, const Address& address);
   /// Adds to `replaced` the incarnations that the restart shows to be old ones.
-  Status restarted(Peer peer, const Address& address, std::vector<std::uint64_t>& replaced);
+  Status restarted(Peer peer, const Address& address, bool keeps_adopted, std::vector<std::uint64_t>& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }

@@ -155,6 +155,7 @@ void Actor::tell_of(const Incarnation& restarted) {
 void Actor::close(Duration linger) {
   world_.trace.say("{} begins to close", incarnation_.name());
   incarnation_.closing = true;
+  incarnation_.began_closing = world_.now();
   process_.close(linger);
 }
 

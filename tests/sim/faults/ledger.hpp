@@ -31,7 +31,7 @@ struct Incarnation {
 
   Node node = 0;
   std::uint32_t number = 0;  ///< Among all incarnations, by birth.
-  Time born, died = kNever;
+  Time born, died = kNever, began_closing = kNever;
   bool closing = false, closed = false;
   std::vector<Acquaintance> of;  ///< By node.
 };
@@ -60,8 +60,8 @@ struct Op {
   bool done() const { return ended != kNever; }
   bool succeeded() const { return done() && status.ok(); }
   bool is_message() const { return kind == Operation::send; }
-  /// Whether this is an inject whose sender has begun to close, so that its receiver may keep it beyond their session.
-  bool may_be_adopted() const { return is_message() && injected && owner->closing; }
+  /// Whether this is an inject that was pending when its sender began to close, so that it may outlive its session.
+  bool may_be_adopted() const { return is_message() && injected && owner->closing && ended >= owner->began_closing; }
   /// A receive or peek that takes part in matching.
   bool seeks() const { return (kind == Operation::receive || kind == Operation::peek) && claim == nullptr; }
   /// Whether this receive or peek could match the message.

@@ -170,6 +170,35 @@ TEST_P(Incarnations, InjectsWaitForTheirReceivesAfterTheirSenderHasClosed) {
   EXPECT_TRUE(pair.a.stays_quiet());
 }
 
+TEST_P(Incarnations, InsertingTheNameOfAClosedSenderAgainKeepsItsInjects) {
+  for (const bool removed_first : {false, true}) {
+    Pair pair;
+    const sockaddr_in name = pair.a.name();
+    must(fi_tinject(pair.a.ep(), "kept", 5, 0, 1));
+    pair.a.endpoint.reset();
+    fi_addr_t peer = 0;
+    if (removed_first) must(fi_av_remove(pair.b.peers.get(), &peer, 1, 0));
+    std::array<char, 5> got{};
+    must(fi_trecv(pair.b.ep(), got.data(), got.size(), nullptr, pair.b.insert(name), 1, 0, nullptr));
+    pair.b.next();
+    EXPECT_STREQ(got.data(), "kept");
+  }
+}
+
+TEST_P(Incarnations, AStaticallyLinkedMpiDoesNotSucceedAfterALostMessage) {
+  OtherProcess other(take_one_message_and_idle);
+  other.pause();
+  const auto lose_a_message = [&] {
+    setenv("FI_SENNIT_MPI", "1", 1);
+    {
+      const Client client;
+      must(fi_tinject(client.ep(), "x", 1, client.insert(other.name()), 1));
+    }
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(lose_a_message(), testing::ExitedWithCode(1), "past a lost message");
+}
+
 TEST_P(Incarnations, ClosingWaitsForAsLongAsALiveReceiverHasNoRoom) {
   setenv("SENNIT_UNEXPECTED_BYTES", "65536", 1);
   Pair pair;

@@ -228,6 +228,33 @@ TEST(SennitMpirun, AJobNeitherGoesOnNorSucceedsAfterALostMessage) {
   EXPECT_THAT(result.output, testing::MatchesRegex("(past a lost message,status 1\n){6}"));
 }
 
+TEST(SennitMpirun, AReceiveFromARankThatFailsWithoutFinalizingEnds) {
+  for (const char* providers : {"shm", "udp"}) {
+    const ShellResult result = shell(fmt::format(R"(SENNIT_PROVIDERS={} timeout 40 sennit mpirun --allow-run-as-root \
+      --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 --enable-recovery -np 2 /usr/bin/python3 -c '
+import ctypes
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+world.Barrier()
+if world.rank == 0:
+    try:
+        world.Recv(bytearray(1), source=1)
+    except MPI.Exception:
+        print("the receive failed", flush=True)
+ctypes.CDLL(None).exit(3)')",
+                                                 providers));
+    EXPECT_THAT(result.output, HasSubstr("the receive failed")) << providers;
+  }
+}
+
+TEST(SennitMpirun, NoRankEncryptsWithAKeyThatWasSentInTheClear) {
+  const ShellResult result =
+      shell(R"(SENNIT_KEY=a-key-for-this-test sennit mpirun --allow-run-as-root --mca btl self -np 1 \
+    /usr/bin/python3 -c 'import os; os.environ["SENNIT_ENCRYPT"] = "1"; from mpi4py import MPI')");
+  EXPECT_NE(result.status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("has sent SENNIT_KEY in the clear"));
+}
+
 TEST(SennitMpirun, CountsBtlOfiOnlyIfItCarriesMessages) {
   const auto status_with = [](const char* flags) {
     return shell(

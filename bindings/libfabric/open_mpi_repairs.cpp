@@ -1,0 +1,194 @@
+#include "bindings/libfabric/open_mpi_repairs.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdio>
+#include <span>
+#include <string_view>
+
+#include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/provider.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+using Datatype = struct OpenMpiDatatype*;
+using Offset = std::ptrdiff_t;
+
+constexpr int kNotSupported = 52;            ///< MPI_ERR_UNSUPPORTED_OPERATION.
+constexpr int kBufferedMode = 2;             ///< MCA_PML_BASE_SEND_BUFFERED.
+constexpr int kNamedCombiner = 0;            ///< MPI_COMBINER_NAMED.
+constexpr std::size_t kVersionBytes = 8192;  ///< The largest MPI_MAX_LIBRARY_VERSION_STRING, which is MPICH's.
+constexpr std::size_t kHeaderBytes = 64;     ///< More than osc/pt2pt puts ahead of a datatype and its data.
+
+template <class Signature>
+Signature* function(const char* name) {
+  return reinterpret_cast<Signature*>(find_in_mpi(name));
+}
+
+/// What the repairs call. The plug-in is not linked with MPI.
+struct Calls {
+#define SENNIT_CALL(name, ...) std::add_pointer_t<__VA_ARGS__> name = function<__VA_ARGS__>(#name)
+  SENNIT_CALL(PMPI_Type_size_x, int(Datatype, long long*));
+  SENNIT_CALL(PMPI_Type_get_extent, int(Datatype, Offset*, Offset*));
+  SENNIT_CALL(PMPI_Type_get_true_extent, int(Datatype, Offset*, Offset*));
+  SENNIT_CALL(PMPI_Type_get_envelope, int(Datatype, int*, int*, int*, int*));
+  SENNIT_CALL(PMPI_Type_create_hindexed, int(int, const int*, const Offset*, Datatype, Datatype*));
+  SENNIT_CALL(PMPI_Type_create_resized, int(Datatype, Offset, Offset, Datatype*));
+  SENNIT_CALL(PMPI_Type_commit, int(Datatype*));
+  SENNIT_CALL(PMPI_Type_free, int(Datatype*));
+  SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
+  SENNIT_CALL(mca_base_var_find_by_name, int(const char*, int*));
+  SENNIT_CALL(mca_base_var_get_value, int(int, const void*, void*, void*));
+#undef SENNIT_CALL
+  const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
+};
+
+const Calls& mpi() {
+  static const Calls calls;
+  return calls;
+}
+
+struct Layout {
+  explicit Layout(Datatype type) {
+    mpi().PMPI_Type_size_x(type, &size);
+    mpi().PMPI_Type_get_extent(type, &lower_bound, &extent);
+    mpi().PMPI_Type_get_true_extent(type, &first_byte, &true_extent);
+  }
+  bool is_one_run() const { return size != 0 && size == true_extent; }
+
+  long long size = 0;
+  Offset lower_bound = 0, extent = 0, first_byte = 0, true_extent = 0;
+};
+
+/// Commits a new datatype for the one call that `use` makes. An operation that is still pending keeps it alive.
+template <class Use>
+int with_datatype(Datatype type, Use use) {
+  mpi().PMPI_Type_commit(&type);
+  const int result = use(type);
+  mpi().PMPI_Type_free(&type);
+  return result;
+}
+
+int refuse_call(const char* reason) {
+  std::fprintf(stderr, "%s: %s\n", kName, reason);
+  return kNotSupported;
+}
+
+/// Makes the request of a persistent send. osc/pt2pt sends all its data by those.
+struct SendInit {
+  // Before 4.1.6 one run of bytes is sent from the buffer's address, wherever the datatype puts it.
+  static int repaired(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
+                      void* request) {
+    if (mode == kBufferedMode)
+      return refuse_call("in Open MPI 4, MPI_Bsend_init would send its first data at every start. Use MPI_Ibsend.");
+    const Layout layout(type);
+    if (!layout.is_one_run() || layout.first_byte == 0)
+      return original(buffer, count, type, to, tag, mode, group, request);
+    const int elements = static_cast<int>(count);
+    const Offset back = -layout.first_byte;
+    Datatype moved_back = nullptr;
+    if (const int error = mpi().PMPI_Type_create_hindexed(1, &elements, &back, type, &moved_back)) return error;
+    // The buffer may be MPI_BOTTOM, which is null.
+    const auto* const start = reinterpret_cast<const char*>(reinterpret_cast<Offset>(buffer) + layout.first_byte);
+    return with_datatype(moved_back,
+                         [&](Datatype all) { return original(start, 1, all, to, tag, mode, group, request); });
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// The target accumulates into one run of bytes at the datatype's lower bound, which need not be its first byte.
+template <class Use>
+int with_true_lower_bound(Datatype type, Use use) {
+  const Layout layout(type);
+  if (!layout.is_one_run() || layout.lower_bound == layout.first_byte) return use(type);
+  Datatype bounded = nullptr;
+  if (const int error = mpi().PMPI_Type_create_resized(type, layout.first_byte, layout.extent, &bounded)) return error;
+  return with_datatype(bounded, use);
+}
+
+/// `Request` is empty, or a pointer for the call that returns one.
+template <class... Request>
+struct Accumulate {
+  static int repaired(const void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
+                      Datatype type, void* op, void* window, Request... request) {
+    return with_true_lower_bound(type, [&](Datatype bounded) {
+      return original(origin, origin_count, origin_type, target, at, count, bounded, op, window, request...);
+    });
+  }
+  static inline decltype(&repaired) original;
+};
+
+bool is_predefined(Datatype type) {
+  int unused = 0, combiner = 0;
+  mpi().PMPI_Type_get_envelope(type, &unused, &unused, &unused, &combiner);
+  return combiner == kNamedCombiner;
+}
+
+/// Whether osc/pt2pt sends the data in one piece with its header.
+bool fits_one_fragment(int count, Datatype type) {
+  int index = 0;
+  const unsigned* room = nullptr;
+  return mpi().mca_base_var_find_by_name("osc_pt2pt_buffer_size", &index) == 0 &&
+         mpi().mca_base_var_get_value(index, static_cast<const void*>(&room), nullptr, nullptr) == 0 &&
+         kHeaderBytes + mpi().ompi_datatype_pack_description_length(type) + count * Layout(type).size <= *room;
+}
+
+template <class... Request>
+struct GetAccumulate {
+  // For longer data the target swaps the datatypes of its window and of its buffer, and overruns that.
+  static int repaired(const void* origin, int origin_count, Datatype origin_type, void* result, int result_count,
+                      Datatype result_type, int target, Offset at, int count, Datatype type, void* op, void* window,
+                      Request... request) {
+    return with_true_lower_bound(type, [&](Datatype bounded) {
+      if (!is_predefined(bounded) && !fits_one_fragment(op == mpi().no_op ? 0 : count, bounded)) {
+        return refuse_call(
+            "Open MPI 4 would corrupt the target of so large an MPI_Get_accumulate with a derived datatype. Raise "
+            "`--mca osc_pt2pt_buffer_size` above the size of the data and of the datatype's description.");
+      }
+      return original(origin, origin_count, origin_type, result, result_count, result_type, target, at, count, bounded,
+                      op, window, request...);
+    });
+  }
+  static inline decltype(&repaired) original;
+};
+
+template <class Repair>
+void install(void*& slot) {
+  if (slot == reinterpret_cast<void*>(&Repair::repaired)) return;
+  Repair::original = reinterpret_cast<decltype(Repair::original)>(slot);
+  slot = reinterpret_cast<void*>(&Repair::repaired);
+}
+
+template <class Repair>
+void install_for(const char* name, std::span<void*> table) {
+  const void* const original = find_in_mpi(name);
+  if (const auto slot = std::ranges::find(table, original); original && slot != table.end()) install<Repair>(*slot);
+}
+
+bool is_open_mpi_4() {
+  std::array<char, kVersionBytes> text{};
+  int length = 0;
+  auto* const get_version = function<int(char*, int*)>("PMPI_Get_library_version");
+  return get_version != nullptr && get_version(text.data(), &length) == 0 &&
+         std::string_view(text.data()).starts_with("Open MPI v4.");
+}
+
+}  // namespace
+
+void repair_open_mpi_4() {
+  constexpr std::size_t kSendInitSlot = 9;    // `pml_isend_init` in `mca_pml_base_module_t`.
+  constexpr std::size_t kOneSidedSlots = 14;  // `ompi_osc_base_module_t`, up to `osc_rget_accumulate`.
+  if (!is_open_mpi_4()) return;
+  if (auto** const table = static_cast<void**>(find_in_mpi("ompi_pml_cm"))) install<SendInit>(table[kSendInitSlot]);
+  if (auto** const first = static_cast<void**>(find_in_mpi("ompi_osc_pt2pt_module_template"))) {
+    const std::span table(first, kOneSidedSlots);
+    install_for<Accumulate<>>("ompi_osc_pt2pt_accumulate", table);
+    install_for<Accumulate<void*>>("ompi_osc_pt2pt_raccumulate", table);
+    install_for<GetAccumulate<>>("ompi_osc_pt2pt_get_accumulate", table);
+    install_for<GetAccumulate<void*>>("ompi_osc_pt2pt_rget_accumulate", table);
+  }
+}
+
+}  // namespace sennit::plugin
