@@ -13,6 +13,7 @@ import enum
 import json
 import math
 import pickle
+import re
 import struct
 import sys
 import types
@@ -27,6 +28,9 @@ _SCALARS = (type(None), bool, float, str)
 _SEQUENCES: dict[str, Any] = {kind.__name__: kind for kind in (tuple, set, frozenset)}
 _MAPPINGS: dict[str, Any] = {kind.__name__: kind for kind in (dict, collections.OrderedDict, collections.Counter)}
 _FACTORIES: dict[str, Any] = {kind.__name__: kind for kind in (list, dict, set, int, float)}
+_SIMPLE_DTYPE = re.compile(r"\|O|[<>|][biufcSUV][0-9]+|[<>][mM]8(\[([1-9][0-9]*)?[A-Za-z]+\])?")
+# Python frees a deque, a `defaultdict` or an array of objects by recursion in C. So only so many may lie directly in one another.
+_DEEPEST = 16
 
 Translation = Callable[[Any], Any]
 
@@ -71,6 +75,33 @@ def _record_class(module: str, name: str) -> Any:
     return found if _is_record(found) else None
 
 
+def _is_hashed_by_parts(kind: Any) -> bool:
+    """Such values are never shared, since hashing one whose parts share theirs could take for ever."""
+    return issubclass(kind, (tuple, frozenset)) or (dataclasses.is_dataclass(kind) and kind.__hash__ not in (None, object.__hash__))
+
+
+def _description_of(dtype: Any) -> Any:
+    if dtype.names is not None:
+        fields = [(name, *dtype.fields[name]) for name in dtype.names]
+        return ["fields", dtype.itemsize, *([name, _description_of(part), *place] for name, part, *place in fields)]
+    return dtype.str if dtype.subdtype is None else ["subarray", _description_of(dtype.base), dtype.shape]
+
+
+def _dtype_of(description: Any) -> np.dtype[Any]:
+    """NumPy trusts a description: its sizes and offsets may wrap, and it divides by a unit of time that is 0."""
+    match description:
+        case str(text) if _SIMPLE_DTYPE.fullmatch(text) and np.dtype(text).str == text:
+            return np.dtype(text)
+        case ["subarray", base, list(shape)]:
+            return np.dtype((_dtype_of(base), tuple(shape)))
+        case ["fields", int(size), *fields] if 0 <= size < 1 << 31:
+            parts, offsets = [_dtype_of(field[1]) for field in fields], [field[2] for field in fields]
+            if all(0 <= offset <= size - part.itemsize for part, offset in zip(parts, offsets)):
+                return np.dtype({"names": [field[0] for field in fields], "formats": parts, "offsets": offsets, "itemsize": size,
+                                 "titles": [field[3] if len(field) > 3 else None for field in fields]})
+    raise ValueError("a dtype is not possible")
+
+
 def _fields_of(record: Any) -> dict[str, Any]:
     fields = dataclasses.fields(record) if dataclasses.is_dataclass(record) else ()
     return {**{field.name: getattr(record, field.name) for field in fields}, **getattr(record, "__dict__", {})}
@@ -90,7 +121,7 @@ class _Writer:
             return value if value.bit_length() <= 64 else ["int", hex(value)]
         if id(value) in self._seen:
             return ["same", self._seen[id(value)][0]]
-        if isinstance(value, tuple) or kind is frozenset:  # Hashing tuples that share their parts could take for ever.
+        if _is_hashed_by_parts(kind):
             return self._contents_of(value)
         number = len(self._seen)
         self._seen[id(value)] = number, value
@@ -114,10 +145,8 @@ class _Writer:
             return ["range", value.start, value.stop, value.step]
         if kind is types.SimpleNamespace:
             return ["namespace", self._items_of(vars(value))]
-        if isinstance(value, np.dtype) and value.names is None and value.subdtype is None:
-            return ["dtype", value.str]
         if isinstance(value, np.dtype):
-            return ["dtype", self.write(value.descr if value.names is not None else value.subdtype)]
+            return ["dtype", _description_of(value)]
         if kind is np.ndarray and value.dtype == object:
             return ["objects", value.shape, *map(self.write, value.flat)]
         if (kind is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject:
@@ -128,7 +157,8 @@ class _Writer:
             return ["translated", self.write(plain)]
         if _record_class(kind.__module__, kind.__qualname__) is kind:
             if isinstance(value, enum.Enum):
-                return ["record", kind.__module__, kind.__qualname__, self.write(value.value), []]
+                return ["record", kind.__module__, kind.__qualname__,
+                        self.write(value.value if isinstance(value, enum.Flag) else value.name), []]
             return ["record", kind.__module__, kind.__qualname__, self.write(tuple(value) if isinstance(value, tuple) else None),
                     self._items_of(_fields_of(value))]
         raise TypeError(f"a {kind.__qualname__} is not plain data, such as numbers, strings, arrays and containers of them. "
@@ -146,11 +176,12 @@ class _Reader:
     def __init__(self, blobs: memoryview, from_plain: Translation | None):
         self._blobs, self._from_plain = blobs, from_plain
         self._seen: dict[int, Any] = {}
+        self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
 
     def read(self, node: Any, number: int | None = None) -> Any:
         """`number` is that by which later nodes refer to this one. So may its own parts, if it is a list or a mapping."""
         def remember(value: Any) -> Any:
-            if number is not None:
+            if number is not None and not _is_hashed_by_parts(type(value)):
                 self._seen[number] = value
             return value
 
@@ -159,8 +190,8 @@ class _Reader:
                 return node
             case ["first", int(first), contents]:
                 value = self.read(contents, first)
-                if isinstance(value, tuple):
-                    raise ValueError("a tuple is shared")
+                if _is_hashed_by_parts(type(value)):
+                    raise ValueError(f"a {type(value).__name__} is shared")
                 self._seen[first] = value
                 return value
             case ["same", int(first)]:
@@ -175,10 +206,11 @@ class _Reader:
             case [_, items, attributes] if node[0] in _MAPPINGS:
                 return self._set(self._fill(remember(_MAPPINGS[node[0]]()), items), attributes)
             case ["defaultdict", factory, items]:
-                return self._fill(remember(collections.defaultdict(_FACTORIES[factory])), items)
+                value = self._fill(remember(collections.defaultdict(_FACTORIES[factory])), items)
+                return self._shallow(value, value.values())
             case ["deque", longest, *parts]:
                 (value := remember(collections.deque(maxlen=longest))).extend(map(self.read, parts))
-                return value
+                return self._shallow(value, value)
             case ["bytes", size]:
                 return bytes(self._blob(size))
             case ["bytearray", size]:
@@ -190,10 +222,10 @@ class _Reader:
             case ["namespace", attributes]:
                 return self._set(remember(types.SimpleNamespace()), attributes)
             case ["dtype", description]:
-                description = self.read(description)
-                return np.lib.format.descr_to_dtype(description) if type(description) is list else np.dtype(description)
+                return _dtype_of(description)
             case ["objects", shape, *parts]:
-                return np.fromiter(map(self.read, parts), object, len(parts)).reshape(shape)
+                value = np.fromiter(map(self.read, parts), object, len(parts))
+                return self._shallow(value.reshape(shape), value)
             case ["array" | "scalar", dtype, shape, size]:
                 array = array_of(bytearray(self._blob(size)), self.read(dtype), shape)
                 return array if node[0] == "array" else array[()]
@@ -202,11 +234,26 @@ class _Reader:
             case ["record", str(module), str(name), value, attributes]:
                 if (record := _record_class(module, name)) is None:
                     raise LookupError(f"this rank has imported no named tuple, dataclass or enumeration {module}.{name}")
-                if issubclass(record, enum.Enum):
-                    return record(self.read(value))
-                made = tuple.__new__(record, self.read(value)) if issubclass(record, tuple) else object.__new__(record)
-                return self._set(remember(made), attributes)
+                match self.read(value):
+                    case int(bits) if issubclass(record, enum.Flag):
+                        return record(bits)
+                    case str(member) if issubclass(record, enum.Enum):
+                        return record[member]
+                    case tuple(fields) if issubclass(record, tuple):
+                        return self._set(tuple.__new__(record, fields), attributes)
+                    case None if not issubclass(record, enum.Enum):
+                        return self._set(remember(object.__new__(record)), attributes)
         raise ValueError("it is of no known kind")
+
+    def _shallow(self, holder: Any, parts: Any) -> Any:
+        """A part that is not finished yet holds the holder, and its depth is not known."""
+        nested = (part for part in parts if isinstance(part, (collections.deque, collections.defaultdict)) or
+                  (isinstance(part, np.ndarray) and part.dtype.hasobject))
+        depth = 1 + max((self._depths.get(id(part), (_DEEPEST,))[0] for part in nested), default=0)
+        if depth > _DEEPEST:
+            raise ValueError("it is nested too deeply")
+        self._depths[id(holder)] = depth, holder
+        return holder
 
     def _fill(self, mapping: Any, items: Any) -> Any:
         for key, value in items:
@@ -216,6 +263,8 @@ class _Reader:
 
     def _set(self, holder: Any, attributes: Any) -> Any:
         for name, value in self._fill({}, attributes).items():
+            if type(name) is not str:
+                raise ValueError("an attribute has no name")
             if hasattr(holder, "__dict__"):
                 vars(holder)[name] = value
             else:
@@ -231,6 +280,7 @@ class _Reader:
 
 def array_of(data: bytearray, dtype: Any, shape: Any) -> np.ndarray:
     """The array with these bytes, all three from a peer. NumPy would take them for pointers if the dtype said so."""
-    if not isinstance(dtype, np.dtype) or dtype.hasobject or math.prod(map(int, shape)) * dtype.itemsize != len(data):
+    is_shape = type(shape) in (list, tuple) and len(shape) <= 64 and all(type(length) is int for length in shape)
+    if not is_shape or not isinstance(dtype, np.dtype) or dtype.hasobject or math.prod(shape) * dtype.itemsize != len(data):
         raise ValueError("an array's bytes do not fit its dtype and shape")
     return np.ndarray(shape, dtype, data)

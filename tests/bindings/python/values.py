@@ -6,6 +6,7 @@ import enum
 import json
 import pickle
 import random
+import re
 import struct
 import types
 import unittest
@@ -27,6 +28,12 @@ class Slotted:
     held: object
 
 
+@dataclasses.dataclass(frozen=True)
+class Frozen:
+    left: object
+    right: object
+
+
 class Code:
     def __reduce__(self):
         return eval, ("'code has run'",)
@@ -37,12 +44,19 @@ PLAIN = [None, True, -1, 1 << 20_000, -0.0, float("inf"), 1j, "é\udce9", b"\0",
          collections.defaultdict(list, a=[1]), types.SimpleNamespace(a=1), Pair(1, [2]), Colour.red, Slotted(1),
          sennit.RemoteAddress(1 << 63, 8), np.float32(1), np.str_("a"), np.datetime64("2001-02-03"), np.dtype(">i2"),
          np.arange(6).reshape(2, 3).T, np.zeros((0, 2)), np.array([[{}, None]]), np.ones(2, sennit.bfloat16),
-         np.ones(2, np.dtype([("a", "u1"), ("b", "f8", (2,))], align=True))]
+         np.ones(2, np.dtype([("a", "u1"), ("b", "f8", (2,))], align=True)), re.I | re.M, {Frozen(1, 2)},
+         np.dtype([(("title", "a"), [("b", "m8[25s]", (2, 1))]), ("c", "O")]), np.dtype(("f4", 3)), np.dtype("M8"), np.str_(""),
+         np.ones(1, [("a", "u1"), ("b", "U2")])[["b"]], collections.deque([collections.defaultdict(int)])]
 
 
 def forged(document, blobs=b""):
     text = json.dumps(document).encode()
     return struct.pack("<cQ", b"d", len(text)) + text + blobs
+
+
+def chain(length, link):
+    """A list of values, each of which `link` makes from the one before it."""
+    return ["list", ["first", 0, ["bytes", 0]], *(["first", at, link(["same", at - 1])] for at in range(1, length))]
 
 
 class Values(unittest.TestCase):
@@ -74,11 +88,30 @@ class Values(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "allow_pickle", checkpoint.restore)
 
     def test_forged_values_are_refused(self):
-        for data in (b"", pickle.dumps(Code()), forged(["array", ["dtype", "O"], [1], 8], b"pointer!"),
-                     forged(["array", ["dtype", "u1"], [1 << 40], 1], b"1"), forged(["bytes", 1 << 40]),
+        for data in (b"", pickle.dumps(Code()), forged(["array", ["dtype", "|O"], [1], 8], b"pointer!"),
+                     forged(["array", ["dtype", "|u1"], [1 << 40], 1], b"1"), forged(["bytes", 1 << 40]),
                      forged(["record", "subprocess", "Popen", None, []]), forged(["record", "os", "system", "true", []]),
                      forged(["defaultdict", "eval", []]), struct.pack("<cQ", b"d", 1 << 20) + b"[" * (1 << 20)):
             self.assertRaises(ValueError, _values.loads, data)
+
+    def test_a_forged_dtype_reaches_no_other_memory_and_crashes_nothing(self):
+        for description in ("V2147483647,V2147483647,V10", "<M8[s/0]", "<M8[0s]", "<U1073741826",
+                            ["fields", 8, ["a", "<u8", 2147483644]], ["fields", 8, ["a", "<u8", -8]]):
+            self.assertRaises(ValueError, _values.loads, forged(["array", ["dtype", description], [1], 8], bytes(8)))
+
+    def test_a_few_forged_bytes_cost_neither_years_nor_gigabytes(self):
+        doubling = chain(60, lambda last: ["list", last, last])
+        frozen = chain(60, lambda last: ["record", __name__, "Frozen", None, [["left", last], ["right", last]]])
+        for document in (["list", doubling, ["record", __name__, "Colour", ["same", 59], []]],
+                         ["list", doubling, ["dtype", ["namespace", [["a", ["same", 59]]]]]],
+                         ["list", frozen, ["set", ["same", 59]]], ["record", __name__, "Pair", ["range", 0, 1 << 20, 1], []]):
+            self.assertRaises(ValueError, _values.loads, forged(document))
+        self.assertRaises(ValueError, _values.array_of, bytearray(1), np.dtype("u1"), range(1, 1 << 60))
+
+    def test_no_value_is_loaded_that_would_overflow_the_stack_when_it_is_freed(self):
+        for link in (lambda last: ["objects", [1], last], lambda last: ["deque", None, last],
+                     lambda last: ["defaultdict", "list", [[0, last]]]):
+            self.assertRaises(ValueError, _values.loads, forged(chain(10_000, link)))
 
     def test_damaged_values_raise_nothing_else(self):
         whole, draw = _values.dumps(PLAIN[4:]), random.Random(0)
