@@ -55,6 +55,15 @@ TEST_P(OldPackets, APacketOfAnIdleSessionIsRefusedAfterThePeerTimeout) {
   EXPECT_EQ(taken_after(kTimeout + 10ms), 0U);
 }
 
+TEST_P(OldPackets, TheFirstPacketAfterDaysOfSilenceIsSentAgainAtOnce) {
+  ASSERT_TRUE(deliver(a, b, 10));
+  for (const auto& [from, to] : {std::pair(&a, &b), std::pair(&b, &a)}) {
+    wire.run(a, b, 50h);
+    EXPECT_TRUE(deliver(*from, *to, 100'000, 5ms));
+  }
+  EXPECT_TRUE(a.endings.empty() && b.endings.empty());
+}
+
 TEST_P(OldPackets, AnIntroductionIsTakenWithinThePeerTimeout) {
   a.named = b.incarnation;
   wire.run(a, b, 1min);
@@ -128,6 +137,15 @@ TEST(PeerClock, FollowsAClockThatHasStoodStillOnceAPacketAnswersOurs) {
     EXPECT_FALSE(clock.admits(theirs(1h), kStart + 1h + age, kTimeout));
   clock.sent_after(theirs(1h + 1s), kStart + 2h, kStart + 2h + 1ms, kTimeout);
   EXPECT_TRUE(clock.admits(theirs(1h + 2s), kStart + 2h + 1s, kTimeout));
+}
+
+TEST(PeerClock, AFastClockMakesNoOldPacketYoung) {
+  for (const Duration idle : {1h, 10h, 50h}) {
+    PeerClock clock;
+    clock.sent_after(sennit::wire::timestamp_of(Time(500h)), kStart, kStart + 1ms, kTimeout);
+    const auto sent = sennit::wire::timestamp_of(Time(500h + idle + idle / 10'000));
+    EXPECT_FALSE(clock.admits(sent, kStart + idle + kTimeout + 10ms, kTimeout));
+  }
 }
 
 }  // namespace

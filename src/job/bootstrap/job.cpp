@@ -89,6 +89,7 @@ struct Job::State : JobState {
   void join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
   void find_root(Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
   void register_rank(const JoinWait& wait);
+  void reopen_at(const Address& wanted);
   void take_back(const Address& address);
   void adopt_address_table();
   Group world_of(std::uint32_t epoch) const;
@@ -207,16 +208,27 @@ Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait
   }
 }
 
+void Job::State::reopen_at(const Address& wanted) {
+  endpoint =
+      Endpoint(domain, peers, queue, {.address = wanted, .peers_have_started = true, .incarnation = incarnation});
+  address = endpoint.address();
+}
+
 /// Tries to reopen a restarted rank's endpoint at its old address, where it is reachable at once and nobody needs to be
-/// told.
+/// told. Otherwise the others learn the new one from `refresh`.
 void Job::State::take_back(const Address& old_address) {
-  if (old_address == address || old_address.ip != address.ip) return;
+  if (old_address == address) return;
   try {
-    endpoint = Endpoint(domain, peers, queue,
-                        {.address = old_address, .peers_have_started = true, .incarnation = incarnation});
-    address = old_address;
-  } catch (const Error&) {
-    return;  // The port has been taken since. The others learn the new one from `refresh`.
+    if (old_address.ip == address.ip) return reopen_at(old_address);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the port has been taken since.
+  }
+  // The fixed port of this machine may have been another rank's, and until `refresh` it stands for that rank.
+  const auto is_listed = [this] {
+    return std::ranges::count(address_table.rank_addresses, address, &RankAddress::address) != 0;
+  };
+  if (fabric.settings().port != 0 || is_listed()) {
+    do reopen_at(Address{address.ip});
+    while (is_listed());
   }
 }
 

@@ -5,7 +5,8 @@
 // other packet from above, as in Cristian's algorithm. No clocks need to agree.
 //
 // The tightest bound is kept. A peer's clock that is slow, or has stood still, makes its packets look older than they
-// are until one of them answers ours. One that is fast makes them seem to come from the future, and is set back.
+// are until one of them answers ours. One that is fast would make them look younger, so ours is read as if it ran as
+// fast as any can. The bound thus loosens while nothing renews it.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +15,9 @@
 #include "wire/packet.hpp"
 
 namespace sennit::reliable {
+
+/// Two clocks that NTP slews apart as fast as it can differ by one part in so many.
+inline constexpr int kPartsPerDrift = 1000;
 
 class PeerClock {
  public:
@@ -42,13 +46,15 @@ class PeerClock {
   static constexpr int kTicksInStep = wire::kTimestampPeriod >> 32;
 
   static std::uint32_t steps(wire::Timestamp timestamp) { return static_cast<std::uint32_t>(timestamp / kTicksInStep); }
+  static std::uint32_t own_steps(Time time) {
+    return steps(wire::timestamp_of(time + time.time_since_epoch() / kPartsPerDrift));
+  }
 
   Duration age_of(wire::Timestamp theirs, Time now) const {
-    return wire::kTick * kTicksInStep *
-           static_cast<std::int32_t>(steps(wire::timestamp_of(now)) - steps(theirs) - offset_);
+    return wire::kTick * kTicksInStep * static_cast<std::int32_t>(own_steps(now) - steps(theirs) - offset_);
   }
   void tie(wire::Timestamp theirs, Time ours) {
-    offset_ = steps(wire::timestamp_of(ours)) - steps(theirs);
+    offset_ = own_steps(ours) - steps(theirs);
     if (offset_ == kUnknown) --offset_;
   }
 

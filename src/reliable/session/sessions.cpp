@@ -14,9 +14,6 @@ namespace {
 // peer table finds the session of a packet from whichever port it comes.
 constexpr std::uint64_t kPeerBits = PeerTable::kMaxPeers - 1;
 
-// Two clocks that NTP slews apart as fast as it can differ by one part in so many.
-constexpr int kPartsPerDrift = 1000;
-
 SipHash keyed_hash(const Secret& job_key, std::string_view purpose) {
   return SipHash(load<SipHash::Key>(job_key.sign(purpose, {}).data()));
 }
