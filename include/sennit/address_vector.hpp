@@ -39,7 +39,7 @@ class SENNIT_API AddressVector {
   ///
   /// The old incarnation may still be running. If this process has met it or was given it by `insert`, all of its
   /// endpoints refuse it for good, and its operations fail with `written_off`. So use `replace` for a peer that has
-  /// only moved.
+  /// only moved, or whose old address another process may have taken: whoever was last met there counts as the peer.
   Status restarted(Peer peer, const Address& address);
   /// As `restarted` at the peer's present address, for a caller that cannot tell. Messages that were adopted when the
   /// peer closed stay.

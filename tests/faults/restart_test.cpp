@@ -1,4 +1,6 @@
 // P5: a process that comes back on the same address is a new incarnation, also when it comes back on another route.
+#include <thread>
+
 #include "faults/scene.hpp"
 
 namespace sennit::test {
@@ -214,6 +216,21 @@ TEST_P(Replaced, AnotherPeerThatHasMovedToTheOldAddressIsNotRefused) {
   ASSERT_EQ(send_to(mover, survivor), Errc::ok);
   survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
   EXPECT_EQ(send_to(movers_other_endpoint, survivor), Errc::ok);
+}
+
+TEST_P(Replaced, ThreadsMaySaySoAtOnceWhileDomainsComeAndGo) {
+  const auto replace_peers = [this] {
+    for (int round = 0; round < 5; ++round) {
+      Node node(settings), earlier(settings), later(settings);
+      node.peers.insert(earlier.endpoint.address());
+      node.endpoint.receive(kAnyPeer, kOld, {}).check();
+      EXPECT_EQ(send_to(earlier, node), Errc::ok);
+      node.peers.restarted(kOther, later.endpoint.address()).check();
+      node.endpoint.receive(kAnyPeer, kOld, {}).check();
+      EXPECT_EQ(send_to(later, node), Errc::ok);
+    }
+  };
+  const std::jthread first(replace_peers), second(replace_peers), third(replace_peers);
 }
 
 TEST(Abort, LooksLikeACrashInSharedMemoryAndNotLikeAClose) {

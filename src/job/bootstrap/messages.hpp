@@ -53,7 +53,7 @@ struct RankAddress {
   /// The port of the rank's membership endpoint, or 0 unless the job survives failures.
   std::uint16_t monitor_port = 0;
   std::uint16_t joining_port = 0;  ///< The port at which the rank awaits the address table.
-  std::uint64_t incarnation = 0;   ///< The incarnation of the endpoints that outlast joining, in every epoch.
+  std::uint64_t incarnation = 0;   ///< That of the application's and the control endpoint, in every epoch.
 
   Address control() const { return {address.ip, control_port}; }
   Address joining() const { return {address.ip, joining_port}; }

@@ -27,7 +27,7 @@ Monitor::Monitor(Fabric& fabric, Options options)
     : options_(std::move(options)),
       log_(fabric.settings()),
       domain_(fabric),
-      mailbox_(domain_, Address{options_.rank_address.address.ip}, options_.rank_address.incarnation),
+      mailbox_(domain_, Address{options_.rank_address.address.ip}),
       membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
       contacts_(channel_, membership_, options_.slots) {
   if (options_.contact_points) contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/on_wait.hpp"
+#include "base/replaced_incarnations.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
 
@@ -27,6 +28,14 @@ View first_view(const std::vector<RankAddress>& rank_addresses) {
     members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
   }
   return View::found(std::move(members));
+}
+
+std::vector<std::uint64_t> incarnations_lost(const View& before, const View& after) {
+  std::vector<std::uint64_t> lost;
+  for (const membership::Member& member : before.members) {
+    if (!after.contains(member)) lost.push_back(member.incarnation);
+  }
+  return lost;
 }
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
@@ -212,6 +221,8 @@ std::shared_ptr<const View> Survival::last_running_view() {
 }
 
 void Survival::enter_epoch(std::shared_ptr<const View> view) {
+  // The epoch's key shuts the lost out of the job's endpoints, but the program may have others.
+  if (view_) note_replaced(incarnations_lost(*view_, *view));
   if (job_.collectives) job_.collectives->close();
   if (view->epoch != 0) endpoints_.enter(view->epoch);
   view_ = std::move(view);

@@ -25,7 +25,9 @@ struct Member {
   Address monitor;
   std::uint16_t application_port = 0;
   std::uint16_t collectives_port = 0;
-  std::uint64_t incarnation = 0;  ///< The incarnation that all three of its endpoints have, in every epoch.
+  /// The incarnation of those two endpoints, in every epoch. The monitor has another, so that it is still heard, and
+  /// told what has happened, once this one is refused.
+  std::uint64_t incarnation = 0;
 
   Address application() const { return {monitor.ip, application_port}; }
   Address collectives() const { return {monitor.ip, collectives_port}; }

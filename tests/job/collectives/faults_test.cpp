@@ -52,6 +52,7 @@ struct Participant {
   bool holds_back = false;          ///< It has the group, and makes no call.
   bool aborts = false;              ///< It aborts the group in its next turn.
   bool shortens_messages = false;   ///< Its peers seem to send half of what they should.
+  bool is_replaced = false;         ///< The first message that it gets seems to be a dismissal.
   std::size_t notices_to_lose = 0;  ///< It takes so many notices, and then acts as if they had never come.
 };
 
@@ -70,6 +71,8 @@ class SimulatedJob {
         Completion seen = completion;
         if (is_notice && each.notices_to_lose != 0) --each.notices_to_lose, seen.size = 0;
         if (each.shortens_messages && !is_notice && seen.operation == Operation::receive) seen.size /= 2;
+        if (!is_notice && seen.operation == Operation::receive && std::exchange(each.is_replaced, false))
+          seen.status = Errc::written_off;
         each.channel.completed(seen);
       };
     }
@@ -166,6 +169,22 @@ TEST(CollectivesUnderFaults, ARankWhoseMachineFreezesInsideABarrierDoesNotWaitFo
     cluster[frozen].process().pause_until(thaw);
     cluster.world_of(frozen).network.network_faults().add_cut({Cut::kAnyone, frozen, cluster.now(), thaw});
     EXPECT_TRUE(job.finishes_within(45s)) << "rank " << frozen;
+  }
+}
+
+TEST(CollectivesUnderFaults, OnlyTheRankThatWasReplacedIsToldThatItIsWrittenOff) {
+  constexpr Node kRanks = 5;
+  for (Node replaced = 0; replaced < kRanks; ++replaced) {
+    Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+    SimulatedJob job(cluster, std::vector(2, CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)));
+    job[replaced].is_replaced = true;
+    for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now());
+    ASSERT_TRUE(job.fails_by(cluster.now() + 5s, {}));
+    for (Node rank = 0; rank < kRanks; ++rank) {
+      const collectives::Failure& failure = *job[rank].call->failure();
+      EXPECT_EQ(failure.code, rank == replaced ? Errc::written_off : Errc::peer_restarted) << rank;
+      EXPECT_TRUE(rank == replaced || failure.culprit == replaced) << rank;
+    }
   }
 }
 
