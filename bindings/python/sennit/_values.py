@@ -94,9 +94,10 @@ def _dtype_of(description: Any) -> np.dtype[Any]:
             return np.dtype(text)
         case ["subarray", base, list(shape)]:
             return np.dtype((_dtype_of(base), tuple(shape)))
-        case ["fields", int(size), *fields] if 0 <= size < 1 << 31:
+        case ["fields", int(), *_]:
+            _, size, *fields = description
             parts, offsets = [_dtype_of(field[1]) for field in fields], [field[2] for field in fields]
-            if all(0 <= offset <= size - part.itemsize for part, offset in zip(parts, offsets)):
+            if 0 <= size < 1 << 31 and all(0 <= offset <= size - part.itemsize for part, offset in zip(parts, offsets)):
                 return np.dtype({"names": [field[0] for field in fields], "formats": parts, "offsets": offsets, "itemsize": size,
                                  "titles": [field[3] if len(field) > 3 else None for field in fields]})
     raise ValueError("a dtype is not possible")

@@ -107,18 +107,18 @@ class Checkpoint:
     def _values_of(self, part: int, filled: dict[str, Any]) -> dict[str, Any]:
         values = {}
         for name, description in _values.loads(self._core.read(part, _CONTENTS), self._allow_pickle).items():
-            match name, description:
-                case _ if name in filled:
-                    values[name] = filled[name]
-                case str(), (str("array"), dtype, shape):
-                    values[name] = _values.array_of(self._core.read(part, name), dtype, shape)
-                case str(), (str("object"), value):
-                    values[name] = value
-                case str(), (str(kind),):
-                    data = self._core.read(part, name)
-                    values[name] = bytes(data) if kind == "bytes" else data
-                case _:
-                    raise ValueError("another rank has sent a checkpoint that cannot be read here")
+            if type(name) is not str or type(description) is not tuple:
+                raise ValueError("another rank has sent a checkpoint that cannot be read here")
+            kind, *details = description
+            if name in filled:
+                values[name] = filled[name]
+            elif kind == "array":
+                values[name] = _values.array_of(self._core.read(part, name), *details)
+            elif kind == "object":
+                values[name] = details[0]
+            else:
+                data = self._core.read(part, name)
+                values[name] = bytes(data) if kind == "bytes" else data
         return values
 
 
