@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/at_exit.hpp"
 #include "bindings/c/handles.hpp"
 
 using namespace sennit;
@@ -14,6 +15,8 @@ int sennit_join(sennit_job** job, double timeout) {
   *job = nullptr;
   return guarded([&] { *job = new sennit_job{.job = Job::join({.timeout = timeout_from_seconds(timeout)})}; });
 }
+
+void sennit_disown_at_exit(void) { sennit::disown_if_exiting(); }
 
 void sennit_leave(sennit_job* job) { sennit_close(job); }
 int sennit_rank(const sennit_job* job) { return job->job ? job->job->rank() : -1; }

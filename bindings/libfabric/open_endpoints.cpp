@@ -1,5 +1,6 @@
 #include "bindings/libfabric/open_endpoints.hpp"
 
+#include <dlfcn.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -45,6 +46,8 @@ bool OpenEndpoints::remove(Endpoint& endpoint) {
 // we do not wait for it beyond its time, unless it has had the locks and waits for a live receiver.
 void OpenEndpoints::at_exit() {
   if (of_process().count_ == 0) return;
+  // The program may use the library directly too, and those endpoints must not serve its memory while we linger.
+  if (void* const disown = dlsym(RTLD_DEFAULT, "sennit_disown_at_exit")) reinterpret_cast<void (*)()>(disown)();
   try {
     std::packaged_task<void()> work([] { of_process().finish_all(); });
     const std::future<void> done = work.get_future();

@@ -238,6 +238,9 @@ int sennit_address_of(sennit_endpoint* endpoint, int peer, sennit_address* addre
 /* Returns the address's number, or SENNIT_UNLISTED_PEER. */
 int sennit_find(sennit_endpoint* endpoint, const sennit_address* address);
 
+/* For the libfabric plug-in to call before it lingers at exit. If an exit has begun, all regions and receives end. */
+void sennit_disown_at_exit(void);
+
 /* ---- Jobs. Given an endpoint from `sennit_open`, these fail with SENNIT_INVALID_ARGUMENT or return -1. */
 
 /* Joins the job that a launcher started, with the settings of the SENNIT_* variables. */

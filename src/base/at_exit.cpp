@@ -29,20 +29,34 @@ constexpr std::chrono::seconds kLongestWait{10};
 /// The process that last added an entry, or 0 while there is none.
 constinit std::atomic<pid_t> process_with_entries = 0;
 
+constinit std::atomic<bool> exit_has_begun = false;
+
 /// Guarded by `ForksHeldOff`. It is never destroyed, since it is read after the static destructors.
 Entries& entries() {
   static auto* const all = new Entries;
   return *all;
 }
 
-/// A handler runs with its own signal blocked, unless it has asked otherwise.
+/// Whether this thread's frames can be followed to its start, and no signal has interrupted any.
+bool is_uninterrupted() {
+  const auto visit = [](_Unwind_Context* frame, void* reached_start) {
+    int interrupted = 0;
+    *static_cast<bool*>(reached_start) = _Unwind_GetIPInfo(frame, &interrupted) == 0;
+    return interrupted != 0 ? _URC_END_OF_STACK : _URC_NO_REASON;
+  };
+  bool reached_start = false;
+  _Unwind_Backtrace(visit, &reached_start);
+  return reached_start;
+}
+
+/// A handler runs with its own signal blocked, unless it has asked otherwise. But so does a program that uses `ppoll`.
 bool in_signal_handler() {
   sigset_t blocked;
   pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
   for (int number = 1; number < NSIG; ++number) {
     struct sigaction action{};
     if (sigismember(&blocked, number) != 1 || sigaction(number, nullptr, &action) != 0) continue;
-    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) return true;
+    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) return !is_uninterrupted();
   }
   return false;
 }
@@ -79,29 +93,30 @@ void disown(AddressRange gone) {
   return search.pointer;
 }
 
-void disown_stack_below(pthread_t thread, std::uintptr_t pointer) {
+AddressRange stack_below(pthread_t thread, std::uintptr_t pointer) {
   pthread_attr_t attributes;
-  if (pthread_getattr_np(thread, &attributes) != 0) return;
+  if (pthread_getattr_np(thread, &attributes) != 0) return {0, 0};
   void* lowest = nullptr;
   std::size_t size_bytes = 0;
   pthread_attr_getstack(&attributes, &lowest, &size_bytes);
   pthread_attr_destroy(&attributes);
   const auto begin = reinterpret_cast<std::uintptr_t>(lowest);
-  if (begin < pointer && pointer - begin <= size_bytes) disown({begin, pointer});
+  return begin < pointer && pointer - begin <= size_bytes ? AddressRange{begin, pointer} : AddressRange{0, 0};
 }
 
-/// `exit` destroys its thread's own objects before it runs any handler.
-struct EndOfMain {
-  ~EndOfMain() {
-    if (process_with_entries != getpid()) return;
+/// `exit` destroys its thread's own objects before it runs any handler. For an `exit` in another thread there is a
+/// static one, which precedes the handlers and static objects that are older than the first owner.
+struct StartOfExit {
+  ~StartOfExit() {
+    if (process_with_entries != getpid() || exit_has_begun.exchange(true)) return;
     run_while_exiting(
-        [thread = pthread_self(), pointer = stack_pointer_at_exit()] { disown_stack_below(thread, pointer); });
+        [thread = pthread_self(), pointer = stack_pointer_at_exit()] { disown(stack_below(thread, pointer)); });
   }
 };
 
 [[gnu::constructor]] void watch_for_end_of_main() {
   if (gettid() != getpid()) return;
-  thread_local const EndOfMain watch;
+  thread_local const StartOfExit watch;
 }
 
 void run_at_exit(int /*status*/, void* /*unused*/) {
@@ -134,6 +149,7 @@ void run_while_exiting(const std::function<void()>& action) try {
 
 AtExit::AtExit(Actions actions) : entry_(new Entry{std::move(actions)}) {
   watch_for_end_of_main();  // Another thread may have loaded the library.
+  static const StartOfExit watch;
   const ForksHeldOff held_off;
   entries().push_back(entry_);
   process_with_entries = getpid();
@@ -145,6 +161,10 @@ AtExit::~AtExit() {
   const ForksHeldOff held_off;
   std::erase(entries(), entry_);
   if (entries().empty()) process_with_entries = 0;
+}
+
+void disown_if_exiting() {
+  if (exit_has_begun && process_with_entries == getpid()) run_while_exiting([] { disown({}); });
 }
 
 }  // namespace sennit

@@ -19,7 +19,7 @@ class AtExit {
  public:
   /// They run on a thread of their own. At each step the exit waits for all owners together for at most 10 s.
   struct Actions {
-    /// Stops using the program's memory at these addresses.
+    /// Stops using the program's memory at these addresses. At the first step there may be none.
     std::function<void(AddressRange gone)> disown{};
     /// Ends in good order, which may take time.
     std::function<void()> close{};
@@ -39,5 +39,8 @@ class AtExit {
 
 /// For an exit handler: runs an action as those of `AtExit` are run, on a thread and with a deadline, or not at all.
 void run_while_exiting(const std::function<void()>& action);
+
+/// Takes the second step early, if an exit has begun: for another copy of the library, which is about to linger.
+void disown_if_exiting();
 
 }  // namespace sennit

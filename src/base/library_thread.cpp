@@ -13,6 +13,8 @@
 namespace sennit {
 namespace {
 
+constinit thread_local bool in_library_thread = false;
+
 void avoid_starving(pthread_t thread, BesideRealTime scheduling) {
   const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
   sched_param priority{};
@@ -34,6 +36,7 @@ std::jthread start_library_thread(const char* name, std::function<void()> body, 
   std::promise<void> set_up;
   std::jthread thread([body = std::move(body), ready = set_up.get_future()] {
     ready.wait();
+    in_library_thread = true;
     body();
   });
   pthread_setname_np(thread.native_handle(), name);
@@ -44,5 +47,7 @@ std::jthread start_library_thread(const char* name, std::function<void()> body, 
   throw Error(Errc::out_of_resources,
               fmt::format("cannot start the thread {}: {} (see `ulimit -u`)", name, error.code().message()));
 }
+
+bool is_library_thread() { return in_library_thread; }
 
 }  // namespace sennit

@@ -31,5 +31,7 @@ enum class BesideRealTime : bool {
 /// Starts a thread of the library's own: named, and deaf to the application's signals. Throws `Error` if it cannot.
 std::jthread start_library_thread(const char* name, std::function<void()> body,
                                   BesideRealTime scheduling = BesideRealTime::ordinary);
+/// Whether this thread was started so.
+bool is_library_thread();
 
 }  // namespace sennit

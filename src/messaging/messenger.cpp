@@ -205,6 +205,8 @@ bool Messenger::settled() const { return parts_->requests.settled() && parts_->m
 
 void Messenger::disown(AddressRange gone) { parts_->disowning.disown(gone); }
 
+bool Messenger::uses_callers_memory() const { return parts_->disowning.anything_left(); }
+
 CloseReport Messenger::abandon() {
   parts_->peer_states.detach();
   const bool begun = try_allocating([this] { begin_close(); });
@@ -275,6 +277,13 @@ Landing Messenger::landing(PeerIndex peer) {
 void Messenger::landed(PeerIndex peer, std::size_t size) {
   if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     RecordInput(*parts_, *peer_state).landed(size);
+    parts_->peer_states.tidy(*peer_state);
+  }
+}
+
+void Messenger::payload_lost(PeerIndex peer) {
+  if (PeerState* peer_state = parts_->peer_states.find(peer)) {
+    RecordInput(*parts_, *peer_state).payload_lost();
     parts_->peer_states.tidy(*peer_state);
   }
 }

@@ -111,6 +111,8 @@ class Messenger final : public TransportClient {
   /// For a process that is exiting: makes sure that no pending operation touches this memory again. If that throws
   /// `std::bad_alloc`, `abandon` must follow.
   void disown(AddressRange gone);
+  /// Whether a pending operation may yet touch the application's memory.
+  bool uses_callers_memory() const;
   /// Completes every remaining operation as `canceled`, without waiting for the transport, which must never run again.
   /// The caller adds the peers that still linger to the report's `unconfirmed_peers`.
   CloseReport abandon();
@@ -134,6 +136,7 @@ class Messenger final : public TransportClient {
   void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override;
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
+  void payload_lost(PeerIndex peer) override;
   bool waiting_on(PeerIndex peer) const override;
   bool session_lapsed(PeerIndex peer, bool was_awaited) override;
   void session_opened(PeerIndex peer, bool new_incarnation) override;

@@ -107,12 +107,17 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
     case RecordKind::unawaited_message_head:
       return take_message(first_byte, header, payload);
     case RecordKind::eager:
-      return payload.settle(header) && pour(Into::eager, 0, payload);
+      if (!payload.settle(header)) return false;
+      if ((first_byte & kWithdrawn) == 0) return pour(Into::eager, 0, payload);
+      mechanisms_.matcher.eager_part_withdrawn(peer_state_);
+      return payload.size == 0;
     case RecordKind::rendezvous_data: {
       const auto id = header.take<std::uint32_t>();
-      return payload.settle(header) &&
-             mechanisms_.matcher.deliveries().find_rendezvous(peer_state_, id, payload.size) &&
-             pour(Into::delivery, id, payload);
+      RendezvousReceiver& deliveries = mechanisms_.matcher.deliveries();
+      if (!payload.settle(header) || !deliveries.find_rendezvous(peer_state_, id, payload.size)) return false;
+      if ((first_byte & kWithdrawn) == 0) return pour(Into::delivery, id, payload);
+      deliveries.withdrawn(peer_state_, deliveries.get(id));
+      return payload.size == 0;
     }
     case RecordKind::no_candidate:
       return payload.settle(header) && payload.size == 0 && mechanisms_.matcher.no_candidate_arrived(peer_state_);
@@ -298,6 +303,22 @@ void RecordInput::landed(std::size_t size) {
     case Into::reply:
       return mechanisms_.initiator.landed(peer_state_, mechanisms_.requests.get(arrival.id), size);
   }
+}
+
+// More records of the message may follow, so its delivery goes on to its end, and fails only there.
+void RecordInput::payload_lost() {
+  const PeerState::Arrival& arrival = peer_state_.arrival;
+  if (peer_state_.aborted || arrival.left == 0) return;
+  if (arrival.into == Into::delivery) {
+    mechanisms_.matcher.deliveries().get(arrival.id).has_gap = true;
+  } else if (arrival.into != Into::eager) {
+    return mechanisms_.peer_states.abort(peer_state_.peer, Errc::peer_closed);
+  } else if (peer_state_.eager_delivery) {
+    peer_state_.eager_delivery->has_gap = true;
+  } else {
+    mechanisms_.matcher.eager_part_withdrawn(peer_state_);
+  }
+  while (arrival.left != 0 && !peer_state_.aborted) landed(landing().size);
 }
 
 }  // namespace sennit::messaging

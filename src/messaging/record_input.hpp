@@ -16,6 +16,7 @@ class RecordInput {
   void take_any(ConstBytes header, std::size_t payload_size, ConstBytes first);
   Landing landing();
   void landed(std::size_t size);
+  void payload_lost();
 
  private:
   using Into = PeerState::Arrival::Into;

@@ -114,6 +114,8 @@ class TransportClient {
   /// Returns where the next bytes of the current record's payload go. The transport then reports them with `landed`.
   virtual Landing landing(PeerIndex peer) = 0;
   virtual void landed(PeerIndex peer, std::size_t size) = 0;
+  /// Ends the current record: the rest of its payload will never come, since the sender's exit has taken it away.
+  virtual void payload_lost(PeerIndex /*peer*/) {}
 
   /// Whether any operation depends on this peer staying alive, or the client keeps anything on its behalf.
   virtual bool waiting_on(PeerIndex peer) const = 0;
@@ -158,7 +160,10 @@ class TransportNotes {
   virtual void watch(PeerIndex peer) = 0;
   /// End the session. No more of its records are delivered or pulled, and `session_ended` follows with this reason.
   virtual void abort(PeerIndex peer, Errc reason) = 0;
-  /// The memory of the payloads with this loan has gone. The session ends, unless they need never be read again.
+  /// An exit may take lent memory away at any moment, so from now on the peer must not read it behind our back.
+  virtual void doubt_loans(PeerIndex /*peer*/) {}
+  /// The memory of the payloads with this loan has gone. It follows `doubt_loans`.
+  /// The session ends, unless they need never be read again.
   virtual void loan_lost(PeerIndex peer, std::uint64_t /*loan*/) { abort(peer, Errc::canceled); }
   /// Makes sure that no handshake which the peer began before `now` opens a session. Only a transport whose handshakes
   /// can be delayed needs this.

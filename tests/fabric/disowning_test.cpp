@@ -67,12 +67,28 @@ TEST_P(Disowning, ASendThatIsAskedForMoreFails) {
   inject_last_words();
   staying_.await_message(to_exiting_, kInjectTag);
   exit();
-  const Status inject = receive(kInjectTag);
-  // In shared memory the receiver may still be about to copy from the sender, and the session cannot wait for that.
-  EXPECT_TRUE(inject.ok() || !can_lose());
-  if (inject.ok()) {
-    EXPECT_TRUE(is_peer_failure(receive(kSendTag).code()));
+  EXPECT_EQ(receive(kSendTag), Errc::peer_closed);
+  EXPECT_EQ(receive(kInjectTag), Errc::ok);
+}
+
+// A receiver that gets the message has the right bytes, and no later message takes its place.
+TEST_P(Disowning, SendsThatHaveNotLeftCostNoInject) {
+  const auto newcomer = std::make_unique<Node>(settings_, EndpointOptions{}, cut_by(staying_is_cut_));
+  const Peer to = exiting_.peers.insert(newcomer->endpoint.address());
+  const Peer from = newcomer->peers.insert(exiting_.endpoint.address());
+  const std::array<std::size_t, 5> sizes{kLargeBytes, 1, 40, kSmallBytes, 200'000};
+  for (const std::size_t size : sizes) exiting_.endpoint.send(to, kSendTag, memory_.first(size)).check();
+  exiting_.endpoint.inject(to, kSendTag, bytes_of(kLargeBytes)).check();
+  exit();
+  const auto receive_next = [&] { return newcomer->endpoint.async_receive(from, kSendTag, got_).wait(kPatience); };
+  for (const std::size_t size : sizes) {
+    got_[size - 1] = {};
+    const Status status = receive_next().status;
+    EXPECT_TRUE(status.ok() ? got_[size - 1] == std::byte{7} : status == Errc::peer_closed) << size;
   }
+  const Completion last = receive_next();
+  EXPECT_EQ(last.status, Errc::ok);
+  EXPECT_EQ(last.size, sizeof kLargeBytes);
 }
 
 TEST_P(Disowning, ASendThatWasLostIsNotSentAgain) {

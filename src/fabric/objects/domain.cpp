@@ -1,3 +1,6 @@
+#include <algorithm>
+
+#include "base/clock.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/counter_state.hpp"
 #include "fabric/objects/domain_state.hpp"
@@ -5,6 +8,14 @@
 
 namespace sennit {
 
+bool fabric::DomainState::exposes_memory() {
+  return !regions.empty() || std::ranges::any_of(inspector.stacks(), [](Stack* stack) {
+    return !stack->port().options().buffers_outlast_exit && stack->messenger().uses_callers_memory();
+  });
+}
+
+// Exit handlers may free the memory that is left, or may still need it. So peers are served only while the program is
+// in the library, and otherwise wait as they would for a paused process. That must end before they give us up.
 void fabric::DomainState::disown(AddressRange gone) {
   const std::scoped_lock locked(progress);
   regions.close_all_in(gone);
@@ -14,6 +25,7 @@ void fabric::DomainState::disown(AddressRange gone) {
     if (!gone.is_everything() || !stack.port().options().buffers_outlast_exit) stack.disown(gone);
   }
   progress.posted();
+  progress.hold_until(exposes_memory() ? now() + fabric->settings().peer_timeout / 2 : Time{});
 }
 
 void fabric::DomainState::incarnations_replaced() {

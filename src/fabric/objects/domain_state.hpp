@@ -21,6 +21,8 @@ class DomainState final : public ReplacementListener {
   explicit DomainState(std::shared_ptr<FabricState> owner) : fabric(std::move(owner)) {}
 
   void incarnations_replaced() override;
+  /// Whether a region or an operation has memory that an exit may take away. It needs the lock.
+  bool exposes_memory();
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;

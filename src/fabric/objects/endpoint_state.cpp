@@ -149,6 +149,7 @@ void EndpointState::disown_buffers() {
   const auto locked = lock();
   domain().regions.close_all_in({});
   if (health() == Errc::ok) stack_->disown({});
+  if (!domain().exposes_memory()) progress().hold_until({});
   if (health() != Errc::ok) return;
   if (!try_allocating([&] { stack_->messenger().begin_close(); })) return stop(Errc::closed);
   progress().posted();

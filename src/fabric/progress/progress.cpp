@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "base/clock.hpp"
+#include "base/library_thread.hpp"
 #include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
@@ -98,6 +99,9 @@ void Progress::recall_watchers() {
 
 [[gnu::always_inline, gnu::flatten]] inline Progress::Pass Progress::pass(Time now, WaitPredicate predicate,
                                                                           bool idle) {
+  if (now < held_until_ && is_library_thread()) [[unlikely]] {
+    return {false, predicate.met()};
+  }
   polled_since_sleep_ = true;
   const bool traffic = poller_.receive(now, idle);
   const bool satisfied = predicate.met();
@@ -226,6 +230,7 @@ bool Progress::take_over(PollList& watched) {
   handoff_.take_over(kNever);
   while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
     const Time now = poller_.read_clock();
+    if (now < held_until_) return handoff_.take_over(held_until_), false;
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
         handoff_.take_over(*next_pass);

@@ -95,6 +95,11 @@ class Progress {
   /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a
   /// thread would keep a closed socket's port bound.
   void recall_watchers();
+  /// Until then no thread of the library's own runs the transports. The application's still do.
+  void hold_until(Time when) {
+    held_until_ = when;
+    handoff_.take_over(Time{});
+  }
 
  private:
   struct Follower {
@@ -138,6 +143,7 @@ class Progress {
   /// How many callers have yielded their core inside the library, and will go on when they get it back.
   std::atomic<int> yielding_ = 0;
   bool stopping_ = false;
+  Time held_until_{};
   std::optional<ProgressThread> progress_thread_;
 };
 

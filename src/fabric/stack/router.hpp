@@ -61,6 +61,9 @@ class Router final : public TransportNotes {
     if (polled == nullptr || !polled->transport().watching(peer)) note(peer, &TransportNotes::watch);
   }
   void abort(PeerIndex peer, Errc reason) override;
+  void doubt_loans(PeerIndex peer) override {
+    if (PolledTransport* polled = in_use_for(peer)) polled->noted().doubt_loans(peer);
+  }
   void loan_lost(PeerIndex peer, std::uint64_t loan) override {
     if (PolledTransport* polled = in_use_for(peer)) polled->noted().loan_lost(peer, loan);
   }
@@ -112,6 +115,9 @@ class Router final : public TransportNotes {
     }
     void landed(PeerIndex peer, std::size_t size) override {
       if (serves(peer)) client_.landed(peer, size);
+    }
+    void payload_lost(PeerIndex peer) override {
+      if (serves(peer)) client_.payload_lost(peer);
     }
     bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
     bool has_met(PeerIndex peer) const override { return router_.has_met(peer); }

@@ -53,6 +53,7 @@ struct Delivery {
   std::uint64_t filled = 0;
   std::uint32_t id = 0;
   bool lent = false;
+  bool has_gap = false;  ///< Whether its sender has lost some of the bytes that `filled` counts.
 };
 
 /// A message that came before its receive, or that a peek has claimed.

@@ -256,6 +256,14 @@ void TagMatcher::eager_landed(PeerState& peer_state, std::size_t size) {
   }
 }
 
+void TagMatcher::eager_part_withdrawn(PeerState& peer_state) {
+  if (peer_state.eager_delivery) {
+    receiver_.eager_part_withdrawn(peer_state);
+  } else if (peer_state.unexpected.arriving) {
+    unexpected_.eager_part_withdrawn(peer_state);
+  }
+}
+
 void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
   receiver_.fail_all(peer_state, reason);
   if (peer_state.backpressure) backpressure_.none_held_before(peer_state, receives_.next_claim());

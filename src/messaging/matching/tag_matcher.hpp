@@ -54,6 +54,7 @@ class TagMatcher {
   /// Where to copy the next eager bytes that come from the peer. Empty if they are to be discarded.
   static Bytes eager_landing(const PeerState& peer_state);
   void eager_landed(PeerState& peer_state, std::size_t size);
+  void eager_part_withdrawn(PeerState& peer_state);
 
   static bool waiting_on(const PeerState& peer_state) {
     return !peer_state.posted.empty() || !peer_state.deliveries.empty();

@@ -110,6 +110,13 @@ void UnexpectedMessages::landed(PeerState& peer_state, std::size_t size) {
   adopt_if_due(peer_state, unexpected);
 }
 
+void UnexpectedMessages::eager_part_withdrawn(PeerState& peer_state) {
+  UnexpectedMessage& unexpected = *peer_state.unexpected.arriving;
+  drop_payload(peer_state, unexpected);
+  unexpected.payload = nullptr;
+  unexpected.filled = unexpected.message.eager = 0;
+}
+
 void UnexpectedMessages::remove(PeerState& peer_state, UnexpectedMessage& unexpected) {
   if (unexpected.arrival_hook.linked()) {
     unlist(peer_state, unexpected);

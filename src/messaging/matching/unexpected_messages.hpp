@@ -42,6 +42,8 @@ class UnexpectedMessages {
     return {unexpected.payload + unexpected.filled, unexpected.message.eager - unexpected.filled};
   }
   void landed(PeerState& peer_state, std::size_t size);
+  /// Keeps only the header of the message that is arriving.
+  void eager_part_withdrawn(PeerState& peer_state);
 
   /// The earliest unclaimed message that matches.
   UnexpectedMessage* find(const Pattern& pattern) {

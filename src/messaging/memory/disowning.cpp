@@ -18,23 +18,38 @@ bool reaches(AddressRange range, const Buffer& buffer) {
   return !buffer.copy && reaches(range, buffer.size, [&](std::uint64_t offset) { return buffer.at(offset); });
 }
 
+bool reaches(AddressRange range, const Receive& receive) { return !receive.disowned && reaches(range, receive.buffer); }
+
+bool reaches(AddressRange range, const Request& request) {
+  if (request.disowned) return false;
+  if (request.operation != Operation::atomic) return reaches(range, request.buffer);
+  const auto result_at = [&](std::uint64_t offset) { return Initiator::result_at(request, offset); };
+  return request.result != nullptr && reaches(range, request.size(), result_at);
+}
+
 }  // namespace
+
+bool Disowning::anything_left() const {
+  bool any = false;
+  const auto note = [&any](const auto& operation) { any = any || reaches({}, operation); };
+  receives_.all().for_each(note);
+  requests_.all().for_each(note);
+  return any;
+}
 
 void Disowning::disown(AddressRange gone) {
   receives_.all().for_each([&](Receive& receive) {
-    if (!receive.disowned && reaches(gone, receive.buffer)) disown(receive);
+    if (reaches(gone, receive)) disown(receive);
   });
   requests_.all().for_each([&](Request& request) {
-    if (request.disowned) return;
+    if (request.loans != 0 && !request.buffer.copy) peer_states_.doubt_loans(request.peer);
+    if (!reaches(gone, request)) return;
     if (request.operation == Operation::atomic) {
-      const auto result_at = [&](std::uint64_t offset) { return Initiator::result_at(request, offset); };
-      if (request.result == nullptr || !reaches(gone, request.size(), result_at)) return;
       request.result = substitute(request.size());
-      request.disowned = true;
-    } else if (reaches(gone, request.buffer)) {
+    } else {
       request.operation == Operation::read ? redirect(request.buffer) : disown_source(request);
-      request.disowned = true;
     }
+    request.disowned = true;
   });
 }
 
@@ -50,9 +65,7 @@ void Disowning::disown(Receive& receive) {
 // An orphan's session has ended, and only a device may still have its bytes.
 void Disowning::disown_source(Request& request) {
   if (request.stage == Stage::orphaned) return;
-  const bool is_announced = request.stage == Stage::announced || request.stage == Stage::held;
-  const bool has_left = request.stage == Stage::awaiting || (is_announced && request.moved == request.until);
-  if (!has_left) return peer_states_.abort(request.peer, Errc::canceled);
+  if (request.is_rma() && request.stage != Stage::awaiting) return peer_states_.abort(request.peer, Errc::canceled);
   if (request.loans != 0) peer_states_.loan_lost(request.peer, make_loan(Lender::request, request.id));
 }
 

@@ -3,8 +3,10 @@
 //
 // - A receive that has not matched is canceled.
 // - What is on its way into a buffer, for a receive, read or atomic, goes into a substitute, and the operation fails.
-// - A send or write that has left whole goes on. Its session ends only if its bytes are needed again.
-// - One that has not left ends its session at once. Later messages must not arrive in its place.
+// - A send keeps its place, so that no later message arrives instead. What has not left of it is withdrawn, which fails
+//   the receive that it matches.
+// - A write that has not left whole ends its session, since later messages may speak of it.
+// - So do bytes that a datagram session has borrowed, if it must send them again.
 #pragma once
 
 #include <memory>
@@ -22,6 +24,8 @@ class Disowning {
       : peer_states_(peer_states), buffers_(buffers), requests_(requests), receives_(receives) {}
 
   void disown(AddressRange gone);
+  /// Whether any operation still uses the application's memory.
+  bool anything_left() const;
 
  private:
   void disown(Receive& receive);

@@ -73,6 +73,9 @@ class PeerStates {
   /// Asks the transport to abort the session. The peer state stays, and takes no more records, until the session has
   /// ended.
   [[gnu::noinline, gnu::cold]] void abort(PeerIndex peer, Errc reason);
+  void doubt_loans(PeerIndex peer) {
+    if (transport_) transport_->doubt_loans(peer);
+  }
   void loan_lost(PeerIndex peer, std::uint64_t loan) {
     if (transport_) transport_->loan_lost(peer, loan);
   }

@@ -52,6 +52,7 @@ class RegionTable {
   void close(RegionKey key);
   /// Removes the regions that have a piece in the range. A sparse region has none, and goes only with everything.
   void close_all_in(AddressRange range);
+  bool empty() const { return regions_.empty(); }
   void set_write_counter(RegionKey key, Counter* counter);
 
   /// The region with this key, or null. The pointer is good until the table changes.

@@ -44,11 +44,26 @@ void RendezvousReceiver::landed(PeerState& peer_state, Delivery& delivery, std::
   delivery.filled += size;
   SENNIT_ASSERT(delivery.filled <= delivery.wanted);
   if (delivery.filled == delivery.wanted) {
+    if (delivery.has_gap) return withdrawn(peer_state, delivery);
     finish(peer_state, *delivery.receive, delivery.message, {delivery.start, delivery.wanted});
     remove(peer_state, delivery);
   } else if (delivery.filled == delivery.message.eager) {
     peer_state.eager_delivery = nullptr;
   }
+}
+
+void RendezvousReceiver::withdrawn(PeerState& peer_state, Delivery& delivery) {
+  control_messages_.urgent(peer_state, Failed{delivery.message.id, Errc::peer_closed, Outcome::may_have_happened});
+  receives_.conclude(*delivery.receive, delivery.message, {delivery.start, 0},
+                     {Errc::peer_closed, Outcome::may_have_happened});
+  ++statistics_.deliveries_broken;
+  remove(peer_state, delivery);
+}
+
+void RendezvousReceiver::eager_part_withdrawn(PeerState& peer_state) {
+  Delivery& delivery = *std::exchange(peer_state.eager_delivery, nullptr);
+  if (delivery.wanted <= delivery.message.eager) return withdrawn(peer_state, delivery);
+  delivery.message.eager = 0;
 }
 
 void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {

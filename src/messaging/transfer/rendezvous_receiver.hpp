@@ -42,6 +42,10 @@ class RendezvousReceiver {
   static Bytes landing(const Delivery& delivery);
   void landed(PeerState& peer_state, Delivery& delivery, std::size_t size);
 
+  /// Fails a delivery whose sender has lost the rest of the message.
+  void withdrawn(PeerState& peer_state, Delivery& delivery);
+  /// The same for `PeerState::eager_delivery`, unless a clear-to-send is still to be answered.
+  void eager_part_withdrawn(PeerState& peer_state);
   void fail_all(PeerState& peer_state, Errc reason);
 
  private:

@@ -32,6 +32,18 @@ RecordKind kind_for(const Request& request, bool whole) {
   }
 }
 
+/// Gives the record the message's next bytes before `until`, or withdraws them all. Returns how many that settles.
+[[gnu::always_inline]] inline std::uint64_t attach_next(Request& request, std::uint64_t until, std::size_t room,
+                                                        OutRecord& record) {
+  if (request.disowned) [[unlikely]] {
+    record.header[0] |= std::byte{kWithdrawn};
+    return until - std::exchange(request.moved, until);
+  }
+  const std::size_t size = Requests::next_size(request, until, room);
+  Requests::attach(request, size, record);
+  return size;
+}
+
 }  // namespace
 
 Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
@@ -123,9 +135,8 @@ std::uint64_t RendezvousSender::backlog(const PeerState& peer_state) {
 bool RendezvousSender::next_candidate(PeerState& peer_state, OutRecord& record) {
   if (HeldSends::answers_due(peer_state) == 0) return false;
   if (Request* request = held_.next_candidate(peer_state)) {
-    if (request->disowned) return peer_states_.abort(peer_state.peer, Errc::canceled), false;
     request->moved = 0;
-    if (request->buffer.size > kInlineBytes) request->until = 0;
+    if (request->buffer.size > kInlineBytes || request->disowned) request->until = 0;
     announce(*request, kCandidate, 0, record);
   } else {
     begin_header(record, RecordKind::no_candidate);
@@ -137,7 +148,7 @@ bool RendezvousSender::next_candidate(PeerState& peer_state, OutRecord& record) 
 bool RendezvousSender::next_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
   Request* request = peer_state.requests[Stage::queued].front();
   if (request == nullptr || peer_state.streaming || peer_state.held || request->buffer.size > kInlineBytes ||
-      request->buffer.pieces != 0) {
+      request->buffer.pieces != 0 || request->disowned) {
     return next_any_message(peer_state, room, record);
   }
   peer_state.requests.queued_bytes -= kTypicalHeader + request->buffer.size;
@@ -150,10 +161,8 @@ bool RendezvousSender::next_message(PeerState& peer_state, std::size_t room, Out
 
 bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
   if (Request* request = peer_state.streaming) {
-    const std::size_t size = Requests::next_size(*request, eager_size(*request), room);
     begin_header(record, RecordKind::eager);
-    Requests::attach(*request, size, record);
-    peer_state.owed_bytes -= size;
+    peer_state.owed_bytes -= attach_next(*request, eager_size(*request), room, record);
     if (request->moved == eager_size(*request)) peer_state.streaming = nullptr;
     return true;
   }
@@ -161,7 +170,7 @@ bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room,
   if (request == nullptr) return false;
   peer_state.requests.queued_bytes -= kTypicalHeader + request->until;
   const bool header_only = (peer_state.header_only || peer_state.held) && request->buffer.size > kInlineBytes;
-  if (header_only) request->until = 0;
+  if (header_only || request->disowned) request->until = 0;
   announce(*request, header_only ? kHeaderOnly : 0, room, record);
   if (peer_state.held) {
     HeldSends::add(peer_state, *request);
@@ -191,11 +200,9 @@ bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room,
 bool RendezvousSender::next_rendezvous_data(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record) {
   Request* request = peer_state.requests[lane].front();
   if (request == nullptr || request == peer_state.streaming) return false;
-  const std::size_t size = Requests::next_size(*request, request->until, room);
   begin_header(record, RecordKind::rendezvous_data);
   append(record, request->delivery);
-  Requests::attach(*request, size, record);
-  peer_state.owed_bytes -= size;
+  peer_state.owed_bytes -= attach_next(*request, request->until, room, record);
   if (request->moved == request->until) Requests::move(peer_state, *request, Stage::awaiting);
   return true;
 }
@@ -204,6 +211,7 @@ bool RendezvousSender::answer(PeerState& peer_state, Request& request, Status st
   if (request.stage == Stage::rendezvous_small || request.stage == Stage::rendezvous_large) return false;
   if (request.stage == Stage::held) held_.remove(peer_state, request);
   if (&request == peer_state.streaming) cut_eager_part(peer_state);
+  if (request.disowned && status == Errc::peer_closed) status = {Errc::canceled, status.outcome()};
   requests_.answer(peer_state, request, status);
   return true;
 }
@@ -213,7 +221,6 @@ bool RendezvousSender::take(PeerState& peer_state, const ClearToSend& control_me
   if (request == nullptr || (request->stage != Stage::announced && request->stage != Stage::held)) return false;
   if (control_message.from >= control_message.until || control_message.until > request->buffer.size) return false;
   if (control_message.from != 0 && control_message.from != request->until) return false;
-  if (request->disowned) return peer_states_.abort(peer_state.peer, Errc::canceled), true;
 
   if (request->stage == Stage::held) held_.remove(peer_state, *request);
   if (control_message.from == 0) {

@@ -13,7 +13,7 @@ namespace sennit::shm {
 
 /// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
 /// or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 8;
+inline constexpr std::uint16_t kLayoutVersion = 9;
 
 /// The distance in bytes between words that have different writers. It is two cache lines, since processors fetch them
 /// in pairs.
@@ -69,6 +69,10 @@ struct Side {
   /// A count that this side raises now and then while it waits with no receive posted, so that the other does not hold
   /// delivery ACKs back.
   std::atomic<std::uint32_t> ack_waits;
+  /// 1 once an exit may take this side's private memory away, so that the other must ask for copies.
+  std::atomic<std::uint32_t> memory_in_doubt;
+  /// Goes with `copies_made`: 1 if the payload has gone, and nothing was copied.
+  std::atomic<std::uint32_t> copy_lost;
 
   /// The position, in bytes since the session began, up to which this side has read the other's ring.
   alignas(kApart) std::atomic<std::uint64_t> consumed;

@@ -152,7 +152,7 @@ bool RecordReader::read_piece(Bytes into, Errc& close_reason) const {
   std::atomic_thread_fence(std::memory_order_acquire);
   const Ending ending = memory_.their_side().ending.load(std::memory_order_relaxed);
   if (ending != Ending::none) close_reason = reason_for(ending);
-  return read;
+  return read && memory_.their_side().memory_in_doubt.load(std::memory_order_relaxed) == 0;
 }
 
 // If the read failed because the sender has died, no copy comes, and a keepalive finds that out.
@@ -166,6 +166,11 @@ void RecordReader::ask_for_copy() {
 
 bool RecordReader::take_copy(const Errc& close_reason) {
   if (memory_.their_side().copies_made.load(std::memory_order_acquire) != copies_wanted_) return false;
+  if (memory_.their_side().copy_lost.load(std::memory_order_relaxed) != 0) {
+    client_.payload_lost(peer_);
+    unread_ = {};
+    return true;
+  }
   ConstBytes copy = ConstBytes(memory_.their_spill()).first(std::min(unread_.size, sizeof(Spill)));
   while (!copy.empty() && close_reason == Errc::ok) {
     const Landing landing = client_.landing(peer_);

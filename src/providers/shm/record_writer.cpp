@@ -144,14 +144,20 @@ bool RecordWriter::copy_on_request(Side& ours, Spill& spill) {
   const std::size_t size = theirs_.wanted_size.load(std::memory_order_relaxed);
   // The peer gets nothing but bytes that are on loan to it.
   for (std::size_t i = 0; i < loan_count_ && size <= spill.size(); ++i) {
-    const ConstBytes payload = loans_[(first_loan_ + i) % kMostLoans].payload;
+    const Loan& loan = loans_[(first_loan_ + i) % kMostLoans];
+    const ConstBytes payload = loan.payload;
     const std::uint64_t offset = address - reinterpret_cast<std::uintptr_t>(payload.data());
     if (offset > payload.size() || size > payload.size() - offset) continue;
-    std::memcpy(spill.data(), payload.data() + offset, size);
+    if (!loan.lost) std::memcpy(spill.data(), payload.data() + offset, size);
+    ours.copy_lost.store(loan.lost, std::memory_order_relaxed);
     ours.copies_made.store(copies_made_ = wanted, std::memory_order_release);
     return true;
   }
   return false;
+}
+
+void RecordWriter::lose(std::uint64_t token) {
+  for (Loan& loan : loans_) loan.lost = loan.lost || loan.token == token;
 }
 
 bool RecordWriter::bulk_still_unread() {

@@ -53,6 +53,8 @@ class RecordWriter {
   }
   /// Copies what the peer has failed to read from our memory, if it asks for that. Returns whether it must be notified.
   bool copy_on_request(Side& ours, Spill& spill);
+  /// Call when the memory of the payloads with this loan has gone.
+  void lose(std::uint64_t token);
   /// Whether the peer's core has a large transfer of ours to copy just now.
   bool peer_has_bulk_to_read() { return bulk_unread() && bulk_still_unread(); }
   void release_consumed_blocks() { lease_.release_consumed(); }
@@ -67,6 +69,7 @@ class RecordWriter {
   struct Loan {
     std::uint64_t frame, token;
     ConstBytes payload;
+    bool lost = false;
   };
   static constexpr std::size_t kMostLoans = 32;
   /// The unread bytes from which the peer counts as busy copying. Less is over before the next message of an exchange.

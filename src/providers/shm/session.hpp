@@ -20,6 +20,8 @@ class Session {
   // Records.
 
   RecordWriter& writer() { return writer_; }
+  /// Has the peer ask for copies of what it would have read from our private memory.
+  void doubt_memory() { ours_.memory_in_doubt.store(1); }
   /// Writes a bounded number of the client's records. Returns whether more could be sent at once.
   bool send() { return writer_.send(close_reason_); }
   bool has_news() const { return reader_.has_frame() || has_notice(); }

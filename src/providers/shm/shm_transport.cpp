@@ -113,6 +113,13 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const Record* record = records_.find(peer);
     return record != nullptr && record->session && liveness_.watching(peer);
   }
+  void doubt_loans(PeerIndex peer) override {
+    if (Record* record = records_.find(peer); record != nullptr && record->session) record->session->doubt_memory();
+  }
+  void loan_lost(PeerIndex peer, std::uint64_t loan) override {
+    if (Record* record = records_.find(peer); record != nullptr && record->session)
+      record->session->writer().lose(loan);
+  }
   Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
   Acquaintance acquaintance_at(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
