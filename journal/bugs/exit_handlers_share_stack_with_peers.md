@@ -11,5 +11,4 @@ After `main` had returned, peers read and wrote its dead stack, which the exit h
 
 **Cost.** An exit with a domain open starts two short-lived threads. Once loaded by the main thread, the library stays loaded after `dlclose`.
 
-**Limits.** The microseconds between the return and that destructor cannot be covered. Nor can the library know when a handler or destructor frees other memory, or
-which pages of a sparse region are meant; those are served until the last handler has run.
+**Limits.** The microseconds between the return and that destructor cannot be covered. For other memory, and sparse regions, see [exit_handlers_free_served_memory](exit_handlers_free_served_memory.md).

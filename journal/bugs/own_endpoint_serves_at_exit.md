@@ -12,5 +12,4 @@ bytes are unacknowledged, and ends the session only if they would have to be sen
 
 **Cost.** An exit with an unmatched send now lingers for it as `close` does, for up to 10 s, where it used to abort at once.
 
-**Limits.** An inject is lost if it is behind a send whose bytes have gone before they arrived. The plug-in holds its own copy of the library, so in a process that leaves both
-its endpoints and native ones open, the native ones are disowned only after the plug-in has lingered.
+**Later.** Two remainders became [exit_loses_inject_behind_send](exit_loses_inject_behind_send.md) and [library_serves_while_plugin_lingers](library_serves_while_plugin_lingers.md).

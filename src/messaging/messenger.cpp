@@ -205,7 +205,9 @@ bool Messenger::settled() const { return parts_->requests.settled() && parts_->m
 
 void Messenger::disown(AddressRange gone) { parts_->disowning.disown(gone); }
 
-bool Messenger::uses_callers_memory() const { return parts_->disowning.anything_left(); }
+bool Messenger::uses_callers_memory(bool only_with_named_peers) const {
+  return parts_->disowning.anything_left(only_with_named_peers);
+}
 
 CloseReport Messenger::abandon() {
   parts_->peer_states.detach();

@@ -111,8 +111,8 @@ class Messenger final : public TransportClient {
   /// For a process that is exiting: makes sure that no pending operation touches this memory again. If that throws
   /// `std::bad_alloc`, `abandon` must follow.
   void disown(AddressRange gone);
-  /// Whether a pending operation may yet touch the application's memory.
-  bool uses_callers_memory() const;
+  /// Whether a pending operation may yet touch the application's memory, perhaps leaving out receives from any peer.
+  bool uses_callers_memory(bool only_with_named_peers) const;
   /// Completes every remaining operation as `canceled`, without waiting for the transport, which must never run again.
   /// The caller adds the peers that still linger to the report's `unconfirmed_peers`.
   CloseReport abandon();

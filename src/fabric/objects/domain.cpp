@@ -8,10 +8,13 @@
 
 namespace sennit {
 
+// In the program's domain, the library's own endpoints carry the arrays of collectives, though never from just any
+// peer.
 bool fabric::DomainState::exposes_memory() {
-  return !regions.empty() || std::ranges::any_of(inspector.stacks(), [](Stack* stack) {
-    return !stack->port().options().buffers_outlast_exit && stack->messenger().uses_callers_memory();
-  });
+  const auto is_own = [](Stack* stack) { return stack->port().options().buffers_outlast_exit; };
+  const auto uses_memory = [&](Stack* stack) { return stack->messenger().uses_callers_memory(is_own(stack)); };
+  const auto& stacks = inspector.stacks();
+  return !regions.empty() || (!std::ranges::all_of(stacks, is_own) && std::ranges::any_of(stacks, uses_memory));
 }
 
 // Exit handlers may free the memory that is left, or may still need it. So peers are served only while the program is
@@ -25,7 +28,8 @@ void fabric::DomainState::disown(AddressRange gone) {
     if (!gone.is_everything() || !stack.port().options().buffers_outlast_exit) stack.disown(gone);
   }
   progress.posted();
-  progress.hold_until(exposes_memory() ? now() + fabric->settings().peer_timeout / 2 : Time{});
+  const bool must_hold = !gone.is_everything() && exposes_memory();
+  progress.hold_until(must_hold ? now() + fabric->settings().peer_timeout / 2 : Time{});
 }
 
 void fabric::DomainState::incarnations_replaced() {

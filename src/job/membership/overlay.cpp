@@ -75,6 +75,8 @@ Overlay::Neighbours Overlay::neighbours(const SlotSet& present, const SlotSet& p
   if (climb(own, size, [base](std::size_t unit) { return base + unit; })) {
     climb(machine_, starts_.size() - 1, [this](std::size_t unit) { return starts_[unit]; });
     add_machine_ring(neighbours, present, possible);
+  } else if (starts_.size() - 1 == 2 && first_of(present, position_ + 1, base + size) == nullptr) {
+    add_machine_ring(neighbours, present, possible);  // No third machine would notice while our head is paused.
   }
   for (const std::size_t distance : ring_distances(size)) {
     const Member &ahead = at(base + (own + distance) % size), &behind = at(base + (own + size - distance) % size);

@@ -1,5 +1,6 @@
 // Who speaks to whom in one epoch. Only a machine's *head*, the first of its members that is not suspected, speaks to
-// other machines, so what a machine handles grows with neither the job nor its own ranks.
+// other machines, so what a machine handles grows with neither the job nor its own ranks. Of just two machines,
+// the last member does so too.
 //
 // Votes travel on a tree. The members of a machine, and then the machines, are grouped by `radix` at each level, and
 // the first unsuspected member of a group speaks for it: a k-nomial tree, whose root is the leader. When a parent is

@@ -29,11 +29,12 @@ bool reaches(AddressRange range, const Request& request) {
 
 }  // namespace
 
-bool Disowning::anything_left() const {
+bool Disowning::anything_left(bool only_with_named_peers) const {
   bool any = false;
-  const auto note = [&any](const auto& operation) { any = any || reaches({}, operation); };
-  receives_.all().for_each(note);
-  requests_.all().for_each(note);
+  receives_.all().for_each([&](const Receive& receive) {
+    any = any || (reaches({}, receive) && !(only_with_named_peers && receive.pattern.source == kAnySource));
+  });
+  requests_.all().for_each([&](const Request& request) { any = any || reaches({}, request); });
   return any;
 }
 

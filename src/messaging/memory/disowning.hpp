@@ -24,8 +24,8 @@ class Disowning {
       : peer_states_(peer_states), buffers_(buffers), requests_(requests), receives_(receives) {}
 
   void disown(AddressRange gone);
-  /// Whether any operation still uses the application's memory.
-  bool anything_left() const;
+  /// See `Messenger::uses_callers_memory`.
+  bool anything_left(bool only_with_named_peers) const;
 
  private:
   void disown(Receive& receive);

@@ -33,5 +33,8 @@ int main(int, char** arguments) {
   const Status injected = endpoint.async_receive(other, 2, bytes_of(last)).wait().status;
   const bool garbled = sent.ok() && std::ranges::count(message, 7) != std::ssize(message);
   std::printf("%s: the send %s, and the inject %s\n", garbled || !injected.ok() ? "WRONG" : "right",
-              garbled ? "had freed bytes" : sent.ok() ? "arrived" : "failed", injected.ok() ? "arrived" : "was lost");
+              garbled     ? "had freed bytes"
+              : sent.ok() ? "arrived"
+                          : "failed",
+              injected.ok() ? "arrived" : "was lost");
 }
