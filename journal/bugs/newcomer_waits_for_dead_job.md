@@ -5,9 +5,11 @@ A rank of a retry of the whole job, which had met the old members while they wer
 
 **Cause.** A candidate asked its introducers for ever.
 
-**Fix.** If all of them have provably exited, and it is referred to no others for a peer timeout, it gives the job up. A restart fails with `written_off`, and a first start begins anew.
+**Fix.** If all of them have exited, by the evidence that a minority goes by, and it is referred to no others for a peer timeout, it gives the job up. A restart fails with `written_off`, and a first start begins anew.
 A server refers to the founders of a job that has died before it could announce itself. Silence is no proof, so a replacement still outwaits a partition.
 
-**Tests.** `DeathOfEveryRank.*`, `RegistryTest.RefersToTheFounders*`.
+**Tests.** `DeathOfEveryRank.*`, `RegistryTest.RefersToTheFounders*`, `Membership.AReplacementTakesNeither*`. A first attempt counted only a witness's proof. Where all ranks of a machine had died there was none,
+and 11 of 30 retries of a job on three machines hung; now none of 24 does.
 
-**Cost.** A referral names only some of the members of a large job. A replacement fails if all of those have exited while it is cut off from the rest.
+**Cost.** A referral names only some of the members of a large job. A replacement fails if all of those have exited while it is cut off from the rest, or if a firewall rejects its packets for two peer timeouts.
+If the server has gone too, a restart that has met no member still waits for a new one, as for any root that is late.

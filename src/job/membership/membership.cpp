@@ -96,6 +96,7 @@ void Membership::take(const Report& report) {
   const bool may_sponsor = report.is_member && news.view_number >= news_.view_number && !introducers_.empty();
   if (standing_ == Standing::candidate && !sponsor_ && may_sponsor) {
     sponsor_ = sender;
+    exited_introducers_.clear();
     next_repeat_ = kNever;
   }
   if (sponsor_ && sponsor_->monitor == sender.monitor && (sponsor_ != sender || !report.is_member)) sponsor_.reset();
@@ -265,7 +266,9 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
   // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
   if (reason == Errc::session_reset && in_view) revoke();
   if (!means_exit(reason) && !means_silence(reason)) return;
-  if (means_exit(reason) && std::ranges::count(introducers_, contact) != 0) exited_introducers_.insert(contact);
+  // Where no witness is left, a long silence at a closed port gives last words too. A lost route shows nothing.
+  const bool is_gone = last_words || (means_exit(reason) && reason != Errc::no_route);
+  if (is_gone && std::ranges::count(introducers_, contact) != 0) exited_introducers_.insert(contact);
   sponsored_.erase(contact);
   std::erase_if(view_holders_, [&](const auto& entry) { return entry.second == contact; });
   if (sponsor_ == contact) sponsor_.reset();

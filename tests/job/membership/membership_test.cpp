@@ -70,6 +70,19 @@ TEST(Membership, ManyWaitingReplacementsFloodNoMachine) {
   }
 }
 
+TEST(Membership, AReplacementTakesNeitherSilenceNorALostRouteForTheDeathOfItsJob) {
+  Membership membership(member_in(20), kPeerTimeout);
+  membership.introduce_to({member_in(0), member_in(8)});
+  membership.contact_failed(member_in(0), Errc::peer_exited);
+  membership.contact_failed(member_in(8), Errc::peer_unreachable);
+  membership.contact_failed(member_in(8), Errc::no_route);
+  EXPECT_FALSE(membership.introducers_have_exited());
+  membership.contact_failed(member_in(8), Errc::peer_unreachable, 0);  // Its machine says that the port is closed.
+  EXPECT_TRUE(membership.introducers_have_exited());
+  membership.introduce_to({member_in(0), member_in(9)});
+  EXPECT_FALSE(membership.introducers_have_exited());
+}
+
 TEST(Membership, TheViewCrossesTheNetworkOnceForAMachineOfReplacements) {
   Membership sponsor(member_in(0), kPeerTimeout);
   sponsor.found(view_of(16, kPerMachine));
