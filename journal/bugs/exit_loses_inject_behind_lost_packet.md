@@ -1,13 +1,16 @@
 # What happened
 
-**Open.** A process exits without having waited for a send, and a packet of that send must be sent again. The session then ends, and the injects behind it are lost. Their receiver gets an error.
-So it is behind a remote write that has not left whole.
+A process exited without having waited for a send, and a packet of that send had to be sent again. The session ended, and the injects behind it were lost.
 
 **Cause.** The stream holds no copy of a payload, and cannot go on past a hole.
 
-**Attempts.** [Withdrawing the send](exit_loses_inject_behind_send.md) covers all bytes that are not yet in the stream. Two ways to cover the rest were weighed and not built, since each can give a wrong answer.
-A copy at the start of the exit comes after the locals of `main` have been freed. Zeros in place of the bytes would complete the receive before a withdrawal behind them arrives.
+**Fix.** Zeros take the payload's place, in packets of their own that are marked as filler. The receiver takes such a packet only while it is reading that very record, and first tells its client,
+which fails the message. If the real bytes had all arrived, filler is a duplicate, and the message stands.
 
-**Left to try.** A kind of packet that marks a range of the stream as void, which the reassembly would pass on as `TransportClient::payload_lost`.
+**Tests.** `tests/bugs/exit_loses_inject_behind_lost_packet`; `ASendThatWasLostIsNotSentAgain` in `tests/fabric/disowning_test.cpp`, which now demands the inject too.
 
-**Test.** `tests/bugs/exit_loses_inject_behind_lost_packet`.
+**Cost.** The last free flag of a packet's header, and a comparison for each packet.
+
+**Rejected.** A copy at the start of the exit would come after the locals of `main` have been freed.
+
+**Limit.** A remote write that cannot be finished still ends its session, on purpose: a later message may say that the data is there. The peer gets an error.

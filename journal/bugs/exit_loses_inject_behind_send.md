@@ -11,4 +11,4 @@ In shared memory the receiver may be about to read the bytes by itself. From the
 
 **Cost.** A flag in two records, and two words in shared memory, whose layout version is 9. An exit lingers for such a send until it is matched, for up to 10 s.
 
-**Limit.** [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md).
+**Sibling.** [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md).

@@ -11,7 +11,7 @@ A reviewer who had not written the code attacked the fixes for memory at exit an
 | [library_serves_while_plugin_lingers](library_serves_while_plugin_lingers.md) | wrong answer | fixed |
 | [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | wrong answer | open |
 | [exit_loses_inject_behind_send](exit_loses_inject_behind_send.md) | lost data | fixed |
-| [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md) | lost data | open |
+| [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md) | lost data | fixed |
 | [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | lost data | fixed |
 | [paused_head_is_only_watcher](paused_head_is_only_watcher.md) | late error | fixed |
 
@@ -23,5 +23,5 @@ A reviewer who had not written the code attacked the fixes for memory at exit an
 
 ## Changed tests
 
-- `tests/bugs/notices_grow_without_bound` is stricter. Its hand-made notice needs a valid code, or the new checks would drop it unseen, and the check now demands that the flood was taken in.
+- `tests/bugs/notices_grow_without_bound` is stricter. Its hand-made notice needs a valid code, or the new checks would drop it unseen, and the check now demands that the flood was taken in. It still fails on the old code.
 - The driver in `tests/job/collectives/faults_test.cpp` makes the looks that the real driver makes, at the same period. Its new switches are off in the old tests, whose limits and seeds are unchanged.

@@ -53,10 +53,7 @@ class ReliableTransport final : public Transport {
 
   void abort(PeerIndex peer, Errc reason) override { sessions_.abort(peer, reason); }
   void loan_lost(PeerIndex peer, std::uint64_t loan) override {
-    ActiveSession* active = sessions_[peer].active;
-    if (active == nullptr) return;
-    active->out.stream.lose(loan);
-    if (active->out.sent() < active->out.stream.readable_from()) abort(peer, Errc::canceled);
+    if (ActiveSession* active = sessions_[peer].active) active->out.stream.lose(loan);
   }
   void void_handshakes(PeerIndex peer, Time now) override {
     sessions_.void_challenges(peer, now);

@@ -114,7 +114,7 @@ class TransportClient {
   /// Returns where the next bytes of the current record's payload go. The transport then reports them with `landed`.
   virtual Landing landing(PeerIndex peer) = 0;
   virtual void landed(PeerIndex peer, std::size_t size) = 0;
-  /// Ends the current record: the rest of its payload will never come, since the sender's exit has taken it away.
+  /// The sender's exit has taken the rest of the current record's payload away. Any more of it is to be discarded.
   virtual void payload_lost(PeerIndex /*peer*/) {}
 
   /// Whether any operation depends on this peer staying alive, or the client keeps anything on its behalf.
@@ -163,7 +163,7 @@ class TransportNotes {
   /// An exit may take lent memory away at any moment, so from now on the peer must not read it behind our back.
   virtual void doubt_loans(PeerIndex /*peer*/) {}
   /// The memory of the payloads with this loan has gone. It follows `doubt_loans`.
-  /// The session ends, unless they need never be read again.
+  /// If the peer still lacks some of them, its client gets `payload_lost`, or else the session ends.
   virtual void loan_lost(PeerIndex peer, std::uint64_t /*loan*/) { abort(peer, Errc::canceled); }
   /// Makes sure that no handshake which the peer began before `now` opens a session. Only a transport whose handshakes
   /// can be delayed needs this.

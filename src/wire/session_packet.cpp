@@ -12,6 +12,7 @@ namespace {
 constexpr unsigned kHasAck = 0x10;
 constexpr unsigned kRetransmission = 0x20;
 constexpr unsigned kHasHello = 0x40;
+constexpr unsigned kFiller = 0x80;
 
 // In an ACK frame's first byte.
 constexpr unsigned kAckRequestMask = 0x07;
@@ -80,7 +81,7 @@ void write_header(std::byte* to, const Header& header) {
   Writer(to + kChecksumBytes)
       .put<8>(header.session_id)
       .put<1>(unsigned(Kind::session) | (header.has_ack ? kHasAck : 0) | (header.retransmission ? kRetransmission : 0) |
-              (header.has_hello ? kHasHello : 0))
+              (header.has_hello ? kHasHello : 0) | (header.is_filler ? kFiller : 0))
       .put<kOffsetBytes>(header.offset)
       .put<kTimestampBytes>(header.timestamp);
 }
@@ -155,6 +156,7 @@ bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range
   out.header.has_ack = (flags & kHasAck) != 0;
   out.header.retransmission = (flags & kRetransmission) != 0;
   out.header.has_hello = (flags & kHasHello) != 0;
+  out.header.is_filler = (flags & kFiller) != 0;
   out.header.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.incoming);
   out.header.timestamp = reader.get<kTimestampBytes>();
   out.data = packet.subspan(Header::kBytes);

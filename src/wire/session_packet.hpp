@@ -34,6 +34,8 @@ struct Header {
   bool has_ack = false;
   bool retransmission = false;  ///< Whether the packet's stream bytes have been sent before.
   bool has_hello = false;  ///< Whether a hello follows the packet in the same datagram, outside its checksum or tag.
+  /// Whether the stream bytes only stand in for part of one payload, which the sender's exit has taken away.
+  bool is_filler = false;
 };
 
 /// What an ACK frame asks of its reader.

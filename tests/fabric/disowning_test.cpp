@@ -96,8 +96,10 @@ TEST_P(Disowning, ASendThatWasLostIsNotSentAgain) {
   Request request = staying_.endpoint.async_receive(to_exiting_, kSendTag, got_);
   exiting_is_cut_ = true;
   exiting_.endpoint.send(to_staying_, kSendTag, memory_.first(kSmallBytes)).check();
+  inject_last_words();
   exit();
   EXPECT_TRUE(is_peer_failure(request.wait(kPatience).status.code()));
+  EXPECT_EQ(receive(kInjectTag), Errc::ok);
 }
 
 TEST_P(Disowning, AReadAndAnAtomicUnderWayCostNoInject) {

@@ -5,8 +5,8 @@
 // - What is on its way into a buffer, for a receive, read or atomic, goes into a substitute, and the operation fails.
 // - A send keeps its place, so that no later message arrives instead. What has not left of it is withdrawn, which fails
 //   the receive that it matches.
-// - A write that has not left whole ends its session, since later messages may speak of it.
-// - So do bytes that a datagram session has borrowed, if it must send them again.
+//   So do bytes that the transport has borrowed, and that the receiver turns out to lack.
+// - A write that cannot be finished ends its session, since later messages may speak of it.
 #pragma once
 
 #include <memory>

@@ -55,6 +55,11 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
   const wire::Offset total = reassembly.total();
+  if (const wire::Offset end = offset + packet.data.size(); packet.header.is_filler && end > reassembly.in_order()) {
+    // Filler must never wait in the reassembly for a later record, whose client would take it for the payload.
+    if (end > reassembly.in_order() + active_.in.position.payload_left) return schedule_ack(AckUrgency::now);
+    reader_.lose_payload();
+  }
   const auto kept = reassembly.add(offset, packet.data, rx_.pages_, [&](ConstBytes bytes) {
     if (!reader_.read(bytes)) rx_.sessions_.abort(active_.peer, Errc::protocol_error);
   });

@@ -32,6 +32,11 @@ class RecordReader {
   /// Hands the stream's next bytes to the client. Returns false if they are not well-formed records.
   bool read(ConstBytes bytes);
   void finish();
+  /// Tells the client that the rest of the current record's payload is filler.
+  void lose_payload() {
+    finish();
+    client_.payload_lost(peer_);
+  }
 
  private:
   std::size_t read_payload(ConstBytes bytes);

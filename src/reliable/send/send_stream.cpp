@@ -46,7 +46,7 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   }
   record.draws_response = out.draws_response;
   record.key.reset();
-  record.lent = false;
+  record.lent = record.lost = false;
   records_.push_back(record);
   ++record_count_;
   end_ = record.end();
@@ -54,8 +54,24 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
 
 void SendStream::lose(std::uint64_t loan) {
   for (SentRecord* record = records_.front(); record; record = record->hook.next) {
-    if (record->loan == loan) readable_from_ = std::max(readable_from_, record->end());
+    if (record->loan != loan) continue;
+    record->snapshot = std::make_unique<std::byte[]>(record->payload.size());
+    record->payload = {record->snapshot.get(), record->payload.size()};
+    record->key.reset();
+    record->lost = true;
+    filler_end_ = std::max(filler_end_, record->end());
   }
+}
+
+bool SendStream::cut_at_filler(wire::Range& range) const {
+  for (const SentRecord* record = records_.front(); record && record->begin < range.end; record = record->hook.next) {
+    if (!record->lost || record->end() <= range.begin) continue;
+    const wire::Offset payload_begin = record->begin + record->head_size;
+    const bool is_filler = range.begin >= payload_begin;
+    range.end = std::min(range.end, is_filler ? record->end() : payload_begin);
+    return is_filler;
+  }
+  return false;
 }
 
 void SendStream::detach(ConstBytes memory) {

@@ -34,6 +34,7 @@ struct SentRecord {
   /// Whether the payload was ever given to the device without a copy, so that the device may still be reading it.
   bool lent = false;
   bool draws_response = false;
+  bool lost = false;  ///< Whether the payload's memory has gone, so that `payload` is filler.
   /// The bytes in use in `head`. It is not a single byte, because g++ would then copy heads with a slow loop.
   std::uint32_t head_size = 0;
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
@@ -102,10 +103,12 @@ class SendStream {
 
   /// Call when the application deregisters this memory. Payloads in it lose their keys.
   void detach(ConstBytes memory);
-  /// Call when the memory of the payloads with this loan has gone.
+  /// Call when the memory of the payloads with this loan has gone. Filler takes their place.
   void lose(std::uint64_t loan);
-  /// The offset before which no byte may be sent again, because a payload there has been lost.
-  wire::Offset readable_from() const { return readable_from_; }
+  /// Whether filler may lie at this offset or beyond.
+  bool has_filler_from(wire::Offset offset) const { return offset < filler_end_; }
+  /// Shortens the range until it has no filler, or is all filler of one payload. Returns whether it is the latter.
+  bool cut_at_filler(wire::Range& range) const;
 
  private:
   /// Adds the record to the end of the stream. Its header must already have been written into `record.head`.
@@ -116,7 +119,7 @@ class SendStream {
   SentRecord* cursor_ = nullptr;
   wire::Offset acknowledged_;
   wire::Offset end_;
-  wire::Offset readable_from_ = 0;
+  wire::Offset filler_end_ = 0;
   std::size_t record_count_ = 0;
 };
 

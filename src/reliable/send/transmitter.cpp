@@ -41,7 +41,7 @@ class Transmitter::Turn {
   bool ack_fits_after(wire::Range range) const;
   void send_lone_ack(Carries carries = Carries::new_data);
   /// Builds one packet with this range of the stream. Returns false if the packet builder has no room.
-  bool send_packet(wire::Range range, Carries carries, bool with_ack);
+  bool send_packet(wire::Range range, Carries carries, bool with_ack, bool is_filler = false);
   void add_ack(wire::Range range, Carries carries);
   void add_padding(std::size_t stream_bytes);
 
@@ -150,13 +150,11 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
 void Transmitter::Turn::send_retransmissions() {
   while (out_.must_retransmit()) {
     wire::Range range = out_.loss_detector.first_loss();
-    if (range.begin < out_.stream.readable_from()) [[unlikely]] {
-      return tx_.sessions_.abort(active_.peer, Errc::canceled);
-    }
     range.end = std::min(range.end, range.begin + payload_);
+    const bool is_filler = out_.stream.has_filler_from(range.begin) && out_.stream.cut_at_filler(range);
     // A small tail shares its packet with the ACK frame.
     const bool alone = !pads() && ack_fits_after(range);
-    if (!send_packet(range, Carries::retransmission, alone)) return;
+    if (!send_packet(range, Carries::retransmission, alone, is_filler)) return;
     ++tx_.statistics_.retransmissions;
     tx_.tracer_.trace(TraceEvent::retransmission, active_.peer, range.size());
     sent_retransmission_ = true;
@@ -165,10 +163,11 @@ void Transmitter::Turn::send_retransmissions() {
 
 void Transmitter::Turn::send_new_data() {
   while (out_.sent() < out_.stream.end()) {
-    const wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
+    wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
+    const bool is_filler = out_.stream.has_filler_from(range.begin) && out_.stream.cut_at_filler(range);
     // A probe that is overdue travels alone, in case only packets of the least size get through.
     const bool ends_turn = !(pads() && out_.must_probe()) && ack_fits_after(range);
-    if (!send_packet(range, Carries::new_data, ends_turn)) return;
+    if (!send_packet(range, Carries::new_data, ends_turn, is_filler)) return;
     sent_new_data_ = true;
   }
 }
@@ -184,7 +183,7 @@ void Transmitter::Turn::send_lone_ack(Carries carries) {
   send_packet({out_.sent(), out_.sent()}, carries, true);
 }
 
-bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool with_ack) {
+bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool with_ack, bool is_filler) {
   SENNIT_ASSERT(range.size() <= payload_ && out_.stream.acknowledged() <= range.begin &&
                 range.end <= out_.stream.end());
   PacketBuilder& packet_builder = tx_.packet_builder_;
@@ -208,7 +207,8 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
                                                                    .timestamp = timestamp_,
                                                                    .has_ack = with_ack,
                                                                    .retransmission = carries == Carries::retransmission,
-                                                                   .has_hello = !hello_.empty()});
+                                                                   .has_hello = !hello_.empty(),
+                                                                   .is_filler = is_filler});
   if (with_ack) add_ack(range, carries);
   tx_.protection_.seal(packet_builder, out_.stream, range, with_ack, *active_.session, active_.packet_numbers);
   if (!hello_.empty()) packet_builder.append(hello_);
