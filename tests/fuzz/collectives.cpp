@@ -188,7 +188,8 @@ class Job {
     for (std::size_t& next = process.calls_judged; next < process.calls.size() && process.calls[next]->done(); ++next) {
       const std::optional<Failure>& failure = process.calls[next]->failure();
       require(failure || garbled_ || process.arrays[next].right(), "a call that succeeds has the right result");
-      require(!failure || failure->is_valid(size_), "a call fails with an error, and names members");
+      require(!failure || (failure->code != Errc::ok && failure->is_valid(size_)),
+              "a call fails with an error, and names members");
     }
     judge(process.group);
     require(process.engine.notice_backlog() <= size_ * FailureNotices::kMostUndelivered, "notices are bounded");
@@ -199,6 +200,7 @@ class Job {
       require(member < size_, "a failure names members");
       return static_cast<int>(member);
     };
+    require(!group.failure() || group.failure()->code != Errc::ok, "a group fails with an error");
     if (group.failure()) require(!group.failure()->describe(number_of).empty(), "a failure can be explained");
   }
 
