@@ -8,6 +8,9 @@ crash in 60 s. Both had worked before [suspicions came early](sick_leader_expels
 **Fix.** A suspicion has two stages (`suspicions.hpp`). The early *question* starts everybody's clock, and sends news and watches round the suspect. It becomes an *accusation* when a watch fails, or when any member
 has timed it out. Only that takes a member out of the tree of votes, and the finders vote on the accusations alone. Who may be written off, and when, is unchanged.
 
+That was not enough. A rank that woke from a pause took all its contacts for overdue, the leader too. So for a moment no quorum was left unsuspected, the tree changed, and the ballot ended.
+A member now listens for a second after a pause before it suspects anybody, and mere questions never change the tree, however many there are.
+
 The simulator, which now judges the notice of every fault, found one more case. A leader that fell silent just after it had decided to go on was part of the new epoch, which ran for 2 s although it was accused.
 A standing accusation now revokes.
 

@@ -70,6 +70,11 @@ void Contacts::Contact::failed(Errc reason) {
 
 void Contacts::look_for_silence() {
   Duration wait = membership_.patience();
+  // This process has been paused, and would take all its contacts for overdue before they could answer.
+  if (next_look_ != Time{} && now_ - next_look_ > wait / 4) {
+    next_look_ = now_ + wait / 2;
+    return;
+  }
   for (const auto& [member, contact] : contacts_) {
     if (!contact.watching) continue;
     const Duration left = membership_.patience() - channel_.silence_of(member.monitor);

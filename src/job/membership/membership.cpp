@@ -355,7 +355,7 @@ void Membership::follow_suspicions() {
   const SlotSet possible = members_ - exited, unsuspected = members_ - suspicions.suspected();
   const bool has_quorum = is_quorum(*view_, unsuspected);
   silent_ = possible - unsuspected;
-  present_ = has_quorum ? possible - accused : unsuspected;
+  present_ = has_quorum || accused.empty() ? possible - accused : unsuspected;
   missed_ = missed_ & silent_;
 
   const SlotSet fresh = silences_.follow(suspicions, has_quorum);

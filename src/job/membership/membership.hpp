@@ -153,8 +153,9 @@ class Membership {
   /// Its neighbours among the members that are not suspected, and among those that are `present_`.
   Overlay::Neighbours neighbours_, voting_;
   SlotSet members_, silent_;
-  SlotSet present_;  ///< The members whose votes are awaited. If there is a quorum, only an accusation or an exit ends
-                     ///< that.
+  /// The members whose votes are awaited: all but the accused and the exited. A minority finds nobody silent, so once
+  /// it has accused one it awaits no suspect.
+  SlotSet present_;
   std::optional<Suspicions> followed_;
   /// Neighbours that the overlay has gone round because they are suspected. They stay linked until they refute or fail.
   /// At the end of the job, also those whom a neighbour that has exited should have told.
