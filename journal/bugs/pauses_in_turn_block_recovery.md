@@ -18,6 +18,6 @@ A standing accusation now revokes.
 `WatchedMachine.ItsRanksAreNotAccusedAgainForOneThatIsStillHung` wrote a refutation as the counter 2, and now calls `refute`.
 
 **Cost.** Accusations are flooded too. When a silent rack of 10 of 80 machines is lost, the busiest handles 3,139 packets, and not 2,372, in the same time.
-The overloaded job (`sennit sim recovery --ranks 1000 --core-wait-ms 1500 --machines 0`) recovers in 34 s, against 30 s in 0.3.0. Its questions and refutations cost the busiest machine 16,600 packets, against 1,900.
+The overloaded job (`sennit sim recovery --ranks 1000 --core-wait-ms 1500 --machines 0`) recovers in 39 s, against 30 s in 0.3.0. Its questions and refutations cost the busiest machine 9,000 packets, against 1,900.
 
 **Rejected.** Keeping the suspects that have promised needs no second stage. But a leader that is paused again and again would still end every ballot.
