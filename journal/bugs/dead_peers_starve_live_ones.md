@@ -4,8 +4,10 @@
 
 **Cause.** Retries share one limit, and one that was refused counted as sent. So a peer could reach its deadline without having been asked since the cut healed.
 
-**Fix.** The first retry in the last eighth of a peer's deadline always leaves.
+**Fix.** The first retry in the last eighth of a peer's deadline always leaves. The further ones have a limit of their own for peers that are in a session, so that those who were never reached, or have been given up, cannot use it up.
 
 **Test.** `tests/bugs/dead_peers_starve_live_ones`.
 
-**Cost.** At most one more packet for each peer that is about to be given up. Under heavy loss beside thousands of dead peers, that may be a live peer's only try.
+**Cost.** One more packet for each peer that is about to be given up, and up to 4,000 retries a second in place of 2,000. While thousands of peers in sessions have just died, a live one may still get only one try.
+
+**Attempts that failed.** The one sure retry alone passed on a quiet machine, but failed 2 runs of 6 on a busy one, where the second limit then passed 6 of 6.

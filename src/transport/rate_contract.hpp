@@ -203,6 +203,7 @@ class RateContract {
   Time next_mark_ = kNever, marks_end_{};
   // To all peers together.
   RateLimit retries_{std::chrono::microseconds(500), 64};
+  RateLimit last_retries_in_session_{std::chrono::microseconds(500), 64};
   RateLimit probe_budget_{std::chrono::milliseconds(10), 64};
   RateLimit copies_{std::chrono::milliseconds(5), 64};
 };
