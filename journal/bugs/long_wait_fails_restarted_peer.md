@@ -9,7 +9,7 @@ So a session that small hellos had opened inherited what was left of A's attempt
 **Fix.** A long silent attempt to reach an address with which there has been a session opens only on padded hellos, which renew the deadline. It asks for them at once, and the peer answers with a padded confirmation.
 If the attempt runs out first, A's operations fail as "did not happen", and B's streams carry on in the next session.
 
-**Tests.** `LongAwaitedRestart.*` in `tests/reliable/incarnations_test.cpp`, and `holes`.
+**Tests.** `LongAwaitedRestart.*` in `tests/reliable/incarnations_test.cpp`, and `holes`, which then passed five times of five. 40,000 simulator seeds of the four families had no new violation.
 
 **Cost.** One more round trip, and a repeat of its first packets, for a peer that comes back after it has been awaited for over 0.4 s and speaks first.
 

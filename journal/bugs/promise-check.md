@@ -8,9 +8,17 @@
 |---|---|---|---|---|---|---|
 | as saved at 0.3 | about 90 bugs fixed | 205765 | 17 | 309 | 3,987,731 | 19,691 of promise 37; 624 of 14 |
 | extended | the exits fixed too | 743646 | 24 | 436 | 4,152,754 | 386 of promise 14; 4 of 15 |
+| as saved at 0.3 | both causes below fixed | 497356 | 17 | 295 | 3,519,425 | none |
+| extended, with `--plant` | the same | 337727 | 10 | 117 | 1,437,295 | none; all 48 planted errors were found |
+| extended | the same | 241333 | 25 | 487 | 6,225,293 | none |
 
 - **37, in `exits`:** [exit_handlers_share_stack_with_peers](exit_handlers_share_stack_with_peers.md), whose fix came after that run.
 - **14 and 15, in `holes`:** a new bug, [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md). A part of it is open: [older_wait_fails_new_peer](older_wait_fails_new_peer.md).
+
+A whole run is `tests/promises/run --at-once 4 --keep kept`, and takes 9 minutes on four cores. While the new trials were written, two of their rules raised false alarms and were corrected:
+a replaced life found its successor's write in their common window, and a receive that was canceled at the end of a trial was expected to be truncated.
+
+The saved check would take a late message that was handed back or adopted for a breach of promise 9, and never asks a dead address for one. Neither showed in its two runs.
 
 ## What changed in the check
 
