@@ -110,13 +110,13 @@ Endpoint::~Endpoint() {
   finish(kLinger);
 }
 
-void Endpoint::finish(Duration linger, bool failed) {
+void Endpoint::finish(Duration linger, bool left_open) {
   if (finished_.test_and_set()) return;
   const Address address = native_.address();
   const Time deadline = std::chrono::steady_clock::now() + linger;
   if (!hand_over(linger))
     show_once("this process exits with messages that their receivers have not taken, and they are lost");
-  if (failed && serves_mpi()) native_.abort();
+  if (left_open && serves_mpi()) native_.abort();
   native_.close(deadline - std::chrono::steady_clock::now());
   if (is_on(kReport)) print_report(address, native_.statistics());
   for (const Side* side : {&transmit_, &receive_}) {

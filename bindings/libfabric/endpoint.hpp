@@ -26,9 +26,9 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   bool serves_mpi() const { return domain_->serves_mpi(); }
   /// Begins to close, and waits until its injects are safe. MPI may also finalize with a send whose request it freed.
   bool hand_over(Duration timeout) { return native_.hand_over(serves_mpi() ? Sends::all : Sends::copied, timeout); }
-  /// Lets what was sent arrive, for at most `linger`. Only the first call does anything. A rank whose process has
-  /// `failed` then leaves as by a crash, since its peers' receives would outlast an orderly close.
-  void finish(Duration linger, bool failed = false);
+  /// Lets what was sent arrive, for at most `linger`. Only the first call does anything. A rank that has `left_open`
+  /// its endpoint has not finalized. It then leaves as by a crash, since its peers' receives outlast an orderly close.
+  void finish(Duration linger, bool left_open = false);
   void disown_buffers() { native_.disown_buffers(); }
 
   /// The library's endpoint, for posting to.

@@ -81,7 +81,7 @@ void OpenEndpoints::finish_all() {
   const Time deadline = std::chrono::steady_clock::now() + Endpoint::kLinger;
   for (const Entry& entry : entries_) {
     const Duration left = deadline - std::chrono::steady_clock::now();
-    if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()), !exits_well_);
+    if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()), /*left_open=*/true);
   }
 }
 

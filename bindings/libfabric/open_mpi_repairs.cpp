@@ -2,8 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cstddef>
+#include <cstdint>
 #include <cstdio>
+#include <cstring>
+#include <memory>
+#include <new>
 #include <span>
 #include <string_view>
 
@@ -17,6 +22,7 @@ using Datatype = struct OpenMpiDatatype*;
 using Offset = std::ptrdiff_t;
 
 constexpr int kNotSupported = 52;            ///< MPI_ERR_UNSUPPORTED_OPERATION.
+constexpr int kNoMemory = 39;                ///< MPI_ERR_NO_MEM.
 constexpr int kBufferedMode = 2;             ///< MCA_PML_BASE_SEND_BUFFERED.
 constexpr int kNamedCombiner = 0;            ///< MPI_COMBINER_NAMED.
 constexpr std::size_t kVersionBytes = 8192;  ///< The largest MPI_MAX_LIBRARY_VERSION_STRING, which is MPICH's.
@@ -39,10 +45,13 @@ struct Calls {
   SENNIT_CALL(PMPI_Type_commit, int(Datatype*));
   SENNIT_CALL(PMPI_Type_free, int(Datatype*));
   SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
+  SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
   SENNIT_CALL(mca_base_var_find_by_name, int(const char*, int*));
   SENNIT_CALL(mca_base_var_get_value, int(int, const void*, void*, void*));
 #undef SENNIT_CALL
   const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
+  Datatype packed = static_cast<Datatype>(find_in_mpi("ompi_mpi_packed"));
+  const std::size_t* object_class = static_cast<const std::size_t*>(find_in_mpi("opal_object_t_class"));
 };
 
 const Calls& mpi() {
@@ -94,6 +103,45 @@ struct SendInit {
     const auto* const start = reinterpret_cast<const char*>(reinterpret_cast<Offset>(buffer) + layout.first_byte);
     return with_datatype(moved_back,
                          [&](Datatype all) { return original(start, 1, all, to, tag, mode, group, request); });
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// Whether Open MPI receives straight into the program's buffer. Only the datatype's own flags can say.
+bool is_received_in_place(std::size_t count, Datatype type) {
+  constexpr std::size_t kSizeSlot = 7;                 // `cls_sizeof` in `opal_class_t`.
+  constexpr std::uint16_t kOneRun = 16, kNoGaps = 32;  // OPAL_DATATYPE_FLAG_CONTIGUOUS and _NO_GAPS.
+  std::uint16_t flags = 0;
+  std::memcpy(&flags, reinterpret_cast<const char*>(type) + mpi().object_class[kSizeSlot], sizeof flags);
+  return count * Layout(type).size == 0 || (flags & (count == 1 ? kOneRun : kNoGaps)) != 0;
+}
+
+/// MPI_Mrecv. Unless the data is received in place, mtl/ofi leaves it in a buffer of its own and reports success.
+struct MatchedReceive {
+  struct Status {
+    int source, tag, error, canceled;
+    std::size_t bytes;
+  };
+  static int repaired(void* buffer, std::size_t count, Datatype type, void* message, Status* status) {
+    if (is_received_in_place(count, type)) return original(buffer, count, type, message, status);
+    const std::size_t room = count * Layout(type).size;
+    if (room > INT_MAX) return refuse_call("in Open MPI 4, so large an MPI_Mrecv must be contiguous. Use MPI_Recv.");
+    const std::unique_ptr<std::byte[]> packed(new (std::nothrow) std::byte[room]);
+    if (!packed) return kNoMemory;
+    Status ignored{};
+    Status& result = status != nullptr ? *status : ignored;
+    if (const int error = original(packed.get(), room, mpi().packed, message, &result)) return error;
+    return mpi().ompi_datatype_sndrcv(packed.get(), static_cast<int>(std::min(result.bytes, room)), mpi().packed,
+                                      buffer, static_cast<int>(count), type);
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// MPI_Imrecv has the same fault, and no call at its end in which to unpack.
+struct StartMatchedReceive {
+  static int repaired(void* buffer, std::size_t count, Datatype type, void* message, void* request) {
+    if (is_received_in_place(count, type)) return original(buffer, count, type, message, request);
+    return refuse_call("in Open MPI 4, MPI_Imrecv would drop data that is not contiguous. Use MPI_Mrecv.");
   }
   static inline decltype(&repaired) original;
 };
@@ -178,10 +226,14 @@ bool is_open_mpi_4() {
 }  // namespace
 
 void repair_open_mpi_4() {
-  constexpr std::size_t kSendInitSlot = 9;    // `pml_isend_init` in `mca_pml_base_module_t`.
+  constexpr std::size_t kSendInitSlot = 9, kImrecvSlot = 17, kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
   constexpr std::size_t kOneSidedSlots = 14;  // `ompi_osc_base_module_t`, up to `osc_rget_accumulate`.
   if (!is_open_mpi_4()) return;
-  if (auto** const table = static_cast<void**>(find_in_mpi("ompi_pml_cm"))) install<SendInit>(table[kSendInitSlot]);
+  if (auto** const table = static_cast<void**>(find_in_mpi("ompi_pml_cm"))) {
+    install<SendInit>(table[kSendInitSlot]);
+    install<StartMatchedReceive>(table[kImrecvSlot]);
+    install<MatchedReceive>(table[kMrecvSlot]);
+  }
   if (auto** const first = static_cast<void**>(find_in_mpi("ompi_osc_pt2pt_module_template"))) {
     const std::span table(first, kOneSidedSlots);
     install_for<Accumulate<>>("ompi_osc_pt2pt_accumulate", table);

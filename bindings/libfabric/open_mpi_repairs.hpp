@@ -1,6 +1,6 @@
 // Open MPI 4 gives wrong answers in both components that it needs to run on the plug-in, `pml/cm` and `osc/pt2pt`, and
 // no parameter avoids them. So the plug-in puts functions of its own into their tables of calls. Each passes on an
-// equivalent datatype that the component gets right, or else refuses the call. The series has ended, so its tables no
+// equivalent call that the component gets right, or else refuses the call. The series has ended, so its tables no
 // longer change. journal/bugs/mpi_sends_from_wrong_offset.md has the faults, and what else was tried.
 #pragma once
 

@@ -8,4 +8,4 @@ A rank's `MPI_Finalize` aborted a neighbour that had a receive posted for it, wh
 
 **Tests.** `tests/bugs/mpi_finalize_aborts_listening_rank`; `Adoption.AReceiveCanOutlastItsPeersClosingButNotItsFailure`.
 
-**Cost.** An erroneous program that waits for a message from a rank that has finalized now waits for ever, as on other transports.
+**Cost.** An erroneous program that waits for a message from a rank that has finalized now [waits for ever](mpi_receive_outlasts_finalized_rank.md), as on other transports.

@@ -11,4 +11,4 @@ does not know whose message is landing in it, and to wait for all such would let
 
 **Cost.** A task with a small message waits for an older large one of the same sender that it could have had. Each result costs a walk over the earlier pending receives.
 
-**Limit.** A thread, or a task of another loop, does not wait for a task, whose loop may be blocked until that very thread goes on. It gets each message once, but may get one that a cancelled task gave back after a later one.
+**Limit.** A thread, or a task of another loop, does not wait for a task, whose loop may be blocked until that very thread goes on. It gets each message once, but may get one that a cancelled task gave back after a later one. That is [an open bug](python_thread_overtakes_task.md).

@@ -1,6 +1,7 @@
 """The shortest poll gets a message that its sender has been told to hold, although asking for it takes a round trip.
 
-Rank 1 is stopped for the first 10 ms of each poll, which stands for the network's delay. The argument is the way to poll.
+Rank 1 is stopped for the first 10 ms of each poll, which stands for the network's delay. The arguments are the way to poll,
+and the tag bits to ignore.
 """
 
 import asyncio
@@ -37,7 +38,7 @@ else:
         while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pid}/task").glob("*/stat")):
             os.sched_yield()
         (delay := threading.Timer(0.01, os.kill, (pid, signal.SIGCONT))).start()
-        request = job.receive(1, 1, bytearray(1), ignore=4)
+        request = job.receive(1, 1, bytearray(1), ignore=int(sys.argv[2]))
         with contextlib.suppress(TimeoutError):
             done = poll(request)
         delay.join()

@@ -103,7 +103,7 @@ TEST(Python, AnyMixtureOfWaysToGiveUpGetsEachMessageOnceAndInOrder) {
 
 TEST(Python, TheShortestPollGetsAMessageThatItsSenderIsHolding) {
   for (const std::string providers : {"shm", "udp"}) {
-    for (const std::string way : {"wait", "wait_for", "done"}) {
+    for (const std::string way : {"wait 0", "wait 4", "wait_for 4", "done 4"}) {
       expect_all_ok(python("-n 2 --providers " + providers, "tests/bindings/python/held_poll.py " + way), 2);
     }
   }

@@ -229,7 +229,7 @@ TEST(SennitMpirun, AJobNeitherGoesOnNorSucceedsAfterALostMessage) {
 }
 
 TEST(SennitMpirun, AReceiveFromARankThatFailsWithoutFinalizingEnds) {
-  for (const char* providers : {"shm", "udp"}) {
+  for (const auto& [providers, status] : {std::pair{"shm", 3}, {"udp", 3}, {"shm", 0}, {"udp", 0}}) {
     const ShellResult result = shell(fmt::format(R"(SENNIT_PROVIDERS={} timeout 40 sennit mpirun --allow-run-as-root \
       --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 --enable-recovery -np 2 /usr/bin/python3 -c '
 import ctypes
@@ -241,9 +241,9 @@ if world.rank == 0:
         world.Recv(bytearray(1), source=1)
     except MPI.Exception:
         print("the receive failed", flush=True)
-ctypes.CDLL(None).exit(3)')",
-                                                 providers));
-    EXPECT_THAT(result.output, HasSubstr("the receive failed")) << providers;
+ctypes.CDLL(None).exit({})')",
+                                                 providers, status));
+    EXPECT_THAT(result.output, HasSubstr("the receive failed")) << providers << ", status " << status;
   }
 }
 
