@@ -1,3 +1,206 @@
 # Bugs
 
-One page for each bug: how it showed, its cause, its fix, its test and what the fix cost.
+Each page says how a bug showed, its cause, its fix, its test and what the fix cost. [tests/bugs](../../tests/bugs/README.md) has reproductions under the same names, and the
+README describes [the open ones](../../README.md#known-issues) for users.
+
+## Reproduced in version 0.3
+
+Of these 103, 98 are fixed and 5 are open.
+
+| bug | kind | state | what happened |
+|---|---|---|---|
+| [leaver_is_blamed](leaver_is_blamed.md) | wrong answer | fixed | A healthy rank that leaves a failed group is named as the rank that failed |
+| [sick_leader_expels_healthy_machines](sick_leader_expels_healthy_machines.md) | lost data | fixed | A leader with a bad link writes the healthy machines off, and the checkpoint is lost |
+| [short_outage_loses_checkpoint](short_outage_loses_checkpoint.md) | lost data | fixed | Machines that are away for 4 s are written off on a sick machine's word, and a saved checkpoint is lost |
+| [paused_rank_costs_its_machine](paused_rank_costs_its_machine.md) | another promise | fixed | A hung rank and a crashed one get the healthy ranks of their machine written off |
+| [python_polling_threads_lose_messages](python_polling_threads_lose_messages.md) | lost data | fixed | Python threads that poll for the same messages lose some, and get others twice |
+| [python_put_back_lost](python_put_back_lost.md) | lost data | fixed | Python drops a message whose send succeeded, and says nothing if its sender has restarted |
+| [python_unawaited_receive_swallows](python_unawaited_receive_swallows.md) | lost data | fixed | A task that is cancelled before it reaches `await receive` leaves the receive posted, and it swallows a message |
+| [python_timeout_keeps_receive](python_timeout_keeps_receive.md) | wrong answer | fixed | The `TimedOut` exception keeps a receive posted that the program has dropped, so messages come out of order |
+| [python_next_write_reordered](python_next_write_reordered.md) | wrong answer | fixed | Polling `next_write` with a timeout reports one peer's writes out of order |
+| [python_next_write_races_loop](python_next_write_races_loop.md) | wrong answer | fixed | `next_write` reports one peer's writes out of order while an event loop runs in another thread |
+| [python_poller_never_sees_death](python_poller_never_sees_death.md) | crash or hang | fixed | A Python program that polls a named peer never learns that it is dead |
+| [python_collector_deadlocks_loop](python_collector_deadlocks_loop.md) | crash or hang | fixed | The garbage collector deadlocks an event loop when it frees a receive that was given up |
+| [python_asyncio_swallows_signal](python_asyncio_swallows_signal.md) | crash or hang | fixed | A busy asyncio service ignores one SIGTERM in five: the handler's exception is swallowed |
+| [mpi_goes_on_after_lost_messages](mpi_goes_on_after_lost_messages.md) | lost data | fixed | After a pause of 13 s, an MPI job loses nine messages, receives later ones in their place, and can exit 0 without a word |
+| [finalize_drops_sent_messages](finalize_drops_sent_messages.md) | lost data | fixed | A message whose send succeeded is dropped without a word by MPI_Finalize or fi_close, and the job exits 0 |
+| [flush_succeeds_for_lost_inject](flush_succeeds_for_lost_inject.md) | lost data | fixed | `flush` succeeds for a lost inject if another thread has flushed meanwhile |
+| [c_wait_all_forgets_failure](c_wait_all_forgets_failure.md) | wrong answer | fixed | C: sennit_request_wait_all, repeated after a timeout, returns SENNIT_OK for a send that failed |
+| [mpirun_confirms_unreceived_sends](mpirun_confirms_unreceived_sends.md) | wrong answer | fixed | By default, `sennit mpirun` reports sends as complete that nobody has received |
+| [survive_killed_by_exiting_rank](survive_killed_by_exiting_rank.md) | lost data | fixed | A rank that exits in an orderly way takes all of `survive`'s survivors, and the training state, with it |
+| [python_interrupt_shifts_collectives](python_interrupt_shifts_collectives.md) | wrong answer | fixed | Ctrl-C in a Python collective that ends within the next 100 ms does not abort the group |
+| [python_broadcast_of_buffers](python_broadcast_of_buffers.md) | wrong answer | fixed | Python's `broadcast` succeeds, and leaves a `bytearray` unchanged or cuts the zeros off the end of `bytes` |
+| [torch_barrier_overtakes](torch_barrier_overtakes.md) | wrong answer | fixed | torch's `barrier` does not wait for earlier calls, so a script that is right with gloo reads unreduced tensors |
+| [survive_forgets_zero_gradients](survive_forgets_zero_gradients.md) | wrong answer | fixed | After a recovery, `survive` skips optimizer updates that a run without faults makes |
+| [survive_ignores_resumed_state](survive_ignores_resumed_state.md) | wrong answer | fixed | If the rank that resumed from a file dies as `survive` starts, training silently begins again at step 0 |
+| [replaced_rank_still_writes](replaced_rank_still_writes.md) | wrong answer | fixed | A rank that was cut off and restarted elsewhere still writes, adds and sends after `Job::refresh` |
+| [replaced_process_still_delivers](replaced_process_still_delivers.md) | wrong answer | fixed | A process that was paused and replaced still delivers messages and atomics |
+| [old_life_packet_applied](old_life_packet_applied.md) | wrong answer | fixed | A delayed packet of a peer's old life is applied long after its restart |
+| [held_introduction_overwrites](held_introduction_overwrites.md) | wrong answer | fixed | With encryption, a recorded first packet of a dead process is applied at any later time |
+| [single_copy_reads_forked_twin](single_copy_reads_forked_twin.md) | wrong answer | fixed | A single copy reads a forked twin of a dead sender, and the receive succeeds with wrong bytes |
+| [next_job_joins_the_last](next_job_joins_the_last.md) | wrong answer | fixed | Of two jobs that a script runs one after the other, the second joins the first |
+| [replacement_joins_another_job](replacement_joins_another_job.md) | wrong answer | fixed | A replacement joins another job, which has no machine in common with its own |
+| [contact_point_talks_to_application](contact_point_talks_to_application.md) | wrong answer | fixed | Under mpirun, a surviving job delivers its own bootstrap messages to the application |
+| [restarted_root_joins_nothing](restarted_root_joins_nothing.md) | crash or hang | fixed | A restarted rank 0 "joins" a job of two that does not know it, and hangs |
+| [exit_handlers_share_stack_with_peers](exit_handlers_share_stack_with_peers.md) | wrong answer | fixed | Peers read and write the dead stack of `main` while exit handlers run |
+| [own_endpoint_serves_at_exit](own_endpoint_serves_at_exit.md) | wrong answer | fixed | A program's own endpoints serve freed memory while its job closes at exit |
+| [plugin_serves_regions_at_exit](plugin_serves_regions_at_exit.md) | wrong answer | fixed | Through libfabric, peers read and write freed memory while a process lingers at exit |
+| [reply_resent_after_exit](reply_resent_after_exit.md) | wrong answer | fixed | A read succeeds with freed memory if its reply is sent again after the owner's exit |
+| [mpirun_puts_reach_wrong_rank](mpirun_puts_reach_wrong_rank.md) | wrong answer | fixed | With the flags that `sennit mpirun` chooses, MPI_Put silently lands in another rank's window; dynamic windows hang |
+| [reads_take_effect_out_of_order](reads_take_effect_out_of_order.md) | wrong answer | fixed | A read takes effect after a later read, though FI_ORDER_RAR is advertised: a sequence lock accepts torn records |
+| [torch_store_gives_key_away](torch_store_gives_key_away.md) | security hole | fixed | By default anybody who reaches torch's store gets the job's key, and can run code in its ranks |
+| [torch_takes_strangers_key](torch_takes_strangers_key.md) | security hole | fixed | With SENNIT_ENCRYPT=1, a torch rank takes its key from whoever writes to torch's store |
+| [torch_file_store_leaks_key](torch_file_store_leaks_key.md) | security hole | fixed | Another user reads the key from torch's file store, although the file gets mode 0600 |
+| [torch_opens_unguarded_store](torch_opens_unguarded_store.md) | security hole | fixed | Under `sennit run`, the back end for torch opens a TCP port that admits anybody |
+| [mpirun_sends_encryption_key](mpirun_sends_encryption_key.md) | security hole | fixed | Under mpirun, the key that encrypts a job crosses the network in the clear |
+| [relay_mask_leaks_session_id](relay_mask_leaks_session_id.md) | security hole | fixed | Whoever takes a dead relay's port works out the id of a live session, and speaks in it |
+| [restarted_relay_forwards_forgery](restarted_relay_forwards_forgery.md) | security hole | fixed | A stranger alters a message through a relay that has restarted, and its send succeeds |
+| [checkpoint_size_overflows_heap](checkpoint_size_overflows_heap.md) | security hole | fixed | A size from a peer makes `Checkpoint::save` overwrite the heap, or run away |
+| [all_to_all_size_overflows](all_to_all_size_overflows.md) | security hole | fixed | A bundle's size from a peer makes `all_to_all` write outside its buffer |
+| [notice_code_is_trusted](notice_code_is_trusted.md) | wrong answer | fixed | A failure notice with the code 0 makes a collective succeed that has not run |
+| [split_crashes_on_wrong_colour](split_crashes_on_wrong_colour.md) | crash or hang | fixed | A wrong list of colours from a peer makes `split` crash |
+| [notices_grow_without_bound](notices_grow_without_bound.md) | another promise | fixed | Failure notices for unknown groups are kept for ever |
+| [bootstrap_answers_pile_up](bootstrap_answers_pile_up.md) | another promise | fixed | The bootstrap server keeps every answer that a peer does not receive |
+| [acks_starve_sends](acks_starve_sends.md) | crash or hang | fixed | Over shared memory, a send never leaves while its peer keeps many operations under way in the other direction |
+| [held_message_starves](held_message_starves.md) | crash or hang | fixed | Under backpressure, a multi-receive keeps a posted receive from ever getting its held message |
+| [mpi_send_hangs_behind_isends](mpi_send_hangs_behind_isends.md) | crash or hang | fixed | Under `sennit mpirun`, a small MPI_Send or collective hangs for ever behind 2 MiB of MPI_Isends |
+| [mpich_isends_hang_at_two_mib](mpich_isends_hang_at_two_mib.md) | crash or hang | fixed | On MPICH, a safe exchange hangs for ever once a rank has started 2 MiB of small MPI_Isends |
+| [mpi_isend_blocks_at_queue_limit](mpi_isend_blocks_at_queue_limit.md) | crash or hang | fixed | MPI_Isend and MPI_Irecv block for ever once 32,768 are pending |
+| [unmatched_sends_stop_atomics](unmatched_sends_stop_atomics.md) | another promise | fixed | Unmatched messages to many peers stop all atomics, and all sends to other peers |
+| [torch_isend_limit](torch_isend_limit.md) | another promise | fixed | torch's `isend` fails with `TryAgain` once 32,768 are pending |
+| [deep_send_queue_ends_session](deep_send_queue_ends_session.md) | another promise | fixed | With a deep send queue, a healthy receiver in shared memory ends the session |
+| [second_failure_leaves_queue_silent](second_failure_leaves_queue_silent.md) | crash or hang | fixed | A second failure during a recovery leaves the job's queue silent, and the job hangs |
+| [crash_during_join_stalls_recovery](crash_during_join_stalls_recovery.md) | crash or hang | fixed | A rank that crashes while it passes the address table on leaves the job stuck until `join` times out |
+| [table_carrier_dies](table_carrier_dies.md) | crash or hang | fixed | A rank that dies while it passes the address table on leaves its subtree in `join` until the timeout |
+| [replacement_forgotten_by_dead_server](replacement_forgotten_by_dead_server.md) | crash or hang | fixed | A replacement on the first machine is forgotten if the bootstrap server dies after hearing it |
+| [restart_needs_first_machines_name](restart_needs_first_machines_name.md) | crash or hang | fixed | Once the first machine's name is gone, no rank can be restarted |
+| [minority_waits_for_ever](minority_waits_for_ever.md) | crash or hang | fixed | A minority waits for ever if the majority's machine has rebooted and one flow is broken |
+| [counter_wait_outlives_epoch](counter_wait_outlives_epoch.md) | crash or hang | fixed | A survivor that waits on a counter of remote writes never learns of a failure |
+| [counter_trywait_sleeps_through](counter_trywait_sleeps_through.md) | crash or hang | fixed | fi_trywait lets a client sleep for ever on a counter that has already reached its value |
+| [torch_polled_receive_never_fails](torch_polled_receive_never_fails.md) | crash or hang | fixed | torch's `irecv` from any rank never learns of a death if it is polled with `is_completed` |
+| [python_next_event_closed_by_failure](python_next_event_closed_by_failure.md) | another promise | fixed | In a job that survives, Python's `next_event` raises `Closed` after a failure, so the survivors die |
+| [python_thread_amid_recover](python_thread_amid_recover.md) | crash or hang | fixed | A Python thread that uses the job while another is in `recover` crashes the process |
+| [survive_old_reducer_kills_survivors](survive_old_reducer_kills_survivors.md) | another promise | fixed | A loss tensor that the loop has kept makes `survive`'s survivors die just after the recovery |
+| [mpi_ssend_answer_segfaults](mpi_ssend_answer_segfaults.md) | crash or hang | fixed | Without buffered sends, the rank that received an MPI_Ssend dies of a segmentation fault if the sender is paused or cut off |
+| [canceled_waiter_crashes](canceled_waiter_crashes.md) | crash or hang | fixed | `pthread_cancel` of a thread that waits in the library wrecks the whole domain |
+| [monitor_aborts_without_memory](monitor_aborts_without_memory.md) | crash or hang | fixed | A rank of a surviving job aborts if memory runs out on the monitor's thread |
+| [python_counted_operations_leak](python_counted_operations_leak.md) | another promise | fixed | A Python program that waits on counters keeps every buffer that it has ever posted |
+| [full_ring_renews_deadline](full_ring_renews_deadline.md) | another promise | fixed | Over shared memory, a large post to a stopped peer starts its deadline anew |
+| [small_hello_renews_deadline](small_hello_renews_deadline.md) | another promise | fixed | A partition followed by a one-way black hole fails an operation only after 16 s |
+| [starved_session_gives_no_error](starved_session_gives_no_error.md) | another promise | fixed | A path that drops all data, and passes few probes, gives its error after 48 s |
+| [own_pause_delays_error](own_pause_delays_error.md) | another promise | fixed | A short pause of the waiting process puts its error off beyond 10 s |
+| [hub_error_is_late](hub_error_is_late.md) | another promise | **open** | At a hub, a process whose port is blocked gets its error after more than 10 s |
+| [barrier_swallows_silence](barrier_swallows_silence.md) | another promise | fixed | A rank that falls silent straight after `Job::barrier` holds the others' next collective for 17 s |
+| [exit_after_barrier_fails_others](exit_after_barrier_fails_others.md) | another promise | fixed | `_exit` after `job.barrier()` can make another rank's barrier fail |
+| [only_watcher_takes_news_with_it](only_watcher_takes_news_with_it.md) | another promise | fixed | The news of a silent member is lost with the one rank that was to pass it on |
+| [second_failure_delays_collective](second_failure_delays_collective.md) | another promise | fixed | A collective fails only 16 s after a rank fell silent, if a second does so meanwhile |
+| [paused_head_holds_news_back](paused_head_holds_news_back.md) | another promise | fixed | A short pause of a machine's first rank keeps a failure from the machine's other ranks |
+| [spare_relays_collapse_gather](spare_relays_collapse_gather.md) | another promise | fixed | Spare relays make a gather of 8,000 collapse: 4 of 7,999 messages arrive |
+| [slow_root_is_given_up](slow_root_is_given_up.md) | another promise | **open** | In an incast of 999 real senders, a root that is slow but running is given up |
+| [overload_gives_up_live_peers](overload_gives_up_live_peers.md) | another promise | **open** | Machines that are slow for each packet give live peers up, with no fault injected |
+| [dead_peers_starve_live_ones](dead_peers_starve_live_ones.md) | another promise | fixed | Beside thousands of dead peers, a cut of 4 s gets live peers given up |
+| [lapsed_session_stays_awake](lapsed_session_stays_awake.md) | another promise | fixed | The first send after a partition fails, because stale packets kept a dead session from becoming dormant |
+| [restart_into_black_hole](restart_into_black_hole.md) | another promise | fixed | A peer that has just started and exchanged a message is given up after 2.2 s of outage |
+| [first_adapter_dead](first_adapter_dead.md) | another promise | **open** | Two ranks cannot reach each other while a first adapter is dead, though their second ones work |
+| [narrow_path_ignores_detour](narrow_path_ignores_detour.md) | another promise | fixed | A path that drops packets of over 300 bytes fails its session, though a detour works |
+| [heavy_loss_gives_up_live_peers](heavy_loss_gives_up_live_peers.md) | another promise | **open** | A live peer is given up where a cut that has a detour meets 30% loss and a pause |
+| [dropped_privileges_refuse_peers](dropped_privileges_refuse_peers.md) | another promise | fixed | A process that drops its privileges after opening an endpoint is refused by its own machine |
+| [closed_peer_reported_exited](closed_peer_reported_exited.md) | another promise | fixed | A live process that has closed its endpoint is reported as crashed |
+| [torch_finished_worker_fails_recv](torch_finished_worker_fails_recv.md) | another promise | fixed | torch's `recv` from any rank fails because a worker has finished normally |
+| [mpi_finalize_aborts_listening_rank](mpi_finalize_aborts_listening_rank.md) | another promise | fixed | A rank's ordinary MPI_Finalize aborts a neighbour that has a receive posted for it, which it was going to cancel |
+| [close_is_clean_though_unconfirmed](close_is_clean_though_unconfirmed.md) | another promise | fixed | `close` reports `clean()` although a peer never got its last acknowledgement |
+| [unused_checkpoint_reported_lost](unused_checkpoint_reported_lost.md) | another promise | fixed | A checkpoint that was made after a recovery, and never saved, is reported lost after one crash |
+| [torch_ctrl_c_becomes_runtime_error](torch_ctrl_c_becomes_runtime_error.md) | another promise | fixed | Ctrl-C during DistributedDataParallel's `backward` becomes a `RuntimeError` |
+| [ranks_outlive_their_launcher](ranks_outlive_their_launcher.md) | another promise | fixed | Ranks that are started through `timeout` outlive `sennit run` |
+
+## Found since
+
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 67, 59 are fixed and 8 are open.
+
+| bug | state |
+|---|---|
+| [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
+| [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
+| [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | **open** |
+| [python_thread_overtakes_task](python_thread_overtakes_task.md) | **open** |
+| [rare_probes_delay_error](rare_probes_delay_error.md) | **open** |
+| [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | **open** |
+| [torch_unmet_worker_fails_recv](torch_unmet_worker_fails_recv.md) | **open** |
+| [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md) | **open** |
+| [abort_looks_like_close](abort_looks_like_close.md) | fixed |
+| [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | fixed |
+| [bootstrap_server_aborts_without_memory](bootstrap_server_aborts_without_memory.md) | fixed |
+| [chosen_key_reaches_new_incarnation](chosen_key_reaches_new_incarnation.md) | fixed |
+| [close_is_clean_for_lost_inject](close_is_clean_for_lost_inject.md) | fixed |
+| [closed_peer_reported_unreachable](closed_peer_reported_unreachable.md) | fixed |
+| [end_report_keeps_memory_open](end_report_keeps_memory_open.md) | fixed |
+| [event_wait_outlives_epoch](event_wait_outlives_epoch.md) | fixed |
+| [exit_feeds_collective_freed_memory](exit_feeds_collective_freed_memory.md) | fixed |
+| [exit_handlers_free_served_memory](exit_handlers_free_served_memory.md) | fixed |
+| [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md) | fixed |
+| [exit_loses_inject_behind_send](exit_loses_inject_behind_send.md) | fixed |
+| [failed_rank_leaves_receive_waiting](failed_rank_leaves_receive_waiting.md) | fixed |
+| [failed_read_is_counted](failed_read_is_counted.md) | fixed |
+| [failed_root_tells_no_latecomer](failed_root_tells_no_latecomer.md) | fixed |
+| [fast_clock_admits_old_packet](fast_clock_admits_old_packet.md) | fixed |
+| [finish_lost_with_head_and_second](finish_lost_with_head_and_second.md) | fixed |
+| [forged_value_reads_memory](forged_value_reads_memory.md) | fixed |
+| [library_serves_while_plugin_lingers](library_serves_while_plugin_lingers.md) | fixed |
+| [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md) | fixed |
+| [mpi_mrecv_drops_data](mpi_mrecv_drops_data.md) | fixed |
+| [mpi_sends_from_wrong_offset](mpi_sends_from_wrong_offset.md) | fixed |
+| [newcomer_starves_in_flood](newcomer_starves_in_flood.md) | fixed |
+| [newcomer_waits_for_dead_job](newcomer_waits_for_dead_job.md) | fixed |
+| [next_job_joins_after_abrupt_exit](next_job_joins_after_abrupt_exit.md) | fixed |
+| [next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) | fixed |
+| [notice_lost_with_its_carrier](notice_lost_with_its_carrier.md) | fixed |
+| [old_trial_bounces](old_trial_bounces.md) | fixed |
+| [paused_contact_point_blocks_replacement](paused_contact_point_blocks_replacement.md) | fixed |
+| [paused_head_is_only_watcher](paused_head_is_only_watcher.md) | fixed |
+| [paused_rank_finds_server_gone](paused_rank_finds_server_gone.md) | fixed |
+| [pauses_in_turn_block_recovery](pauses_in_turn_block_recovery.md) | fixed |
+| [python_dropped_buffer_corrupts_message](python_dropped_buffer_corrupts_message.md) | fixed |
+| [python_polling_tasks_told_in_turn](python_polling_tasks_told_in_turn.md) | fixed |
+| [python_refused_collective_revokes](python_refused_collective_revokes.md) | fixed |
+| [python_shared_buffer_overwritten](python_shared_buffer_overwritten.md) | fixed |
+| [python_short_polls_starve](python_short_polls_starve.md) | fixed |
+| [python_tasks_see_messages_reordered](python_tasks_see_messages_reordered.md) | fixed |
+| [python_truncation_swallowed](python_truncation_swallowed.md) | fixed |
+| [rank_outwaits_dead_root](rank_outwaits_dead_root.md) | fixed |
+| [ranks_encrypt_with_sent_key](ranks_encrypt_with_sent_key.md) | fixed |
+| [relaunch_comes_too_late](relaunch_comes_too_late.md) | fixed |
+| [replacement_admitted_twice](replacement_admitted_twice.md) | fixed |
+| [restart_takes_anothers_address](restart_takes_anothers_address.md) | fixed |
+| [second_insert_drops_injects](second_insert_drops_injects.md) | fixed |
+| [sparse_reads_hold_the_lock](sparse_reads_hold_the_lock.md) | fixed |
+| [stale_frame_renews_deadline](stale_frame_renews_deadline.md) | fixed |
+| [stat_reads_unbounded_report](stat_reads_unbounded_report.md) | fixed |
+| [static_mpi_goes_on](static_mpi_goes_on.md) | fixed |
+| [stranded_minority_strands_majority](stranded_minority_strands_majority.md) | fixed |
+| [survive_loses_state_to_late_object](survive_loses_state_to_late_object.md) | fixed |
+| [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
+| [torch_finished_lone_worker_fails_recv](torch_finished_lone_worker_fails_recv.md) | fixed |
+| [torch_wrapped_backward_shows](torch_wrapped_backward_shows.md) | fixed |
+| [trailing_packet_overruns_ring](trailing_packet_overruns_ring.md) | fixed |
+| [unannounced_life_still_writes](unannounced_life_still_writes.md) | fixed |
+| [witness_fills_neighbour_table](witness_fills_neighbour_table.md) | fixed |
+| [written_off_rank_still_writes](written_off_rank_still_writes.md) | fixed |
+| [yielding_poller_silences_domain](yielding_poller_silences_domain.md) | fixed |
+
+## Reviews, and what was only suspected
+
+- [promise-check.md](promise-check.md)
+- [review-bootstrap.md](review-bootstrap.md)
+- [review-collectives.md](review-collectives.md)
+- [review-core.md](review-core.md)
+- [review-membership.md](review-membership.md)
+- [review-mpi.md](review-mpi.md)
+- [review-python.md](review-python.md)
+- [review-second.md](review-second.md)
+- [review-security.md](review-security.md)
+- [suspected-bootstrap.md](suspected-bootstrap.md)
+- [suspected-membership.md](suspected-membership.md)
+- [suspected-messaging.md](suspected-messaging.md)
+- [suspected-plugin.md](suspected-plugin.md)
+- [suspected-python.md](suspected-python.md)
+- [suspected-torch.md](suspected-torch.md)
