@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/machine_adapters.hpp"
 
 namespace sennit::paths {
 namespace {
@@ -83,7 +84,7 @@ void PathSearch::schedule(Search& search, Time due) {
 }
 
 void PathSearch::probed(const Address& peer, Time now) {
-  if (options_.flows == 1 && !relay_pool_ && !peers_.has_several_pairs(peer)) return;
+  if (!relay_pool_ && !has_other_direct_paths(peer)) return;
   auto& searches = peers_.searches();
   if (searches.empty()) next_deadline_ = kNever;
   const auto [entry, is_new] = searches.try_emplace(peer);
@@ -239,7 +240,7 @@ bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, cons
 
 bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
   const Path present = peers_.path_to(peer), default_path{.next_hop = peer};
-  if (present == default_path && options_.flows == 1 && !peers_.has_several_pairs(peer)) return false;
+  if (present == default_path && !has_other_direct_paths(peer)) return false;
   // The peer may be a hub that the whole job waits for, and nobody stands between to count these.
   Duration turn = kTrialGapPerProcess * options_.job_size();
   if (paths_are_breaking(now)) turn = std::min(turn, (now - search.since) / kTrialsPerSilence);
@@ -281,9 +282,18 @@ void PathSearch::challenge(const Address& peer, Search& search, const Path& path
   sender_.send_step(peer, path, now, step);
 }
 
+// Until the peer has listed its adapters, a port there may be anybody's. But a trial holds nothing of a session, and
+// only the peer can respond to it.
+std::vector<Path> PathSearch::ends_to_try(const Address& peer) const {
+  if (!peers_.adapters_of(peer).empty()) return peers_.direct_paths_to(peer);
+  std::vector<Address> theirs = likely_adapters(peer);
+  theirs.insert(theirs.begin(), peer);
+  return peers_.adapter_pairs().paths_to(peer, theirs);
+}
+
 // Each direction's flow fails on its own, so in time every flow of ours is paired with every flow of the peer's.
 Path PathSearch::direct_trial(const Address& peer, const Path& present, std::size_t number) const {
-  const std::vector<Path> ends = peers_.direct_paths_to(peer);
+  const std::vector<Path> ends = ends_to_try(peer);
   const auto found = std::ranges::find_if(ends, [&](const Path& each) { return each.same_ends(present); });
   Path path = ends[((found != ends.end() ? found - ends.begin() : 0) + number) % ends.size()];
   const std::size_t flows = options_.flows;

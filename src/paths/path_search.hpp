@@ -76,6 +76,10 @@ class PathSearch {
   bool try_direct(const Address& peer, Search& search, Time now);
   bool try_detour(const Address& peer, Search& search, Time now);
   void challenge(const Address& peer, Search& search, const Path& path, EnvelopeSender::Step step, Time now);
+  /// The pairs of adapters to try, the default path first.
+  std::vector<Path> ends_to_try(const Address& peer) const;
+  /// Whether there is any direct path but the default one.
+  bool has_other_direct_paths(const Address& peer) const { return options_.flows > 1 || ends_to_try(peer).size() > 1; }
   Path direct_trial(const Address& peer, const Path& present, std::size_t number) const;
   void recheck(const Address& peer, Route& route, Time now);
 

@@ -54,10 +54,14 @@ Departure Paths::depart_striped(const Address& peer, Route& route, std::size_t b
   return {path.next_hop, path.adapter, path.flow, {}, lane};
 }
 
-void Paths::session_opened(const Address& peer, Time now) {
+void Paths::leave_other_adapter(const Address& peer, Time now) {
   // Between sessions, an incarnation that has since died may have led us to a port that only it had.
   const Path path = peers_.path_to(peer);
   if (!path.relayed && path.next_hop != peer) session_ended(peer, now);
+}
+
+void Paths::session_opened(const Address& peer, Time now) {
+  leave_other_adapter(peer, now);
   announce_adapters(peer, now);
 }
 

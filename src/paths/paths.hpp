@@ -56,6 +56,10 @@ class Paths {
   /// Whether the peer's bulk may come by several adapters, and so out of order.
   bool may_stripe(const Address& peer) const { return !peers_.empty() && peers_.has_several_pairs(peer); }
   bool on_detour(const Address& peer) const { return peers_.path_to(peer).relayed; }
+  /// Call when a session begins by an introduction, either side's, so that nothing has been answered yet.
+  void session_introduced(const Address& peer, Time now) {
+    if (!peers_.empty()) leave_other_adapter(peer, now);
+  }
   void session_opened(const Address& peer, Time now);
   /// Call when a session, or an attempt at one, is over. It forgets all that was known of the paths to the peer.
   void session_ended(const Address& peer, Time now);
@@ -83,6 +87,7 @@ class Paths {
   Path path_back(const wire::Envelope& envelope, std::uint8_t adapter) const;
   /// When an envelope was last sealed or opened, or a route used.
   Time active_at() const { return std::max(noted_activity_at_, sender_.wrapped_at()); }
+  void leave_other_adapter(const Address& peer, Time now);
   void announce_adapters(const Address& peer, Time now);
   void send_adapter_list(const Address& peer, wire::Envelope::Step step, Time now);
   void take_adapter_list(const wire::Envelope& envelope, ConstBytes body, Time now);

@@ -15,17 +15,17 @@ using namespace std::chrono_literals;
 
 constexpr Tag kTransfer = 100, kNeverSent = 101;
 
-/// Each machine has an address on each of two rails. Its last two bytes keep tests that run side by side apart.
-Address adapter_of(Peer machine, int rail) {
-  return Address::ipv4(127U << 24 | (66U + 32 * rail + static_cast<unsigned>(machine)) << 16 | (getpid() & 0xffff), 0);
-}
-
 std::string interface_of(const Address& adapter) {
   const std::string text = adapter.to_string();
   return text.substr(0, text.find(':'));
 }
 
 }  // namespace
+
+// Each machine has an address on each of two rails. Its last two bytes keep tests that run side by side apart.
+Address Scene::adapter_of(Peer machine, int rail) {
+  return Address::ipv4(127U << 24 | (66U + 32 * rail + static_cast<unsigned>(machine)) << 16 | (getpid() & 0xffff), 0);
+}
 
 Scene::Scene(Ending ending, int adapters) : ending_(ending) {
   settings_.peer_timeout = kPeerTimeout;
@@ -82,9 +82,7 @@ void Scene::end_session() {
       await_end_at(*keeper, kPeer);
       break;
     case Ending::restart:
-      peer->endpoint.abort();
-      start(peer, kPeer, 1);
-      introduce(*peer);
+      restart_peer();
       network.pass_only(finds_no_new_path);
       await_end_at(*keeper, kPeer);
       break;
@@ -108,6 +106,12 @@ void Scene::end_session() {
       break;
   }
   network.pass_only(finds_no_new_path);
+}
+
+void Scene::restart_peer() {
+  peer->endpoint.abort();
+  start(peer, kPeer, 1);
+  introduce(*peer);
 }
 
 void Scene::bring_peer_back() {

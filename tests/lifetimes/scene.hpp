@@ -24,6 +24,11 @@ class Scene {
   /// Gives the keeper a live peer again, at the same address.
   void bring_peer_back();
 
+  /// Replaces the peer by a new incarnation at the same address, and tells nobody.
+  void restart_peer();
+  /// The address, without a port, that a machine has on a rail.
+  static Address adapter_of(Peer machine, int rail);
+
   /// Sends a large message and checks what arrives.
   static void transfer(Node& from, Peer to, Node& receiver);
   static bool is_between_keeper_and_peer(const Packet& packet);

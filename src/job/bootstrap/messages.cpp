@@ -11,8 +11,6 @@ constexpr std::uint8_t kVersion = 3;
 
 constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
 
-using Ip = decltype(Address::ip);
-
 static_assert(sizeof(Member) == 40 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
 
 template <class... Fields>
@@ -47,12 +45,40 @@ bool take_replaced(ConstBytes& in, std::vector<std::uint64_t>& replaced) {
   return count == 0;
 }
 
+void put_ips(Message& out, const std::vector<Ip>& ips) {
+  put(out, static_cast<std::uint8_t>(ips.size()));
+  for (const Ip& ip : ips) put(out, ip);
+}
+
+bool take_ips(ConstBytes& in, std::vector<Ip>& ips) {
+  std::uint8_t count = 0;
+  if (!take(in, count) || count > kMostAdapters) return false;
+  ips.resize(count);
+  return std::ranges::all_of(ips, [&](Ip& ip) { return take(in, ip); });
+}
+
+void put_adapters(Message& out, const MachineAdapters& machines) {
+  put(out, static_cast<std::uint32_t>(machines.size()));
+  for (const auto& [first, others] : machines) {
+    put(out, first);
+    put_ips(out, others);
+  }
+}
+
+bool take_adapters(ConstBytes& in, MachineAdapters& machines) {
+  std::uint32_t count = 0;
+  if (!take(in, count)) return false;
+  for (Ip first{}; count > 0 && take(in, first) && take_ips(in, machines[first]);) --count;
+  return count == 0;
+}
+
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = std::ranges::any_of(
       address_table.rank_addresses, [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
   put(out, address_table.epoch, address_table.job, address_table.name,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   put_replaced(out, address_table.replaced);
+  put_adapters(out, address_table.adapters);
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
     const Ip ip = rank_address->address.ip;
     const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
@@ -69,6 +95,7 @@ void put_body(Message& out, const AddressTable& address_table) {
 void put_body(Message& out, const Rejoined& rejoined) {
   put(out, rejoined.epoch, rejoined.job, rejoined.name);
   put_replaced(out, rejoined.replaced);
+  put_adapters(out, rejoined.adapters);
   for (const Member& member : rejoined.members) put(out, member);
 }
 
@@ -86,7 +113,7 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
   AddressTable address_table;
   std::uint8_t flags = 0;
   if (!take(in, address_table.epoch, address_table.job, address_table.name, flags)) return std::nullopt;
-  if (!take_replaced(in, address_table.replaced)) return std::nullopt;
+  if (!take_replaced(in, address_table.replaced) || !take_adapters(in, address_table.adapters)) return std::nullopt;
   address_table.pass_on = (flags & kPassOn) != 0;
   while (!in.empty()) {
     RankAddress rank_address;
@@ -106,7 +133,7 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
 std::optional<Answer> decode_rejoined(ConstBytes in) {
   Rejoined rejoined;
   if (!take(in, rejoined.epoch, rejoined.job, rejoined.name) || !take_replaced(in, rejoined.replaced) ||
-      !take_members(in, rejoined.members))
+      !take_adapters(in, rejoined.adapters) || !take_members(in, rejoined.members))
     return std::nullopt;
   return rejoined;
 }
@@ -154,6 +181,7 @@ JobId job_of(const std::vector<RankAddress>& rank_addresses) {
 Message encode(const Request& request) {
   Message out;
   put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to);
+  put_ips(out, request.adapters);
   for (const Member& member : request.members) put(out, member);
   return out;
 }
@@ -170,7 +198,8 @@ std::optional<Request> decode_request(ConstBytes bytes) {
   std::uint8_t version = 0;
   if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to))
     return std::nullopt;
-  if (version != kVersion || request.kind > Request::Kind::ended) return std::nullopt;
+  if (version != kVersion || request.kind > Request::Kind::ended || !take_ips(bytes, request.adapters))
+    return std::nullopt;
   if (!take_members(bytes, request.members) || request.members.size() > Request::kMaxMembers) return std::nullopt;
   return request;
 }

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/machine_adapters.hpp"
 #include "job/membership/view.hpp"
 #include "sennit/address.hpp"
 #include "sennit/buffers.hpp"
@@ -98,6 +99,8 @@ struct Request {
   JobId job = 0;  ///< The job that the sender is in, or that its rank's last process was in.
   JobName name{};
   Address reply_to{};  ///< Where the sender takes a `Notice`, or the answer to `refresh` or `inquire`.
+  /// The addresses of the adapters on the members' machine, if they use several: at most `kMostAdapters`.
+  std::vector<Ip> adapters{};
 
   bool operator==(const Request&) const = default;
 };
@@ -111,6 +114,7 @@ struct AddressTable {
   JobName name{};
   /// The incarnations whose places others have taken, oldest first: at most `most_replaced`. They may still be running.
   std::vector<std::uint64_t> replaced{};
+  MachineAdapters adapters{};
 
   bool operator==(const AddressTable&) const = default;
 };
@@ -122,7 +126,8 @@ struct Rejoined {
   JobId job = 0;
   JobName name{};
   std::vector<std::uint64_t>
-      replaced{};  ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
+      replaced{};              ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
+  MachineAdapters adapters{};  ///< Those of the members' machines, in the answer to `refresh`.
 
   bool operator==(const Rejoined&) const = default;
 };
@@ -164,7 +169,8 @@ constexpr std::size_t most_replaced(std::size_t job_size) { return 1024 + job_si
 
 /// The most bytes that an answer can have, in a job of this size.
 constexpr std::size_t max_answer_bytes(std::size_t job_size) {
-  return Request::kMaxBytes + sizeof(Member) * job_size + sizeof(std::uint64_t) * most_replaced(job_size);
+  constexpr std::size_t kBytesPerRank = sizeof(Member) + sizeof(Ip) * (1 + kMostAdapters) + 1;
+  return Request::kMaxBytes + kBytesPerRank * job_size + sizeof(std::uint64_t) * most_replaced(job_size);
 }
 
 }  // namespace sennit::bootstrap

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/interface.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/rank_tree.hpp"
@@ -27,6 +28,16 @@ constexpr Duration kLinger = 500ms;
               "the bootstrap server's answer makes no sense: do all ranks run one version of Sennit?");
 }
 
+std::vector<Ip> own_adapters(const Settings& settings) {
+  const std::vector<std::string> entries = split_interfaces(settings.interface);
+  std::vector<Ip> ips;
+  if (entries.size() < 2) return ips;
+  const std::vector<Interface> interfaces = list_interfaces();
+  for (const std::string& entry : entries)
+    add_adapters(ips, std::array<Ip, 1>{choose_interface(interfaces, entry).address.ip});
+  return ips;
+}
+
 }  // namespace
 
 Registration::Registration(JobState& job, const Member& self, Options options)
@@ -34,7 +45,8 @@ Registration::Registration(JobState& job, const Member& self, Options options)
       mailbox_(*job.joining),
       self_(self),
       options_(std::move(options)),
-      request_{.name = job.launch.name, .reply_to = mailbox_.address()},
+      request_{
+          .name = job.launch.name, .reply_to = mailbox_.address(), .adapters = own_adapters(job.fabric.settings())},
       target_(job.root),
       arriving_{{self.rank, self}},
       next_repeat_(now() + kRepeatPeriod) {
@@ -104,6 +116,7 @@ void Registration::collect_from_relay() {
   for (std::size_t taken = 0; relay_ && taken < self_.job_size; ++taken) {
     const std::optional<Request> request = relay_->next();
     if (!request) return;
+    add_adapters(request_.adapters, request->adapters);
     Members& members = request->kind == Kind::repeat ? repeating_ : arriving_;
     for (const Member& member : request->members) {
       if (members.size() <= self_.job_size) members.insert_or_assign(member.rank, member);
@@ -182,6 +195,7 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
   if (!lists_us && (table.pass_on || options_.rejoins != nullptr)) return std::nullopt;
   if (!lists_us && options_.on_running)
     throw Error(Errc::invalid_argument, "cannot join the job: it is running already, and without `survive`");
+  note_adapters(table.adapters);
   if (table.pass_on) pass_on(table, transfer.message);
   if (lists_us) mailbox_.endpoint().close(kLinger);
   return std::move(table);
@@ -268,6 +282,7 @@ Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const RefreshQu
   if (rejoined == nullptr || rejoined->job != question.job || !std::ranges::all_of(rejoined->members, fits) ||
       rejoined->epoch < question.since || (rejoined->epoch == question.since && !rejoined->members.empty()))
     throw_nonsense();
+  note_adapters(rejoined->adapters);
   return std::move(*rejoined);
 }
 

@@ -105,8 +105,9 @@ Answer Registry::answer_refresh(const Request& request) const {
     return Refusal{Errc::peer_restarted, "it has restarted and does not know this job, so no rank can rejoin"};
   Rejoined rejoined{.epoch = epoch_, .job = job_};
   for (const auto& [rank, epoch] : rejoined_in_) {
-    if (epoch > request.epoch)
-      rejoined.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
+    if (epoch <= request.epoch) continue;
+    rejoined.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
+    list_adapters(rank, rejoined.adapters);
   }
   if (!rejoined.members.empty()) rejoined.replaced = replaced_;
   return rejoined;
@@ -154,8 +155,10 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
   }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;
+  if (registered(member.rank) && request.kind != Kind::arrive)
+    return refuse(member.rank_address, also_claimed(member.rank, listed));
+  keep_adapters(member.rank, request);
   if (registered(member.rank)) {
-    if (request.kind != Kind::arrive) return refuse(member.rank_address, also_claimed(member.rank, listed));
     // If this is a restart, nobody hears it. If it is a mistake, the earlier process must not wait for ever.
     if (listed.joining() != member.rank_address.joining())
       refuse(listed, also_claimed(member.rank, member.rank_address));
@@ -200,12 +203,36 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
       replies.push_back({to, also_claimed(member.rank, rank_addresses_[member.rank])});
       return std::nullopt;
     }
+    keep_adapters(member.rank, request);
     const std::uint64_t earlier = std::exchange(rank_addresses_[member.rank], member.rank_address).incarnation;
     if (earlier != member.rank_address.incarnation) note_replaced(earlier);
     rejoined_in = ++epoch_;
   }
   replies.push_back({to, table(false)});
   return std::nullopt;
+}
+
+AddressTable Registry::table(bool pass_on) const {
+  AddressTable table{epoch_, pass_on, rank_addresses_, job_, name_, replaced_};
+  for (const auto& entry : adapters_) list_adapters(entry.first, table.adapters);
+  return table;
+}
+
+void Registry::list_adapters(Rank rank, MachineAdapters& machines) const {
+  const auto found = adapters_.find(rank);
+  if (found == adapters_.end()) return;
+  const Ip& first = rank_addresses_[rank].address.ip;
+  std::vector<Ip> others = found->second;
+  std::erase(others, first);
+  add_adapters(machines[first], others);
+}
+
+void Registry::keep_adapters(Rank rank, const Request& request) {
+  if (request.adapters.empty()) {
+    adapters_.erase(rank);
+  } else {
+    adapters_.insert_or_assign(rank, request.adapters);
+  }
 }
 
 void Registry::note_replaced(std::uint64_t incarnation) {
@@ -215,6 +242,7 @@ void Registry::note_replaced(std::uint64_t incarnation) {
 
 void Registry::forget_arrivals() {
   std::ranges::fill(rank_addresses_, RankAddress{});
+  adapters_.clear();
   arrived_ = 0;
 }
 

@@ -48,7 +48,10 @@ class Registry {
   bool is_for_our_job(const Request& request, const JobName& name) const;
   bool may_be_next_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
-  AddressTable table(bool pass_on) const { return {epoch_, pass_on, rank_addresses_, job_, name_, replaced_}; }
+  AddressTable table(bool pass_on) const;
+  /// Adds the rank's machine, if the rank has several adapters.
+  void list_adapters(Rank rank, MachineAdapters& machines) const;
+  void keep_adapters(Rank rank, const Request& request);
 
   std::vector<Reply> take_announcement(const Request& request);
   void take_ended(const Request& request, Time now);
@@ -70,6 +73,7 @@ class Registry {
   JobId job_ = 0;
   JobName name_;  ///< What the names of the job's ranks have in common.
   std::vector<RankAddress> rank_addresses_;
+  std::map<Rank, std::vector<Ip>> adapters_;  ///< `Request::adapters`, for each rank that gave any.
   std::size_t arrived_ = 0;
   Time started_at_{};
   std::uint32_t epoch_ = 0;

@@ -8,12 +8,11 @@
 #include <unordered_map>
 
 #include "base/file_descriptor.hpp"
+#include "base/machine_adapters.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit {
 namespace {
-
-constexpr std::size_t kMostAdapters = 8;
 
 using Providers = std::vector<std::unique_ptr<DatagramProvider>>;
 
@@ -187,11 +186,18 @@ std::unique_ptr<DatagramProvider> open_adapters(const ProviderFactory& open, Set
   if (interfaces.size() > kMostAdapters) {
     throw Error(Errc::bad_setting, fmt::format("SENNIT_INTERFACE may name at most {} interfaces", kMostAdapters));
   }
+  // Peers that have yet to be told of our other adapters look for them at the port of the first.
+  constexpr int kTriesForOnePort = 8;
   Providers providers;
-  for (const std::string& interface : interfaces) {
-    settings.interface = interface;
-    providers.push_back(providers.empty() ? open(settings)
-                                          : open_on_port(open, settings, providers.front()->address().port));
+  const auto has_other_port = [&](const auto& each) { return each->address().port != providers[0]->address().port; };
+  for (int tries = 0; tries < kTriesForOnePort && (tries == 0 || std::ranges::any_of(providers, has_other_port));
+       ++tries) {
+    providers.clear();
+    for (const std::string& interface : interfaces) {
+      settings.interface = interface;
+      providers.push_back(providers.empty() ? open(settings)
+                                            : open_on_port(open, settings, providers.front()->address().port));
+    }
   }
   if (providers.size() == 1) return std::move(providers.front());
   return std::make_unique<MultiAdapter>(std::move(providers));

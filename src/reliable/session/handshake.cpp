@@ -33,6 +33,7 @@ void Handshake::introduce(PeerIndex peer, const wire::Hello& foreseen, Time now)
   confirm(active);
   ++statistics_.sessions_opened;
   ++statistics_.introductions;
+  paths_.session_introduced(sessions_.address_of(peer), now);
   client_.session_opened(peer, false);
 }
 
@@ -183,6 +184,8 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (!hello.introduction) {
     const bool small_answer = attempted && !hellos_.padded_both_ways(peer, hello, now);
     take_answer(active, hello, carries_on || lapsed || small_answer, now);
+  } else {
+    paths_.session_introduced(hello.from, now);
   }
   if (!hello.holds_open() || carries_on) confirm(active);
   ++(carries_on ? statistics_.sessions_carried_on : statistics_.sessions_opened);

@@ -259,8 +259,8 @@ class PathChecker {
     }
   }
 
-  // A session opens by the first adapters alone. So an incarnation need not have been met while one of those was
-  // unplugged, unless a record shows that it was.
+  // Without an address table, a session opens by the first adapters alone. So an incarnation need not have been met
+  // while one of those was unplugged, unless a record shows that it was.
   bool was_kept_from(const Incarnation& peer, Instant until) const {
     const auto heard = [](const Digest* by, IncarnationId of) {
       return by != nullptr && std::ranges::count(by->sources, of, &Source::incarnation) != 0;

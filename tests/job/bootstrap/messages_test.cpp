@@ -21,6 +21,21 @@ TEST(Messages, SurviveTheRoundTrip) {
   for (const Answer& answer : kAnswers) EXPECT_EQ(decode_answer(encode(answer)), answer);
 }
 
+TEST(Messages, HaveRoomForTheMostAdapters) {
+  const std::vector<Ip> ips(kMostAdapters, kMember.rank_address.address.ip);
+  const Request request{.members = std::vector(Request::kMaxMembers, kMember), .adapters = ips};
+  EXPECT_EQ(decode_request(encode(request)), request);
+  EXPECT_LE(encode(request).size(), Request::kMaxBytes);
+
+  AddressTable table{.rank_addresses = test::rank_addresses(8000, 1)};
+  for (const RankAddress& each : table.rank_addresses) table.adapters[each.address.ip] = ips;
+  for (const Answer& answer :
+       {Answer(table), Answer(Rejoined{.members = std::vector(8000, kMember), .adapters = table.adapters})}) {
+    EXPECT_TRUE(decode_answer(encode(answer)) == answer);
+    EXPECT_LE(encode(answer).size(), max_answer_bytes(8000));
+  }
+}
+
 TEST(Messages, TheAddressTableOfTheLargeJobIsSmall) {
   EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 8)}).size(), 133'100U);
   EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 1)}).size(), max_answer_bytes(8000));

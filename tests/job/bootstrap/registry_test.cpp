@@ -52,6 +52,20 @@ class RegistryTest : public testing::Test {
   Registry registry{kSize, kName};
 };
 
+TEST_F(RegistryTest, NamesTheOtherAdaptersOfEachMachineOnceAndOfARankThatHasMoved) {
+  const Ip first = rank_addresses[0].address.ip, second = Address::ipv4(0x0b000001, 0).ip;
+  for (Rank rank = 0; rank < 4; ++rank)
+    registry.handle({.members = {member(rank)}, .name = kName, .adapters = {first, second}});
+  for (const Rank rank : {4, 5, 6}) ask(arrive, rank);
+  EXPECT_EQ(std::get<AddressTable>(ask(arrive, 7).at(0).answer).adapters, (MachineAdapters{{first, {second}}}));
+
+  Member moved = successor(5);
+  const Ip new_first = Address::ipv4(0x0a000009, 0).ip, new_second = Address::ipv4(0x0b000009, 0).ip;
+  moved.rank_address.address.ip = new_first;
+  registry.handle({.kind = rejoin, .members = {moved}, .job = job, .adapters = {new_first, new_second}});
+  EXPECT_EQ(std::get<Rejoined>(ask(refresh, 0).at(0).answer).adapters, (MachineAdapters{{new_first, {new_second}}}));
+}
+
 TEST_F(RegistryTest, SendsOneAddressTableWhenTheLastRankArrives) {
   for (const Rank rank : {7, 6, 6, 5, 4, 3, 2, 0}) EXPECT_THAT(ask(arrive, rank), IsEmpty());
   const auto replies = ask(arrive, 1);
