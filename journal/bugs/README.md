@@ -5,7 +5,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 ## Reproduced in version 0.3
 
-Of these 103, 98 are fixed and 5 are open.
+Of these 103, 99 are fixed and 4 are open.
 
 | bug | kind | state | what happened |
 |---|---|---|---|
@@ -101,7 +101,7 @@ Of these 103, 98 are fixed and 5 are open.
 | [dead_peers_starve_live_ones](dead_peers_starve_live_ones.md) | another promise | fixed | Beside thousands of dead peers, a cut of 4 s gets live peers given up |
 | [lapsed_session_stays_awake](lapsed_session_stays_awake.md) | another promise | fixed | The first send after a partition fails, because stale packets kept a dead session from becoming dormant |
 | [restart_into_black_hole](restart_into_black_hole.md) | another promise | fixed | A peer that has just started and exchanged a message is given up after 2.2 s of outage |
-| [first_adapter_dead](first_adapter_dead.md) | another promise | **open** | Two ranks cannot reach each other while a first adapter is dead, though their second ones work |
+| [first_adapter_dead](first_adapter_dead.md) | another promise | fixed | Two ranks cannot reach each other while a first adapter is dead, though their second ones work |
 | [narrow_path_ignores_detour](narrow_path_ignores_detour.md) | another promise | fixed | A path that drops packets of over 300 bytes fails its session, though a detour works |
 | [heavy_loss_gives_up_live_peers](heavy_loss_gives_up_live_peers.md) | another promise | **open** | A live peer is given up where a cut that has a detour meets 30% loss and a pause |
 | [dropped_privileges_refuse_peers](dropped_privileges_refuse_peers.md) | another promise | fixed | A process that drops its privileges after opening an endpoint is refused by its own machine |
@@ -115,10 +115,11 @@ Of these 103, 98 are fixed and 5 are open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 67, 59 are fixed and 8 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 68, 59 are fixed and 9 are open.
 
 | bug | state |
 |---|---|
+| [first_adapter_dead_without_table](first_adapter_dead_without_table.md) | **open** |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | **open** |
