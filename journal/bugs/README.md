@@ -115,7 +115,7 @@ Of these 103, 99 are fixed and 4 are open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 68, 59 are fixed and 9 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 69, 60 are fixed and 9 are open.
 
 | bug | state |
 |---|---|
@@ -134,6 +134,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [chosen_key_reaches_new_incarnation](chosen_key_reaches_new_incarnation.md) | fixed |
 | [close_is_clean_for_lost_inject](close_is_clean_for_lost_inject.md) | fixed |
 | [closed_peer_reported_unreachable](closed_peer_reported_unreachable.md) | fixed |
+| [dissector_misses_padded_hello](dissector_misses_padded_hello.md) | fixed |
 | [end_report_keeps_memory_open](end_report_keeps_memory_open.md) | fixed |
 | [event_wait_outlives_epoch](event_wait_outlives_epoch.md) | fixed |
 | [exit_feeds_collective_freed_memory](exit_feeds_collective_freed_memory.md) | fixed |

@@ -23,7 +23,9 @@ std::map<std::string, int> count_frames(const std::string& variables, const std:
       sleep 1'
     # Some builds of tshark run no script for root.
     cp {}/tools/wireshark/sennit.lua $dir; chmod -R a+rX $dir
+    # A few of the ephemeral ports are registered for other protocols.
     HOME=$dir setpriv --reuid 65534 tshark -2 -X lua_script:$dir/sennit.lua -r $dir/capture -q \
+      -o udp.try_heuristic_first:TRUE \
       -z 'io,stat,0,{}' >$dir/table 2>$dir/log || {{ cat $dir/log; exit 1; }}
     awk -F'|' '/<>/ {{ for (i = 3; i < NF; i += 2) print $i }}' $dir/table
   )",

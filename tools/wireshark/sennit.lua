@@ -36,6 +36,8 @@ local RECORDS = {
   { "atomic", "id:4 key:8 offset:8 op:1 type:1 fetch:1 count:2" },
   { "access more", "" },
   { "reply", "id:4" },
+  { "quiet message", "id:4 tag:8 data:8?" },
+  { "quiet message head", "id:4 tag:8 data:8? size:8 eager:4" },
   { "unawaited message", "id:4 tag:8 data:8?" },
   { "unawaited message head", "id:4 tag:8 data:8? size:8 eager:4" },
 }
@@ -52,6 +54,8 @@ local NOTICES = {
   { "refill", "count:2" },
   { "release", "unused:1" },
   { "flush", "unused:1" },
+  { "closing", "unused:1" },
+  { "adopted", "id:4" },
 }
 local IN_HEX = { tag = true, ignore = true, key = true, data = true, next = true, incarnation = true }
 
@@ -108,7 +112,7 @@ local exit_steps = compile("exit.", EXIT_LAYOUT)
 local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "nothing_taken", "padded", "introduction" })
-local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission", "has_hello" })
+local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission", "has_hello", "filler" })
 local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer",
   "retry" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
@@ -349,8 +353,7 @@ end
 sennit:register_heuristic("udp", function(tvb, pinfo, root)
   if tvb:len() < PREFIX_BYTES then return false end
   local checked = has_hello(tvb) and tvb(tvb:len() - HELLO_BYTES):tvb() or tvb
-  local is_unusual = has(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcc) and not has_hello(tvb)
-  if is_unusual and not is_envelope(tvb) and tvb:len() ~= EXIT_BYTES then return false end
+  if not KINDS[bit.band(tvb(PREFIX_BYTES - 1, 1):uint(), 0x0f)] then return false end
   if select(2, first_packet(checked)) ~= "good" then return false end
   pinfo.conversation = sennit
   return sennit.dissector(tvb, pinfo, root) > 0
