@@ -115,11 +115,12 @@ Of these 103, 99 are fixed and 4 are open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 69, 60 are fixed and 9 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 70, 60 are fixed and 10 are open.
 
 | bug | state |
 |---|---|
 | [first_adapter_dead_without_table](first_adapter_dead_without_table.md) | **open** |
+| [held_answer_joins_two_outages](held_answer_joins_two_outages.md) | **open** |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | **open** |
