@@ -115,7 +115,7 @@ Of these 103, 99 are fixed and 4 are open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 70, 60 are fixed and 10 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 71, 61 are fixed and 10 are open.
 
 | bug | state |
 |---|---|
@@ -170,6 +170,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_tasks_see_messages_reordered](python_tasks_see_messages_reordered.md) | fixed |
 | [python_truncation_swallowed](python_truncation_swallowed.md) | fixed |
 | [rank_outwaits_dead_root](rank_outwaits_dead_root.md) | fixed |
+| [ranks_act_while_guard_searches](ranks_act_while_guard_searches.md) | fixed |
 | [ranks_encrypt_with_sent_key](ranks_encrypt_with_sent_key.md) | fixed |
 | [relaunch_comes_too_late](relaunch_comes_too_late.md) | fixed |
 | [replacement_admitted_twice](replacement_admitted_twice.md) | fixed |

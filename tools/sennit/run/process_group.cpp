@@ -44,6 +44,9 @@ FileDescriptor beyond_standard_streams(int descriptor) {
     if (word > 0) started.insert(word);
     started.erase(-word);
   }
+  // The search takes long on a busy machine, and meanwhile the ranks must not act. Killing them would hide their
+  // children.
+  for (const pid_t pid : started) kill(pid, SIGSTOP);
   kill_strays(getpid(), started, mark);
   kill(-getpid(), SIGKILL);
   _exit(0);
