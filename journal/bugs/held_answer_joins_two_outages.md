@@ -6,7 +6,15 @@ outgoing packets were dropped for 8 s, and its incoming ones for the next 9 s, w
 **Cause.** The errors came 8.5 s after moments at which hellos could still reach that machine, so an answer to one must have got through afterwards. It is a proof of life as of when the hello left, although packets never passed both ways at once.
 The test stages just that, and gets its error after 12.5 s, in version 0.3 too.
 
-**It is open.** No fix has been tried. To the waiting side this looks like a short outage that heals, and a second that begins a moment later. A late answer could renew the deadline only in part until a prompt one follows,
-but hubs answer seconds late as a matter of course.
+**Fix.** An answer that ends a silence of over 1.25 s puts the error off only as far as 9.75 s after that silence began. It renews the whole deadline once a question that was asked *after it arrived* has been answered too, which
+no answer from the first outage can be. That question is asked at once, and retried at the fastest pace for a second.
 
-**Test.** `tests/bugs/held_answer_joins_two_outages`, an expected failure.
+**Test.** `Watch.AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyondTenSeconds` and the two after it; `tests/bugs/held_answer_joins_two_outages`: 9.7 s.
+
+**Cost.** One probe after each such silence. A lull between two outages must hold two round trips where one was enough, and a peer that is no hub must answer within about 4.8 s, where it had 8.
+
+**Limit.** Where either side is a hub, one answer still does. A hub may take 7 s for an answer, so two do not fit into 10 s, and up to the moment at which the error would be due, answers that a hub
+gives that late look the same as answers that the network has held for as long.
+
+**Attempts that failed.** With no haste after the first answer, two pauses with a lull of 2 s at 30% loss failed a session in one of 8,000 simulated runs. Not counting an answer that lacks our data as the first of the two failed
+52 of 100 sessions in `LargeJob.TwoShortCutsFailNothingAt300msRtt`.

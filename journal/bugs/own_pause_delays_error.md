@@ -18,4 +18,4 @@ own pause, since the bound demands those failures. 40,000 seeds of the four fami
 **Cost.** Pauses in turn add up beyond about 9 s, and beyond 8 s with a peer that advertises a long gap: there 43 of 200 pairs of 4.5 s fail. A pause of 9.3 to 10 s may be taken for a long one, and a job that is suspended for 8.3 to 10 s must wake within 1.5 s. A hub that pauses has less time to hear from everybody afterwards:
 `sennit sim hub --round-trip-us 1000 --socket 8M --queue 4M --sending --tunnel-us 200`, a pause of 4.9 s with 8,000 waiters, now has 72 to 432 failures, by the version, where it had none. It has none at 100 and 150 µs a packet.
 
-**Attempts that failed.** Counting the 5.5 s in time awake let a second, short pause put an error off to 11.9 s (seed 1007003437). They count by the clock. Listening for 5.5 s however long the peer had been silent before the pause took the time awake to 12.8 s, and failed the chaos trials. So it ends at 9.75 s awake, which shortens it only for a peer that had already been silent for over 4.25 s.
+**Attempts that failed.** Counting the 5.5 s in time awake let a second, short pause put an error off to 11.9 s (seed 1007003437). They count by the clock. Ending them at 9.75 s awake in all was [a bug of its own](long_pause_listens_too_briefly.md).

@@ -4,19 +4,24 @@
 
 **Cause.** Each answer renews the peer's deadline, and the fix of [starved_session_gives_no_error](starved_session_gives_no_error.md) takes three answers to end the session.
 
-**It is open.** To a sender this looks just like a live receiver that is overloaded, and giving that up is worse.
+**Fix.** An answer that still lacks data which we sent before the question is a proof only as of when that data became stuck. So the ordinary deadline ends the session. Nor does such an answer confirm
+[a lone one](held_answer_joins_two_outages.md), so data that first waited through a silence for its grant gets no deadline of its own.
 
-**Test.** `tests/bugs/rare_probes_delay_error`, an expected failure. It shows in about two runs of three.
+**Test.** `Silences.RareProbesDoNotPutOffTheErrorOfDataThatIsAllDropped`, with gaps of 0.5 to 8.5 s; `tests/bugs/rare_probes_delay_error`: 8.9 s.
+
+**Cost.** Data that is stuck counts against a peer as silence does, so it adds up with an outage that follows.
+
+**Limit.** To a sender this looks just like a live receiver that is overloaded, and giving that up is worse. So where either side is a hub, which includes the processes of an overloaded machine with many sessions, any answer still counts.
 
 **Attempts that failed.** Each ends a session whose oldest byte has been missing for a whole deadline, though the peer has answered meanwhile. The figures are the failures of
 `sennit sim all-to-all --ranks 128 --per-host 32 --size 20K --real-machines --tunnel-us 200`, which has no fault, with network seeds 1 to 8.
 
 | the session ends | failures |
 |---|---|
-| as it is | none |
+| never | none |
 | if the byte has been sent again | 21 to 85 |
 | if it has been sent again twice | 15 to 58 |
 | if it has been sent again, and the sender's link does not count as overloaded | none |
 
-The first brought the error to 8.5 s for every gap up to 8 s, and passed 40,000 fault seeds. The last is the one to go on from. It was left out because the senders of a slow root do not find their own links
-overloaded, and it has not been tried with 1,000 real ones. Nor is any of them enough: data that first waits through a silence for its grant has a deadline only from then on, which made 14.5 s in a trial.
+The first brought the error to 8.5 s for every gap up to 8 s, and passed 40,000 fault seeds. The last would not spare a slow root, whose senders do not find their own links overloaded. With each, data that first
+waited through a silence for its grant had a deadline only from then on, which made 14.5 s in a trial.

@@ -9,7 +9,7 @@ A reviewer who had not written the code tried to break these fixes, and checked 
 | [close_is_clean_for_lost_inject](close_is_clean_for_lost_inject.md) | a loss that is not reported | fixed |
 | [stale_frame_renews_deadline](stale_frame_renews_deadline.md) | late error | fixed |
 | [closed_peer_reported_unreachable](closed_peer_reported_unreachable.md) | untrue report | fixed |
-| [rare_probes_delay_error](rare_probes_delay_error.md) | late error | open |
+| [rare_probes_delay_error](rare_probes_delay_error.md) | late error | fixed later |
 
 ## Tried between real processes, and sound
 

@@ -19,7 +19,7 @@ By a reviewer who had not written the code.
 ## Limits
 
 - Outside a job, `restarted` refuses whoever was last met at the peer's old address. If another process has taken that address and called since, it is refused for good. It cannot be told from a later life of the peer, which must be refused, so the header says to use `replace` there.
-- A machine whose clock stands still while it is suspended takes the packets in its sockets for as young as they were before.
+- A machine whose clock stands still while it is suspended took the packets in its sockets for as young as they were before. That [has since been fixed](suspended_machine_takes_old_packets.md).
 
 ## The fuzzers
 

@@ -8,4 +8,4 @@
 
 **Test.** `JumboPath.OneFailureAtEachSizeIsEnoughOnceTimeRunsOut`, and `tests/bugs/starved_session_gives_no_error`: 8.5 s. `EachSmallerSizeGetsItsOwnTriesBeforeThePathIsHopeless` now says that time has run out where it expects `hopeless`.
 
-**Cost.** A session whose data is stuck for 5.7 s and is then lost again uses packets of 512 bytes for half a minute. The verdict takes three answers, so a path that passes a probe only every few seconds still delays the error by up to three such gaps: see [rare_probes_delay_error](rare_probes_delay_error.md).
+**Cost.** A session whose data is stuck for 5.7 s and is then lost again uses packets of 512 bytes for half a minute. The verdict takes three answers, so a path that passes a probe only every few seconds still delayed the error by up to three such gaps: see [rare_probes_delay_error](rare_probes_delay_error.md).

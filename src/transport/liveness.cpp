@@ -12,6 +12,9 @@ using std::chrono::milliseconds;
 // Ticks wrap, so a proof from 25 days ago would pass for one from the future. This is well beyond any deadline.
 constexpr Duration kOldestProof = std::chrono::days(7);
 
+// Timestamps on the wire are rounded down, by less than this.
+constexpr Duration kResolution = std::chrono::microseconds(1);
+
 // These go with the default deadline, and scale with any other. journal/bugs/own_pause_delays_error.md derives them.
 constexpr Duration kDefaultDeadline = milliseconds(8500);
 constexpr Duration kBound = milliseconds(10'000);  // Of promise P4.
@@ -48,14 +51,45 @@ void Liveness::unwatch(PeerIndex peer) {
   SENNIT_ASSERT(watching(peer) && watched_ != 0);
   proofs_[peer] = kUnwatched;
   if (std::uint32_t* vouched = vouched_.find(peer)) *vouched = 0;
+  unconfirmed_.erase(peer);
   if (--watched_ == 0) contract_.forget_machines();
 }
 
-bool Liveness::alive_at(PeerIndex peer, Time then) {
-  if (!watching(peer) || then < now_ - kOldestProof) return false;
-  if (between(proofs_[peer], ticks(then)) <= Duration::zero()) return false;
-  proofs_[peer] = ticks(then);
+void Liveness::alive_at(PeerIndex peer, Time then) {
+  if (const Unconfirmed* lone = unconfirmed(peer); lone != nullptr && then + kResolution >= lone->answered)
+    unconfirmed_.erase(peer);
+  advance(peer, then);
+}
+
+bool Liveness::answered(PeerIndex peer, Time then, bool padded, Time now, Time stuck_since) {
+  // One that brings no news is a copy, or was overtaken.
+  contract_.answered(peer, then, padded && (is_news(peer, then) || !watching(peer)), now);
+  // Where one answer may take most of the deadline, and data may be lost for as long, any answer must do.
+  if (contract_.may_be_overloaded(peer)) {
+    unconfirmed_.erase(peer);
+    advance(peer, then);
+    return false;
+  }
+  const Unconfirmed* lone = unconfirmed(peer);
+  const Time silent_since = lone != nullptr ? lone->answered : now - silence(peer, now);
+  const bool is_new_exchange = lone != nullptr ? then + kResolution >= lone->answered : is_news(peer, then);
+  stuck_since <= then ? advance(peer, stuck_since) : alive_at(peer, then);
+  if (!is_new_exchange || now - silent_since <= scaled(kLatestError) - deadline_) return false;
+  unconfirmed_.try_emplace(peer, Unconfirmed{.since = silent_since}).first->second.answered = now;
   return true;
+}
+
+const Liveness::Unconfirmed* Liveness::unconfirmed(PeerIndex peer) const {
+  const auto found = unconfirmed_.find(peer);
+  return found != unconfirmed_.end() ? &found->second : nullptr;
+}
+
+void Liveness::advance(PeerIndex peer, Time then) {
+  if (is_news(peer, then)) proofs_[peer] = ticks(then);
+}
+
+bool Liveness::is_news(PeerIndex peer, Time then) const {
+  return watching(peer) && then >= now_ - kOldestProof && between(*proofs_.find(peer), ticks(then)) > Duration::zero();
 }
 
 void Liveness::vouch(PeerIndex peer, Time then, Time now) {
@@ -81,24 +115,36 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
 
 Duration Liveness::time_against(PeerIndex peer, Time now) {
   if (!watching(peer)) return Duration::zero();
-  return deadline_ - time_left(best_proof(peer, time_of(proofs_[peer], now), now), now);
+  return deadline_ - time_left(peer, best_proof(peer, time_of(proofs_[peer], now), now), now);
+}
+
+Duration Liveness::scaled(Duration span) const {
+  return std::chrono::duration_cast<Duration>(span * (1.0 * deadline_ / kDefaultDeadline));
+}
+
+// A lone answer puts the error off only as far as the promised bound allows.
+Duration Liveness::time_left(PeerIndex peer, Time proof, Time now) const {
+  const Duration left = time_left(proof, now);
+  const Unconfirmed* lone = unconfirmed(peer);
+  if (lone == nullptr) return left;
+  const Time since = lone->since;
+  return std::min(left, std::max(time_left(since, now), unread_ + scaled(kLatestError) - (now - since)));
 }
 
 // Our own pauses put the error off only as far as the promised bound allows, but a process that has just woken listens
 // first. One that slept beyond the bound listens for longer, since its whole job may have been suspended, and wake
-// raggedly. Listening never takes the time awake beyond the bound, so a process that only runs briefly gets errors too.
+// raggedly. The time awake is limited however many pauses there are, so a process that only runs briefly gets errors
+// too.
 Duration Liveness::time_left(Time then, Time now) const {
-  const auto scaled = [this](Duration span) {
-    return std::chrono::duration_cast<Duration>(span * (1.0 * deadline_ / kDefaultDeadline));
-  };
   const Duration awake = clock_.awake_between(then, now);
   const auto listening = [&](Duration pause, Duration span, Duration in_all) {
     const std::optional<Time> woke = clock_.woke_since(then, pause);
     return woke ? std::min(*woke + span - now, in_all - awake) : Duration::min();
   };
+  const Duration after_long_pause = scaled(kListenAfterLongPause);
   return unread_ + std::max({std::min(deadline_ - awake, scaled(kLatestError) - (now - then)),
                              listening(Duration::zero(), scaled(kListenAfterShortPause), deadline_),
-                             listening(scaled(kBound), scaled(kListenAfterLongPause), scaled(kLatestError))});
+                             listening(scaled(kBound), after_long_pause, deadline_ + after_long_pause)});
 }
 
 void Liveness::run(Time now, Subject& subject) {
@@ -119,12 +165,17 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   if (!subject.needs(peer)) return unwatch(peer);
   const Time own_proof = time_of(proofs_[peer], now);
   const Time proof = best_proof(peer, own_proof, now);
-  const Duration left = time_left(proof, now);
+  const Duration left = time_left(peer, proof, now);
   if (left <= Duration::zero()) {
     unwatch(peer);
     return subject.give_up(peer, now);
   }
-  const RateContract::Evidence evidence{own_proof, proof, deadline_ - left, unread_};
+  RateContract::Evidence evidence{own_proof, proof, deadline_ - left, unread_};
+  // The retries go on until a lone answer is confirmed.
+  if (const Unconfirmed* lone = unconfirmed(peer)) {
+    evidence.own_proof = evidence.proof = lone->since;
+    evidence.just_answered = now - lone->answered < deadline_ / 8;
+  }
   contract_.join_roll_call(peer, now);
   Time due = contract_.keepalive_due(peer, evidence, now);
   const bool probes = due <= now && contract_.admit_keepalive(peer, evidence, now);

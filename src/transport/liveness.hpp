@@ -4,6 +4,11 @@
 // alive, and only as of when we sent that, so a path that fails in one direction is found too. The `RateContract` says
 // when a keepalive is due. The peer is given up once a whole deadline has passed since the last proof, and this process
 // has listened for long enough since its own last pause: see `time_left`.
+//
+// Two kinds of answer prove less, unless the peer may be overloaded. One that ends a long silence may have been held up
+// between two outages, so it counts in full only once a question that was asked after it has been answered too. One
+// that still lacks data which we sent before the question counts only as of when that data became stuck.
+//
 // This is a timeout detector, as TCP's keepalive and QUIC's idle timeout are. It does not ask third machines to vouch,
 // as SWIM does, because that would hide a partition between one pair of machines.
 //
@@ -12,6 +17,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
 #include "base/random.hpp"
 #include "base/timer_heap.hpp"
@@ -47,15 +53,12 @@ class Liveness {
   }
   /// Starts to watch the peer, counting its silence from `now`, unless it is watched already.
   void watch(PeerIndex peer, Time now);
-  /// Counts a watched peer's silence from `then`, unless a later proof is known. Returns whether `then` was the latest.
-  bool alive_at(PeerIndex peer, Time then);
+  /// Counts a watched peer's silence from `then`, unless a later proof is known.
+  void alive_at(PeerIndex peer, Time then);
   /// Call when the peer answers a packet that we sent at `then`. If the answer is `padded`, other local processes may
-  /// count it too.
-  void answered(PeerIndex peer, Time then, bool padded, Time now) {
-    // One that brings no news is a copy, or was overtaken.
-    const bool is_news = alive_at(peer, then) || !watching(peer);
-    contract_.answered(peer, then, padded && is_news, now);
-  }
+  /// count it too. `stuck_since` is the time since which the peer has acknowledged none of our data in flight.
+  /// Returns whether the answer ends a long silence, so that the peer should be asked again at once.
+  bool answered(PeerIndex peer, Time then, bool padded, Time now, Time stuck_since = kNever);
   /// Call when another process, on the peer's machine or on ours, has shown that the peer was alive at `then`.
   void vouch(PeerIndex peer, Time then, Time now);
   /// How long ago a watched peer last proved to this process that it is alive.
@@ -74,6 +77,21 @@ class Liveness {
  private:
   static constexpr std::uint32_t kUnwatched = 0;
 
+  /// A long silence that only a lone answer has broken.
+  struct Unconfirmed {
+    Time since;       ///< The last proof before the silence.
+    Time answered{};  ///< When that answer arrived. A proof from then on confirms it.
+  };
+
+  const Unconfirmed* unconfirmed(PeerIndex peer) const;
+  /// Whether the peer is watched, and `then` is later than its proof.
+  bool is_news(PeerIndex peer, Time then) const;
+  /// Moves the peer's proof forward to `then`, and confirms nothing.
+  void advance(PeerIndex peer, Time then);
+  /// What is left of the deadline of a peer whose best proof is `proof`.
+  Duration time_left(PeerIndex peer, Time proof, Time now) const;
+  /// Scales a span that goes with the default deadline to ours.
+  Duration scaled(Duration span) const;
   void check(PeerIndex peer, Time now, Subject& subject);
   /// The latest time at which the peer is known to have been alive, from `own_proof` or from another process.
   Time best_proof(PeerIndex peer, Time own_proof, Time now);
@@ -95,6 +113,7 @@ class Liveness {
   PerPeer<std::uint32_t> proofs_;
   /// For each peer, when another process last showed it to be alive, in the units of `proofs_`; or 0 if none has.
   PerPeer<std::uint32_t> vouched_;
+  std::map<PeerIndex, Unconfirmed> unconfirmed_;
   TimerHeap<PeerIndex> checks_;
   std::size_t watched_ = 0;
 };

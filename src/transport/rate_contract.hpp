@@ -55,6 +55,8 @@ class RateContract {
     Time proof;
     Duration silence;  ///< How much of the deadline has been used up since `proof`.
     Duration unread;   ///< How long the oldest packet that we have yet to read has been waiting.
+    /// Whether the peer has just given an answer that counts only once a second one follows.
+    bool just_answered = false;
   };
 
   RateContract(Duration deadline, Setting setting) : deadline_(deadline), setting_(std::move(setting)) {}
@@ -78,6 +80,8 @@ class RateContract {
   // As a sender.
 
   void take_advertised(PeerIndex peer, Duration gap);
+  /// Whether either of the two is a hub, so that answers may come seconds late although the path is sound.
+  bool may_be_overloaded(PeerIndex peer) { return gap(peer) > longest_interval(); }
   /// Tells the contract by how much ACKs are arriving late (`lag`), and whether data has lately been lost (`lossy`).
   void set_conditions(Duration lag, bool lossy) { lag_ = lag, lossy_ = lossy; }
   /// Whether a timer may now probe the peer about a packet that has been unanswered since `since`. If so, the probe is
@@ -136,7 +140,7 @@ class RateContract {
   static constexpr int kTickBits = 20;
 
   struct Record {
-    /// When this process last probed the peer, in ticks of 512 µs that wrap after 9 minutes.
+    /// When this process last probed the peer, in ticks of `asked_tick`, which wrap after 9 minutes or more.
     std::uint32_t asked : kTickBits = 0;
     /// The square root of the peer's advertised gap in milliseconds, rounded up; or 0 before it has advertised one.
     std::uint32_t gap_root : 8 = 0;
@@ -165,6 +169,8 @@ class RateContract {
   }
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
+  /// The unit of `Record::asked`. It grows with a long deadline, so that no wait for a keepalive outlasts the wrap.
+  Duration asked_tick() const;
   Time last_asked(PeerIndex peer, Time now);
   /// The record of our probes of the peer's whole machine. Null unless we are a hub and the peer is not a far larger
   /// one.

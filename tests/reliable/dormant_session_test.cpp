@@ -76,6 +76,31 @@ TEST_F(DormantSession, StillFailsInTimeIfAResetWasThePeersLastWord) {
   EXPECT_TRUE(wire.run(idle, other, 10s, [&] { return !idle.endings.empty(); }));
 }
 
+// The paused side wakes to the probes of one that has since given up. Its answer is lost, as was the reset.
+TEST(LongPause, OldProbesThatAreReadOnWakingDoNotKeepTheSessionAwake) {
+  Side paused{1, "a"}, other{2, "b"}, nobody{1, "nobody"};
+  paused.keeps_backlog_at_lapse = true;
+  Wire wire;
+  other.waiting = true;
+  other.send_to(paused, 100);
+  ASSERT_TRUE(wire.run(paused, other, 1s, [&] { return paused.received == 100; }));
+  std::deque<Packet> socket;
+  wire.state = [&](const Side& from, Packet& packet) {
+    if (&from == &other && other.endings.empty()) socket.push_back(packet);
+    return std::nullopt;
+  };
+  wire.run(nobody, other, 12s);
+  ASSERT_EQ(other.endings, std::vector{Errc::peer_unreachable});
+  paused.incoming = socket;
+  wire.run(paused, other, 3500ms);
+
+  wire.state = Wire().state;
+  paused.send_to(other, 100);
+  wire.run(paused, other, 1s);
+  EXPECT_EQ(other.received, 100U);
+  EXPECT_TRUE(paused.endings.empty());
+}
+
 TEST(ShrunkSession, BecomesDormantAsAnyOther) {
   Side idle{1, "a"}, other{2, "b"};
   idle.keeps_backlog_at_lapse = true;

@@ -32,5 +32,27 @@ TEST(Silences, ASecondPauseOfThePeerDoesNotRestartTheDeadline) {
   EXPECT_TRUE(fails_in_time(4500ms, 2500ms));
 }
 
+TEST(Silences, RareProbesDoNotPutOffTheErrorOfDataThatIsAllDropped) {
+  for (Duration gap = 500ms; gap < 9s; gap += 500ms) {
+    for (const Duration first : {Duration(0s), gap / 2, gap}) {
+      Side a{1, "a"}, b{2, "b"};
+      Wire wire;
+      a.send_to(b, 100);
+      wire.run(a, b, 1s);
+      Time passes = wire.now + first;
+      wire.state = [&](const Side& from, Packet& packet) -> std::optional<Duration> {
+        if (&from == &b) return 20us;
+        const bool is_bare_probe = packet.size() == ProviderLimits::least_packet_bytes &&
+                                   std::ranges::count(packet, std::byte{0}) > std::ssize(packet) / 2;
+        if (!is_bare_probe || wire.now < passes) return std::nullopt;
+        passes = wire.now + gap;
+        return 20us;
+      };
+      a.send_to(b, 20'000);
+      EXPECT_TRUE(wire.run(a, b, 10s, [&] { return !a.endings.empty(); })) << gap / 1ms << ' ' << first / 1ms;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sennit::reliable::testing

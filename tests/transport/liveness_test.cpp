@@ -205,6 +205,43 @@ TEST_F(Watch, AfterALongPauseOfOursWeListenForFiveToSixSeconds) {
   EXPECT_TRUE(given_up);
 }
 
+TEST_F(Watch, AfterALongPauseOfOursWeListenAsLongHoweverLongThePeerWasSilentBefore) {
+  run_for(8s);
+  now += 1min;
+  run_for(5s);
+  EXPECT_FALSE(given_up);
+  run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyondTenSeconds) {
+  run_for(8s);
+  for (const Duration asked : {1s, 2s, 3s, 7s}) {
+    liveness.answered(kPeer, start + asked, true, now);
+    run_for(400ms);
+  }
+  EXPECT_FALSE(given_up);
+  run_for(400ms);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, ASecondAnswerAfterALongSilenceRenewsTheWholeDeadline) {
+  run_for(8s);
+  EXPECT_TRUE(liveness.answered(kPeer, now - 1ms, true, now));
+  run_for(5ms);
+  EXPECT_FALSE(liveness.answered(kPeer, now - 5ms, true, now));
+  run_for(8s);
+  EXPECT_FALSE(given_up);
+}
+
+TEST_F(Watch, OneAnswerOfAHubRenewsTheWholeDeadline) {
+  liveness.contract().take_advertised(kPeer, 20s);
+  run_for(8s);
+  liveness.answered(kPeer, now - 1s, true, now);
+  run_for(7s);
+  EXPECT_FALSE(given_up);
+}
+
 TEST_F(Watch, AProcessThatIsBehindWithItsChecksStillGivesUpInTime) {
   for (std::uint32_t peer = 1; peer < 32'000; ++peer) liveness.watch(PeerIndex{peer}, now);
   while (!given_up && now < start + 10s) run_once_after(2ms);

@@ -47,6 +47,13 @@ TEST_F(Contract, AProcessAsksForItselfOnceAHubsSuccessorHasAnsweredItsNeighbour)
   EXPECT_GT(we.keepalive_due(peer, silent, now), now + 250ms);
 }
 
+TEST_F(Contract, AKeepaliveComesDueWithTheLongestPeerTimeout) {
+  RateContract patient{24h, {}};
+  patient.sent_probe(peer, true, start);
+  const Time due = patient.keepalive_due(peer, {start, start, {}, {}}, start);
+  EXPECT_LE(patient.keepalive_due(peer, {start, start, due - start, {}}, due), due);
+}
+
 TEST_F(Contract, APeerThatHasNeverAnsweredIsRetriedAsUnderLossInTheSecondHalfOfTheDeadline) {
   we.sent_probe(peer, true, start + 5s);
   EXPECT_LT(we.keepalive_due(peer, {start, start, 5s, {}}, start + 5s), start + 5300ms);

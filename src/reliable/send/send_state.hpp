@@ -84,6 +84,8 @@ class SendState {
 
   /// How long data has been in flight without the cumulative ACK advancing. Zero if nothing is in flight.
   Duration stuck_for(Time now) const { return loss_detector.empty() ? Duration::zero() : now - progressed_at_; }
+  /// When that began, or `kNever`.
+  Time stuck_since() const { return loss_detector.empty() ? kNever : progressed_at_; }
   /// How often the oldest unacknowledged byte has been retransmitted because the peer reported it missing.
   int failed_retransmissions() const { return failed_retransmissions_; }
   bool retransmissions_keep_failing() const { return failed_retransmissions_ > kFewFailedRetransmissions; }

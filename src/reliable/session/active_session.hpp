@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
 #include "reliable/loss/path_mtu.hpp"
 #include "reliable/packet_protection.hpp"
 #include "reliable/prediction.hpp"
@@ -35,9 +38,9 @@ class ActiveSession {
 
   /// Call when a packet of the session has left or arrived. It puts off the time at which this object is taken back.
   void note_packet(Time now) { last_packet_at_ = now; }
-  /// Call when the peer has shown that it holds the session, which is then not dormant and may carry new data.
-  void note_peer_heard() {
-    heard_ = true;
+  /// Call when the peer has shown that it held the session `then`. It is not dormant, and may carry new data.
+  void note_peer_heard(Time then) {
+    heard_at_ = std::max(heard_at_.value_or(then), then);
     out.set_withheld(false);
   }
   /// Call with the largest packet size that the peer takes. After an introduction we learn it from an ACK frame.
@@ -59,7 +62,8 @@ class ActiveSession {
   friend class ActiveSessions;
   Time last_packet_at_{};   ///< When the session last sent or received a packet.
   Time timer_at_ = kNever;  ///< The time of this session's earliest entry in the heap of timers, or `kNever`.
-  bool heard_ = false;      ///< Whether anything has come from the peer since this object was lent.
+  /// When the peer last showed that it holds the session, if it has done so since this object was lent.
+  std::optional<Time> heard_at_;
 
   friend class ReadyList;
   bool held_ = false;  ///< Whether `quick_hook_` is in the list of held ACKs, and not in that of quick turns.

@@ -51,7 +51,7 @@ ActiveSession& ActiveSessions::open(PeerIndex peer, const wire::Hello& hello, Ti
 
 bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
   const Session& session = sessions_[peer];
-  if (session.state != Session::State::open || (session.active != nullptr && session.active->heard_)) return false;
+  if (session.state != Session::State::open || (session.active != nullptr && session.active->heard_at_)) return false;
   const std::uint32_t* heard = last_heard_.find(peer);
   return heard != nullptr && Ticks(ticks_of(now) - *heard) > dormant_after();
 }
@@ -80,15 +80,15 @@ bool ActiveSessions::idle(const ActiveSession& active) {
 
 Time ActiveSessions::reclaim_at(const ActiveSession& active) const {
   const Duration linger = kLinger + kLagsInStep * network_.ack_allowance();
-  const Time wanted =
-      std::max(active.mtu.shrunk_until(), active.last_packet_at_ + (many() ? kLingerAmongMany : linger));
   // A session cannot become dormant while it keeps an object that has heard the peer.
-  return std::min(wanted, active.last_packet_at_ + dormant_after());
+  const Time dormant = active.heard_at_.value_or(active.last_packet_at_) + dormant_after();
+  return std::max(std::min(active.mtu.shrunk_until(), dormant),
+                  active.last_packet_at_ + std::min(many() ? kLingerAmongMany : linger, dormant_after()));
 }
 
 bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
   if (now < reclaim_at(active) || !idle(active)) return false;
-  if (active.heard_) last_heard_[active.peer] = ticks_of(active.last_packet_at_);
+  if (active.heard_at_) last_heard_[active.peer] = ticks_of(*active.heard_at_);
   SENNIT_ASSERT(active.out.stream.record_count() == 0 && active.out.loss_detector.empty());
   active.session->sent = active.out.sent();
   active.session->received = active.in.reassembly.in_order();

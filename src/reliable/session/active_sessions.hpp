@@ -98,8 +98,8 @@ class ActiveSessions {
 
   Pool<ActiveSession> pool_;
   TimerHeap<PeerIndex> timers_;
-  /// When each idle session last had traffic, in hundredths of a second that wrap. Written when an active session that
-  /// has heard its peer is taken back.
+  /// When each idle session's peer was last heard, in hundredths of a second that wrap. Written when an active session
+  /// that has heard its peer is taken back.
   PerPeer<std::uint32_t> last_heard_;
   RateLimit beyond_limit_{std::chrono::microseconds(50), 64};
 };

@@ -194,7 +194,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
 
 ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time now) {
   ActiveSession& active = active_sessions_.open(peer, hello, now);
-  active.note_peer_heard();
+  active.note_peer_heard(now);
   active.confirmation.answer(hello);
   active.handshake_timer = {};
   ready_list_.mark_ready(active);

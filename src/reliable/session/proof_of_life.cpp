@@ -41,14 +41,15 @@ void ProofOfLife::take(ActiveSession& active, const wire::AckFrame& ack, Finding
     if (findings.proves_life && !relay_drops_data) paths_.answered(*active.address, now);
   }
   // An echo from the future proves nothing.
-  if (ack.echo && wire::time_of(*ack.echo) <= now + kTimestampLead) take_echo(active.peer, ack, findings, now);
+  if (ack.echo && wire::time_of(*ack.echo) <= now + kTimestampLead) take_echo(active, ack, findings, now);
   if (ack.padded_probe) take_padded_probe(active, ack, now);
 }
 
-void ProofOfLife::take_echo(PeerIndex peer, const wire::AckFrame& ack, Findings findings, Time now) {
+void ProofOfLife::take_echo(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now) {
+  const PeerIndex peer = active.peer;
   const Time asked = std::min(wire::time_of(*ack.echo), now);
   if (findings.proves_life) {
-    liveness_.answered(peer, asked, ack.padded_answer, now);
+    if (liveness_.answered(peer, asked, ack.padded_answer, now, active.out.stuck_since())) active.padding.owe_probe();
   } else {
     liveness_.contract().answered(peer, asked, false, now);
     // All that waited through the silence has ended, so what is posted next does not inherit it.

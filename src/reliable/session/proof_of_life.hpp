@@ -49,7 +49,7 @@ class ProofOfLife {
   void take(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now);
 
  private:
-  void take_echo(PeerIndex peer, const wire::AckFrame& ack, Findings findings, Time now);
+  void take_echo(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now);
   void take_padded_probe(ActiveSession& active, const wire::AckFrame& ack, Time now);
 
   Liveness& liveness_;

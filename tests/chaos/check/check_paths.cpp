@@ -11,10 +11,6 @@ namespace {
 constexpr Instant kHang = 30 * kSecond;
 /// The longest that a running worker takes to see a completion that is in its queue.
 constexpr Instant kNews = 500 * kMillisecond;
-/// How long a process may listen after a pause. It knows a pause's length only to within the gap between two
-/// keepalives, which is longest at a hub.
-constexpr Instant kListening = 2 * kSecond, kListeningAfterLongPause = 6 * kSecond;
-constexpr Instant kLongPause = kDeadline - 1750 * kMillisecond;
 
 class PathChecker {
  public:
@@ -110,7 +106,7 @@ class PathChecker {
   void measure(const Wait& wait, Span unanswered, std::string_view cause, const Spans& not_counted) {
     if (unanswered.length() <= 0) return;
     const Instant away = not_counted.overlap(unanswered), taken = unanswered.length() - away;
-    if (taken > kDeadline) {
+    if (unanswered.end > running_deadline(digest_, unanswered.begin, not_counted)) {
       verdict_.violation(Check::bounded, "{}: {:.3f} s (and {:.3f} s away) with its peer {} from {}", describe(wait),
                          seconds(taken), seconds(away), cause, time_text(unanswered.begin));
     }
@@ -130,7 +126,7 @@ class PathChecker {
       const Instant listening = woke - stopped >= kLongPause ? kListeningAfterLongPause : kListening;
       if (stopped <= due) due = std::max(due, busy.advance(woke, listening));
     }
-    if (unanswered.end <= due || unanswered.length() - path_.away.overlap(unanswered) > kDeadline) return;
+    if (unanswered.end <= due || unanswered.end > running_deadline(digest_, unanswered.begin, path_.away)) return;
     verdict_.violation(Check::bounded,
                        "{}: {:.3f} s by the clock, pauses of its own included, with its peer {} from {}",
                        describe(wait), seconds(unanswered.length()), cause, time_text(unanswered.begin));
@@ -210,7 +206,7 @@ class PathChecker {
     for (const Source& source : sources_less_adopted()) {
       const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
       if (source.last_sought <= gone_by) continue;
-      if (source.last_sought <= stopped.advance(gone_by, kDeadline) + history_.skew) continue;
+      if (source.last_sought <= running_deadline(digest_, gone_by, stopped) + history_.skew) continue;
       verdict_.violation(Check::bounded, "incarnation {} still kept a message of {} (dead since {}) at {}",
                          incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
                          time_text(gone_by), time_text(source.last_sought));
