@@ -96,6 +96,16 @@ TEST_F(LongAwaitedRestart, AShortLossOfLargePacketsFailsNothingOfTheNewIncarnati
   EXPECT_TRUE(reborn.endings.empty());
 }
 
+TEST_F(LongAwaitedRestart, AskingForPaddedHellosDoesNotFloodThePath) {
+  int packets = 0;
+  wire.state = [&](const Side& from, Packet& packet) {
+    ++packets;
+    return &from == &reborn && packet.size() > 300 ? std::nullopt : std::optional(20us);
+  };
+  wire.run(a, reborn, 1s);
+  EXPECT_LT(packets, 500);
+}
+
 TEST_F(Incarnations, EncryptionIsNeverNegotiatedAway) {
   Side careful{2, "c", "key", true};
   a.send_to(careful, 10);

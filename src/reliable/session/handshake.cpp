@@ -127,7 +127,14 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       break;
     }
     case Sessions::Verdict::open:
-      needs_padding(peer, hello, now) ? hellos_.send_first(peer, now) : open(peer, hello, now);
+      if (!needs_padding(peer, hello, now)) {
+        open(peer, hello, now);
+      } else if (!session.asked_for_padding) {
+        // Only once, since asking draws another small hello. Keepalives ask again, at the rate that the contract
+        // allows.
+        sessions_[peer].asked_for_padding = true;
+        hellos_.send_first(peer, now);
+      }
       break;
     case Sessions::Verdict::reconfirm: {
       ActiveSession& active = active_sessions_.of(peer, now);

@@ -55,7 +55,9 @@ struct Session {
   ActiveSession* active = nullptr;
   QueueingDelay queueing_delay;
   /// How often a session with this peer, or an attempt at one, has opened or ended. Our next nonce depends on it.
-  std::uint32_t epoch : 30 = 0;
+  std::uint32_t epoch : 29 = 0;
+  /// Whether, in the present attempt, we have answered a small hello by asking for a padded one.
+  std::uint32_t asked_for_padding : 1 = false;
   /// Whether a session with this peer now needs the full handshake, and no introduction (0-RTT) is made or accepted.
   /// Set for good once a session has opened or ended, we have answered a hello, or we are told of a restart.
   std::uint32_t needs_challenge : 1 = false;
