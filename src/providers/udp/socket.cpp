@@ -77,6 +77,16 @@ bool forbid_fragments(int descriptor, const Address& local) {
                          : set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
 }
 
+/// Lets `bind_over_vacant_port` take the port that this socket will bind, which may be that of a process that is about
+/// to restart. The kernel would share arrivals between the two, so a program gives them all to the second.
+void yield_port(int descriptor) {
+  sock_filter second = BPF_STMT(BPF_RET | BPF_K, 1);
+  const sock_fprog chooser{1, &second};
+  set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (::setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &chooser, sizeof chooser) != 0)
+    set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 0);
+}
+
 }  // namespace
 
 Socket::Socket(const Settings& settings)
@@ -151,6 +161,7 @@ int Socket::flow_descriptor(std::uint8_t flow) const {
 FileDescriptor Socket::open_flow() const {
   const Uncancelable uncancelable;
   FileDescriptor flow(open_socket(address_));
+  yield_port(flow.get());
   // A filter keeps arrivals out. Being connected would too, but the kernel would then withhold the flow's bounces.
   sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog filter{1, &drop_all};

@@ -41,8 +41,8 @@ class Socket {
   /// The socket of a flow after the first, for the one thread that sends. It is opened when it is first used, so an
   /// endpoint on a healthy network has none. Negative if the kernel has none to spare.
   int flow_descriptor(std::uint8_t flow) const;
-  /// Opens a socket that sends from another port of the same interface, and receives nothing. Empty if the kernel
-  /// refuses.
+  /// Opens a socket that sends from another port of the same interface, and receives nothing. An endpoint may still
+  /// bind that port. Empty if the kernel refuses.
   FileDescriptor open_flow() const;
 
  private:

@@ -74,6 +74,29 @@ TEST(UdpSocket, PicksNoPortThatIsInUseAtAnotherAddressOfTheMachine) {
   }
 }
 
+TEST(UdpSocket, ARestartedEndpointGetsItsPortAndAllItsPacketsThoughAFlowHasTakenIt) {
+  for (const char* interface : {"127.0.0.1", "::1"}) {
+    if (std::ranges::none_of(list_interfaces(), [&](auto& each) { return host_text(each.address) == interface; }))
+      continue;
+    Settings settings = on_loopback();
+    settings.interface = interface;
+    const Settings anywhere = settings;
+    const udp::Socket neighbour(anywhere);
+    const FileDescriptor flow = neighbour.open_flow();
+    SocketAddress taken{};
+    socklen_t size = sizeof taken;
+    ASSERT_EQ(::getsockname(flow.get(), &taken.generic, &size), 0);
+    settings.port = to_address(taken.generic).port;
+    for (int life = 0; life < 2; ++life) {
+      const auto restarted = udp::make_provider(settings);
+      EXPECT_THROW(udp::Socket{settings}, Error);
+      for (int sender = 0; sender < 20; ++sender)
+        send_text(*udp::make_provider(anywhere), restarted->address(), "hello", 1000);
+      EXPECT_EQ(collect(*restarted, 20).size(), 20U) << interface;
+    }
+  }
+}
+
 TEST(UdpSocket, NeverFragmentsAndReportsANarrowPath) {
   std::thread([] {
     if (::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs root, for a network namespace";
