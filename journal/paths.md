@@ -147,9 +147,8 @@ device is full would give both, and was not tried.
   A winning detour could end the job's 25 µs for each process and the wait for a second probe, and leave the limit at one peer alone (388ab69). Simulated, that gave 505 and 393 ms on two seeds, against 1,141 and 1,531.
   Three cold starts of 2,048 ranks were no slower, with up to 8% more trials. It is not in, since the night of 8,000 that had led to the narrower rule was not run with it.
 - A direct path that passes the 61 bytes of a challenge and nothing larger is always preferred to a detour, so its session fails although a relay exists.
-- [Outside a job](bugs/first_adapter_dead_without_table.md), no session opens while the first adapter of either side is dead, which breaks P4. `sennit chaos --rails 2 --kinds apart one-way blackhole unplug pause kill close storm`, with 4 hosts of 2 workers, 48 faults and `--gap 3`,
-  shows it with the seeds 731102 and 731106. A relay that also forwards to the destination's other adapter (d1f73918) passed both. It is not in, because that port may have been an earlier incarnation's:
+- [Outside a job, where adapters are not numbered alike](bugs/first_adapter_dead_on_irregular_rails.md), no session opens while the first adapter of either side is dead, which breaks P4. `sennit chaos --rails 2 --kinds apart one-way blackhole unplug pause kill close storm`, with 4 hosts of 2 workers, 48 faults and `--gap 3`,
+  showed it, before that guess was made, with the seeds 731102 and 731106. A relay that also forwards to the destination's other adapter (d1f73918) passed both. It is not in, because that port may have been an earlier incarnation's:
   without encryption, whoever took it would learn the ids of live sessions. It also failed the second seed with `--bystanders 1100`. The whole cure is to name all adapters in the address vector.
 - A spare passes on a trial to one machine only every 0.64 s, as each of the pool's 64 does. With bystanders, seed 731102 also failed twice where a detour was open for only about 3 s.
 - The legs of a detour use the flow that a session with the relay has, or the first. Where flows are broken, many relays therefore seem dead.
-- A further flow takes an ephemeral port, which may be that of a dead process that is about to restart. The chance is 15 in 28,000 for each process that has opened all of its flows.

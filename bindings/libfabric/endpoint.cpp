@@ -26,7 +26,8 @@ std::uint32_t next_label() {
 }
 
 /// A client may have put any address in its `fi_info`; the wildcard leaves the choice to the settings.
-EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, bool tagged) {
+EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, std::uint64_t caps) {
+  const bool tagged = (caps & FI_TAGGED) != 0;  // As every MPI's endpoint for messages is.
   // MPI retries what is refused for ever, while the room may be held by operations that wait for its later calls. Only
   // Open MPI 4 injects no nonblocking send, so its injects may wait for room.
   EndpointOptions options{.address = read_address(name, size),
@@ -37,9 +38,12 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, 
                           .reads_no_events = true};
   require(options.address || name == nullptr, FI_EINVAL, "the endpoint's name is no IP socket address");
   if (options.address && is_wildcard(*options.address)) options.address->ip = domain.default_address().ip;
-  // A port that the client chose may see many incarnations, and its name must read back as it was given.
+  // A port that the client chose may see many incarnations, which one name serves. But keys that it chooses may serve
+  // many too, and then only the name can say which is meant.
   const bool any_port = !options.address || options.address->port == 0;
-  if (any_port && domain.address_format() == FI_SOCKADDR_IN) options.incarnation = draw_short_incarnation();
+  const bool exposes_chosen_keys = !domain.provider_keys() && (caps & (FI_RMA | FI_ATOMIC)) != 0;
+  if (exposes_chosen_keys || (any_port && domain.address_format() == FI_SOCKADDR_IN))
+    options.incarnation = draw_short_incarnation();
   return options;
 }
 
@@ -88,8 +92,8 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
       domain_(domain),
       transmit_{.default_flags = info.tx_attr != nullptr ? info.tx_attr->op_flags : 0},
       receive_{.default_flags = info.rx_attr != nullptr ? info.rx_attr->op_flags : 0},
-      tagged_((info.caps & FI_TAGGED) != 0),
-      native_(domain.native(), options_for(info.src_addr, info.src_addrlen, domain, tagged_)),
+      caps_(info.caps),
+      native_(domain.native(), options_for(info.src_addr, info.src_addrlen, domain, caps_)),
       label_(next_label()),
       multi_min_free_(kDefaultMultiMinFree),
       directed_receives_((info.caps & FI_DIRECTED_RECV) != 0),
@@ -226,7 +230,7 @@ int Endpoint::get_name(void* name, std::size_t* size) {
 
 int Endpoint::set_name(void* name, std::size_t size) {
   require(!enabled_, FI_EOPBADSTATE, "an endpoint cannot be renamed once it is enabled");
-  const EndpointOptions options = options_for(name, size, *domain_.get(), tagged_);
+  const EndpointOptions options = options_for(name, size, *domain_.get(), caps_);
   if (options.address != native_.address()) native_ = sennit::Endpoint(domain_->native(), options);
   return 0;
 }

@@ -117,7 +117,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   Use<AddressVector> peers_;
   Side transmit_, receive_;
   Use<Counter> sends_, receives_, reads_, writes_, remote_reads_, remote_writes_;
-  bool tagged_;  ///< Whether it has FI_TAGGED, as every MPI's endpoint for messages has.
+  std::uint64_t caps_;
   sennit::Endpoint native_;
   std::uint32_t label_;
   std::size_t multi_min_free_;

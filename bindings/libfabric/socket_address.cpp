@@ -34,14 +34,17 @@ int family_of(std::uint32_t format) {
 
 SocketAddress::SocketAddress(const Address& address, std::uint32_t format, std::uint64_t incarnation)
     : size_(size_of_format(format)) {
+  const std::uint64_t spare =
+      incarnation != 0 && incarnation <= kIncarnationBits ? with_check(incarnation, address) : 0;
   if (format == FI_SOCKADDR_IN) {
     storage_.v4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
     std::memcpy(&storage_.v4.sin_addr, &address.ip[kMappedIpv4Offset], sizeof(in_addr));
-    const std::uint64_t spare =
-        incarnation != 0 && incarnation <= kIncarnationBits ? with_check(incarnation, address) : 0;
     std::memcpy(storage_.v4.sin_zero, &spare, sizeof spare);
   } else {
-    storage_.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+    storage_.v6 = {.sin6_family = AF_INET6,
+                   .sin6_port = htons(address.port),
+                   .sin6_flowinfo = static_cast<std::uint32_t>(spare >> 32),
+                   .sin6_scope_id = static_cast<std::uint32_t>(spare)};
     std::memcpy(&storage_.v6.sin6_addr, address.ip.data(), sizeof(in6_addr));
   }
 }
@@ -82,8 +85,13 @@ std::uint64_t read_incarnation(const void* bytes, const Address& address) {
   std::memcpy(&v4, bytes, sizeof(v4));
   std::uint64_t spare = 0;
   std::memcpy(&spare, v4.sin_zero, sizeof spare);
+  if (v4.sin_family == AF_INET6) {
+    sockaddr_in6 v6;
+    std::memcpy(&v6, bytes, sizeof(v6));
+    spare = std::uint64_t{v6.sin6_flowinfo} << 32 | v6.sin6_scope_id;
+  }
   const std::uint64_t incarnation = spare & kIncarnationBits;
-  return v4.sin_family == AF_INET && spare == with_check(incarnation, address) ? incarnation : 0;
+  return spare == with_check(incarnation, address) ? incarnation : 0;
 }
 
 std::optional<Address> resolve(const char* node, const char* service, std::uint32_t format) {

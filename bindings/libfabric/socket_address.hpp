@@ -1,7 +1,8 @@
 // To libfabric, an endpoint's name is a `sockaddr_in` or `sockaddr_in6`.
 //
-// A `sockaddr_in` has eight unused bytes. An endpoint whose port the kernel chose puts its incarnation there, so that
-// peers can open their first session with it at once. Clients may leave anything in those bytes of an address that
+// A `sockaddr_in` has eight unused bytes, and so has a `sockaddr_in6` that is not link-local: its flow label and scope.
+// An endpoint may put its incarnation there, so that peers can open their first session with it at once, and can tell
+// it from a later one that has chosen the same keys. Clients may leave anything in those bytes of an address that
 // they build themselves, so two of them are a check on the other six and the address.
 #pragma once
 

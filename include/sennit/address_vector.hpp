@@ -27,7 +27,7 @@ class SENNIT_API AddressVector {
   /// Inserts the address, and names the incarnation that is there, from `Endpoint::incarnation` of an endpoint that is
   /// enabled. The first operation then needs no round trip to open a session. It is meant for that incarnation: if the
   /// peer has restarted since, and `restarted` was not called, it may fail with `peer_restarted`, as in an open
-  /// session.
+  /// session. A read, write or atomic that finds the successor always does, and there is a `restarted` event.
   Peer insert(const Address& address, std::uint64_t incarnation);
   /// Points a number at another address. What is pending stays with the old one.
   /// Refused if the address is listed under another number.
@@ -39,7 +39,8 @@ class SENNIT_API AddressVector {
   ///
   /// The old incarnation may still be running. If this process has met it or was given it by `insert`, all of its
   /// endpoints refuse it for good, and its operations fail with `written_off`. So use `replace` for a peer that has
-  /// only moved, or whose old address another process may have taken: whoever was last met there counts as the peer.
+  /// only moved. If yet another incarnation has been met at the old address, that may be a later life or a stranger. It
+  /// is refused too, but only until that address is given a number again.
   Status restarted(Peer peer, const Address& address);
   /// As `restarted` at the peer's present address, for a caller that cannot tell. Messages that were adopted when the
   /// peer closed stay.

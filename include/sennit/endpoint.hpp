@@ -46,7 +46,7 @@ struct EndpointOptions {
   /// Whether an unmatched receive that names a peer stays posted when that peer closes in good order, as in MPI.
   bool receives_outlast_closing = false;
   /// Whether the caller never reads `next_event`. If a peer then restarts and no operation has failed to say so, the
-  /// reads, writes and atomics that find its new incarnation fail, since that may have chosen the old keys again.
+  /// first reads, writes or atomics for its new incarnation fail, since that may have chosen the old keys again.
   bool reads_no_events = false;
   /// Whether no exit handler or static destructor frees the buffers of its operations. Those of any other endpoint are
   /// disowned once these have run: see `Endpoint::disown_buffers`.

@@ -7,8 +7,7 @@ A libfabric client wrote to a peer that had crashed and restarted, and had chose
 **Fix.** For an endpoint that `reads_no_events`, the messenger remembers the peers whose session ended unseen. If the next session is with a new incarnation and a read, write or atomic is waiting for it,
 all that waits fails with `peer_restarted`, just as if the old session had still been open.
 
-Two cases remain, in which nothing says which incarnation the client means: it had no contact with the old one and knows only a fixed port, or the new one made contact before the access was posted.
-Keys that Sennit draws are safe in both.
+That left two cases: the client had no contact with the old one, or the new one made contact before the access was posted. See [chosen_key_reaches_unmet_successor](chosen_key_reaches_unmet_successor.md).
 
 **Tests.** `Incarnations.AWriteForAnOldIncarnationDoesNotLandInANewOneThatChoseTheSameKey`.
 

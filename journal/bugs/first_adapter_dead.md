@@ -16,4 +16,4 @@ it begins. That held only for sessions that hellos had opened, and now holds for
 **Cost.** The table has 4 more bytes, and 17 for each machine with several adapters and 16 for each further adapter. The buffer that awaits it has 145 more bytes for each
 rank, in any job, and lasts until the answer has come. Strangers may search up to three times before their first message passes, since each side drops its path when the session begins.
 
-**Left open.** [Those that get no table](first_adapter_dead_without_table.md).
+**Left.** [Those that get no table](first_adapter_dead_without_table.md).

@@ -6,7 +6,10 @@
 MPI and libfabric, have none. Nor does a replacement in a job that survives failures get one, and the table does not name a machine that only a replacement has brought.
 A pair is spared if either side knows of the other's adapters and has something to send.
 
-**It is open.** Without a table, a search now pairs each of our adapters with the peer's first. That helps only if ours is the dead one, and a route joins the rails. The cure
-is a wider address in every interface, and adapters in the membership's view. Guessing a peer's addresses from our own was not built, since it would send packets to machines that nobody has named.
+**Fix.** Where nobody has named a peer's other adapters, a search also sends its trials to where they would be if that machine were numbered like this one: as far from its first
+address as ours are from our first. Rails are commonly numbered so. A guess is made only within the subnet of our own adapter, and only for a peer that is silent. As with the table, a trial holds nothing of a session,
+and only the peer's signed response moves one. Other numberings [are left open](first_adapter_dead_on_irregular_rails.md).
 
-**Test.** `tests/bugs/first_adapter_dead_without_table`, an expected failure. The workers of `sennit chaos` have no table either, so its checker still allows for this (`was_kept_from`).
+**Tests.** `tests/bugs/first_adapter_dead_without_table`, and `AdaptersNumberedAlike.*`. The chaos checker no longer allows for an unplugged adapter.
+
+**Cost.** Where the guess is wrong, a machine on one of our subnets that nobody has named gets some of the trials, which it cannot answer.

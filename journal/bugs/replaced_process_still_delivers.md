@@ -10,7 +10,7 @@ The old life gets a signed dismissal, and its operations fail with `written_off`
 
 `restarted` is not told who the old life was. It takes the incarnation that `insert` named, and those that any endpoint of the domain last met at the old address. Two cases are spared:
 whoever answers at the new address, and, where the peer was named, a process that has since moved to the old address and is named for another. If the address stays the same and there is no session with it, nothing is listed, since the peer may not have restarted at all.
-An old life that was neither met nor named cannot be told from a newcomer.
+An old life that was neither met nor named cannot be told from a newcomer. For one that came to the old address later, see [restarted_bans_newcomer](restarted_bans_newcomer.md).
 
 Meeting a new incarnation at an address lists nothing by itself. A process may share one incarnation among its endpoints, and close one of them.
 

@@ -125,7 +125,8 @@ std::vector<Interface> list_interfaces() {
                           .mtu = mtu,
                           .loopback = (entry->ifa_flags & IFF_LOOPBACK) != 0,
                           .has_carrier = (entry->ifa_flags & kLowerLayerUp) != 0,
-                          .has_default_route = (address.is_ipv4() ? routes4 : routes6).contains(entry->ifa_name)});
+                          .has_default_route = (address.is_ipv4() ? routes4 : routes6).contains(entry->ifa_name),
+                          .netmask = entry->ifa_netmask != nullptr ? to_address(*entry->ifa_netmask) : Address{}});
   }
   return interfaces;
 }

@@ -20,6 +20,7 @@ struct Interface {
   bool loopback = false;
   bool has_carrier = true;
   bool has_default_route = false;  ///< Whether the default route of this address's family leaves by this interface.
+  Address netmask{};               ///< The bits that all addresses of its subnet have in common, with port 0.
 };
 
 /// The addresses of the interfaces that are up. IPv6 link-local ones are left out: they mean nothing to a peer without

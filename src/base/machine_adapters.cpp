@@ -10,6 +10,23 @@ namespace {
 // It is never destroyed, since progress threads outlive `main`. `ForksHeldOff` is its lock, so a child finds it whole.
 constinit MachineAdapters* known = nullptr;
 
+/// Returns `ip + (to - from)`, with each read as a number.
+Ip shifted(Ip ip, const Ip& from, const Ip& to) {
+  int carry = 0;
+  for (std::size_t i = ip.size(); i-- != 0; carry >>= 8) {
+    carry += ip[i] + to[i] - from[i];
+    ip[i] = static_cast<std::uint8_t>(carry);
+  }
+  return ip;
+}
+
+bool is_in_subnet(const Ip& ip, const Interface& interface) {
+  for (std::size_t i = 0; i < ip.size(); ++i) {
+    if (((ip[i] ^ interface.address.ip[i]) & interface.netmask.ip[i]) != 0) return false;
+  }
+  return Address{ip}.is_ipv4() == interface.address.is_ipv4();
+}
+
 }  // namespace
 
 void add_adapters(std::vector<Ip>& list, std::span<const Ip> more) {
@@ -30,6 +47,15 @@ std::vector<Address> likely_adapters(const Address& endpoint) {
   const ForksHeldOff locked;
   if (known == nullptr || !known->contains(endpoint.ip)) return addresses;
   for (const Ip& ip : known->at(endpoint.ip)) addresses.push_back({ip, endpoint.port});
+  return addresses;
+}
+
+std::vector<Address> adapters_numbered_like(std::span<const Interface> own, const Address& endpoint) {
+  std::vector<Address> addresses;
+  for (std::size_t i = 1; i < own.size(); ++i) {
+    const Ip ip = shifted(endpoint.ip, own[0].address.ip, own[i].address.ip);
+    if (is_in_subnet(ip, own[i])) addresses.push_back({ip, endpoint.port});
+  }
   return addresses;
 }
 

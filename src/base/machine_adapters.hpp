@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/interface.hpp"
 #include "sennit/address.hpp"
 
 namespace sennit {
@@ -26,5 +27,8 @@ void add_adapters(std::vector<Ip>& list, std::span<const Ip> more);
 void note_adapters(const MachineAdapters& machines);
 /// Where the endpoint at this address may have further adapters: at its own port, which it binds on each if it can.
 std::vector<Address> likely_adapters(const Address& endpoint);
+/// The same by a guess, for a machine of which nothing is known: that its adapters' addresses are as far apart as our
+/// `own`, of which the first names us. Only guesses that lie in the subnet of the adapter in question are returned.
+std::vector<Address> adapters_numbered_like(std::span<const Interface> own, const Address& endpoint);
 
 }  // namespace sennit

@@ -15,7 +15,7 @@ struct Listening {
 };
 
 struct Registry {
-  std::set<std::uint64_t> replaced;
+  std::set<std::uint64_t> replaced, presumed;
   std::vector<Listening> listeners;
 };
 
@@ -39,14 +39,31 @@ void listen_for_replacements(std::weak_ptr<ReplacementListener> listener) {
 
 void note_replaced(std::span<const std::uint64_t> incarnations) {
   if (std::ranges::all_of(incarnations, [](std::uint64_t each) { return each == 0; })) return;
-  std::vector<Listening> listeners;
   {
     const ForksHeldOff locked;
     Registry& known = open_registry(locked);
     for (const std::uint64_t incarnation : incarnations) {
       if (incarnation != 0) known.replaced.insert(incarnation);
     }
-    listeners = known.listeners;
+  }
+  end_sessions_with_replaced();
+}
+
+void presume_replaced(std::uint64_t incarnation) {
+  const ForksHeldOff locked;
+  open_registry(locked).presumed.insert(incarnation);
+}
+
+void withdraw_presumption(std::uint64_t incarnation) {
+  const ForksHeldOff locked;
+  open_registry(locked).presumed.erase(incarnation);
+}
+
+void end_sessions_with_replaced() {
+  std::vector<Listening> listeners;
+  {
+    const ForksHeldOff locked;
+    listeners = open_registry(locked).listeners;
   }
   for (const auto& each : listeners) {
     if (const auto listener = each.listener.lock()) listener->incarnations_replaced();
@@ -55,7 +72,7 @@ void note_replaced(std::span<const std::uint64_t> incarnations) {
 
 bool is_replaced(std::uint64_t incarnation) {
   const ForksHeldOff locked;
-  return registry != nullptr && registry->replaced.contains(incarnation);
+  return registry != nullptr && (registry->replaced.contains(incarnation) || registry->presumed.contains(incarnation));
 }
 
 }  // namespace sennit

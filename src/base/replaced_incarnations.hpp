@@ -1,8 +1,8 @@
 // The incarnations that this process knows to have been replaced (P5).
 //
 // One that was only paused or cut off may come back, and call at any of our endpoints from any of its own. So the list
-// belongs to the process, and nothing ever leaves it. An incarnation is a random number, and needs no address beside
-// it.
+// belongs to the process, and nothing that is certain ever leaves it. An incarnation is a random number, and needs no
+// address beside it.
 #pragma once
 
 #include <cstdint>
@@ -21,6 +21,11 @@ class ReplacementListener {
 void listen_for_replacements(std::weak_ptr<ReplacementListener> listener);
 /// Adds to the list, where 0 stands for none, and calls every listener. The caller must hold no domain's lock.
 void note_replaced(std::span<const std::uint64_t> incarnations);
+/// Lists an incarnation until `withdraw_presumption`. Both may be called under a domain's lock, and call no listener.
+void presume_replaced(std::uint64_t incarnation);
+void withdraw_presumption(std::uint64_t incarnation);
+/// Calls every listener. The caller must hold no domain's lock.
+void end_sessions_with_replaced();
 bool is_replaced(std::uint64_t incarnation);
 
 }  // namespace sennit

@@ -54,18 +54,33 @@ struct Messenger::Parts : Mechanisms {
     return lost_injects;
   }
 
-  /// Fails what is pending for a peer whose new incarnation has just answered, if any of it names a region.
+  /// Fails what is pending for a peer whose new incarnation has just answered, if any of it names a region. Otherwise
+  /// a caller that reads no events is told by its next access.
   void fail_accesses_to_old_incarnation(PeerIndex peer) {
     PeerState* peer_state = peer_states.find(peer);
-    if (peer_state == nullptr || peer_state->requests.pending[1] == 0 || !Requests::all_unsent(*peer_state)) return;
+    if (peer_state == nullptr || peer_state->requests.pending[1] == 0 || !Requests::all_unsent(*peer_state)) {
+      if (reads_no_events) restarted_unseen.insert(peer);
+      return;
+    }
+    restarted_unseen.erase(peer);
     requests.fail_all(*peer_state, Errc::peer_restarted);
     peer_states.tidy(*peer_state);
+  }
+
+  /// Whether an access must be refused, since nothing has told the caller of the peer's restart. The refusal does.
+  bool take_unseen_restart(PeerIndex peer) { return !restarted_unseen.empty() && restarted_unseen.erase(peer) != 0; }
+
+  void forget_unseen(PeerIndex peer) {
+    ended_unseen.erase(peer);
+    restarted_unseen.erase(peer);
   }
 
   bool receives_outlast_closing = false;
   bool reads_no_events = false;
   /// With `reads_no_events`, the peers whose last session ended without failing anything, so that nobody knows.
   std::set<PeerIndex> ended_unseen;
+  /// With `reads_no_events`, the peers at which a new incarnation has been met without anything failing.
+  std::set<PeerIndex> restarted_unseen;
   /// The peers whose last ping was for a restart that the application only suspected.
   std::set<PeerIndex> only_suspected;
   /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
@@ -138,12 +153,12 @@ void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_succes
 }
 
 void Messenger::restart_suspected(PeerIndex peer) {
-  parts_->ended_unseen.erase(peer);
+  parts_->forget_unseen(peer);
   parts_->only_suspected.insert(peer);
 }
 
 void Messenger::told_of_restart(PeerIndex peer, bool of_this_session_too) {
-  parts_->ended_unseen.erase(peer);
+  parts_->forget_unseen(peer);
   parts_->only_suspected.erase(peer);
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr) return;
@@ -152,17 +167,28 @@ void Messenger::told_of_restart(PeerIndex peer, bool of_this_session_too) {
   parts_->peer_states.tidy(*peer_state);
 }
 
+void Messenger::named_incarnation_sought(PeerIndex peer, bool found, bool restart_was_reported) {
+  if (found) return parts_->forget_unseen(peer);
+  // A ping is the application's own question about a restart.
+  if (!parts_->requests.is_pinging(peer)) parts_->fail_accesses_to_old_incarnation(peer);
+  PeerEvent event{.kind = PeerEvent::Kind::restarted};
+  if (!restart_was_reported) parts_->sink.peer_changed(event, peer);
+}
+
 Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
+  if (parts_->take_unseen_restart(from)) return Errc::peer_restarted;
   return parts_->initiator.read(from, source, buffer, options);
 }
 
 Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                         Posting posting) {
+  if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;
   return parts_->initiator.write(to, target, data, options, posting == Posting::inject);
 }
 
 [[gnu::flatten, gnu::hot]] Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic,
                                                     const SendOptions& options, Posting posting) {
+  if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;
   return parts_->initiator.atomic(to, target, atomic, options, posting == Posting::inject);
 }
 
@@ -334,7 +360,7 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
       return peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
     };
     if (parts_->peer_states.inspect(peer, fails_something)) {
-      parts_->ended_unseen.erase(peer);
+      parts_->forget_unseen(peer);
     } else {
       parts_->ended_unseen.insert(peer);
     }

@@ -71,6 +71,9 @@ class Messenger final : public TransportClient {
   void told_of_restart(PeerIndex peer, bool of_this_session_too);
   /// Call instead if the application cannot tell. Adopted messages stay, even if their session fails the `ping`.
   void restart_suspected(PeerIndex peer);
+  /// Call once a session has shown whether the incarnation that the application named is the one that is there. If it
+  /// is not, that is a restart, though the old one was never met.
+  void named_incarnation_sought(PeerIndex peer, bool found, bool restart_was_reported);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

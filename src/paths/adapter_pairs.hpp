@@ -1,6 +1,6 @@
 // Which of our adapters to pair with which of a peer's. An address names an endpoint by its first adapter, so an
 // endpoint with several tells each peer of the others once a session is open. That list is all that an idle peer costs
-// this layer, and only in jobs that have several adapters. Until it has come, a search goes by `likely_adapters`.
+// this layer, and only in jobs that have several adapters. Until it has come, a search goes by machine_adapters.hpp.
 //
 // Each adapter on either side is paired with the one on the other whose address shares the longest prefix, so separate
 // rails find each other in any order, and the two sides may have different numbers. A pair is only a candidate: no data

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/interface.hpp"
 #include "paths/directory.hpp"
 #include "wire/packet.hpp"
 
@@ -11,6 +12,9 @@ namespace sennit::paths {
 
 struct Options {
   std::vector<Address> adapters;  ///< The addresses of our own adapters. The first is the endpoint's address.
+  /// The same as the kernel has them, or nothing. Where nobody has named a peer's adapters, they are guessed from
+  /// these.
+  std::vector<Interface> interfaces{};
   std::size_t flows = 1;
   const Directory* directory = nullptr;
   bool detours = false;        ///< Whether we send through relays, and serve as one. It needs the directory.

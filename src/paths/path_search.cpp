@@ -287,6 +287,7 @@ void PathSearch::challenge(const Address& peer, Search& search, const Path& path
 std::vector<Path> PathSearch::ends_to_try(const Address& peer) const {
   if (!peers_.adapters_of(peer).empty()) return peers_.direct_paths_to(peer);
   std::vector<Address> theirs = likely_adapters(peer);
+  if (theirs.empty()) theirs = adapters_numbered_like(options_.interfaces, peer);
   theirs.insert(theirs.begin(), peer);
   return peers_.adapter_pairs().paths_to(peer, theirs);
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/interface.hpp"
 #include "base/secret.hpp"
 #include "paths/directory.hpp"
 #include "reliable/loss/fixed_policy.hpp"
@@ -53,6 +54,7 @@ struct Options {
   TraceEventObserver* observer = nullptr;
   /// The job's addresses, from which relays are chosen. If null, no detours are taken.
   const paths::Directory* directory = nullptr;
+  std::vector<Interface> interfaces{};  ///< As in `paths::Options`.
   std::function<void(PeerIndex, const PeerPath&)> on_reroute{};
   /// The key that signs exit notices, if it is not `job_key`. Unlike that key, it stays the same in every epoch.
   std::optional<Secret> witness_key{};

@@ -170,6 +170,7 @@ class ReliableTransport final : public Transport {
   paths::Options path_options() const {
     const Settings& settings = options_.settings;
     return {.adapters = provider_.adapters(),
+            .interfaces = options_.interfaces,
             .flows = std::clamp<std::size_t>(packet_builder_.limits().flows, 1, settings.flows),
             .directory = options_.directory,
             .detours = settings.detours,

@@ -218,6 +218,55 @@ TEST_P(Replaced, AnotherPeerThatHasMovedToTheOldAddressIsNotRefused) {
   EXPECT_EQ(send_to(movers_other_endpoint, survivor), Errc::ok);
 }
 
+TEST_P(Replaced, ANewcomerAtTheOldAddressIsTakenBackOnceThatIsListedAgain) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address);
+  for (int i = 0; i < 4; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  old_incarnation.endpoint.close();
+  Node newcomer(settings, {address});
+  ASSERT_EQ(send_to(newcomer, survivor), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  // So far it may as well be the peer's second life.
+  EXPECT_FALSE(send_to(newcomer, survivor).ok());
+  EXPECT_EQ(send_to(newcomer, survivor), Errc::written_off);
+  survivor.peers.insert(address);
+  EXPECT_EQ(send_to(newcomer, survivor), Errc::ok);
+}
+
+TEST_P(Replaced, TheFirstThatWasMetStaysRefusedThoughItsAddressIsListedAgain) {
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  for (int i = 0; i < 2; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  EXPECT_FALSE(send_to(old_incarnation, survivor).ok());
+  EXPECT_EQ(send_to(old_incarnation, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, AWriteForOneThatWasOnlyNamedDoesNotLandInASuccessorThatChoseItsKey) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address, old_incarnation.endpoint.incarnation());
+  old_incarnation.endpoint.close();
+  Node successor(settings, {address});
+  std::uint64_t memory = 0;
+  const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
+  EXPECT_EQ(survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
+  EXPECT_EQ(memory, 0U);
+  EXPECT_EQ(survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::ok);
+}
+
+TEST_P(Replaced, ASuccessorOfOneThatWasOnlyNamedIsReportedWhenItSpeaksFirst) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address, old_incarnation.endpoint.incarnation());
+  old_incarnation.endpoint.close();
+  Node successor(settings, {address});
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(successor, survivor), Errc::ok);
+  const auto event = survivor.endpoint.next_event();
+  EXPECT_TRUE(event && event->kind == PeerEvent::Kind::restarted);
+}
+
 TEST_P(Replaced, ThreadsMaySaySoAtOnceWhileDomainsComeAndGo) {
   const auto replace_peers = [this] {
     for (int round = 0; round < 5; ++round) {

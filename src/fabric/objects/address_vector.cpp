@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/replaced_incarnations.hpp"
 #include "base/try_allocating.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/address_vector_state.hpp"
@@ -13,6 +14,7 @@ namespace sennit::fabric {
 Peer AddressVectorState::insert(const Address& address) {
   const PeerIndex index = table_.intern(address);
   if (const Peer known = number_of(index); known != kUnlistedPeer) return known;
+  readmit(index);
   if (index == PeerIndex{in_order_} && numbers_given_ == in_order_) {
     numbers_given_ = ++in_order_;
     return static_cast<Peer>(index);
@@ -29,9 +31,14 @@ Peer AddressVectorState::insert(const Address& address) {
 }
 
 Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnation) {
-  incarnations_[table_.intern(address)] = incarnation;
+  const PeerIndex index = table_.intern(address);
+  const bool is_news = std::exchange(incarnations_[index], incarnation) != incarnation;
   if (incarnation != 0) named_by_ = now();
-  return insert(address);
+  const Peer peer = insert(address);
+  for (Stack* stack : domain().inspector.stacks()) {
+    if (is_news && incarnation != 0 && &stack->peers() == this) stack->renamed(index);
+  }
+  return peer;
 }
 
 Status AddressVectorState::replace(Peer peer, const Address& address) try {
@@ -46,9 +53,16 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   numbers_[*old_index] = {};
   number = peer;
   indexes_[peer].value = index;
+  readmit(index);
   return {};
 } catch (const std::exception&) {
   return Errc::out_of_resources;
+}
+
+void AddressVectorState::readmit(PeerIndex index) {
+  const auto [first, end] = presumed_replaced_.equal_range(index);
+  for (auto each = first; each != end; ++each) withdraw_presumption(each->second);
+  presumed_replaced_.erase(first, end);
 }
 
 bool AddressVectorState::is_named(std::uint64_t incarnation) const {
@@ -58,25 +72,27 @@ bool AddressVectorState::is_named(std::uint64_t incarnation) const {
   return found;
 }
 
-std::vector<std::uint64_t> AddressVectorState::incarnations_at(PeerIndex index) const {
+Replacements AddressVectorState::incarnations_at(PeerIndex index) const {
   const std::uint64_t named = incarnation_of(index);
-  std::vector<std::uint64_t> incarnations{named};
+  Replacements incarnations{.certain = {named}};
   for (const Stack* stack : domain().inspector.stacks()) {
     const std::optional<PeerIndex> there = stack->peers().table().find(table_.address_of(index));
     if (!there) continue;
     for (const Acquaintance& met : stack->acquaintances_at(*there)) {
       // Another peer may have moved to the address since this one left it.
-      if (met.incarnation != 0 && (named == 0 || !is_named(met.incarnation))) incarnations.push_back(met.incarnation);
+      if (met.incarnation == 0 || (named != 0 && is_named(met.incarnation))) continue;
+      const bool may_be_stranger = named != 0 || stack->peers().changed_hands_.contains(*there);
+      (may_be_stranger ? incarnations.presumed : incarnations.certain).push_back(met.incarnation);
     }
   }
   return incarnations;
 }
 
 Status AddressVectorState::restarted(Peer peer, const Address& address, bool keeps_adopted,
-                                     std::vector<std::uint64_t>& replaced) try {
+                                     Replacements& replaced) try {
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
-  std::vector<std::uint64_t> earlier = incarnations_at(*was_at);
+  Replacements earlier = incarnations_at(*was_at);
   if (const Status moved = replace(peer, address); !moved.ok()) return moved;
   if (std::uint64_t* named = incarnations_.find(table_.intern(address))) *named = 0;
   restarts_.insert({*was_at, table_.intern(address)});
@@ -94,10 +110,21 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
     for (const Acquaintance& met : stack->acquaintances_at(table_.intern(address))) {
       if (!met.in_session) continue;
       is_certain = true;
-      std::erase(earlier, met.incarnation);
+      std::erase(earlier.certain, met.incarnation);
+      std::erase(earlier.presumed, met.incarnation);
     }
   }
-  if (is_certain) replaced = std::move(earlier);
+  if (!is_certain) return {};
+  if (table_.address_of(*was_at) == address) {  // Whoever they were, they have left it.
+    std::ranges::copy(std::exchange(earlier.presumed, {}), std::back_inserter(earlier.certain));
+  } else if (number_of(*was_at) != kUnlistedPeer) {  // Another thread has listed it meanwhile.
+    earlier.presumed.clear();
+  }
+  for (const std::uint64_t incarnation : earlier.presumed) {
+    presumed_replaced_.emplace(*was_at, incarnation);
+    presume_replaced(incarnation);
+  }
+  replaced = std::move(earlier);
   return {};
 } catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
@@ -184,11 +211,15 @@ Status AddressVector::replace(Peer peer, const Address& address) {
 static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, const Address& address,
                               bool keeps_adopted) {
   if (state.inherited()) return Errc::closed;
-  std::vector<std::uint64_t> replaced;
+  fabric::Replacements replaced;
   std::unique_lock locked(state.progress());
   const Status status = state.restarted(peer, address, keeps_adopted, replaced);
   locked.unlock();
-  return try_allocating([&] { note_replaced(replaced); }) ? status : Errc::out_of_resources;
+  const auto enforce = [&] {
+    note_replaced(replaced.certain);
+    if (!replaced.presumed.empty()) end_sessions_with_replaced();
+  };
+  return try_allocating(enforce) ? status : Errc::out_of_resources;
 }
 
 Status AddressVector::restarted(Peer peer, const Address& address) {

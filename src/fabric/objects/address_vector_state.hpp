@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <optional>
 #include <queue>
 #include <set>
@@ -12,6 +13,13 @@
 #include "transport/peer_table.hpp"
 
 namespace sennit::fabric {
+
+/// The incarnations that a restart shows to be old ones.
+struct Replacements {
+  std::vector<std::uint64_t> certain{};
+  /// Those that came to the peer's old address after it. Each may be a later life of the peer's, or a stranger.
+  std::vector<std::uint64_t> presumed{};
+};
 
 /// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
 /// ever sent to us, has an index and no number.
@@ -25,8 +33,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Peer insert(const Address& address);
   Peer insert(const Address& address, std::uint64_t incarnation);
   Status replace(Peer peer, const Address& address);
-  /// Adds to `replaced` the incarnations that the restart shows to be old ones.
-  Status restarted(Peer peer, const Address& address, bool keeps_adopted, std::vector<std::uint64_t>& replaced);
+  /// The caller must note the `replaced` that are certain, and end the sessions with all of them.
+  Status restarted(Peer peer, const Address& address, bool keeps_adopted, Replacements& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
@@ -48,6 +56,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
     const std::uint64_t* named = incarnations_.find(index);
     return named != nullptr ? *named : 0;
   }
+  /// Call when an endpoint meets another incarnation at the address than it did before.
+  void note_changed_hands(PeerIndex index) { changed_hands_.insert(index); }
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
 
@@ -69,9 +79,12 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void write_out_entries();
   /// Call when the number is about to stop standing for the address at `index`.
   void release_number(Peer peer, PeerIndex index);
+  /// Call when the address gets a number. Whoever was only presumed to be a replaced peer there is another one after
+  /// all.
+  void readmit(PeerIndex index);
   const std::vector<Address>& sorted_relays() const;
   /// The incarnations that the peer at `index` is known by: the one that was given for it, and those last met there.
-  std::vector<std::uint64_t> incarnations_at(PeerIndex index) const;
+  Replacements incarnations_at(PeerIndex index) const;
   /// Whether an address vector of this domain gives the incarnation for any address.
   bool is_named(std::uint64_t incarnation) const;
 
@@ -84,6 +97,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
   PerPeer<std::uint64_t> incarnations_;
   Time named_by_{};
   std::set<PeerIndex> restarts_;
+  std::set<PeerIndex> changed_hands_;
+  std::multimap<PeerIndex, std::uint64_t> presumed_replaced_;  ///< By the address at which each was met.
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
   /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.

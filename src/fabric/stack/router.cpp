@@ -9,11 +9,13 @@ constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route
 
 }  // namespace
 
-Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer)
+Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer,
+               OnOpened on_opened)
     : client_(client),
       peers_(peers),
       observer_(observer),
       self_(self),
+      on_opened_(std::move(on_opened)),
       gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
 
 void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams) {
@@ -102,12 +104,14 @@ void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {
   } else if (record.route != route && record.route != Route::none) {
     dismiss(peer, record.route);
   }
-  new_incarnation |= record.last_opened != Route::none && record.last_opened != route;
+  const bool is_first = record.last_opened == Route::none;
+  new_incarnation |= !is_first && record.last_opened != route;
   record.route = record.last_opened = route;
   record.open = 1;
   forget_close(peer);
   observer_.noticed(TraceEvent::session_opened, peer, 0);
   client_.session_opened(peer, new_incarnation);
+  on_opened_(peer, is_first ? Met::first : new_incarnation ? Met::successor : Met::same);
   repeat_notes(peer);
 }
 

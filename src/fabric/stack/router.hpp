@@ -11,6 +11,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
 #include "fabric/progress/transport_poller.hpp"
 #include "providers/shm/shm_transport.hpp"
@@ -22,7 +23,13 @@ enum class Route : std::uint8_t { none, shm, datagram };
 
 class Router final : public TransportNotes {
  public:
-  Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer);
+  /// Whom a session has opened with, as against the last one at that address.
+  enum class Met : std::uint8_t { first, same, successor };
+  /// Called after the client has heard that a session has opened.
+  using OnOpened = std::function<void(PeerIndex, Met)>;
+
+  Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer,
+         OnOpened on_opened);
 
   /// The client that the transport of this route must call. It passes on only what concerns the peers that the route
   /// serves.
@@ -67,6 +74,8 @@ class Router final : public TransportNotes {
   void loan_lost(PeerIndex peer, std::uint64_t loan) override {
     if (PolledTransport* polled = in_use_for(peer)) polled->noted().loan_lost(peer, loan);
   }
+  /// Whether there has ever been a session with the peer.
+  bool has_met(PeerIndex peer) const;
   /// Whether there is a session with the peer, or an attempt at one.
   bool in_contact(PeerIndex peer) const {
     const Record* record = records_.find(peer);
@@ -151,7 +160,6 @@ class Router final : public TransportNotes {
   /// cope with an exception.
   [[gnu::cold]] void break_down() { (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down(); }
   [[gnu::noinline]] bool has_route(PeerIndex peer) const;
-  bool has_met(PeerIndex peer) const;
   bool may_turn_local(PeerIndex peer) const;
   [[gnu::cold]] Route assign(PeerIndex peer);
   shm::Presence presence_of(PeerIndex peer) const;
@@ -170,6 +178,7 @@ class Router final : public TransportNotes {
   const PeerTable& peers_;
   TraceEventObserver& observer_;
   const Address self_;
+  const OnOpened on_opened_;
   PolledTransport* polled_shm_ = nullptr;
   PolledTransport* polled_datagrams_ = nullptr;
   shm::LocalTransport* locator_ = nullptr;

@@ -21,6 +21,19 @@ using namespace std::chrono_literals;
 // Under the promised 10 s by enough for a late wake-up and for taking everything apart.
 constexpr Duration kLongestLinger = 9700ms;
 
+/// The kernel's interface for each of several adapters, or nothing if there is only one or the kernel lacks any.
+std::vector<Interface> interfaces_of(const std::vector<Address>& adapters) {
+  if (adapters.size() < 2) return {};
+  const std::vector<Interface> all = list_interfaces();
+  std::vector<Interface> found;
+  for (const Address& adapter : adapters) {
+    const auto interface = std::ranges::find(all, Address{adapter.ip}, &Interface::address);
+    if (interface == all.end()) return {};
+    found.push_back(*interface);
+  }
+  return found;
+}
+
 }  // namespace
 
 Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings)
@@ -29,7 +42,8 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
       observer_(port.settings(), port.address(), [this](PeerIndex peer) { return name_of(peer); }),
       reporter_(*peers_, bindings, Log(port.settings())),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
-      router_(messenger_, peers_->table(), port.address(), observer_) {
+      router_(messenger_, peers_->table(), port.address(), observer_,
+              [this](PeerIndex peer, Router::Met met) { session_opened(peer, met); }) {
   messenger_.attach(router_);
   messenger_.apply(port.options());
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
@@ -104,6 +118,7 @@ void Stack::open_datagrams() {
                                   .open_path_notes = [this] { return open_path_notes(); },
                                   .observer = &observer_,
                                   .directory = peers_.get(),
+                                  .interfaces = interfaces_of(port_.provider()->adapters()),
                                   .on_reroute = on_reroute,
                                   .witness_key = peers_->domain().fabric->key(),
                                   .on_meeting = on_meeting,
@@ -177,6 +192,24 @@ void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, P
 std::array<Acquaintance, 2> Stack::acquaintances_at(PeerIndex peer) const {
   return {shm_ ? shm_->acquaintance_at(peer) : Acquaintance{},
           datagrams_ ? datagrams_->acquaintance_at(peer) : Acquaintance{}};
+}
+
+void Stack::session_opened(PeerIndex peer, Router::Met met) {
+  if (met == Router::Met::successor) peers_->note_changed_hands(peer);
+  if (renamed_.erase(peer) != 0 || met == Router::Met::first) check_name(peer, met == Router::Met::successor);
+}
+
+void Stack::renamed(PeerIndex peer) {
+  if (router_.has_met(peer) && !check_name(peer, false)) renamed_.insert(peer);
+}
+
+bool Stack::check_name(PeerIndex peer, bool restart_was_reported) {
+  const std::uint64_t named = peers_->incarnation_of(peer);
+  const std::array acquaintances = acquaintances_at(peer);
+  const auto met = std::ranges::find_if(acquaintances, &Acquaintance::in_session);
+  if (named == 0 || met == acquaintances.end()) return false;
+  messenger_.named_incarnation_sought(peer, met->incarnation == named, restart_was_reported);
+  return met->incarnation == named;
 }
 
 bool Stack::end_sessions_with_replaced() {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "fabric/objects/reporter.hpp"
 #include "fabric/stack/machine_memory.hpp"
@@ -38,6 +39,8 @@ class Stack {
   void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted);
   /// Whom each transport has last met at the peer's address.
   std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
+  /// Call when the application has named another incarnation for the peer.
+  void renamed(PeerIndex peer);
   /// Aborts the sessions with incarnations that have been replaced, and returns whether there were any.
   bool end_sessions_with_replaced();
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
@@ -72,6 +75,9 @@ class Stack {
 
  private:
   std::optional<PeerIndex> sender_of(const Completion& received);
+  void session_opened(PeerIndex peer, Router::Met met);
+  /// Tells the messenger whether the open session, if any, is with the incarnation that was named. True if it is.
+  bool check_name(PeerIndex peer, bool restart_was_reported);
   void open_shm();
   void open_datagrams();
   void register_with_witnesses();
@@ -92,6 +98,8 @@ class Stack {
   messaging::Messenger messenger_;
   Router router_;
   std::map<Peer, Claim> renumbered_;
+  /// The peers that were given an incarnation after their first session, and have not been found to have it.
+  std::set<PeerIndex> renamed_;
   std::optional<Registration> registration_;
   std::optional<MachineMemory> machine_memory_, path_notes_;
   std::optional<SharedLiveness> shared_liveness_;

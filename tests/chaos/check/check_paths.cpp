@@ -255,28 +255,12 @@ class PathChecker {
     }
   }
 
-  // Without an address table, a session opens by the first adapters alone. So an incarnation need not have been met
-  // while one of those was unplugged, unless a record shows that it was.
-  bool was_kept_from(const Incarnation& peer, Instant until) const {
-    const auto heard = [](const Digest* by, IncarnationId of) {
-      return by != nullptr && std::ranges::count(by->sources, of, &Source::incarnation) != 0;
-    };
-    const Span both_up{std::max(digest_.totals.facts.ready, peer.ready), until};
-    if (path_.unplugged.overlap(both_up) == 0) return false;
-    if (heard(&digest_, peer.id) || heard(peer.digest, digest_.incarnation())) return false;
-    return path_.unplugged.advance(both_up.begin, kSettling) >= until;
-  }
-
   // A session lasts until what is pending in it fails. One with nothing pending may end unseen, and so proves nothing.
   bool meant_for_earlier_incarnation(Instant posted) const {
     const auto& incarnations = history_.lives_at(rank_);
-    const auto well_until = [&](const Incarnation& peer) {
-      return std::min(posted, peer.well_until - history_.skew - 1);
-    };
-    auto met = std::make_reverse_iterator(incarnations.upper_bound(incarnation_id(rank_, posted)));
-    while (met != incarnations.rend() && was_kept_from(met->second, well_until(met->second))) ++met;
-    if (met == incarnations.rend()) return false;
-    const Instant last_well = well_until(met->second);
+    const auto later = incarnations.upper_bound(incarnation_id(rank_, posted));
+    if (later == incarnations.begin()) return false;
+    const Instant last_well = std::min(posted, std::prev(later)->second.well_until - history_.skew - 1);
     const Instant news_due = path_.away.advance(posted, kNews);
     bool had_pending = false, had_failed = false;
     for (const Wait& wait : digest_.waits) {

@@ -11,8 +11,7 @@ namespace sennit::chaos {
 /// One line of a file of faults: `KIND RANKS[/RANKS] BEGIN END [SLACK]`, as docs/internals/chaos.md describes.
 struct Fault {
   /// The checker acts on kill, pause, and whatever begins with cut or narrow. One that breaks one path excuses
-  /// something only when no other path is left. `unplug` may keep a session from opening. Others are counted, and
-  /// excuse nothing.
+  /// something only when no other path is left. Others are counted, and excuse nothing.
   std::string kind;
   Spans ranks;
   /// Of a fault that breaks one path: the ranks that it cuts off from `ranks`, in one direction or both.

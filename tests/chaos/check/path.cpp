@@ -55,8 +55,6 @@ void Path::add_faults(const History& history, const Digest& from, const Neighbou
     } else if (fault.breaks_one_path() && from.totals.facts.workload == Workload::crowd && (ours || theirs) &&
                !to.same_host) {
       troubled.add(fault.possibly());  // An endpoint of a crowd knows no machine that could relay.
-    } else if (fault.kind == "unplug" && (ours || theirs) && !to.same_host) {
-      unplugged.add(fault.possibly());
     }
   }
 }

@@ -27,7 +27,6 @@ class Path {
   Spans troubled;        ///< When anything, however brief, may have been in the way.
   Spans away;            ///< When this incarnation could not take completions.
   Spans peer_computing;  ///< When the peer posted no receives.
-  Spans unplugged;       ///< When the first adapter of either may have been dead. That excuses no failure.
 
  private:
   void add_incarnations(const History& history, Rank rank);

@@ -31,31 +31,10 @@ class Freshness : public ::testing::Test {
   Digest sender = life(0, 1, 100), first = life(1, 1, 10), second = life(1, 11, 20), third = life(1, 21, 100);
 };
 
-TEST_F(Freshness, AMessageIsNotMeantForAnIncarnationThatAnUnpluggedAdapterHid) {
-  EXPECT_FALSE(is_violated_after("unplug 0 9 22"));
-  EXPECT_FALSE(is_violated_after("unplug 1 9 22"));
-}
-
-TEST_F(Freshness, NoOtherUnpluggingIsAnExcuse) {
-  EXPECT_TRUE(is_violated_after("unplug 0 15 22"));
-  EXPECT_TRUE(is_violated_after("unplug 0 9 15"));
-  EXPECT_TRUE(is_violated_after("unplug 2 9 22"));
-  EXPECT_TRUE(is_violated_after("unplug-second 0 9 22"));
-}
-
-TEST_F(Freshness, UnpluggingIsNoExcuseIfTheSenderHeardFromThatIncarnation) {
-  sender.sources.push_back({.incarnation = second.incarnation()});
-  EXPECT_TRUE(is_violated_after("unplug 0 9 22"));
-}
-
-TEST_F(Freshness, UnpluggingIsNoExcuseIfThatIncarnationHeardFromTheSender) {
-  second.sources.push_back({.incarnation = sender.incarnation(), .earliest_posted = 12 * kSecond});
-  EXPECT_TRUE(is_violated_after("unplug 0 9 22"));
-}
-
-TEST_F(Freshness, UnpluggingIsNoExcuseWhileTheSessionBeforeIsStillOpen) {
-  sender.waits.push_back({.posted = {9 * kSecond, 9 * kSecond}, .ended = {22 * kSecond, 22 * kSecond}, .rank = 1});
-  EXPECT_TRUE(is_violated_after("unplug 0 9 22"));
+TEST_F(Freshness, AnUnpluggedAdapterIsNoExcuse) {
+  for (const char* fault :
+       {"unplug 0 9 22", "unplug 1 9 22", "unplug 0 15 22", "unplug 0 9 15", "unplug 2 9 22", "unplug-second 0 9 22"})
+    EXPECT_TRUE(is_violated_after(fault)) << fault;
 }
 
 }  // namespace

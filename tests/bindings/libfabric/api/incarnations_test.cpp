@@ -269,6 +269,73 @@ TEST_P(Incarnations, AWriteForAnOldIncarnationDoesNotLandInANewOneThatChoseTheSa
   }
 }
 
+/// A successor at the old one's port, with a region under the key that every incarnation chooses.
+struct Successor {
+  explicit Successor(const sockaddr_in& old_name) : client({.port = ntohs(old_name.sin_port)}) {}
+
+  void greet(const Client& other) const {
+    must(fi_recv(other.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+    send_and_wait(client, client.insert(other.name()));
+    other.next();
+  }
+
+  void expect_only_second_write_to_land(const Client& writer, fi_addr_t peer) const {
+    client.insert(writer.name());  // For `settled`.
+    const std::uint64_t one = 1;
+    const auto write = [&] { return fi_write(writer.ep(), &one, sizeof(one), nullptr, peer, 0, kKey, nullptr); };
+    const ssize_t posted = write();
+    EXPECT_EQ(posted != 0 ? -posted : writer.next_failure().err, FI_ECONNRESET);
+    EXPECT_EQ(client.settled(memory), 0U);
+    must(write());
+    writer.next();
+    EXPECT_EQ(client.settled(memory), 1U);
+  }
+
+  static constexpr std::uint64_t kKey = 7;
+  std::uint64_t memory = 0;
+  Client client;
+  Owned<fid_mr> region = client.expose(&memory, sizeof(memory), kKey);
+};
+
+TEST_P(Incarnations, AWriteForAnIncarnationThatWasNeverMetDoesNotLandInItsSuccessor) {
+  enum Order { write_first, greeting_before_write, greeting_before_insert };
+  for (const bool fixed_port : {false, true}) {
+    for (const Order order : {write_first, greeting_before_write, greeting_before_insert}) {
+      SCOPED_TRACE(testing::Message() << "fixed port " << fixed_port << ", order " << order);
+      const Client client;
+      sockaddr_in name = Client().name();
+      if (fixed_port) name = Client({.port = ntohs(name.sin_port)}).name();
+      const Successor successor(name);
+      if (order == greeting_before_insert) successor.greet(client);
+      const fi_addr_t peer = client.insert(name);
+      if (order == greeting_before_write) successor.greet(client);
+      successor.expect_only_second_write_to_land(client, peer);
+    }
+  }
+}
+
+TEST_P(Incarnations, AWriteForAnOldIncarnationDoesNotLandInASuccessorThatHasSpokenFirst) {
+  const Client client;
+  sockaddr_in name = Client().name();
+  std::ranges::fill(name.sin_zero, 0);
+  const fi_addr_t peer = client.insert(name);
+  Successor(name).greet(client);
+  const Successor successor(name);
+  successor.greet(client);
+  successor.expect_only_second_write_to_land(client, peer);
+}
+
+TEST_P(Incarnations, InsertingTheSuccessorsNameSparesTheFirstWrite) {
+  const Client client;
+  const sockaddr_in name = Client().name();
+  const fi_addr_t peer = client.insert(name);
+  const Successor successor(name);
+  successor.greet(client);
+  client.insert(successor.client.name());
+  must(fi_write(client.ep(), "x", 1, nullptr, peer, 0, Successor::kKey, nullptr));
+  client.next();
+}
+
 TEST_P(Incarnations, TryingAgainForADeadPeerEndsInAnError) {
   OtherProcess other(take_one_message_and_idle);
   const Client client;

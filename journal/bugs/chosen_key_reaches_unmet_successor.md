@@ -1,0 +1,19 @@
+# A write for an incarnation that was never met landed in its successor
+
+**How it showed.** A client inserted the name of an endpoint, which restarted at the same port before the two had spoken, and chose its old key again. The client's write succeeded in the new memory.
+It also did if the client had met the old one, and the new one spoke first. Both were left by [chosen_key_reaches_new_incarnation](chosen_key_reaches_new_incarnation.md).
+
+**Cause.** The incarnation in a name was looked at only by an introduction, which shared memory, a late insert and a peer that speaks first all do without. A libfabric name at a fixed port, or in IPv6, held none.
+And only accesses that were already waiting when a session opened were failed.
+
+**Fix.** The first session after an incarnation was named is compared with it, on every route, and so is one that is open at the time. A difference counts as a restart: waiting accesses fail with `peer_restarted`,
+and there is an event. For a caller that reads no events, a restart that has failed nothing is remembered, and refuses the next access. The plug-in puts the incarnation into every name
+of an endpoint that can expose memory under keys that its client chooses.
+
+**What cannot be told apart.** A client that has only a host and a port, and has never met anybody there. Its calls are the same whether it got the key from an earlier life or from the present one, and in the second case
+the write must succeed. Such an address means the first incarnation that is met.
+
+**Tests.** `Incarnations.AWriteForAnIncarnationThatWasNeverMet*`, `Incarnations.*SuccessorThatHasSpokenFirst` and `Replaced.*OneThatWasOnlyNamed*`.
+
+**Cost.** One failed access for a client that learnt the new key without inserting the new name, even if Sennit drew that key. Such an endpoint's name at a fixed port no longer reads back byte for byte once it is enabled,
+and a send to a name that it had in an earlier life may fail once.

@@ -1,0 +1,13 @@
+# Without an address table, a dead first adapter still parts strangers whose machines are not numbered alike
+
+**Open.** What is left of [first_adapter_dead_without_table](first_adapter_dead_without_table.md). One machine has 10.201.0.1 and 10.202.0.1, and the other 10.201.0.2 and 10.202.7.77. With either's first adapter unplugged,
+their first exchange fails with `peer_unreachable` after 8.5 s. Nothing is lost or wrong.
+
+**Cause.** Neither side has been told the other's second address, and the guess is wrong.
+
+**Tried.** The guess mends the regular case in 0.1 to 0.4 s, and cannot mend this one. A relay that forwards to the other adapter [was built before, and withdrawn](../paths.md#not-done).
+
+**Not built.** A program that gives a host and a port has nothing more to give, and a `sockaddr_in` has no room left. So only a broadcast could find the peer. It would not cross a router, and whenever a hub
+paused, each of a thousand machines would receive the trials of all the others. Replacements could be told by the membership's view, which has no place for adapters yet.
+
+**Test.** `tests/bugs/first_adapter_dead_on_irregular_rails`, an expected failure.
