@@ -79,10 +79,21 @@ void PolledPeers::told(const Poller& poller) {
   watch.has_receive = watch.tells_any_receive = false;
   for (Pollers* set : {&watch.pollers, &watch.untold}) set->erase(poller);
   add(watch.told, poller);
-  if (watch.pollers.empty() && watch.untold.empty()) forget(poller.pattern.source);
+  if (watch.pollers.empty() && watch.untold.empty()) end_watch(poller.pattern.source);
+}
+
+std::weak_ptr<void> PolledPeers::note_failure(Peer peer) {
+  std::shared_ptr<void>& token = failing_[peer];
+  if (!token) token = std::make_shared<Peer>(peer);
+  return token;
 }
 
 void PolledPeers::forget(Peer peer) {
+  failing_.erase(peer);
+  end_watch(peer);
+}
+
+void PolledPeers::end_watch(Peer peer) {
   const auto entry = watches_.extract(peer);
   if (entry && entry.mapped()->posted && owner_.endpoint().withdraw(entry.mapped().get())) {
     owner_.requests.forget(*entry.mapped());
@@ -90,6 +101,7 @@ void PolledPeers::forget(Peer peer) {
 }
 
 void PolledPeers::forget_all() {
+  failing_.clear();
   while (!watches_.empty()) forget(watches_.begin()->first);
 }
 

@@ -49,6 +49,9 @@ class PolledPeers {
   const Completion* failure_for(const Poller& poller, bool by_peek) const;
   /// Call when a poll reports the peer's failure.
   void told(const Poller& poller);
+  /// Call when a receive fails with the peer. The result expires once that is out of date, which is at `forget`.
+  std::weak_ptr<void> note_failure(Peer peer);
+  /// Call when an operation with the peer has succeeded, or the program knows of its restart.
   void forget(Peer peer);
   void forget_all();
 
@@ -70,9 +73,12 @@ class PolledPeers {
     bool tells_any_receive = false;
   };
 
+  void end_watch(Peer peer);
+
   EndpointHandle& owner_;
   const Tag unmatched_tag_;
   std::map<Peer, std::shared_ptr<Watch>> watches_;
+  std::map<Peer, std::shared_ptr<void>> failing_;  ///< The peers with which nothing has succeeded since a failure.
 };
 
 }  // namespace sennit::python

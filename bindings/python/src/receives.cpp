@@ -38,6 +38,8 @@ std::shared_ptr<Buffer> view_for(const Receive& receive) {
 void Receive::ended(EndpointHandle& owner) {
   if (stage == Stage::landing && !returning) owner.requests.wake_all();  // Another may be waiting for its buffer.
   stage = Stage::ended;
+  if (has_lost_peer(*this) && pattern.names_peer())
+    failure_is_current = owner.polled_peers.note_failure(pattern.source);
 }
 
 void Receives::enter(Receive& receive) {
@@ -267,9 +269,7 @@ bool Receives::try_to_return(Receive& given_up) {
     for (Receive* other : affected) start_over(*other);
     post_all(affected);
   }
-  if (has_lost_peer(given_up)) {
-    owner_.polled_peers.polled_in_vain(given_up.poller(), given_up.is_peek(), &given_up.completion.value());
-  }
+  pass_failure_on(given_up);
   if (has_message(given_up)) given_up.completion.reset();  // The program has had the library discard it.
   given_up.returning = false;
   leave(given_up);
@@ -325,10 +325,16 @@ bool Receives::put_back(Receive& receive) {
   return true;
 }
 
+/// Keeps a failure that the receive will not show for the next poll, unless the peer has come back since.
+void Receives::pass_failure_on(const Receive& receive) {
+  if (!has_lost_peer(receive) || receive.failure_is_current.expired()) return;
+  owner_.polled_peers.polled_in_vain(receive.poller(), receive.is_peek(), &receive.completion.value());
+}
+
 /// Makes an affected receive that has ended `unposted`, unless it has a result that cannot be had again.
 void Receives::start_over(Receive& receive) {
   if (has_lost_peer(receive) && receive.pattern.names_peer()) {
-    owner_.polled_peers.polled_in_vain(receive.poller(), false, &receive.completion.value());
+    pass_failure_on(receive);
     receive.completion.reset();
   } else if (!has_message(receive) || !put_back(receive)) {
     return;

@@ -49,7 +49,8 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   bool returning = false;   ///< It was given up too late, and its message has yet to go back.
   Bytes room;               ///< Where its message lands: `buffer` or `spare`.
   std::unique_ptr<std::byte[]> spare;
-  std::optional<Completion> result;  ///< What the program has been shown.
+  std::weak_ptr<void> failure_is_current;  ///< See `PolledPeers::note_failure`.
+  std::optional<Completion> result;        ///< What the program has been shown.
 };
 
 class Receives {
@@ -92,6 +93,7 @@ class Receives {
   void post_all(const std::vector<Receive*>& receives);
   bool start_unclaiming(Receive& peek);
   bool put_back(Receive& receive);
+  void pass_failure_on(const Receive& receive);
   void start_over(Receive& receive);
 
   std::vector<Receive*> occupants_of(ConstBytes bytes) const;

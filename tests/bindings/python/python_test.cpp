@@ -113,6 +113,10 @@ TEST(Python, AllTasksThatPollAPeerLearnOfItsSilenceTogether) {
   expect_all_ok(python("-n 2 --keep-going --providers udp", "tests/bindings/python/polling_tasks.py || true"), 1);
 }
 
+TEST(Python, AReceiveThatIsDroppedLateDoesNotBlameARestartedPeer) {
+  expect_all_ok(python("-n 1", "tests/bindings/python/late_drop.py"), 1);
+}
+
 TEST(Python, EveryWaitEndsWhenItsPeerIsKilled) {
   for (const std::string providers : {"shm", "udp"}) {
     expect_all_ok(python("-n 2 --keep-going --providers " + providers, "tests/bindings/python/waits.py killed || true"),
