@@ -171,6 +171,28 @@ void work_until_told(const Channel& test, Node& node, const Mapping& stop) {
   node.endpoint.close(0s);
 }
 
+// The hand-over waits until the silent peer is given up, and the close for a send that the live one never matches.
+TEST(Closing, AHandOverToASilentPeerCountsTowardsItsTenSeconds) {
+  const Settings settings = private_settings("udp");
+  Process silent([&](const Channel& test) {
+    const Node node(settings);
+    test.put(node.endpoint.address());
+    test.get();
+  });
+  Node node(settings), live(settings);
+  node.peers.insert(silent.channel().get<Address>());
+  node.peers.insert(live.endpoint.address());
+  silent.pause();
+  node.endpoint.inject(Peer(0), 1, {}).check();
+  node.endpoint.send(Peer(1), 1, {}).check();
+  const Time start = Clock::now();
+  EXPECT_TRUE(node.endpoint.hand_over(Sends::copied));
+  node.endpoint.close();
+  EXPECT_LT(Clock::now() - start, kPromisedBound + 1s);  // Apart from each other, they take 17 s.
+  EXPECT_EQ(node.next().status, Errc::canceled);
+  silent.kill();
+}
+
 TEST_P(Late, AnOutageOfUnderFiveSecondsFailsNothing) {
   const Mapping stop(1);
   std::deque<Process> pair;

@@ -18,8 +18,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Under the promised 10 s by enough for a late wake-up and for taking everything apart.
-constexpr Duration kLongestLinger = 9700ms;
+// Closing waits for operations until just after a silent peer would be given up, and then for the answers to its FINs.
+// The rest of the promised 10 s is for taking everything apart, in which a busy machine has taken 0.4 s.
+constexpr Duration kLongestSettling = 8700ms, kTimeForFins = 500ms;
 
 /// The kernel's interface for each of several adapters, or nothing if there is only one or the kernel lacks any.
 std::vector<Interface> interfaces_of(const std::vector<Address>& adapters) {
@@ -246,7 +247,10 @@ bool Stack::hand_over(Sends which, Duration timeout) {
   try {
     messenger_.begin_hand_over(which);
     progress.posted();
-    return progress.wait([this] { return messenger_.handed_over(); }, timeout);
+    const Time began = now();
+    const bool done = progress.wait([this] { return messenger_.handed_over(); }, timeout);
+    handing_over_ += now() - began;
+    return done;
   } catch (const std::bad_alloc&) {
     stop(Errc::out_of_resources);
     return true;
@@ -259,13 +263,16 @@ CloseReport Stack::close(Duration linger) {
   if (std::exchange(closing_, true) && !stopped()) progress.wait(stopped, kForever);
   if (stopped()) return report_;
 
-  linger = std::clamp(linger, Duration::zero(), kLongestLinger);
+  // A hand-over is part of the 10 s, unless it had to wait for so long that they cannot be kept.
+  const Duration spent = handing_over_ <= kLongestSettling ? handing_over_ : Duration::zero();
+  linger = std::clamp(linger, Duration::zero(), kLongestSettling + kTimeForFins - spent);
+  const Duration time_for_fins = std::min({(spent + linger) / 10, kTimeForFins, linger});
   const Time deadline = now() + linger;
   try {
     messenger_.begin_close();
     progress.posted();
     // A send that is never matched must leave time for the FINs.
-    progress.wait([&] { return stopped() || messenger_.settled(); }, linger * 9 / 10);
+    progress.wait([&] { return stopped() || messenger_.settled(); }, linger - time_for_fins);
     if (polled_shm_) polled_shm_->noted().begin_close();
     if (polled_datagrams_) polled_datagrams_->noted().begin_close();
     progress.posted();

@@ -92,6 +92,7 @@ class Stack {
   const std::shared_ptr<AddressVectorState> peers_;
   Status health_;
   bool closing_ = false;
+  Duration handing_over_{};  ///< The time spent in `hand_over`, which is part of closing.
   Statistics statistics_;
   observe::EndpointObserver observer_;
   Reporter reporter_;

@@ -21,7 +21,7 @@ class Library:
         for address in roster:
             self.endpoint.peers.insert(address)
         self.tasks, self.ended, self.news, self.claims, self.events = set(), [], asyncio.Event(), {}, []
-        self.impatient, self.closing, self.events_seen = 0, False, 0
+        self.impatient, self.closing, self.just_closed, self.events_seen = 0, False, False, 0
         self.watchers = [self.loop.create_task(watcher) for watcher in (self.watch_events(), self.drop_landings())]
 
     def post(self, call, context, *arguments):
@@ -49,6 +49,9 @@ class Library:
         self.news.set()
 
     def wait(self, most, seconds):
+        if self.just_closed and self.tasks:
+            self.loop.run_until_complete(asyncio.wait(self.tasks, timeout=1))
+        self.just_closed = False
         timer = self.loop.call_later(0 if self.ended else seconds, self.news.set)
         self.news.clear()
         self.loop.run_until_complete(self.news.wait())
@@ -129,11 +132,12 @@ class Library:
     def next_event(self):
         return self.events.pop(0) if self.events else None
 
-    def close(self):
+    def wind_down(self):
         for watcher in self.watchers:
             watcher.cancel()
         self.loop.run_until_complete(asyncio.wait(self.watchers))
         self.loop.run_until_complete(self.become_patient())
+
+    def close(self):
         self.endpoint.close()
-        if self.tasks:
-            self.loop.run_until_complete(asyncio.wait(self.tasks, timeout=1))
+        self.just_closed = True

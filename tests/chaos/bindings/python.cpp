@@ -87,6 +87,7 @@ class PythonLibrary final : public Library {
     if (!event) return std::nullopt;
     return PeerEvent{.reason = code_named(event->second), .peer = Peer(event->first)};
   }
+  void wind_down() override { library_.attr("wind_down")(); }
   bool close() override { return library_.attr("close")(), false; }
 
  private:

@@ -216,9 +216,11 @@ class PathChecker {
   // Nor does anything new come from it after the deadline, whether or not we have given it up or met its successor.
   void check_late_arrivals() {
     const Spans away = digest_.noted({Note::Topic::frozen, Note::Topic::starved, Note::Topic::computing});
-    for (const Source& source : digest_.sources) {
+    // Each by itself, or one that was asked for late would excuse the others.
+    for (const auto& [source, sequence] : digest_.last_deliveries) {
+      if (rank_of(source.incarnation) != rank_) continue;
       const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
-      if (rank_of(source.incarnation) != rank_ || source.delivered.end <= gone_by) continue;
+      if (source.delivered.end <= gone_by) continue;
       // A message that came in time may have waited for its receive.
       if (source.delivered.end <= away.advance(std::max(gone_by, source.last_sought), kDeadline) + history_.skew)
         continue;

@@ -10,8 +10,6 @@ namespace sennit::chaos {
 namespace {
 
 constexpr std::size_t kThreads = 6;
-/// For taking the last completions, and for the worker's own checks of them.
-constexpr Instant kAfterClose = 200 * kMillisecond;
 
 void report_flaw(const Entry& entry, Digest& digest) {
   constexpr std::array<std::pair<Check, std::string_view>, 11> kMeanings = {{
@@ -49,6 +47,14 @@ void count(const Entry& entry, Digest& digest) {
   }
 }
 
+void check_close(Digest& digest) {
+  const IncarnationFacts& facts = digest.totals.facts;
+  const Span call{facts.close_called, facts.close_returned != 0 ? facts.close_returned : facts.last_sign};
+  if (call.begin == 0 || call.end <= digest.noted({Note::Topic::frozen}).advance(call.begin, kDeadline)) return;
+  digest.verdict.violation(Check::bounded, "incarnation {} took {:.3f} s to close",
+                           incarnation_text(digest.incarnation()), seconds(call.length()));
+}
+
 template <class AnyDigest, class Visit>
 void for_each_table(AnyDigest& digest, Visit visit) {
   std::apply([&](auto&... tables) { (visit(tables), ...); },
@@ -68,14 +74,7 @@ Digest Digest::of(const Record& record, std::uint32_t sample) {
     digest.verdict.violation(Check::no_crash, "incarnation {} died of signal {}",
                              incarnation_text(digest.incarnation()), signal);
   }
-  for (const Note& note : digest.notes) {
-    if (note.topic != Note::Topic::computing || note.begin != record.facts().closing) continue;
-    if (note.end <=
-        digest.noted({Note::Topic::frozen, Note::Topic::starved}).advance(note.begin, kDeadline + kAfterClose))
-      continue;
-    digest.verdict.violation(Check::bounded, "incarnation {} took {:.3f} s to close",
-                             incarnation_text(digest.incarnation()), seconds(note.end - note.begin));
-  }
+  check_close(digest);
   digest_messages(record, sample, digest);
   digest_sources(record, digest);
   digest_accesses(record, digest);

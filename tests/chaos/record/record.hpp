@@ -25,6 +25,8 @@ struct IncarnationFacts {
   Instant ready = 0;      ///< When its endpoint was open.
   Instant last_sign = 0;  ///< When it last ran.
   Instant closing = 0;    ///< When it began to close in good order, if it did.
+  /// When it called the library's `close`, and when that returned.
+  Instant close_called = 0, close_returned = 0;
   std::int32_t crash_signal = 0;
   Rank machine = 0;  ///< The lowest rank that has the same IP address.
   bool closed = false;

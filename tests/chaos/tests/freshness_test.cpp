@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "chaos/check/checks.hpp"
 
 namespace sennit::chaos {
@@ -35,6 +37,63 @@ TEST_F(Freshness, AnUnpluggedAdapterIsNoExcuse) {
   for (const char* fault :
        {"unplug 0 9 22", "unplug 1 9 22", "unplug 0 15 22", "unplug 0 9 15", "unplug 2 9 22", "unplug-second 0 9 22"})
     EXPECT_TRUE(is_violated_after(fault)) << fault;
+}
+
+/// Rank 1's first incarnation ends in second 10. Its message 7 is an inject, and the others are ordinary sends.
+class LateMessages : public Freshness {
+ protected:
+  LateMessages() {
+    third.sources.clear();
+    first.totals.facts.closing = 9 * kSecond;
+    first.runs.push_back({.sender = first.incarnation(), .numbers = {7, 8}, .fate = MessageRun::Fate::injected});
+  }
+
+  /// Rank 0 gets the message by a receive that lasts from one second to the other.
+  void deliver(std::uint32_t sequence, Instant posted, Instant ended) {
+    const Source source{.incarnation = first.incarnation(),
+                        .delivered = {ended * kSecond, ended * kSecond},
+                        .last_sought = posted * kSecond};
+    sender.sources = {source};
+    sender.last_deliveries.push_back({source, sequence});
+  }
+
+  bool is_violated() const {
+    Verdict verdict;
+    Figures figures;
+    check_paths(History({sender, first, second, third}, {}, 0), verdict, figures);
+    return std::ranges::any_of(verdict.examples, [](const auto& example) {
+      const std::string_view text = example.text.data();
+      return text.find("dead since") != text.npos || text.find("was told of") != text.npos;
+    });
+  }
+};
+
+TEST_F(LateMessages, AnInjectOutlivesASenderThatClosed) {
+  deliver(7, 50, 50);
+  EXPECT_FALSE(is_violated());
+}
+
+TEST_F(LateMessages, AnOrdinarySendDoesNot) {
+  deliver(6, 50, 50);
+  EXPECT_TRUE(is_violated());
+}
+
+TEST_F(LateMessages, AnInjectDoesNotOutliveAKill) {
+  first.totals.facts.closing = 0;
+  deliver(7, 50, 50);
+  EXPECT_TRUE(is_violated());
+}
+
+TEST_F(LateMessages, AnInjectDoesNotOutliveTheNewsOfARestart) {
+  sender.notes.push_back({.end = 12 * kSecond, .topic = Note::Topic::told, .rank = 1, .value = second.incarnation()});
+  deliver(7, 50, 50);
+  EXPECT_TRUE(is_violated());
+}
+
+TEST_F(LateMessages, AnInjectThatWasAskedForLateExcusesNoOtherMessage) {
+  deliver(6, 5, 40);
+  deliver(7, 50, 50);
+  EXPECT_TRUE(is_violated());
 }
 
 }  // namespace

@@ -80,7 +80,10 @@ void Load::note_events(Instant now) {
 }
 
 void Load::close() {
+  shop_.library.wind_down();
+  shop_.record.facts().close_called = wall_clock();
   const bool delivered = shop_.library.close();
+  shop_.record.facts().close_returned = wall_clock();
   while (take_completions(Duration::zero()) > 0) continue;
   for (Entry* entry : injected_) {
     if (delivered && entry->ended == 0) shop_.end(*entry, Errc::ok);

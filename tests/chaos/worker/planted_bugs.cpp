@@ -146,6 +146,7 @@ class Mutation final : public Library {
     if (counts && bug_ == "miscounts") ++counts->errors;
     return counts;
   }
+  void wind_down() override { real_->wind_down(); }
   bool close() override {
     if (bug_ == "closes-slowly") sleep(11);
     return real_->close();
