@@ -1,6 +1,7 @@
 """Judges the record of a trial of mesh.py. It sees only the files that the nodes and the driver left."""
 import json
 
+import judge_taps
 from record import *
 from verdict import NEVER, SECOND, awake, long_outages, merged, overdue, separates
 
@@ -42,6 +43,7 @@ class Life:
 class Record:
     def __init__(self, folder):
         self.truth = json.load(open(f"{folder}/truth.json"))
+        self.taps = judge_taps.read(folder)
         self.lives = [Life(folder, number, facts) for number, facts in enumerate(self.truth["lives"]) if facts]
         for life in self.lives:
             life.origin = self.lives[0].born
@@ -54,6 +56,7 @@ def judge(record, verdict):
     for life in record.lives:
         life.prepare()
     verdict.totals["faults"] += len(record.truth["faults"]) + sum(life.dying < record.truth["calm"] for life in record.lives)
+    judge_taps.judge(record.taps, verdict)
     for life in record.lives:
         verdict.totals["operations"] += len(life.where(*range(SEND, TOLD)))
         for rule in messages, order, atomics, accesses, fresh, replaced, completions, misfits, events, health:
@@ -240,7 +243,7 @@ def misfits(record, life, verdict):
 def events(record, life, verdict):
     """A peer that an operation found silent or gone has raised an event since its last success. A neighbour proves a crash within a second."""
     rows = life.rows
-    for node in {other.node for other in record.lives} - {life.node} if life.program == "node" else []:
+    for node in {other.node for other in record.lives} - {life.node} if life.program in ("node", "c") else []:
         mine, raised = life.where(SEND, *ACCESSES, peer=node), rows.posted[life.where(EVENT, peer=node)]
         lost = mine[np.isin(rows.code[mine], [CODES.index("peer_unreachable"), CODES.index("peer_exited")]) & (rows.done[mine] < life.dying - SECOND)]
         told = rows.done[life.where(TOLD, peer=node, tag=1)]  # `restarted` fails what is pending, and the program knows why
@@ -340,7 +343,11 @@ def needless(record, life, node, verdict):
         return
     outages = [fault["outer"] for fault in truth["faults"] if separates(fault, life.host, lives[0].host)
                and not fault.get("harmless") and fault.get("above", 0) < 600]
-    outages = long_outages(outages + sum((pauses(record, other, "outer") for other in lives + [life]), []))
+    harmless = [fault["outer"] for fault in truth["faults"] if fault.get("harmless")]
+    stops = sum((pauses(record, other, "outer") for other in lives + [life]), [])
+    # Harmless pauses are a cause only if a stall of the machine has prolonged them.
+    stalled = [span for span in long_outages(stops) if awake(*span, truth["overload"]) < span[1] - span[0]]
+    outages = long_outages(outages + stalled + [stop for stop in stops if stop not in harmless])
     causes = [[start, end, end + 3 * SECOND] for start, end in outages]
     told = rows[life.where(TOLD, peer=node)]
     for old, new in zip(lives, lives[1:] + [None]):

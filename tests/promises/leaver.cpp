@@ -1,9 +1,10 @@
 // leaver STORY SEED: a rank of a short job, which exits straight after its last call, in one of the ways of
 // collectives.md.
 //   succeed    the last call succeeds                  disagree   one rank gives it another size
-//   die        one rank is killed before or in it      freeze     one rank stops for good, and perhaps a second later
-//   on throw      one rank's operation throws             regions    even ranks exit while odd ones access their memory
-//   linger     ranks stay for up to 2 s after their last call
+//   die        one rank is killed before or in it      freeze     one rank stops for good, and perhaps a second
+//   throw      one rank's operation throws             regions    even ranks exit while odd ones access their memory
+//   linger     ranks stay for up to 2 s afterwards     repeat     there are a hundred calls
+//   wait       it joins for at most 5 s                stay       it joins, and sleeps
 //   split      one half of the job disagrees in a group of its own
 #include <csignal>
 #include <thread>
@@ -53,12 +54,18 @@ int main(int, char** argv) {
   } locals;
   char(&memory)[2 * kBytes] = locals.memory;
   note("started");
+  try {
+    if (story == "wait") return sennit::Job::join({.timeout = std::chrono::seconds(5)}), 0;
+  } catch (const sennit::Error& error) {
+    return note_error(error), 1;
+  }
   sennit::Job* job = new sennit::Job(sennit::Job::join());
   std::mt19937_64 random(seed * 100 + job->rank());
   const u64 odd_one = seed % job->size(), way = random() % 4;
   const bool barrier = story == "succeed" && seed % 5 == 0;
   note("entered", "'epoch':0,'rank':%d,'size':%d,'odd_one':%lu,'way':%lu", job->rank(), job->size(), odd_one,
        barrier ? 4 : way);
+  if (story == "stay") sleep(60);
   try {
     for (u64 index = 0; index <= seed % 3; ++index) call(job->world(), seed, index);
     if (story != "succeed") job->barrier();
@@ -88,6 +95,8 @@ int main(int, char** argv) {
         note("half", "'right':%d", fails == is_mistaken);
       }
       call(job->world(), seed, 3);
+    } else if (story == "repeat") {
+      for (u64 index = 3; index < 100; ++index) call(job->world(), seed, index);
     } else if (story == "linger") {
       usleep(random() % 4 == 0 ? random() % 2'000'000 : 0);
     } else if (story == "regions") {

@@ -329,7 +329,7 @@ class Node {
     if (ok && row.kind == kRead && !holds(buffers_[&row], row.size, row.life)) row.flaws |= kCorrupt;
     if (ok && row.kind == kMark && !file_of(row.life).exposed.cells[life_][id_of(row) % kRows]) row.flaws |= kNotThere;
     if (ok && row.kind == kWrite) {
-      if (!holds(file_of(row.life).exposed.windows[node_], row.size, id_of(row))) row.flaws |= kNotThere;
+      if (!is_in_window(row)) row.flaws |= kNotThere;
       peers_[row.peer].written = &row;
     }
     release(row);
@@ -338,8 +338,14 @@ class Node {
   /// No late copy of an earlier write, from this life or a former one, may have landed on the last.
   void look_again(Peer& peer) {
     Row* row = std::exchange(peer.written, nullptr);
-    if (!row || holds(file_of(row->life).exposed.windows[node_], row->size, id_of(*row))) return;
-    if (std::atomic_ref(board_.current[node_]) == life_) row->flaws |= kSpoiled;  // else the window is our successor's
+    if (row && !is_in_window(*row)) row->flaws |= kSpoiled;
+  }
+
+  /// A life that has been replaced shares the window with its successor. So it can judge only what it posts afterwards,
+  /// which promise 56 does.
+  bool is_in_window(const Row& write) {
+    return holds(file_of(write.life).exposed.windows[node_], write.size, id_of(write)) ||
+           std::atomic_ref(board_.current[node_]) != life_;
   }
 
   /// At the instant of success, the message must be in a buffer of the peer, or have been taken from one.

@@ -199,7 +199,49 @@ def expel_neighbour(record):
 SICK = [(57, "a healthy rank is written off", expel_neighbour)]
 DISTRIBUTED = [(49, "a wrong tensor", edit("result", "torch succeed", right=0)),
                (49, "a stop is noticed late", edit("dies", "torch freeze", at=lambda at: at - 5 * SECOND))]
-PLANTS = dict(distributed=DISTRIBUTED, storm=MESH, extras=EXTRAS, zombies=ZOMBIES, held=HELD, closers=CLOSERS, replace=JOBS, sick=SICK, exits=EXITS, torch=TORCH)
+
+
+def tamper_with_tap(field, value):
+    def plant(record):
+        record.taps[0][field] = value
+    return plant
+
+
+def change_bits(record):
+    for call in only(record.jobs[-1].events, "called"):
+        call.bits += call.kind == 8
+
+
+def blame_adapter(record):
+    first = record.truth["faults"][0]
+    record.truth["faults"], record.truth["overload"] = [first | dict(kind="unplug", harmless=True, outer=[0, 2**61])], []
+    only(record.events, "calls")[-1].__dict__.update(what="failed", code="revoked")
+
+
+def fail_in_turn(record):
+    fault = record.truth["faults"][0]
+    record.truth["overload"], life = [], record.lives[0]
+    record.truth["faults"] = [fault | dict(kind="pause", lives=[2], harmless=True, outer=[life.born, life.born + 8 * SECOND])]
+    life.prepare()
+    life.rows.code[life.where(READ, life=2)[0]] = CODES.index("peer_unreachable")
+
+
+def edit_job(story, **values):
+    return lambda record: next(job for job in record.jobs if job.story == story).__dict__.update(values)
+
+
+TAPPED = [(53, "a payload is readable", tamper_with_tap("readable", 1)), (53, "a ciphertext comes twice", tamper_with_tap("repeated", 1)),
+          (53, "the key is seen", tamper_with_tap("keys", 1)), (52, "an answer is larger", tamper_with_tap("answers", [[30, 31]]))]
+WIDE = [(11, "each peer takes 16 KB", edit("served", "many", grown=128 << 20)), (12, "the hub stands still", edit("served", "incast", longest_gap=6 * SECOND)),
+        (12, "a sender fails", edit("sent", "incast", failed=1)), (4, "a message is out of order", edit("served", "incast", wrong=1))]
+MPI = [(31, "a wrong message", edit("result", "mpi calm", right=0)), (31, "a job that lost a rank succeeds", edit_job("mpi kill", statuses=[0])),
+       (31, "a late receiver fails the job", edit_job("mpi late", statuses=[1]))]
+WAITS = [(29, "a dropped buffer is overwritten", edit("took", "waits", right=0)), (28, "a thread's message comes twice", edit("took", "waits", number=0)),
+         (29, "Ctrl-C is late", edit("interrupted", "waits", late=5 * SECOND)), (29, "a wait holds the GIL", edit("interrupted", "waits", ticks=0))]
+LAUNCHES = [(39, "a missing rank is not named", edit("failed", "missing", text="timed out")), (39, "a rank outlives its launcher", edit_job("orphans", left=[1]))]
+PLANTS = dict(tapped=TAPPED, turns=[(14, "two pauses in turn fail a read", fail_in_turn)], adapters=[(44, "a dead adapter ends an epoch", blame_adapter)],
+              repeats=[(38, "another run has other bits", change_bits)], wide=WIDE, mpi=MPI, waits=WAITS, launches=LAUNCHES,
+              distributed=DISTRIBUTED, storm=MESH, extras=EXTRAS, zombies=ZOMBIES, held=HELD, closers=CLOSERS, replace=JOBS, sick=SICK, exits=EXITS, torch=TORCH)
 
 
 def try_all(trial, judge, folder, true):
