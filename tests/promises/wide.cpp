@@ -1,5 +1,6 @@
 // wide hub PEERS MESSAGES: takes so many messages of 4 KB from each of so many peers, and answers each peer's last.
 // wide FIRST COUNT MESSAGES: is COUNT of those peers, each an endpoint of its own. They begin when $FOLDER/go exists.
+#include <algorithm>
 #include <deque>
 #include <fstream>
 
