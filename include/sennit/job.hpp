@@ -10,6 +10,10 @@
 
 namespace sennit {
 
+namespace checkpoint {
+class Ledger;
+}
+
 /// A process's place in a job that no launcher of ours describes. The program passes one address from rank 0 to the
 /// others by its own means, and gives all ranks the same `Settings::key`.
 struct ManualLaunch {
@@ -127,8 +131,7 @@ class SENNIT_API Job {
 
  private:
   friend class Checkpoint;
-  /// Whether this process has been in the job since its start.
-  bool is_founder() const;
+  std::shared_ptr<checkpoint::Ledger> ledger() const;
   /// The size that the job began with.
   int first_size() const;
 

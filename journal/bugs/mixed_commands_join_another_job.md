@@ -1,12 +1,21 @@
 # What happened
 
-**Open.** Two machines each run `sennit run A; sennit run B` with one root. If A fails on the first machine before it has started, and A's rank on the second arrives more than 6 s later, that rank starts a job with B's.
-Ranks that are started by hand can do the same in either direction. And a running job of mixed commands has no name to compare, so if it asks for a restart it takes any command.
+**Open.** Ranks are started by hand for job A, and then for job B with the same root. A's rank 0 fails before it calls `join`, and B's rank 0 then starts a job with A's rank 1.
 
-**Cause.** A job may consist of different commands. What the server sees is then exactly what it sees of such a job, with a machine that is slow to start.
+**Cause.** A job may consist of different commands, and nothing of Sennit has run in the process that failed.
 
-**Attempts.** What can be known is used: see [next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) and [failed_root_tells_no_latecomer](failed_root_tells_no_latecomer.md).
-The rest could only be refused, together with every correct job that passes a machine or a rank its number as an argument, and with every restart whose arguments differ from its predecessor's.
-A port for each job avoids it.
+**Attempts.** All that can be known is used: see [late_rank_joins_next_job](late_rank_joins_next_job.md), [mixed_job_takes_any_restart](mixed_job_takes_any_restart.md),
+[next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) and [failed_root_tells_no_latecomer](failed_root_tells_no_latecomer.md).
 
-**Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure.
+**Why the rest cannot be told apart.** Take two histories.
+
+1. The script above. A's rank 0 exits before it has loaded the library.
+2. A correct job, whose rank 0 is started as `stage.py B` and whose rank 1 as `stage.py A`, on machines where nothing has been started before.
+
+In both, the library runs in exactly two processes. They have the same arguments and variables, find the same files, and may start at the same times. So they send the same packets, and do the same: they start a job in both histories, or in neither.
+The second is how ranks are given their roles or their numbers, and has always worked. To refuse the first is to refuse every such job that has no name.
+
+The same holds wherever a failed launch leaves no count that the next one can see, as when each has a container of its own, or where an earlier failure on the other machine alone has evened the counts.
+`SENNIT_JOB_NAME` puts the difference into the variables, and so does a port for each job.
+
+**Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure, has the first history. With `NAMED=1` it passes.

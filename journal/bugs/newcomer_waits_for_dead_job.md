@@ -12,4 +12,4 @@ A server refers to the founders of a job that has died before it could announce 
 and 11 of 30 retries of a job on three machines hung; now none of 24 does.
 
 **Cost.** A referral names only some of the members of a large job. A replacement fails if all of those have exited while it is cut off from the rest, or if a firewall rejects its packets for two peer timeouts.
-If the server has gone too, a restart that has met no member still waits for a new one, as for any root that is late.
+For a job whose server has gone too, see [restart_outwaits_its_server](restart_outwaits_its_server.md).

@@ -13,6 +13,6 @@ count as a launcher's command does. Any other newcomer waits for the next job. I
 **Cost.** Under hand-set variables, a restart that gains a flag, or whose job never calls `refresh`, needs the variable; its error says so. The first restart may wait 2 s for a `refresh` to have been heard.
 Ranks that differ in their arguments share no relay, so the root has a session for each. One more kind of notice.
 
-**What is a restart by definition.** The job's own command, for a rank that has not exited in order, in a job that asks for restarts. For jobs of mixed commands see [mixed_commands_join_another_job](mixed_commands_join_another_job.md).
+**What is a restart by definition.** The job's own command, for a rank that has not exited in order, in a job that asks for restarts. For jobs of mixed commands see [mixed_job_takes_any_restart](mixed_job_takes_any_restart.md).
 
 **Attempts.** A report as the job is closed does not know the exit status. The arguments alone do not tell two runs of one command apart.

@@ -11,7 +11,7 @@ A reviewer who had not written the code attacked the fixes of membership, checkp
 | [old_trial_bounces](old_trial_bounces.md) | hole | fixed |
 | [pauses_in_turn_block_recovery](pauses_in_turn_block_recovery.md) | hang | fixed |
 | [torch_wrapped_backward_shows](torch_wrapped_backward_shows.md) | needless failure | fixed |
-| [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md) | needless failure | open |
+| [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md) | needless failure | fixed later |
 
 ## Tried, and found right
 

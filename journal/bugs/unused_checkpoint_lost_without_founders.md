@@ -1,13 +1,19 @@
 # What happened
 
 Every original rank had been replaced before the job made a checkpoint. A rank crashed before its first save or restore, and `restore` threw `data_lost`, although nothing had been saved.
+The converse was [lost data](lost_checkpoint_taken_for_new.md).
 
-**Cause.** A replacement cannot tell a new checkpoint from one whose keepers have all died. Only a founder knows that it has missed no save.
+**Cause.** Every rank's store is empty both for a new checkpoint and for one whose keepers have all died. The ranks guessed from the epochs in which their stores had been made.
 
-**It is open.** No rule on epochs alone tells the two apart. The job itself would have to count saves, and carry the count through every recovery in its view, which was not built.
-A `restore` straight after making the checkpoint closes the window, unless the crash comes amid that very call.
+**Fix.** The guess is gone. A checkpoint gets a mark at its first save, and each process has a `Ledger` of the marks that are open. A replacement is given them, and strikes each off when it meets that checkpoint in a save or a restore.
+If some rank has none left, an empty checkpoint is new. With `survive` the marks travel in the votes for the next epoch and in its view, so they come with the admission itself.
+Without it they are in the rank's record, since no save can succeed between a rank's death and its restart. Under other launchers than `sennit run` rank 0 cannot restart, and so knows.
 
-From reading, the same ignorance has a converse. If every founder dies before any restore has begun, and all replacements make their `Checkpoint` only in the latest epoch, some of them
-later than they joined, they take it for a new one. `restore` then returns false where `data_lost` is true. A checkpoint that is made straight after `join` is safe from both.
+**Tests.** `tests/bugs/unused_checkpoint_lost_without_founders`, **which was extended** by six trials, and `Procedure.ReplacementsTell*`, `Procedure.ACheckpointThatNoReplacementHasMet*` and `Procedure.CheckpointsThatHaveBeenDestroyed*`.
+The simulator carries the marks too. The fuzzer of saves no longer excuses "nothing was saved".
 
-**Test.** `tests/bugs/unused_checkpoint_lost_without_founders`, an expected failure.
+**Cost.** A word more in a save's first vote, three in a report, and one in a view. And checkpoints have no names. So once a saved one has lost all its keepers, `restore` throws `data_lost` for any that has never been saved or restored
+by the present ranks: the same calls are made if it is the lost one. A program avoids that by destroying a checkpoint that it has done with, where replacements will not restore it.
+The answer is also `data_lost` if every rank of a job without `survive` has restarted without its record, as behind a wrapper that closes descriptors.
+
+**Rejected.** Passing the marks on in the barrier that begins an epoch needs no change to the membership, but leaves a replacement without them if that barrier fails. Counting saves cannot tell two checkpoints apart.

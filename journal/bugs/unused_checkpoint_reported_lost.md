@@ -4,7 +4,6 @@ A checkpoint that was made after a recovery, and never saved, was `data_lost` af
 
 **Cause.** A store knew its history only if it was made in epoch 0.
 
-**Fix.** It does if its process has been in the job since the start, since no save can have happened without that process. If every founder has been replaced, the answer is still `data_lost`: a replacement
-cannot tell a new checkpoint from one whose keepers have all died, and a false "nothing was saved" would be worse. That is [open](unused_checkpoint_lost_without_founders.md).
+**Fix.** It does if its process has been in the job since the start, since no save can have happened without that process. That rule has since given way to [one that needs no founder](unused_checkpoint_lost_without_founders.md).
 
 **Tests.** `Procedure.FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved`, and the reproduction. **Cost.** None.

@@ -10,4 +10,4 @@ In a job that survives failures, a rank was paused and written off. It woke afte
 
 **Cost.** About 48 bytes for each lost rank, for good.
 
-**What is left.** A replacement does not learn the incarnations that were lost before it joined. Those can know the keys of its regions only if the program chooses them, and its own endpoints only at fixed ports.
+A replacement [learns those that were lost before it joined](replacement_serves_earlier_loss.md) from the view.

@@ -23,7 +23,8 @@ struct Interrupted {};
 class Job {
  public:
   explicit Job(Input& input) : input_(input), first_size_(1 + input.below(5)), copies_(input.below(3)) {
-    while (ranks_.size() < first_size_) ranks_.push_back({Address::ipv4(input.below(3), 1), Store(0, true), {}});
+    while (ranks_.size() < first_size_)
+      ranks_.push_back({Address::ipv4(input.below(3), 1), std::make_shared<Ledger>(0)});
   }
 
   void act() {
@@ -31,15 +32,19 @@ class Job {
     if (deed < 4) return call(deed % 2 == 0);
     if (ranks_.size() == 1) return;
     const auto lost = ranks_.begin() + input_.below(ranks_.size());
-    lost->store = Store(++epoch_, false);
+    ++epoch_;
+    Ledger::Marks open = Ledger::kAll;
+    for (const Process& survivor : ranks_) open &= &survivor == &*lost ? Ledger::kAll : survivor.ledger->open();
+    *lost = {lost->address, std::make_shared<Ledger>(open)};
     if (deed == 5) ranks_.erase(lost);
   }
 
  private:
   struct Process {
     Address address;
-    Store store;
-    std::vector<std::uint8_t> state;  ///< Each byte is the number of the part, when it is saved.
+    std::shared_ptr<Ledger> ledger;
+    Store store{ledger};
+    std::vector<std::uint8_t> state{};  ///< Each byte is the number of the part, when it is saved.
   };
 
   void call(bool saves) try {
@@ -49,7 +54,7 @@ class Job {
     std::deque<Seat> seats;
     std::vector<std::unique_ptr<Procedure>> procedures;
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
-      auto& [address, store, state] = ranks_[rank];
+      auto& [address, ledger, store, state] = ranks_[rank];
       const Seat& seat = seats.emplace_back(epoch_, rank, Placement(addresses, static_cast<int>(copies_)), first_size_);
       const NamedBuffers buffers{{"state", state}};
       state.assign(saves ? 1 + input_.get() : 0, rank);
@@ -95,7 +100,7 @@ class Job {
       const std::vector<std::uint8_t>& state = ranks_[rank].state;
       require(state.empty() == !restored && std::ranges::count(state, restored.part) == std::ssize(state),
               "a rank gets its part");
-      require(restored.version >= saved_ || ranks_[rank].store.committed().number == 0, "no older version is given");
+      require(restored.version >= saved_, "no older version is given");
     }
   }
 

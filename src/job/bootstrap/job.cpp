@@ -101,7 +101,6 @@ struct Job::State : JobState {
 
   const int exceptions_in_flight = std::uncaught_exceptions();
   const std::uint32_t first_size = size;
-  bool is_founder = false;
   std::optional<Survival> survival;
 
   // For a job without it.
@@ -134,7 +133,7 @@ void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wa
   if (size > 1) joining.emplace(domain, Address{address.ip});
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
   if (options.survive) return survival.emplace(*this).join(wait);
-  if (size > 1) register_rank(wait);
+  size > 1 ? register_rank(wait) : ledger->learn(0);
   adopt_address_table();
   at_exit.emplace(AtExit::Actions{.close = [this] { close_at_exit(); }});
 }
@@ -156,12 +155,19 @@ void Job::State::register_rank(const JoinWait& wait) {
   address_table = Registration(*this, self(), {}).run(wait);
   rejoined = address_table.rank_addresses[rank] != self().rank_address;
   if (rejoined) {
+    // No save can succeed between the end of a rank's last process and its restart.
+    const auto last = record.read();
+    if (last && last->incarnation == address_table.rank_addresses[rank].incarnation) ledger->learn(last->checkpoints);
     take_back(address_table.rank_addresses[rank].address);
     refuse_if_held(domain, self(), address_table.rank_addresses[rank], wait);
     address_table = Registration(*this, self(), {.rejoins = &address_table}).run(wait);
+  } else {
+    ledger->learn(0);
   }
   joining.reset();
-  record.write({root, {.job = address_table.job}});
+  ledger->keep_with([this, job = address_table.job](checkpoint::Ledger::Marks open) {
+    record.write({root, {.job = job}, incarnation, open});
+  });
   if (launch.naming == Naming::by_hand && !server)
     report_end_at_exit(fabric.settings(), root, self(), address_table.job);
 }
@@ -240,6 +246,10 @@ Job Job::join(const JoinOptions& options) {
   // Where the rank's last process found the root, it has no name to look up.
   if (const auto last = RankRecord(launch.record).read(); last && last->root.ip != Address{}.ip)
     launch.root = last->root.to_string();
+  if (launch.naming == Naming::by_hand && launch.size > 1 && !launch.says_restart) {
+    launch.succession = Succession::count(launch.name, launch.size, launch.rank);
+    launch.name.attempts = launch.succession.attempts();
+  }
   for (;; std::this_thread::sleep_for(kPauseBeforeStartingOver)) {
     // A replacement can do without the root, whose name may have gone with its machine.
     const std::optional<Address> nameless = options.survive ? unresolved_root(launch.root) : std::nullopt;
@@ -256,7 +266,7 @@ Job Job::join(const JoinOptions& options) {
       if (now() < wait.deadline()) continue;
       throw Error(Errc::timed_out, "cannot join the job: the one at this root has ended, and no other has begun");
     }
-    state->is_founder = (state->survival ? state->survival->epoch() : state->restarts.load()) == 0;
+    launch.succession.end();
     if (state->peers.size() == state->size) return Job(std::move(state));
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }
@@ -269,7 +279,7 @@ Job::~Job() = default;
 
 int Job::rank() const { return static_cast<int>(state_->rank); }
 int Job::size() const { return static_cast<int>(state_->size); }
-bool Job::is_founder() const { return state_->is_founder; }
+std::shared_ptr<checkpoint::Ledger> Job::ledger() const { return state_->ledger; }
 int Job::first_size() const { return static_cast<int>(state_->first_size); }
 const Settings& Job::settings() const { return state_->fabric.settings(); }
 Domain& Job::domain() { return state_->domain; }
@@ -318,6 +328,7 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
+  job.ledger->keep();
   std::unique_lock lock(job.refreshing);
   const Rejoined rejoined = job.ask_server(lock, on_wait);
   const auto has_our_rank = [&](const Member& member) {

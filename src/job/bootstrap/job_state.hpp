@@ -3,6 +3,7 @@
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
+#include "job/checkpoint/ledger.hpp"
 #include "job/collectives/runtime.hpp"
 
 namespace sennit::bootstrap {
@@ -44,6 +45,7 @@ struct JobState {
   const OwningProcess owner;
   const Launch launch;
   RankRecord record{launch.record};
+  const std::shared_ptr<checkpoint::Ledger> ledger = std::make_shared<checkpoint::Ledger>();
   Rank rank;
   std::uint32_t size;
   Fabric fabric;

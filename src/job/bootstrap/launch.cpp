@@ -83,11 +83,12 @@ Launch read_launch(const Environment& environment) {
     launch = place_from(environment, kRankVariable, kSizeVariable);
     launch.key = environment(kKeyVariable);
     launch.record = environment(kRecordVariable);
+    launch.succession = Succession::from_text(environment(kAttemptsVariable));
     launch.naming = Naming::by_command;
     command = environment(kCommandVariable);
   } else if (has("RANK") && has("WORLD_SIZE")) {
     launch = from_torch(environment);
-    command = environment("TORCHELASTIC_RUN_ID");
+    command = has(kNameVariable) ? "name " + environment(kNameVariable) : environment("TORCHELASTIC_RUN_ID");
     if (command.empty() || command == kTorchDefaultRunId) {
       launch.naming = Naming::by_hand;
       command = says_restart ? "" : own_command();
@@ -106,6 +107,7 @@ Launch read_launch(const Environment& environment) {
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   const bool has_root_name = has(kRankVariable) && has(kRootNameVariable);
   launch.name = name_job(has_root_name ? environment(kRootNameVariable) : launch.root, command);
+  launch.name.attempts = launch.succession.attempts();
   launch.follows_other_jobs = !launch.root.empty() && !(has_root_name && command.empty());
   if (launch.size > 1 && launch.root.empty()) {
     throw Error(Errc::bad_setting,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "job/bootstrap/messages.hpp"
+#include "job/bootstrap/succession.hpp"
 
 namespace sennit::bootstrap {
 
@@ -17,6 +18,8 @@ inline constexpr const char* kKeyVariable = "SENNIT_JOB_KEY";
 inline constexpr const char* kRootNameVariable = "SENNIT_JOB_ROOT_NAME";  // The root, as the user wrote it.
 inline constexpr const char* kCommandVariable = "SENNIT_JOB_COMMAND";     // A hash. It is empty under `--join`.
 inline constexpr const char* kRecordVariable = "SENNIT_JOB_RECORD";
+inline constexpr const char* kAttemptsVariable = "SENNIT_JOB_ATTEMPTS";  // A `Succession`, as text.
+inline constexpr const char* kNameVariable = "SENNIT_JOB_NAME";          // The user's. It stands for the command.
 inline constexpr const char* kRestartsVariable = "SENNIT_JOB_RESTARTS";  // Another launcher may set it too.
 
 struct Launch {
@@ -34,6 +37,7 @@ struct Launch {
   /// Whether the root may be that of an earlier job too, whose server is then waited out.
   bool follows_other_jobs = false;
   bool says_restart = false;  ///< Whether whoever started this process has said that it is a restart.
+  Succession succession{};    ///< This launch, if `sennit run` has counted it.
   std::string record{};       ///< Where the rank's `RankRecord` is, if it has one.
 };
 

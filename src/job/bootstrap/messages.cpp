@@ -72,6 +72,18 @@ bool take_adapters(ConstBytes& in, MachineAdapters& machines) {
   return count == 0;
 }
 
+void put_commands(Message& out, const membership::Commands& commands) {
+  put(out, static_cast<std::uint32_t>(commands.from.size()));
+  for (const auto& [first, command] : commands.from) put(out, first, command);
+}
+
+bool take_commands(ConstBytes& in, membership::Commands& commands) {
+  std::uint32_t count = 0;
+  if (!take(in, count)) return false;
+  for (Rank first = 0; count > 0 && take(in, first) && take(in, commands.from[first]);) --count;
+  return count == 0;
+}
+
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = std::ranges::any_of(
       address_table.rank_addresses, [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
@@ -79,6 +91,7 @@ void put_body(Message& out, const AddressTable& address_table) {
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   put_replaced(out, address_table.replaced);
   put_adapters(out, address_table.adapters);
+  if (has_monitors) put_commands(out, address_table.commands);
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
     const Ip ip = rank_address->address.ip;
     const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
@@ -114,6 +127,7 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
   std::uint8_t flags = 0;
   if (!take(in, address_table.epoch, address_table.job, address_table.name, flags)) return std::nullopt;
   if (!take_replaced(in, address_table.replaced) || !take_adapters(in, address_table.adapters)) return std::nullopt;
+  if ((flags & kHasMonitors) != 0 && !take_commands(in, address_table.commands)) return std::nullopt;
   address_table.pass_on = (flags & kPassOn) != 0;
   while (!in.empty()) {
     RankAddress rank_address;

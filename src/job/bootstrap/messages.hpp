@@ -26,11 +26,22 @@ using JobId = std::uint64_t;
 /// How often a process that waits for an answer repeats its request.
 inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
 
+/// Where a launch stands among those on its machine that have not started a job at this root: see `Succession`. They
+/// count from 0, and those from `first` to `last`, which is this one, had one command.
+struct Attempts {
+  std::uint32_t first = 0, last = 0;
+
+  bool precede(const Attempts& other) const { return last < other.first; }
+  bool operator==(const Attempts&) const = default;
+};
+
 /// What its launcher tells a process about its job. It keeps jobs apart for a process that knows no `JobId` yet. Each
 /// part is a hash, or 0 if it is not known or the job's ranks differ in it.
 struct JobName {
   std::uint64_t root = 0;     ///< Of HOST:PORT of the bootstrap server, as it was written.
   std::uint64_t command = 0;  ///< Of what the launcher was told to run, or of its name for the launch.
+  /// No part of the name, but what says whether ranks with different commands are of one job.
+  Attempts attempts{};
 
   bool matches(const JobName& other) const;
   /// The parts on which both agree.
@@ -115,6 +126,7 @@ struct AddressTable {
   /// The incarnations whose places others have taken, oldest first: at most `most_replaced`. They may still be running.
   std::vector<std::uint64_t> replaced{};
   MachineAdapters adapters{};
+  membership::Commands commands{};  ///< Only in a job that survives failures, whose view carries them on.
 
   bool operator==(const AddressTable&) const = default;
 };
@@ -164,8 +176,7 @@ Message encode(const Answer& answer);
 std::optional<Request> decode_request(ConstBytes bytes);
 std::optional<Answer> decode_answer(ConstBytes bytes);
 
-/// How many of the latest incarnations to be replaced the bootstrap server remembers, in a job of this size.
-constexpr std::size_t most_replaced(std::size_t job_size) { return 1024 + job_size; }
+using membership::most_replaced;
 
 /// The most bytes that an answer can have, in a job of this size.
 constexpr std::size_t max_answer_bytes(std::size_t job_size) {

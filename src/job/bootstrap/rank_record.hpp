@@ -17,6 +17,8 @@ class RankRecord {
   struct Contents {
     Address root;
     Rejoined referral;  ///< It has members only in a job that survives failures.
+    /// In any other job: the process that wrote this, and the marks of the checkpoints that were open in its `Ledger`.
+    std::uint64_t incarnation = 0, checkpoints = 0;
   };
 
   /// For a launcher: makes the file, which the programs that it starts inherit. Throws `Error`.

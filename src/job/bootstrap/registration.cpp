@@ -146,7 +146,7 @@ void Registration::report() {
 // The relay's ranks repeat their own requests, so only ours needs sending again.
 void Registration::report_ended(Status status) {
   in_flight_.reset();
-  if (status.ok()) return;
+  if (status.ok()) return gone_since_.reset();
   repeat();
   if (std::exchange(target_, job_.root) != job_.root) return;  // The relay has gone, so go to the server directly.
   retry_at_ = now() + kRetryPause;
@@ -163,10 +163,23 @@ void Registration::report_ended(Status status) {
   const bool stays_away =
       !has_answered && heard_ == Reason::admitted && now() - heard_at_ >= job_.fabric.settings().peer_timeout;
   if (stays_away && options_.replaces_server) return replace_server();
-  if (stays_away || options_.rejoins != nullptr) {
+  if (options_.on_unserved) options_.on_unserved();
+  if (stays_away || options_.rejoins != nullptr || has_outlived_server()) {
     throw Error(status.code(), fmt::format("cannot join the job: the bootstrap server at {} has gone: {}", root,
                                            explain(status.code())));
   }
+}
+
+// To a rank that has been in a job, the root is not late. But silence may be a partition, and a new server may yet
+// come.
+bool Registration::has_outlived_server() {
+  if (request_.job == 0 || options_.on_unserved) return false;
+  if (!mailbox_.endpoint().last_words_of(mailbox_.peers().insert(job_.root))) {
+    gone_since_.reset();
+    return false;
+  }
+  if (!gone_since_) gone_since_ = now();
+  return now() - *gone_since_ >= job_.fabric.settings().peer_timeout;
 }
 
 // A running job finds its replacements through the new server. A job that has yet to start fails, unless rank 0
@@ -214,7 +227,9 @@ void Registration::take(const Notice& notice, const JoinWait& wait) {
   if (std::ranges::count(notice.members, self_) == 0) return;
   heard_ = notice.reason;
   heard_at_ = now();
-  if (heard_ == Reason::other_job && !job_.launch.follows_other_jobs) throw_unserved();
+  const bool has_lost_its_job = request_.job != 0 && !options_.on_unserved;
+  if (heard_ == Reason::other_job && (!job_.launch.follows_other_jobs || has_lost_its_job)) throw_unserved();
+  if (heard_ == Reason::other_job && options_.on_unserved) options_.on_unserved();
   if (heard_ != Reason::running) return;
   if (options_.on_running) return options_.on_running();
   throw Error(Errc::invalid_argument,
@@ -243,7 +258,8 @@ void Registration::throw_unserved() const {
   if (heard_ == Reason::other_job) {
     throw Error(job_.launch.follows_other_jobs ? Errc::timed_out : Errc::written_off,
                 fmt::format("cannot join the job: the one at {} has finished, or is another: it has another size or "
-                            "command, or its rank {} has ended in order{}",
+                            "command, or its rank {} has ended in order. A job whose ranks differ in their commands "
+                            "can be given a SENNIT_JOB_NAME{}",
                             root, self_.rank,
                             job_.launch.naming == Naming::by_hand
                                 ? ". A replacement with other arguments needs SENNIT_JOB_RESTARTS=1"

@@ -24,6 +24,9 @@ class Registration {
     bool replaces_server = false;
     /// Called on each notice that a surviving job is running. Without it, that is an error.
     std::function<void()> on_running{};
+    /// Called whenever the server has failed to answer, or turns out to be another job's. Without it, a rank whose last
+    /// process was in a job has no other way back, and gives up once its server is known to have gone.
+    std::function<void()> on_unserved{};
   };
 
   Registration(JobState& job, const Member& self, Options options);
@@ -42,6 +45,7 @@ class Registration {
   void report();
   void report_ended(Status status);
   void replace_server();
+  bool has_outlived_server();
   std::optional<AddressTable> take(const TransferResult& answer, const JoinWait& wait);
   void take(const Notice& notice, const JoinWait& wait);
   void pass_on(const AddressTable& address_table, const std::shared_ptr<Message>& encoded);
@@ -61,6 +65,7 @@ class Registration {
   Time next_repeat_, retry_at_{};
   std::optional<Notice::Reason> heard_;  ///< The latest notice for this rank.
   Time heard_at_{};
+  std::optional<Time> gone_since_;  ///< Since when every request has ended in a sign that the server has exited.
 };
 
 /// A member's question to the bootstrap server: which ranks of its job have rejoined since an epoch?

@@ -19,6 +19,12 @@ Refusal also_claimed(Rank rank, const RankAddress& by) {
                       by.address.to_string())};
 }
 
+Refusal overtaken() {
+  return {Errc::written_off,
+          "it has failed on the root's machine, which has gone on to another command. If that is of this very job, "
+          "start this one again, or give both the same SENNIT_JOB_NAME"};
+}
+
 }  // namespace
 
 std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) {
@@ -47,14 +53,21 @@ void Registry::belong_to(JobId job) {
 
 bool Registry::is_for_our_job(const Request& request, const JobName& name) const {
   const auto fits = [this](const Member& member) { return member.fits(size()); };
-  return std::ranges::all_of(request.members, fits) && (request.job != 0 ? request.job == job_ : name_.matches(name));
+  return std::ranges::all_of(request.members, fits) &&
+         (request.job != 0 ? request.job == job_ : name_.matches(name) && has_its_commands(request));
+}
+
+bool Registry::has_its_commands(const Request& request) const {
+  return !started() || std::ranges::all_of(request.members, [&](const Member& member) {
+    return member.fits(size()) && request.name.matches({.command = commands_[member.rank]});
+  });
 }
 
 // With no launcher to see how a rank has ended, its next process may be a restart or the next job of a script. So
 // somebody must say which: the newcomer, which then gives no command, or a member, by asking who has restarted.
 bool Registry::may_be_next_job(const Request& request) const {
   return naming_ == Naming::by_hand && request.job == 0 && request.name.command != 0 &&
-         !(refreshed_ && name_.matches(request.name.at_any_root()));
+         !(refreshed_ && has_its_commands(request));
 }
 
 std::vector<Registry::Reply> Registry::take_announcement(const Request& request) {
@@ -153,6 +166,11 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
         {Errc::invalid_argument, fmt::format("this is rank {} of {}, but the bootstrap server is for a job of {} ranks",
                                              member.rank, member.job_size, size())});
   }
+  // Nor do different commands make one job if one machine has gone on to a later launch than the other.
+  if (!own_name_.matches(request.name.at_any_root())) {
+    if (own_name_.attempts.precede(request.name.attempts)) return Reason::other_job;
+    if (request.name.attempts.precede(own_name_.attempts)) return refuse(member.rank_address, overtaken());
+  }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;
   if (registered(member.rank) && request.kind != Kind::arrive)
@@ -170,6 +188,7 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
   name_ = arrived_ == 0 ? request.name : name_.shared_with(request.name);
   if (!registered(member.rank)) ++arrived_;
   listed = member.rank_address;
+  commands_[member.rank] = request.name.command;
   ended_.erase(member.rank);
   if (!started()) return Reason::admitted;
   started_at_ = now;
@@ -215,6 +234,8 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
 AddressTable Registry::table(bool pass_on) const {
   AddressTable table{epoch_, pass_on, rank_addresses_, job_, name_, replaced_};
   for (const auto& entry : adapters_) list_adapters(entry.first, table.adapters);
+  for (Rank rank = 0; rank < size() && survives() && name_.command == 0; ++rank)
+    table.commands.append(rank, commands_[rank]);
   return table;
 }
 

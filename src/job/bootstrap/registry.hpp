@@ -24,7 +24,7 @@ class Registry {
 
   /// It takes announcements only of a job that matches `name`.
   explicit Registry(std::uint32_t job_size, const JobName& name = {}, Naming naming = Naming::by_command)
-      : own_name_(name), naming_(naming), rank_addresses_(job_size) {}
+      : own_name_(name), naming_(naming), rank_addresses_(job_size), commands_(job_size) {}
 
   std::vector<Reply> handle(const Request& request, Time now = {});
   /// Forgets what any other job has announced, and ignores those from now on.
@@ -46,6 +46,8 @@ class Registry {
   bool survives() const { return !started() || rank_addresses_[0].monitor_port != 0; }
   bool registered(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
   bool is_for_our_job(const Request& request, const JobName& name) const;
+  /// Whether these members have the commands that their ranks began the job with.
+  bool has_its_commands(const Request& request) const;
   bool may_be_next_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
   AddressTable table(bool pass_on) const;
@@ -73,6 +75,7 @@ class Registry {
   JobId job_ = 0;
   JobName name_;  ///< What the names of the job's ranks have in common.
   std::vector<RankAddress> rank_addresses_;
+  std::vector<std::uint64_t> commands_;       ///< For each rank, the command in the name that it arrived with.
   std::map<Rank, std::vector<Ip>> adapters_;  ///< `Request::adapters`, for each rank that gave any.
   std::size_t arrived_ = 0;
   Time started_at_{};

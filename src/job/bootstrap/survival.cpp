@@ -18,7 +18,7 @@ using Standing = Membership::Standing;
 /// Ends a wait for the bootstrap server, when the job has been found without it.
 struct FoundJob {};
 
-View first_view(const std::vector<RankAddress>& rank_addresses) {
+View first_view(const std::vector<RankAddress>& rank_addresses, membership::Commands commands = {}) {
   std::vector<membership::Member> members;
   for (const RankAddress& rank_address : rank_addresses) {
     if (rank_address.monitor_port == 0) {
@@ -27,14 +27,12 @@ View first_view(const std::vector<RankAddress>& rank_addresses) {
     }
     members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
   }
-  return View::found(std::move(members));
+  return View::found(std::move(members), std::move(commands));
 }
 
-std::vector<std::uint64_t> incarnations_lost(const View& before, const View& after) {
+std::vector<std::uint64_t> incarnations_lost(const View& view) {
   std::vector<std::uint64_t> lost;
-  for (const membership::Member& member : before.members) {
-    if (!after.contains(member)) lost.push_back(member.incarnation);
-  }
+  for (const membership::Member& member : view.former) lost.push_back(member.incarnation);
   return lost;
 }
 
@@ -121,26 +119,32 @@ void Survival::find_job(const JoinWait& wait) {
 void Survival::register_rank(const JoinWait& wait) {
   // On the root's machine we may be a replacement that the job has yet to call, so the port must stay open.
   Registration arrival(job_, {job_.rank, job_.size, monitor_.rank_address()},
-                       {.replaces_server = is_this_machine(job_.root), .on_running = [this] {
-                          give_up_dead_job();
-                          monitor_.inquire_at_root();
-                          const auto has_view = [](const Membership& membership) {
-                            return membership.view() != nullptr;
-                          };
-                          monitor_.wait_until(has_view, now() + kOnWaitPeriod);
-                        }});
+                       {.replaces_server = is_this_machine(job_.root),
+                        .on_running =
+                            [this] {
+                              give_up_dead_job();
+                              monitor_.inquire_at_root();
+                              const auto has_view = [](const Membership& membership) {
+                                return membership.view() != nullptr;
+                              };
+                              monitor_.wait_until(has_view, now() + kOnWaitPeriod);
+                            },
+                        .on_unserved = [this] { give_up_dead_job(); }});
   const AddressTable table = arrival.run(wait);
-  View view = first_view(table.rank_addresses);
+  View view = first_view(table.rank_addresses, table.commands);
   monitor_.set_job_name(table.name);
   monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
 }
 
 void Survival::await_admission(const JoinWait& wait) {
   monitor_.inquire_at_root();
-  for (std::optional<std::uint32_t> ready_in;;) {
+  // A job of mixed commands has no name, and so contact points refer anybody to it.
+  const bool is_ours = is_restart_ || monitor_.with_membership([this](Membership& membership) {
+    return !membership.view() || membership.view()->commands.allow(slot_, job_.launch.name.command);
+  });
+  for (std::optional<std::uint32_t> seen;;) {
     const auto has_news = [&](const Membership& membership) {
-      return membership.standing() != Standing::candidate ||
-             (membership.view() && membership.view()->epoch != ready_in);
+      return membership.standing() != Standing::candidate || (membership.view() && membership.view()->epoch != seen);
     };
     monitor_.wait_until(has_news, std::min(wait.deadline(), now() + kOnWaitPeriod));
     const auto [standing, epoch] = monitor_.with_membership([](Membership& membership) {
@@ -158,16 +162,17 @@ void Survival::await_admission(const JoinWait& wait) {
                   fmt::format("cannot join the job: it has finished, or has gone on without rank {}", job_.rank));
     }
     give_up_dead_job();
-    if (epoch != ready_in) {
+    if (std::exchange(seen, epoch) != epoch && is_ours) {
       prepare(*epoch + 1);
       discard_completions();
-      ready_in = epoch;
-      monitor_.with_membership([&](Membership& membership) { membership.set_wish(Wish::replace_all, *ready_in); });
+      monitor_.with_membership([&](Membership& membership) { membership.set_wish(Wish::replace_all, *seen); });
     }
-    const std::string what = fmt::format(
-        "the job to take this process as rank {}; it does once the last one has failed and all the others are in "
-        "`recover`",
-        job_.rank);
+    const std::string what = !is_ours ? fmt::format("another job to end, whose rank {} has another command", job_.rank)
+                                      : fmt::format(
+                                            "the job to take this process as rank {}; it does once the last one has "
+                                            "failed and all the others are in "
+                                            "`recover`",
+                                            job_.rank);
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }
@@ -222,7 +227,8 @@ std::shared_ptr<const View> Survival::last_running_view() {
 
 void Survival::enter_epoch(std::shared_ptr<const View> view) {
   // The epoch's key shuts the lost out of the job's endpoints, but the program may have others.
-  if (view_) note_replaced(incarnations_lost(*view_, *view));
+  note_replaced(incarnations_lost(*view));
+  job_.ledger->learn(view->checkpoints);
   if (job_.collectives) job_.collectives->close();
   if (view->epoch != 0) endpoints_.enter(view->epoch);
   view_ = std::move(view);
@@ -330,7 +336,8 @@ void Survival::remind() {
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
   const Time began = now();
   const auto wish_for = [this](Wish wish) {
-    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch); });
+    const checkpoint::Ledger::Marks open = job_.ledger->open();
+    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch, open); });
   };
   const auto over = [this](const Membership& membership) {
     return membership.standing() != Standing::member || membership.finished() ||

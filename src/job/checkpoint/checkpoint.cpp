@@ -88,8 +88,7 @@ void throw_if_refused(const Procedure& procedure) {
 }  // namespace
 
 struct Checkpoint::State {
-  State(Job& its_job, int its_copies)
-      : job(its_job), copies(its_copies), store(its_job.epoch(), its_job.is_founder()) {}
+  State(Job& its_job, int its_copies) : job(its_job), copies(its_copies), store(its_job.ledger()) {}
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
   Epoch& enter(const OnWait& on_wait) {

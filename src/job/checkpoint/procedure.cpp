@@ -26,7 +26,7 @@ void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
     if (!is_impossible(buffer.bytes())) names.insert(buffer.name());
   }
   opening_ = own;
-  opening_.vote = store_.vote(seat_.epoch);
+  opening_.vote = store_.vote();
   opening_.copies = seat_.placement.copies();
   opening_.inverted_copies = ~opening_.copies;
   opening_.has_a_bad_list = names.size() != buffers.size() ? seat_.rank + 1 : 0;

@@ -1,5 +1,7 @@
 #include "job/checkpoint/store.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -13,13 +15,15 @@ std::uint64_t name_of(const Version& version) { return version.number << kPartsB
 
 }  // namespace
 
-Vote Store::vote(std::uint32_t epoch) const {
+Vote Store::vote() const {
   return {.latest = name_of(committed_),
-          .knows_history = knows_history_,
-          .has_missed_history = !knows_history_ && epoch != first_epoch_};
+          .knows_history = knows_history_ || ledger_->misses_none(),
+          .mark = committed_.number != 0 ? hold_->mark : 0,
+          .free_marks = ~ledger_->open()};
 }
 
 bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const {
+  if (result.mark > Ledger::kSharedMark) return false;
   if (result.latest == name_of(committed_) || (candidate_.number != 0 && result.latest == name_of(candidate_)))
     return true;
   // Only a rank that has no version can be without the latest.
@@ -28,10 +32,13 @@ bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t m
          parts >= ranks && parts <= most_parts;
 }
 
-// Some rank survives each recovery. So if every store is of this epoch, they were all made for a new checkpoint.
 void Store::follow(const Vote& result) {
   const std::uint64_t latest = result.latest >> kPartsBits;
-  knows_history_ = result.knows_history != 0 || result.has_missed_history == 0;
+  knows_history_ = result.knows_history != 0;
+  free_mark_ = std::min<unsigned>(std::countr_zero(result.free_marks), Ledger::kSharedMark);
+  if (latest == 0) hold_.reset();
+  if (latest != 0 && !hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, static_cast<unsigned>(result.mark));
+  ledger_->learn(~result.free_marks);
   if (latest != committed_.number) {
     const auto parts = static_cast<std::uint32_t>(result.latest % (1U << kPartsBits));
     if (candidate_.number != latest) candidate_ = {.number = latest, .parts = parts};
@@ -42,6 +49,7 @@ void Store::follow(const Vote& result) {
 
 Version& Store::new_candidate(std::uint32_t parts, Part own) {
   SENNIT_ASSERT(own < parts && parts < 1U << kPartsBits);
+  if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, free_mark_);
   return candidate_ = {.number = committed_.number + 1, .parts = parts, .own = own};
 }
 

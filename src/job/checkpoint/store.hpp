@@ -8,6 +8,7 @@
 #include <map>
 
 #include "job/checkpoint/copy.hpp"
+#include "job/checkpoint/ledger.hpp"
 
 namespace sennit::checkpoint {
 
@@ -23,20 +24,19 @@ struct Version {
 struct Vote {
   /// The number of the rank's committed version, shifted left by 24 bits; the low bits hold how many parts that has.
   std::uint64_t latest = 0;
-  /// 1 if the rank would know of any save: it has been there since the job's start, or has voted with a rank that had
-  /// this set.
+  /// 1 if the rank would know of any save: its `Ledger` misses nothing, or it has voted with a rank that had this set.
   std::uint64_t knows_history = 0;
-  /// 1 if the rank has lived through a recovery without learning whether anything was ever saved.
-  std::uint64_t has_missed_history = 0;
+  std::uint64_t mark = 0;  ///< The checkpoint's mark in the `Ledger`, or 0 if the rank has committed no version.
+  /// The marks that the rank knows not to be open. Any rank's are true, so the largest will do.
+  Ledger::Marks free_marks = 0;
 };
 
 class Store {
  public:
-  /// `epoch` is the job's epoch at the time when the store is made. A process that has been in the job since its start
-  /// has taken part in every save, so if it has only now made its store, there has been none.
-  Store(std::uint32_t epoch, bool is_founder) : first_epoch_(epoch), knows_history_(is_founder) {}
+  /// All the stores of a process share its ledger.
+  explicit Store(std::shared_ptr<Ledger> ledger) : ledger_(std::move(ledger)) {}
 
-  Vote vote(std::uint32_t epoch) const;
+  Vote vote() const;
   /// Whether true votes can have this result, in a job that has shrunk to `ranks` from `most_parts`.
   bool is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const;
   void follow(const Vote& result);
@@ -55,8 +55,10 @@ class Store {
  private:
   Version committed_, candidate_;
   std::map<Part, Copy> spare_;  ///< Copies that are of no more use, kept for their memory.
-  std::uint32_t first_epoch_;
-  bool knows_history_;
+  std::shared_ptr<Ledger> ledger_;
+  std::unique_ptr<Ledger::Hold> hold_;  ///< Set while there is a committed version or a candidate.
+  unsigned free_mark_ = 0;              ///< The mark for a first save, by the latest vote.
+  bool knows_history_ = false;
 };
 
 }  // namespace sennit::checkpoint

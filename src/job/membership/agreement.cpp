@@ -20,9 +20,10 @@ std::optional<Change> choose(const Tally& tally, const Situation& situation) {
     return Change{.phase = Phase::halted, .lost = absent_in(situation)};
   if (!tally.waiting.includes(situation.present)) return std::nullopt;
   if (view.phase == Phase::running) return Change{.phase = Phase::finished};
-  Change resume{.phase = Phase::running};
+  Change resume{.phase = Phase::running, .checkpoints = tally.checkpoints};
   for (const Member& candidate : situation.candidates) {
-    if (tally.wants_replacements && view.is_vacant(candidate.slot)) resume.admitted.push_back(candidate);
+    if (tally.wants_replacements && view.is_vacant(candidate.slot) && !view.has_replaced(candidate))
+      resume.admitted.push_back(candidate);
   }
   const bool suffices = resume.admitted.size() == view.vacant.size() || tally.may_shrink.includes(situation.present);
   return suffices ? std::optional(resume) : std::nullopt;
@@ -44,15 +45,17 @@ void Tally::merge(const Tally& other) {
   waiting |= other.waiting;
   may_shrink |= other.may_shrink;
   wants_replacements = wants_replacements || other.wants_replacements;
+  checkpoints &= other.checkpoints;
 }
 
-void Tally::vote(Slot self, Wish wish, Phase phase) {
+void Tally::vote(Slot self, Wish wish, Phase phase, std::uint64_t own_checkpoints) {
   promisers |= SlotSet::of(self);
   if (proposed == promised) acceptors |= SlotSet::of(self);
   if (phase == Phase::running ? wish != Wish::finish : !is_ready(wish)) return;
   waiting |= SlotSet::of(self);
   if (wish != Wish::replace_all) may_shrink |= SlotSet::of(self);
   wants_replacements = wants_replacements || wish != Wish::shrink;
+  checkpoints &= own_checkpoints;
 }
 
 std::optional<Change> Tally::lead(Slot self, const Situation& situation) {

@@ -71,10 +71,11 @@ Slot Membership::failed_slot() const {
   return exited.empty() ? reported_failure_ : exited.bounds.front();
 }
 
-void Membership::set_wish(Wish wish, std::uint32_t epoch) {
+void Membership::set_wish(Wish wish, std::uint32_t epoch, std::uint64_t checkpoints) {
   if (!view_ || view_->epoch != epoch || (wish == Wish::finish && view_->phase != Phase::running)) return;
   if (is_ready(wish)) revoke();
   wish_ = wish;
+  checkpoints_ = checkpoints;
 }
 
 void Membership::break_down() noexcept {
@@ -188,7 +189,9 @@ void Membership::enter(View view, Change change) {
     }
     tally_ = {.promised = {1, overlay_->first_of(members_).slot}};
   } else if (standing_ == Standing::candidate) {
-    const bool closed = view_->find(self_.slot) == nullptr && !view_->is_vacant(self_.slot);
+    // One that was admitted and lost without hearing of it is refused by the others for good, once they have gone on.
+    const bool closed =
+        (view_->find(self_.slot) == nullptr && !view_->is_vacant(self_.slot)) || view_->has_replaced(self_);
     closed || view_->phase == Phase::finished ? end_as(Standing::not_needed) : look_for_predecessor(self_);
   }
   for (const auto& [key, report] : std::exchange(early_, {})) take(report);
@@ -381,7 +384,7 @@ void Membership::judge_silences() {
 
 // Without a quorum nobody is found silent. `Minority` then demands proof that all the absent have exited.
 void Membership::decide() {
-  tally_.vote(self_.slot, wish_, view_->phase);
+  tally_.vote(self_.slot, wish_, view_->phase, checkpoints_);
   if (voting_.parent != nullptr) return;
   const bool may_go =
       present_.includes(silent_) || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);

@@ -31,7 +31,7 @@ class Membership {
     // The others are final.
     written_off,  ///< The job has gone on without this member.
     stranded,     ///< A majority is gone, and may have gone on without this member first.
-    not_needed,   ///< This candidate's slot is closed, or the job has finished.
+    not_needed,   ///< This candidate's slot is closed, or the job has replaced it or has finished.
     broken,       ///< This process ran out of memory in the middle of a step.
   };
 
@@ -63,7 +63,8 @@ class Membership {
   /// Ends the present epoch for everybody. `failed` is the member whose failure the caller has seen, if any.
   void revoke(Slot failed = kNoSlot);
   /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
-  void set_wish(Wish wish, std::uint32_t epoch);
+  /// `checkpoints` are the marks of those that it has open, which the next epoch's view passes on to replacements.
+  void set_wish(Wish wish, std::uint32_t epoch, std::uint64_t checkpoints = kAnyCheckpoints);
 
   /// Ends this process's part, after an exception from any call. It allocates nothing.
   void break_down() noexcept;
@@ -141,6 +142,7 @@ class Membership {
   std::shared_ptr<const View> view_, last_running_view_;
   Change last_change_;
   Wish wish_ = Wish::none;
+  std::uint64_t checkpoints_ = kAnyCheckpoints;  ///< As given with `wish_`.
   /// The member whose failure was given to `revoke` in this epoch, by this process or another.
   Slot reported_failure_ = kNoSlot;
   News news_;

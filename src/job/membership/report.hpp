@@ -48,6 +48,8 @@ std::vector<std::byte> encode(Report report);
 std::optional<Report> decode_report(ConstBytes bytes, std::size_t slots);
 
 /// The most bytes that a report can have, in a job that began with this many ranks.
-constexpr std::size_t max_report_bytes(std::size_t slots) { return 512 + 6 * sizeof(Member) * slots; }
+constexpr std::size_t max_report_bytes(std::size_t slots) {
+  return 512 + sizeof(Member) * (8 * slots + most_replaced(slots));
+}
 
 }  // namespace sennit::membership

@@ -1,15 +1,26 @@
 #include "job/membership/view.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/random.hpp"
 
 namespace sennit::membership {
 
-View View::found(std::vector<Member> members) {
+void Commands::append(Slot slot, std::uint64_t command) {
+  if (from.empty() || from.rbegin()->second != command) from.emplace(slot, command);
+}
+
+bool Commands::allow(Slot slot, std::uint64_t command) const {
+  const auto next = from.upper_bound(slot);
+  const std::uint64_t first = next == from.begin() ? 0 : std::prev(next)->second;
+  return first == 0 || command == 0 || first == command;
+}
+
+View View::found(std::vector<Member> members, Commands commands) {
   std::uint64_t job = 0;
   for (const Member& member : members) job = mix(job + (std::uint64_t{member.monitor.port} << 16) + member.incarnation);
-  return {.job = job | 1, .members = std::move(members)};
+  return {.job = job | 1, .members = std::move(members), .commands = std::move(commands)};
 }
 
 bool View::allows(const Change& change) const {
@@ -26,11 +37,16 @@ bool View::allows(const Change& change) const {
 void View::apply(const Change& change) {
   ++number;
   phase = change.phase;
+  for (const Slot slot : change.lost) former.push_back(*find(slot));
   std::erase_if(members, [&](const Member& member) { return std::ranges::binary_search(change.lost, member.slot); });
   vacant.insert(vacant.end(), change.lost.begin(), change.lost.end());
   std::ranges::sort(vacant);
   if (phase != Phase::running) return;
   ++epoch;
+  checkpoints = change.checkpoints;
+  std::erase_if(former, [&](const Member& member) { return std::ranges::binary_search(change.admitted, member); });
+  const std::size_t most = most_replaced(members.size() + vacant.size());
+  if (former.size() > most) former.erase(former.begin(), former.end() - static_cast<std::ptrdiff_t>(most));
   vacant.clear();
   admitted.clear();
   for (const Member& member : change.admitted) admitted.push_back(member.slot);
@@ -52,6 +68,10 @@ bool View::contains(const Member& member) const {
 }
 
 bool View::is_vacant(Slot slot) const { return std::ranges::binary_search(vacant, slot); }
+
+bool View::has_replaced(const Member& process) const {
+  return std::cmp_greater(former.end() - std::ranges::find(former, process), vacant.size());
+}
 
 std::vector<int> View::ranks_lost_since(const View& before) const {
   std::vector<int> ranks;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -43,13 +44,27 @@ struct Change {
   /// The replacements that the change admits. When the job runs again, vacancies that are not filled are closed for
   /// good.
   std::vector<Member> admitted;
+  std::uint64_t checkpoints = 0;  ///< In a change to `running`, the next view's `checkpoints`.
 
   bool operator==(const Change&) const = default;
 };
 
+/// What the ranks of a job were started to run, if they differ in that: each command's hash, from its first slot on.
+struct Commands {
+  void append(Slot slot, std::uint64_t command);
+  /// Whether a process with this command may be the slot's restart. 0 stands for any command.
+  bool allow(Slot slot, std::uint64_t command) const;
+  bool operator==(const Commands&) const = default;
+
+  std::map<Slot, std::uint64_t> from;
+};
+
+/// How many of the latest processes to be replaced a job of this size remembers.
+constexpr std::size_t most_replaced(std::size_t job_size) { return 1024 + job_size; }
+
 struct View {
   /// The first view of a job. `members` is in the order of slots, from 0.
-  static View found(std::vector<Member> members);
+  static View found(std::vector<Member> members, Commands commands = {});
 
   /// Whether the change is one that could follow this view. No other may be applied.
   bool allows(const Change& change) const;
@@ -59,6 +74,8 @@ struct View {
   const Member* find(Slot slot) const;
   bool contains(const Member& member) const;
   bool is_vacant(Slot slot) const;
+  /// Whether the job has lost this process, and has run without it since.
+  bool has_replaced(const Member& process) const;
   /// The ranks, in the running view before this one, of the members that have been lost since.
   std::vector<int> ranks_lost_since(const View& before) const;
   /// The ranks of the `admitted`, in a running view.
@@ -74,6 +91,13 @@ struct View {
   /// The slots of the replacements with which the epoch began. One of them may be the very process that had the slot
   /// in the epoch before: if it was written off before it heard of its admission, it is still a candidate.
   std::vector<Slot> admitted;
+
+  // What a replacement must know of the time before it came.
+  /// The members that have been lost and not admitted again, oldest first. The last are those of the `vacant` slots. Of
+  /// the others there are at most `most_replaced`. They may still be running.
+  std::vector<Member> former;
+  std::uint64_t checkpoints = 0;  ///< The marks of the checkpoints that were open as the epoch began: see ledger.hpp.
+  Commands commands;
 
   bool operator==(const View&) const = default;
 };

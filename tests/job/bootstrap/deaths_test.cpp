@@ -136,6 +136,24 @@ TEST(DeathOfEveryRank, EndsTheJoiningOfTheirRestarts) {
   }
 }
 
+// The first machine's launcher has gone, and its server with it, by the time the other's rank is started again.
+TEST(DeathOfEveryRank, EndsTheJoiningOfARestartThatFindsNoServer) {
+  for (const char* survive : {"SURVIVE=1", ""}) {
+    const ShellResult result = job_script(fmt::format(R"(
+      export SENNIT_INTERFACE=$host SENNIT_PEER_TIMEOUT=3s dir {}
+      launch() {{ timeout 50 sennit run -n 2 --nodes 2 --node-rank $1 --restart $1 --root $host:7000 -- sh -c '
+        [ $SENNIT_JOB_RESTARTS != 0 ] || {{ echo $$ >>$dir/pids; DIE_AFTER_US=500000000 exec joining_rank 2>>$dir/said; }}
+        until [ -e $dir/gone ]; do sleep 0.1; done; exec joining_rank'; }}
+      touch $dir/said
+      (launch 0; touch $dir/gone) &
+      launch 1 & started
+      until (($(grep -c joined $dir/said) == 2)); do sleep 0.1; done
+      kill -KILL $(<$dir/pids); wait_all)",
+                                                      survive));
+    EXPECT_THAT(result.output, testing::HasSubstr("error: cannot join the job")) << survive;
+  }
+}
+
 /// Ranks 0 and 1 are in a job, and a second rank 1 waits for the first to fail. Then both members die.
 constexpr const char* kJobDiesUnderANewcomer = R"(
     export WORLD_SIZE=2 MASTER_ADDR=$host SENNIT_PEER_TIMEOUT=3s SURVIVE=1

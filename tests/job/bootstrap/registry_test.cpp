@@ -212,6 +212,27 @@ TEST_F(RegistryTest, TakesNoOtherCommandForARankThatHasEndedWithoutArriving) {
   EXPECT_EQ(notice_for(member(1)), Reason::admitted);
 }
 
+TEST_F(RegistryTest, TakesAnotherCommandOnlyFromTheSamePlaceInItsMachinesSuccession) {
+  Registry second(kSize, {1, 2, {1, 2}});
+  const auto answer_to = [&](const JobName& name) {
+    return second.handle({arrive, 0, {member(1)}, 0, name, member(1).rank_address.joining()}).at(0).answer;
+  };
+  EXPECT_THAT(std::get<Refusal>(answer_to({1, 3, {0, 0}})).text, HasSubstr("SENNIT_JOB_NAME"));
+  EXPECT_EQ(std::get<Notice>(answer_to({1, 3, {3, 3}})).reason, Reason::other_job);
+  for (const JobName name : {JobName{1, 3, {0, 1}}, {1, 3, {2, 5}}, {1, 2, {0, 0}}, {1, 2, {7, 7}}})
+    EXPECT_EQ(std::get<Notice>(answer_to(name)).reason, Reason::admitted);
+}
+
+TEST_F(RegistryTest, ARestartInAJobOfMixedCommandsNeedsThatOfItsOwnRank) {
+  registry.handle({arrive, 0, {member(0)}, 0, kName});
+  for (Rank rank = 1; rank < kSize; ++rank) registry.handle({arrive, 0, {member(rank)}, 0, kOtherCommand});
+  EXPECT_EQ(notice_for(successor(1), kName), Reason::other_job);
+  EXPECT_EQ(notice_for(successor(1), {1, 9}), Reason::other_job);
+  for (const JobName name : {kOtherCommand, JobName{}})
+    EXPECT_TRUE(
+        std::holds_alternative<AddressTable>(registry.handle({arrive, 0, {successor(1)}, 0, name}).at(0).answer));
+}
+
 TEST_F(RegistryTest, WithoutALauncherSomebodyMustSayThatANewcomerIsARestart) {
   Registry by_hand(kSize, kName, Naming::by_hand);
   for (Rank rank = 0; rank < kSize; ++rank) by_hand.handle({arrive, 0, {member(rank)}, 0, kName});

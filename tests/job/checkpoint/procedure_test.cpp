@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <ranges>
 
 #include "job/checkpoint/lock_step.hpp"
 #include "job/checkpoint/restore.hpp"
@@ -13,6 +14,8 @@ namespace {
 using test::LockStep;
 
 constexpr Rank kRanks = 3;
+
+std::shared_ptr<Ledger> founder() { return std::make_shared<Ledger>(0); }
 
 struct SmallJob {
   /// Returns the code of the first error or refusal. Calls that do not fit together count as a protocol error.
@@ -35,7 +38,7 @@ struct SmallJob {
   }
 
   std::uint32_t epoch = 0;
-  std::array<Store, kRanks> stores{Store(0, true), Store(0, true), Store(0, true)};
+  std::array<Store, kRanks> stores{Store(founder()), Store(founder()), Store(founder())};
   std::array<int, kRanks> steps{1, 2, 3};
 };
 
@@ -55,7 +58,8 @@ TEST(Procedure, NoAbsurdWordFromAPeerDoesMoreThanFailASaveOrARestore) {
       left = word;
       const LockStep::Liar liar = overwrite_word(left, absurd);
       Errc code = job.call<Save>(liar);
-      job.stores[0] = Store(job.epoch = 1, false);
+      job.epoch = 1;
+      job.stores[0] = Store(std::make_shared<Ledger>());
       if (code == Errc::ok) code = job.call<Restore>(liar);
       EXPECT_TRUE(code == Errc::ok || code == Errc::protocol_error || code == Errc::data_lost) << word;
     }
@@ -72,8 +76,57 @@ TEST(Procedure, AVoteForAVersionThatCannotExistCostsNoCopy) {
 }
 
 TEST(Procedure, FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved) {
-  SmallJob job{.epoch = 2, .stores = {Store(1, true), Store(2, false), Store(1, false)}};
+  SmallJob job{.epoch = 2,
+               .stores = {Store(founder()), Store(std::make_shared<Ledger>()), Store(std::make_shared<Ledger>())}};
   EXPECT_EQ(job.call<Restore>(), Errc::ok);
+}
+
+struct Processes {
+  SmallJob make_checkpoint() const { return {.stores = {Store(ledgers[0]), Store(ledgers[1]), Store(ledgers[2])}}; }
+  /// As a recovery does, with the checkpoint that the replacement makes at its start, if any.
+  void replace(Rank rank, SmallJob* checkpoint = nullptr) {
+    ledgers[rank] =
+        std::make_shared<Ledger>(ledgers[(rank + 1) % kRanks]->open() & ledgers[(rank + 2) % kRanks]->open());
+    if (checkpoint != nullptr) checkpoint->stores[rank] = Store(ledgers[rank]);
+  }
+
+  std::array<std::shared_ptr<Ledger>, kRanks> ledgers{founder(), founder(), founder()};
+};
+
+TEST(Procedure, ReplacementsTellANewCheckpointFromOneThatTheyHaveRestored) {
+  Processes processes;
+  SmallJob old = processes.make_checkpoint();
+  ASSERT_EQ(old.call<Save>(), Errc::ok);
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    processes.replace(rank, &old);
+    ASSERT_EQ(old.call<Restore>(), Errc::ok);
+  }
+  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
+}
+
+// With more checkpoints than marks, the last ones share a mark.
+TEST(Procedure, ACheckpointThatNoReplacementHasMetIsLostThoughTheyHaveMetAllOthers) {
+  for (const std::size_t count : {1, 2, 64, 70}) {
+    Processes processes;
+    std::deque<SmallJob> checkpoints;
+    while (checkpoints.size() < count)
+      ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
+    for (Rank rank = 0; rank < kRanks; ++rank) {
+      processes.replace(rank);
+      for (SmallJob& each : std::views::take(checkpoints, count - 1)) {
+        each.stores[rank] = Store(processes.ledgers[rank]);
+        ASSERT_EQ(each.call<Restore>(), Errc::ok);
+      }
+    }
+    EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::data_lost) << count;
+  }
+}
+
+TEST(Procedure, CheckpointsThatHaveBeenDestroyedAreNotMissed) {
+  Processes processes;
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(processes.make_checkpoint().call<Save>(), Errc::ok);
+  for (Rank rank = 0; rank < kRanks; ++rank) processes.replace(rank);
+  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
 }
 
 }  // namespace

@@ -83,6 +83,31 @@ TEST(Membership, AReplacementTakesNeitherSilenceNorALostRouteForTheDeathOfItsJob
   EXPECT_FALSE(membership.introducers_have_exited());
 }
 
+// It may have been admitted and lost again without hearing of either.
+TEST(Membership, ACandidateIsTakenAgainOnlyIfTheJobHasNotRunWithoutIt) {
+  const Member first = member_in(2), second{.slot = 2, .incarnation = 9};
+  const auto standing_in = [&](const View& view) {
+    Membership membership(first, kPeerTimeout);
+    membership.introduce_to({member_in(0)});
+    membership.take({.sender = member_in(0),
+                     .receiver = first,
+                     .is_member = true,
+                     .news = {.job = 1, .view_number = view.number},
+                     .view = view});
+    return membership.standing();
+  };
+  View view = view_of(3);
+  view.apply({.lost = {2}});
+  EXPECT_EQ(standing_in(view), Membership::Standing::candidate);
+  view.apply({.phase = Phase::running, .admitted = {first}});
+  EXPECT_TRUE(view.former.empty());
+  view.apply({.lost = {2}});
+  view.apply({.phase = Phase::running, .admitted = {second}});
+  view.apply({.lost = {2}});
+  EXPECT_EQ(standing_in(view), Membership::Standing::not_needed);
+  EXPECT_FALSE(view.has_replaced(second));
+}
+
 TEST(Membership, TheViewCrossesTheNetworkOnceForAMachineOfReplacements) {
   Membership sponsor(member_in(0), kPeerTimeout);
   sponsor.found(view_of(16, kPerMachine));

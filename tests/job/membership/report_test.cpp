@@ -9,12 +9,15 @@ Report fullest_report(Slot slots, Slot per_machine = 1) {
   Report report{.sender = {.slot = 1}, .receiver = {.slot = 2}, .is_member = true, .to_parent = true, .failed = 3};
   report.news = {.job = 7, .view_number = 9, .revoked = true};
   Tally& tally = report.tally = {.promised = {3, 1}, .proposed = {2, 0}, .wants_replacements = true};
-  report.view.emplace();
+  report.view.emplace().former.resize(most_replaced(slots));
+  tally.checkpoints = tally.proposal.checkpoints = report.view->checkpoints = 5;
   for (Slot slot = 0; slot < slots; ++slot) {
     const Member member{.slot = slot, .monitor = Address::ipv4(slot / per_machine, 1), .incarnation = 5};
     report.news.suspicions.by_counter[slot + 1] = SlotSet::of(slot);
     report.candidates.push_back(member);
     report.view->members.push_back(member);
+    report.view->former.push_back(member);
+    report.view->commands.append(slot, slot + 1);
     report.view->vacant.push_back(slot);
     report.view->admitted.push_back(slot);
     for (Change* change : {&tally.proposal, &report.last_change}) {

@@ -33,7 +33,7 @@ struct SimulatedRank {
   Member& member;
   ProcessChannel channel;
   Seat seat;
-  Store store{0, true};
+  Store store{std::make_shared<Ledger>(0)};
   std::vector<std::uint32_t> data;
   std::unique_ptr<Procedure> procedure;
   std::optional<collectives::Engine> engine;
@@ -63,7 +63,7 @@ class LargeCheckpoint {
     measure<Save>("save");
     for (SimulatedRank& rank : ranks_) {
       rank.data.clear();
-      if (cluster_.topology().host_of(rank.seat.rank) == 0) rank.store = Store(1, false);
+      if (cluster_.topology().host_of(rank.seat.rank) == 0) rank.store = Store(std::make_shared<Ledger>());
     }
     measure<Restore>("restore");
     const auto is_wrong = [this](const SimulatedRank& rank) {

@@ -32,18 +32,18 @@ void CheckpointingApplication::begin_epoch(const membership::View& view, std::ui
 
   std::vector<Address> addresses;
   for (const membership::Member& member : view.members) addresses.push_back(member.monitor);
-  if (!store_) store_.emplace(view.epoch, view.epoch == 0);
+  ledger_->learn(view.checkpoints);
   seat_.emplace(view.epoch, rank, Placement(addresses, job_.copies), program_.slots);
   start_ = std::move(start);
   saves_begun_ = 0;
   computes_until_ = {};
-  if (!store_->committed().copies.empty() && world_.random.chance(job_.corruption)) corrupt_a_copy();
+  if (!store_.committed().copies.empty() && world_.random.chance(job_.corruption)) corrupt_a_copy();
   if (!Random(mix(program_.seed) + view.epoch).chance(kSavesWithoutRestoring))
-    restore_.emplace(*store_, *seat_, start_, buffers_);
+    restore_.emplace(store_, *seat_, start_, buffers_);
 }
 
 void CheckpointingApplication::corrupt_a_copy() {
-  const std::map<Part, Copy>& copies = store_->committed().copies;
+  const std::map<Part, Copy>& copies = store_.committed().copies;
   const auto& [part, copy] = *std::next(copies.begin(), static_cast<int>(world_.random.below(copies.size())));
   copy.bytes()[world_.random.below(copy.bytes().size())] ^= std::byte{1} << world_.random.below(8);
   world_.trace.say("slot {}'s copy of part {} is corrupted", self_.slot, part);
@@ -85,7 +85,7 @@ void CheckpointingApplication::advance_restore() {
 void CheckpointingApplication::check_data(const Restored& restored) const {
   bool right = data_ == data_of(attempt_, restored.part);
   for (const int part : restored.inherited) {
-    const std::vector<SavedBuffer> saved = buffers_in(store_->committed().copies.at(part).bytes()).value();
+    const std::vector<SavedBuffer> saved = buffers_in(store_.committed().copies.at(part).bytes()).value();
     right = right && std::ranges::equal(saved.at(0).bytes, bytes_of(attempt_)) &&
             std::ranges::equal(saved.at(1).bytes, data_of(attempt_, part));
   }
@@ -96,7 +96,7 @@ void CheckpointingApplication::advance_save(Time now) {
   if (!save_) {
     attempt_ = {seat_->epoch, ++saves_begun_};
     data_ = data_of(attempt_, static_cast<int>(seat_->rank));
-    save_.emplace(*store_, *seat_, start_, buffers_, kFirstSliceBytes);
+    save_.emplace(store_, *seat_, start_, buffers_, kFirstSliceBytes);
   }
   const bool had_snapshot = save_->has_snapshot();
   save_->advance();
@@ -106,9 +106,9 @@ void CheckpointingApplication::advance_save(Time now) {
   }
   if (!save_->done()) return;
   if (save_->refusal()) throw Violation("checkpoint-lost", "a save was refused: {}", save_->refusal()->what());
-  world_.trace.say("slot {} has saved version {}", self_.slot, store_->committed().number);
+  world_.trace.say("slot {} has saved version {}", self_.slot, store_.committed().number);
   ++job_.marks.saves_returned;
-  job_.checker.save_returned({seat_->epoch, saves_begun_}, store_->committed().number);
+  job_.checker.save_returned({seat_->epoch, saves_begun_}, store_.committed().number);
   save_.reset();
   computes_until_ = now + any_magnitude(world_.random, program_.most_computing);
 }

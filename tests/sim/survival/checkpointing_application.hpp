@@ -28,6 +28,7 @@ class CheckpointingApplication final : public Application {
 
   void begin_epoch(const membership::View& view, std::uint32_t rank, StartCollective start) override;
   std::optional<Time> advance(Time now) override;
+  std::uint64_t checkpoints() const override { return ledger_->open(); }
 
  private:
   std::vector<std::byte> data_of(Attempt attempt, int part) const;
@@ -43,7 +44,8 @@ class CheckpointingApplication final : public Application {
   Attempt attempt_;  ///< This and `data_` are the buffers.
   std::vector<std::byte> data_;
   const NamedBuffers buffers_{{"attempt", attempt_}, {"data", data_}};
-  std::optional<checkpoint::Store> store_;
+  const std::shared_ptr<checkpoint::Ledger> ledger_ = std::make_shared<checkpoint::Ledger>();
+  checkpoint::Store store_{ledger_};
 
   // Of the epoch.
   StartCollective start_;

@@ -103,12 +103,14 @@ void SimulatedRank::follow_membership(Time now) {
   if (now >= recovers_at_) {
     recovers_at_ = kNever;
     if (!shrinks && program_.wait_for_replacements != kForever) settles_at_ = now + program_.wait_for_replacements;
-    tell([shrinks, epoch](Membership& membership) {
-      membership.set_wish(shrinks ? Wish::shrink : Wish::replace_all, epoch);
+    tell([this, shrinks, epoch](Membership& membership) {
+      membership.set_wish(shrinks ? Wish::shrink : Wish::replace_all, epoch, application_->checkpoints());
     });
   } else if (now >= settles_at_) {
     settles_at_ = kNever;
-    tell([epoch](Membership& membership) { membership.set_wish(Wish::replace_some, epoch); });
+    tell([this, epoch](Membership& membership) {
+      membership.set_wish(Wish::replace_some, epoch, application_->checkpoints());
+    });
   }
 }
 

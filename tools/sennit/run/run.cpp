@@ -29,6 +29,8 @@ struct RunOptions {
   std::vector<std::string> providers;
   FailurePolicy policy;
   std::vector<std::string> command;
+  std::string name = bootstrap::process_environment(bootstrap::kNameVariable);  ///< If set, it stands for the command.
+  bootstrap::Succession succession;
 
   /// Blocks that differ by at most one rank, the larger ones first.
   int first_rank_of(int node) const { return node * (ranks / nodes) + std::min(node, ranks % nodes); }
@@ -36,9 +38,14 @@ struct RunOptions {
   /// Stands for the command in the job's name. With `--join` the user has said which job is meant, whatever it runs.
   std::string command_hash() const {
     if (!join.empty()) return {};
-    return fmt::format("{:x}", bootstrap::name_job({}, fmt::format("{}", fmt::join(command, "\n"))).command);
+    const std::string text = name.empty() ? fmt::format("{}", fmt::join(command, "\n")) : "name " + name;
+    return fmt::format("{:x}", bootstrap::name_job({}, text).command);
   }
-  bootstrap::JobName job_name() const { return bootstrap::name_job(given_root(), command_hash()); }
+  bootstrap::JobName job_name() const {
+    bootstrap::JobName job = bootstrap::name_job(given_root(), command_hash());
+    job.attempts = succession.attempts();
+    return job;
+  }
 };
 
 void check(const RunOptions& options) {
@@ -129,6 +136,7 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
     set(bootstrap::kRootVariable, root);
     set(bootstrap::kRootNameVariable, options.given_root());
     set(bootstrap::kCommandVariable, command_hash);
+    set(bootstrap::kAttemptsVariable, options.succession.to_text());
     set(bootstrap::kRecordVariable, bootstrap::RankRecord::location(records, rank - first));
     set(bootstrap::kKeyVariable, key);
     set(fabric::Witness::kLauncherVariable, witness);
@@ -139,14 +147,18 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
   }
 }
 
-int run(const RunOptions& options) {
+int run(RunOptions options) {
   check(options);
+  if (options.nodes > 1 && options.join.empty())
+    options.succession =
+        bootstrap::Succession::count(options.job_name(), options.ranks, options.first_rank_of(options.node_rank));
   const Settings settings = bootstrap_server_settings(options);
   Supervisor supervisor(options.policy);
   std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0 && options.join.empty()) {
     Fabric fabric(settings);
-    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks, options.job_name());
+    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks, options.job_name(),
+                   options.name.empty() ? bootstrap::Naming::by_command : bootstrap::Naming::by_launcher);
   }
   const Secret key = job_key(settings);
   fabric::EndpointTable endpoints(key);

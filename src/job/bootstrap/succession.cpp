@@ -1,0 +1,67 @@
+#include "job/bootstrap/succession.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <ctime>
+#include <sstream>
+
+#include "base/file_descriptor.hpp"
+#include "base/random.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+struct LastLaunch {
+  std::uint64_t command = 0;
+  Attempts attempts;
+};
+
+// Not TMPDIR, which a scheduler may set anew for each launch.
+std::string path_of(std::uint64_t place) { return fmt::format("/tmp/sennit-launches-{}-{:016x}", geteuid(), place); }
+
+/// Tells this network namespace from all others that share the folder, past ones too. It is 0 before Linux 5.14.
+std::uint64_t network_cookie() {
+  const FileDescriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  std::uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) == 0 ? cookie : 0;
+}
+
+}  // namespace
+
+Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank first_rank) {
+  rlimit limit{};  // Writing beyond it would raise a signal.
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < sizeof(LastLaunch)) return {};
+  Succession succession;
+  succession.place_ = mix(mix(mix(name.root + network_cookie()) + job_size) + first_rank) | 1;
+  const FileDescriptor file(
+      open(path_of(succession.place_).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || status.st_nlink != 1) return {};
+  const bool is_recent = std::chrono::seconds(std::time(nullptr) - status.st_mtime) < kMemory;
+  if (LastLaunch last; is_recent && pread(file.get(), &last, sizeof last, 0) == sizeof last) {
+    const std::uint32_t number = last.attempts.last + 1;
+    succession.attempts_ = {last.command == name.command ? last.attempts.first : number, number};
+  }
+  const LastLaunch own{name.command, succession.attempts_};
+  return pwrite(file.get(), &own, sizeof own, 0) == sizeof own ? succession : Succession{};
+}
+
+Succession Succession::from_text(const std::string& text) {
+  Succession succession;
+  std::istringstream words(text);
+  return words >> succession.place_ >> succession.attempts_.first >> succession.attempts_.last ? succession
+                                                                                               : Succession{};
+}
+
+std::string Succession::to_text() const { return fmt::format("{} {} {}", place_, attempts_.first, attempts_.last); }
+
+void Succession::end() const {
+  if (place_ != 0) unlink(path_of(place_).c_str());
+}
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,52 @@
+#include "job/checkpoint/ledger.hpp"
+
+#include <utility>
+
+namespace sennit::checkpoint {
+
+Ledger::Hold::Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark) : mark(its_mark), ledger_(std::move(ledger)) {
+  const std::scoped_lock lock(ledger_->mutex_);
+  ++ledger_->holds_.at(mark);
+  if (mark != kSharedMark) ledger_->missed_ &= ~(Marks{1} << mark);
+  ledger_->keep_locked();
+}
+
+// It keeps nothing, since a process that is failing destroys its checkpoints too.
+Ledger::Hold::~Hold() {
+  const std::scoped_lock lock(ledger_->mutex_);
+  --ledger_->holds_[mark];
+}
+
+void Ledger::keep_with(std::function<void(Marks)> keep) {
+  const std::scoped_lock lock(mutex_);
+  keep_ = std::move(keep);
+  keep_(kept_ = open_locked());
+}
+
+void Ledger::learn(Marks open) {
+  const std::scoped_lock lock(mutex_);
+  missed_ &= open;
+  keep_locked();
+}
+
+Ledger::Marks Ledger::open() const {
+  const std::scoped_lock lock(mutex_);
+  return open_locked();
+}
+
+bool Ledger::misses_none() const {
+  const std::scoped_lock lock(mutex_);
+  return missed_ == 0;
+}
+
+Ledger::Marks Ledger::open_locked() const {
+  Marks open = missed_;
+  for (unsigned mark = 0; mark < holds_.size(); ++mark) open |= Marks{holds_[mark] != 0} << mark;
+  return open;
+}
+
+void Ledger::keep_locked() {
+  if (const Marks open = open_locked(); keep_ && open != kept_) keep_(kept_ = open);
+}
+
+}  // namespace sennit::checkpoint

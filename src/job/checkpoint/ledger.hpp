@@ -1,0 +1,60 @@
+// Which of a job's checkpoints have been saved, as far as one process knows. It tells a checkpoint that is new from one
+// whose keepers have all died, since every rank's `Store` is empty in both.
+//
+// At its first save a checkpoint gets a *mark*, a bit that no other has, and is *open* until a rank destroys it and
+// lives on. A process that comes to a running job is told the open marks, and has *missed* them until it meets their
+// checkpoints in a save or a restore. One that misses none has a store for every checkpoint that was ever saved and is
+// still open. So a store of its that is empty belongs to a new one.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+namespace sennit::checkpoint {
+
+class Ledger {
+ public:
+  using Marks = std::uint64_t;
+  static constexpr Marks kAll = ~Marks{0};
+  /// The last mark, which checkpoints share when all others are taken. Meeting one of those says nothing of the rest.
+  static constexpr unsigned kSharedMark = 63;
+
+  /// Keeps a mark open while a store has its checkpoint.
+  class Hold {
+   public:
+    Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark);
+    Hold(const Hold&) = delete;
+    ~Hold();
+
+    const unsigned mark;
+
+   private:
+    const std::shared_ptr<Ledger> ledger_;
+  };
+
+  explicit Ledger(Marks missed = kAll) : missed_(missed) {}
+
+  /// Has `keep` called with the open marks whenever a save or a restore has changed them.
+  void keep_with(std::function<void(Marks)> keep);
+  /// Does so now, for a process that has outlived the checkpoints which it has destroyed.
+  void keep() { learn(kAll); }
+  /// Takes in that no other marks than these were open, at some time since this process came.
+  void learn(Marks open);
+  Marks open() const;
+  bool misses_none() const;
+
+ private:
+  Marks open_locked() const;
+  void keep_locked();
+
+  mutable std::mutex mutex_;  ///< Each checkpoint may have a thread of its own.
+  Marks missed_;
+  std::array<unsigned, kSharedMark + 1> holds_{};  ///< For each mark, how many stores hold it.
+  std::function<void(Marks)> keep_;
+  Marks kept_ = kAll;  ///< What `keep_` was last called with.
+};
+
+}  // namespace sennit::checkpoint
