@@ -63,7 +63,7 @@ Registration::Registration(JobState& job, const Member& self, Options options)
   if (!relay_) target_ = relay;
 }
 
-AddressTable Registration::run(const JoinWait& wait) {
+AddressTable Registration::run(const JoinWait& wait) try {
   if (auto address_table = work_until(wait.deadline(), wait)) return std::move(*address_table);
   if (heard_ ? heard_ != Reason::admitted : target_ == job_.root) throw_unserved();
   request_.kind = Kind::give_up;
@@ -74,6 +74,9 @@ AddressTable Registration::run(const JoinWait& wait) {
   if (auto address_table = work_until(now() + kPeerTimeout, wait)) return std::move(*address_table);
   heard_.reset();
   throw_unserved();
+} catch (const Error&) {
+  job_.launch.succession.note_admission(false);
+  throw;
 }
 
 std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWait& wait) {
@@ -225,6 +228,7 @@ void Registration::take(const Notice& notice, const JoinWait& wait) {
     if (relay_ && member != self_) relay_->tell(member, notice.reason);
   }
   if (std::ranges::count(notice.members, self_) == 0) return;
+  if (heard_ != notice.reason) job_.launch.succession.note_admission(notice.reason == Reason::admitted);
   heard_ = notice.reason;
   heard_at_ = now();
   const bool has_lost_its_job = request_.job != 0 && !options_.on_unserved;

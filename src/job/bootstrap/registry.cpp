@@ -168,8 +168,11 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
   }
   // Nor do different commands make one job if one machine has gone on to a later launch than the other.
   if (!own_name_.matches(request.name.at_any_root())) {
-    if (own_name_.attempts.precede(request.name.attempts)) return Reason::other_job;
-    if (request.name.attempts.precede(own_name_.attempts)) return refuse(member.rank_address, overtaken());
+    Attempts theirs = request.name.attempts;
+    // If its machine's last launch is still listed, that has not started a job.
+    if (registered(member.rank) && commands_[member.rank] != request.name.command) theirs.first = theirs.last;
+    if (own_name_.attempts.precede(theirs)) return Reason::other_job;
+    if (theirs.precede(own_name_.attempts)) return refuse(member.rank_address, overtaken());
   }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;

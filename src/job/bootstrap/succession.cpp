@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <cstddef>
 #include <ctime>
 #include <sstream>
 
@@ -18,10 +19,21 @@ namespace {
 struct LastLaunch {
   std::uint64_t command = 0;
   Attempts attempts;
+  std::uint64_t is_admitted = 0;
 };
 
 // Not TMPDIR, which a scheduler may set anew for each launch.
 std::string path_of(std::uint64_t place) { return fmt::format("/tmp/sennit-launches-{}-{:016x}", geteuid(), place); }
+
+/// Gives nothing unless the file is this user's alone, and can be written without a signal.
+FileDescriptor open_own(std::uint64_t place, int flags) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < sizeof(LastLaunch)) return {};
+  FileDescriptor file(open(path_of(place).c_str(), flags | O_RDWR | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || status.st_nlink != 1) return {};
+  return file;
+}
 
 /// Tells this network namespace from all others that share the folder, past ones too. It is 0 before Linux 5.14.
 std::uint64_t network_cookie() {
@@ -34,18 +46,17 @@ std::uint64_t network_cookie() {
 }  // namespace
 
 Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank first_rank) {
-  rlimit limit{};  // Writing beyond it would raise a signal.
-  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < sizeof(LastLaunch)) return {};
   Succession succession;
   succession.place_ = mix(mix(mix(name.root + network_cookie()) + job_size) + first_rank) | 1;
-  const FileDescriptor file(
-      open(path_of(succession.place_).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  const FileDescriptor file = open_own(succession.place_, O_CREAT);
   struct stat status{};
-  if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || status.st_nlink != 1) return {};
+  if (fstat(file.get(), &status) != 0) return {};
   const bool is_recent = std::chrono::seconds(std::time(nullptr) - status.st_mtime) < kMemory;
   if (LastLaunch last; is_recent && pread(file.get(), &last, sizeof last, 0) == sizeof last) {
     const std::uint32_t number = last.attempts.last + 1;
     succession.attempts_ = {last.command == name.command ? last.attempts.first : number, number};
+    // The machine of rank 0 has the server, and knows.
+    if (last.is_admitted != 0 && first_rank != 0) succession.attempts_.first = 0;
   }
   const LastLaunch own{name.command, succession.attempts_};
   return pwrite(file.get(), &own, sizeof own, 0) == sizeof own ? succession : Succession{};
@@ -59,6 +70,13 @@ Succession Succession::from_text(const std::string& text) {
 }
 
 std::string Succession::to_text() const { return fmt::format("{} {} {}", place_, attempts_.first, attempts_.last); }
+
+void Succession::note_admission(bool is_admitted) const {
+  if (place_ == 0) return;
+  const FileDescriptor file = open_own(place_, 0);
+  const std::uint64_t word = is_admitted ? 1 : 0;
+  if (file && pwrite(file.get(), &word, sizeof word, offsetof(LastLaunch, is_admitted)) < 0) end();
+}
 
 void Succession::end() const {
   if (place_ != 0) unlink(path_of(place_).c_str());

@@ -24,6 +24,9 @@ class Succession {
   std::string to_text() const;
 
   const Attempts& attempts() const { return attempts_; }
+  /// Says whether the server counts on a rank of this launch. If that rank dies then, the job may start unknown to this
+  /// machine. So the next launch may be the first of a new succession, as well as the next of this one.
+  void note_admission(bool is_admitted) const;
   /// Call when the job has started. The next launch is then the first.
   void end() const;
 

@@ -94,6 +94,21 @@ TEST(OtherJobs, ARankOfTheNextJobDoesNotStandInForOneThatNeverArrived) {
   EXPECT_THAT(result.output, HasSubstr("never arrived"));
 }
 
+// Rank 1 dies while it waits for rank 2, and the job then starts. Each machine has a command of its own.
+TEST(OtherJobs, AMachineThatMissedTheStartOfAJobIsInStepForTheNext) {
+  expect_all_ok(job_script(R"(
+    export SENNIT_INTERFACE=$host dir
+    launch() { timeout 60 sennit run -n 3 --nodes 3 --node-rank $1 --root $host:7000 -- sh -c "$2" $1; }
+    first='echo $$ >$dir/pid.$0; exec joining_rank'
+    (launch 0 "$first" 2>$dir/server; launch 0 joining_rank) & started
+    (launch 1 "$first" 2>$dir/waiter; launch 1 joining_rank) & started
+    until grep -qs 'so far for rank 2$' $dir/server; do sleep 0.1; done
+    sleep 2.5  # The notice of its admission has come by then, if only to a repeat.
+    kill -KILL $(<$dir/pid.1)
+    launch 2 "$first" 2>/dev/null; launch 2 joining_rank && wait_all)"),
+                3);
+}
+
 TEST(Restart, UnderHandSetVariablesMustSayThatItIsOneIfItsCommandIsAnother) {
   const ShellResult result = job_script(R"(
     export WORLD_SIZE=2 MASTER_ADDR=$host

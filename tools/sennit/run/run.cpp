@@ -170,7 +170,10 @@ int run(RunOptions options) {
   const int status = supervisor.wait([&] { witness.sweep_now(); }, [&](int rank, bool ok) { ends->report(rank, ok); });
   ends.reset();
   // Ranks that are still starting elsewhere are told as the server closes that ours will never come.
-  if (server && server->has_started_a_job()) server.reset();
+  if (server && server->has_started_a_job()) {
+    server.reset();
+    options.succession.end();
+  }
   if (supervisor.saw_failure() && (options.nodes > 1 || !options.join.empty())) supervisor.linger(kLingerAfterFailure);
   server.reset();
   return status;
