@@ -15,7 +15,8 @@ while job.epoch < 3:
     except sennit.PeerFailed:
         job.recover()
 try:
-    print("restore returned", bool((checkpoint or sennit.Checkpoint(job)).restore()), flush=True)
+    said = f"restore returned {bool((checkpoint or sennit.Checkpoint(job)).restore())}"
 except sennit.DataLost as error:
-    print("restore raised:", error, flush=True)
+    said = f"restore raised: {error}"
+os.write(1, f"{said}\n".encode())  # At once, so that the ranks' lines do not mix.
 job.finish()
