@@ -23,9 +23,10 @@ class Succession {
   static Succession from_text(const std::string& text);
   std::string to_text() const;
 
+  bool is_counted() const { return place_ != 0; }
   const Attempts& attempts() const { return attempts_; }
-  /// Says whether the server counts on a rank of this launch. If that rank dies then, the job may start unknown to this
-  /// machine. So the next launch may be the first of a new succession, as well as the next of this one.
+  /// Says whether the server may count on a rank of this launch. If that rank dies then, the job may start unknown to
+  /// this machine. So the next launch may be the first of a new succession, as well as the next of this one.
   void note_admission(bool is_admitted) const;
   /// Call when the job has started. The next launch is then the first.
   void end() const;

@@ -15,7 +15,8 @@ using namespace sennit;
 
 void lie(Job& job, const std::string& what) {
   Group group = job.world().split(0, 0);
-  std::vector<std::uint64_t> opening(10);  // The maximum of each word over all ranks. Word 8 is the largest copy's size.
+  std::vector<std::uint64_t> opening(
+      10);  // The maximum of each word over all ranks. Word 8 is the largest copy's size.
   if (what == "largest") opening[8] = ~std::uint64_t{0};
   group.all_reduce(opening, opening, ReduceOp::max);
 

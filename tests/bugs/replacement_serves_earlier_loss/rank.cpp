@@ -37,7 +37,8 @@ int main(int, char** words) {
     if (!(std::ifstream(sleepers_file) >> sleeper)) return 2;
     kill(sleeper, SIGCONT);
     while (answer == 0) usleep(10'000);
-    printf("the cell holds %lu, and the write ended as %s\n", cell, answer == SIGUSR1 ? "written_off" : "something else");
+    printf("the cell holds %lu, and the write ended as %s\n", cell,
+           answer == SIGUSR1 ? "written_off" : "something else");
     fflush(stdout);
   } else if (job.rank() == 2) {
     std::ofstream(sleepers_file) << getpid();
