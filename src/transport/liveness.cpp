@@ -115,20 +115,30 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
 
 Duration Liveness::time_against(PeerIndex peer, Time now) {
   if (!watching(peer)) return Duration::zero();
-  return deadline_ - time_left(peer, best_proof(peer, time_of(proofs_[peer], now), now), now);
+  const Time own_proof = time_of(proofs_[peer], now);
+  return deadline_ -
+         std::min(time_left(peer, best_proof(peer, own_proof, now), now), time_left_for_port(peer, own_proof, now));
 }
 
 Duration Liveness::scaled(Duration span) const {
   return std::chrono::duration_cast<Duration>(span * (1.0 * deadline_ / kDefaultDeadline));
 }
 
+Duration Liveness::time_left_at_most(Time then, Time now) const {
+  return std::max(time_left(then, now), unread_ + scaled(kLatestError) - (now - then));
+}
+
 // A lone answer puts the error off only as far as the promised bound allows.
 Duration Liveness::time_left(PeerIndex peer, Time proof, Time now) const {
   const Duration left = time_left(proof, now);
   const Unconfirmed* lone = unconfirmed(peer);
-  if (lone == nullptr) return left;
-  const Time since = lone->since;
-  return std::min(left, std::max(time_left(since, now), unread_ + scaled(kLatestError) - (now - since)));
+  return lone != nullptr ? std::min(left, time_left_at_most(lone->since, now)) : left;
+}
+
+// So do neighbours' proofs, of a peer that answers them and not us.
+Duration Liveness::time_left_for_port(PeerIndex peer, Time own_proof, Time now) const {
+  const Time since = contract_.singled_out_since(peer);
+  return since != kNever && since >= own_proof ? time_left_at_most(since, now) : Duration::max();
 }
 
 // Our own pauses put the error off only as far as the promised bound allows, but a process that has just woken listens
@@ -165,16 +175,18 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   if (!subject.needs(peer)) return unwatch(peer);
   const Time own_proof = time_of(proofs_[peer], now);
   const Time proof = best_proof(peer, own_proof, now);
-  const Duration left = time_left(peer, proof, now);
-  if (left <= Duration::zero()) {
-    unwatch(peer);
-    return subject.give_up(peer, now);
-  }
+  Duration left = time_left(peer, proof, now);
   RateContract::Evidence evidence{own_proof, proof, deadline_ - left, unread_};
   // The retries go on until a lone answer is confirmed.
   if (const Unconfirmed* lone = unconfirmed(peer)) {
     evidence.own_proof = evidence.proof = lone->since;
     evidence.just_answered = now - lone->answered < deadline_ / 8;
+  }
+  contract_.check_port(peer, evidence, now);
+  left = std::min(left, time_left_for_port(peer, own_proof, now));
+  if (left <= Duration::zero()) {
+    unwatch(peer);
+    return subject.give_up(peer, now);
   }
   contract_.join_roll_call(peer, now);
   Time due = contract_.keepalive_due(peer, evidence, now);

@@ -95,6 +95,10 @@ class Liveness {
   void check(PeerIndex peer, Time now, Subject& subject);
   /// The latest time at which the peer is known to have been alive, from `own_proof` or from another process.
   Time best_proof(PeerIndex peer, Time own_proof, Time now);
+  /// What is left until the latest moment at which the promise lets a silence since `then` be reported.
+  Duration time_left_at_most(Time then, Time now) const;
+  /// What is left of the deadline of a peer that is singled out: see `PortChecks`. For any other there is no limit.
+  Duration time_left_for_port(PeerIndex peer, Time own_proof, Time now) const;
   void unwatch(PeerIndex peer);
   /// Adds up to a quarter of the wait to `due`, at random, so that processes which began to wait together do not probe
   /// together.

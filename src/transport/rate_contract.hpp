@@ -24,6 +24,7 @@
 
 #include "base/rate_limit.hpp"
 #include "transport/peer_table.hpp"
+#include "transport/port_checks.hpp"
 #include "transport/shared_liveness.hpp"
 
 namespace sennit {
@@ -108,7 +109,11 @@ class RateContract {
   /// machine.
   void machine_answered(PeerIndex peer, Time then, Time now);
   /// Frees the records of our probes of other machines. Call it when no peer is watched any more.
-  void forget_machines() { machines_ = {}; }
+  void forget_machines() { machines_ = {}, ports_.forget_machines(); }
+  /// Brings `singled_out_since` up to date, and returns when this process must next ask the peer for itself.
+  Time check_port(PeerIndex peer, const Evidence& evidence, Time now);
+  /// See `PortChecks`.
+  Time singled_out_since(PeerIndex peer) const { return ports_.singled_out_since(peer); }
 
   // With the other processes of this machine.
 
@@ -183,6 +188,8 @@ class RateContract {
   Turns turns_with(PeerIndex peer, Time now);
   /// Whether another incarnation at the peer's address has answered a process of this machine since the peer last did.
   bool successor_has_answered(PeerIndex peer, const Evidence& evidence, Time now);
+  /// Its retries are too quick to count as turns of the machine: they would leave the others none.
+  bool is_singled_out(PeerIndex peer) const { return singled_out_since(peer) != kNever; }
   /// Whether no later proof by another process would count.
   bool on_its_own(PeerIndex peer, const Evidence& evidence, Time now);
   /// When the peer was last probed and last answered, counting every probe whose answer would prove it alive to us.
@@ -198,6 +205,7 @@ class RateContract {
   SharedLiveness* shared_ = nullptr;
   PerPeer<Record> records_;
   std::map<decltype(Address::ip), Turns> machines_;
+  PortChecks ports_{deadline_, setting_.own_incarnation};
   std::uint32_t peers_met_ = setting_.phantom_peers;
   Time overloaded_until_{};
   std::uint32_t sharing_link_ = 1;  ///< How many local processes were awake at our last mark; 1 unless overloaded.

@@ -223,8 +223,8 @@ void define_hub(CLI::App& command) {
   const auto options = std::make_shared<sim::HubOptions>();
   add_count(command, "--waiters", options->waiters, "How many");
   const std::map<std::string, sim::HubOptions::Fault> faults{
-      {"pause", pause},   {"cut", cut},   {"cut-in", cut_in},        {"cut-out", cut_out},
-      {"narrow", narrow}, {"kill", kill}, {"neighbours", neighbours}};
+      {"pause", pause},   {"cut", cut},   {"cut-in", cut_in},         {"cut-out", cut_out},
+      {"narrow", narrow}, {"kill", kill}, {"neighbours", neighbours}, {"ports", ports}};
   command.add_option("--fault", options->fault, "What happens to the hub")->transform(CLI::CheckedTransformer(faults));
   add_duration<std::milli>(command, "--fault-ms", options->length, "For how long; 4900 by default");
   command.add_flag("--sending", options->sending, "They wait in sends that the hub has not matched, not in receives");

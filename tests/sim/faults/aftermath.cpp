@@ -79,7 +79,7 @@ class Aftermath {
     for (const auto& actor : actors_) {
       if (actor) live.push_back(actor.get());
     }
-    // Runs with hubs cut whole hosts, and never one pair, since neighbours vouch for each other there.
+    // Runs with hubs cut whole hosts, and never one pair, since a neighbour that vouches once puts the error off.
     if (live.size() < 2 || ledger_.plan.processes[0].shares_liveness) return;
     Actor &idle = *live.front(), &waiting = *live.back();
     demand_contact(idle, waiting);

@@ -11,6 +11,7 @@ constexpr Duration kBetweenArrivals = 2ms;
 constexpr Duration kSettling = 10s, kMeasuring = 5s, kAftermath = 15s, kPromisedBound = 10s;
 
 constexpr std::size_t kNarrowBytes = 400;
+constexpr Node kWaitersPerBlockedPort = 100;
 
 using enum HubOptions::Fault;
 
@@ -31,6 +32,12 @@ void strike(Cluster& cluster, const HubOptions& options) {
       return network.add_cut({0, Cut::kAnyone, begin, end});
     case narrow:
       return network.add_cut({Cut::kAnyone, 0, begin, end, kNarrowBytes});
+    case ports:
+      for (Node port = 0; port < options.waiters / kWaitersPerBlockedPort; ++port) {
+        const Node node = cluster.topology().nodes_per_host + port * kWaitersPerBlockedPort;
+        network.add_cut(port % 2 == 0 ? Cut{Cut::kAnyone, node, begin, end} : Cut{node, Cut::kAnyone, begin, end});
+      }
+      return;
     case neighbours:
       for (Node node = 0; node < cluster.size(); ++node) {
         if (!is_spared(cluster, node)) cluster[node].process().pause_until(end);
@@ -71,9 +78,11 @@ Figures run_hub(const ScenarioOptions& scenario, const HubOptions& options) {
   strike(cluster, options);
   cluster.run_for(kPromisedBound);
   if (options.fault == kill || options.length > kPromisedBound) {
-    figures.expect("waiters_failed_in_time", ended, options.fault == neighbours ? 0 : options.waiters);
+    const std::uint64_t cut_off = options.fault == ports ? options.waiters / kWaitersPerBlockedPort : options.waiters;
+    figures.expect("waiters_failed_in_time", ended, options.fault == neighbours ? 0 : cut_off);
     if (options.sending && options.fault != kill && options.fault != pause) {
-      figures.expect("messages_left_at_hub", unexpected_messages(cluster[0]), options.fault == neighbours ? spared : 0);
+      figures.expect("messages_left_at_hub", unexpected_messages(cluster[0]),
+                     options.fault == neighbours ? spared : options.waiters - cut_off);
     }
   } else {
     cluster.run_for(kAftermath);

@@ -14,6 +14,7 @@ struct HubOptions {
     narrow,      ///< Only those reach it that are too small for data.
     kill,        ///< The hub stops for good, and nothing on its machine says so.
     neighbours,  ///< All waiters of each machine but one are paused.
+    ports,       ///< A few waiters are cut off, in one direction or the other, while their neighbours are not.
   };
 
   std::uint32_t waiters = 7999;

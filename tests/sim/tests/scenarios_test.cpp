@@ -152,7 +152,7 @@ class Hub : public testing::TestWithParam<HubOptions::Fault> {};
 INSTANTIATE_TEST_SUITE_P(, Hub,
                          testing::Values(HubOptions::Fault::pause, HubOptions::Fault::cut_in,
                                          HubOptions::Fault::cut_out, HubOptions::Fault::narrow,
-                                         HubOptions::Fault::neighbours));
+                                         HubOptions::Fault::neighbours, HubOptions::Fault::ports));
 
 TEST_P(Hub, AFaultOfUnderFiveSecondsFailsNoWaiter) {
   const Figures figures = hub({.fault = GetParam()});
