@@ -116,7 +116,8 @@ class SENNIT_API Endpoint {
   }
   /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any;
   /// threads that flush at the same time each get it. The thread that posted a failed inject gets that failure from its
-  /// own next flush, whichever others have flushed meanwhile.
+  /// own next flush, whichever others have flushed meanwhile. Until then, so does the first thread to flush that never
+  /// injects.
   Status flush(Duration timeout = kForever);
   /// The same, and calls `on_wait` while it waits. If that throws, any failure is left for the next flush.
   Status flush(Duration timeout, const OnWait& on_wait);
@@ -213,7 +214,7 @@ class SENNIT_API Endpoint {
   /// for one. Returns false if the time ran out. Call `close` next, which then waits for no adopted message.
   bool hand_over(Sends which, Duration timeout = kForever);
   /// For a process that is exiting, whose buffers may have gone with `main`. None is touched again: all of the domain's
-  /// regions close, receives end, and a session ends if it comes to need bytes that a send or write has not copied.
+  /// regions close, receives end, and a send or write fails if its peer lacks bytes that it has not copied.
   /// The endpoint begins to close, and still delivers its injects. What fails of this is not reported, so no thread
   /// that waits for it wakes. Call `close` next. An exit takes every endpoint's buffers away by itself.
   void disown_buffers();

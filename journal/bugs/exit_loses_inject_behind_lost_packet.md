@@ -13,4 +13,4 @@ which fails the message. If the real bytes had all arrived, filler is a duplicat
 
 **Rejected.** A copy at the start of the exit would come after the locals of `main` have been freed.
 
-**Limit.** A remote write that cannot be finished still ends its session, on purpose: a later message may say that the data is there. The peer gets an error.
+**Sibling.** [exit_loses_inject_behind_write](exit_loses_inject_behind_write.md).

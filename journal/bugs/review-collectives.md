@@ -9,7 +9,7 @@ A reviewer who had not written the code attacked the fixes for memory at exit an
 | [exit_handlers_free_served_memory](exit_handlers_free_served_memory.md) | wrong answer, crash | fixed |
 | [exit_feeds_collective_freed_memory](exit_feeds_collective_freed_memory.md) | wrong answer | fixed |
 | [library_serves_while_plugin_lingers](library_serves_while_plugin_lingers.md) | wrong answer | fixed |
-| [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | wrong answer | open |
+| [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | wrong answer | fixed later |
 | [exit_loses_inject_behind_send](exit_loses_inject_behind_send.md) | lost data | fixed |
 | [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md) | lost data | fixed |
 | [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | lost data | fixed |

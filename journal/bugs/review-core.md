@@ -25,7 +25,7 @@ The 61 tests of waits, cancellation, room, turns, deadlines and shared-memory se
 
 ## Read, and left as it is
 
-- A thread that flushes only for others gets a failure only if no other flush took it first. The program has then been told once, as `flush` documents, and the poster still is by its own `flush` or `close`.
+- A thread that flushes only for others gets a failure only if no other flush took it first. The program has then been told once, as `flush` documents, and the poster still is by its own `flush` or `close`. [That was changed later](worker_takes_coordinators_failure.md).
 - Other records may now overtake control messages. Those keep their order among themselves, and candidates and the lack of one are both records, so backpressure is not affected.
 - A short reply, or one in shared memory, is counted in `remote_reads` when it leaves. The read has taken effect by then.
 - A collective's send to a peer that has closed needs no proof, as for one that has exited. If that peer refused the message, the outcome is `did_not_happen`, and the call still fails.

@@ -1,11 +1,26 @@
 # What happened
 
-**Open.** Memory that an exit frees under an open region or receive is still served after the handlers have run for half of the peer timeout, or while one of them, or another thread, is in the library.
-In an `exit` from another thread than the main one, handlers and static objects that are younger than the first domain come before the library's notice of it. An `exit` in a signal handler is not noticed at all.
+An exit freed the memory of a region, a receive or a send, and peers still reached it. Their reads succeeded with other bytes, and the exiting process could crash.
 
-**Cause.** Nothing tells the library that memory has been freed.
+| it happened if | cause | fix |
+|---|---|---|
+| the handlers took over half of the peer timeout | [Holding peers off](exit_handlers_free_served_memory.md) had to end then, or they would have given the process up. | The library's threads then run a *suspended* domain (`fabric/objects/exit_guard.hpp`). They keep sessions alive and deliver injects, for any time, and touch nothing of the program's. |
+| a signal handler called `exit` | Nothing may run there, so the exit went unnoticed. | It sets a flag, which every pass looks at. A neighbour in shared memory reads that flag in the same system call as the bytes of a single copy. |
+| another thread called `exit` | The library's handler ran after all younger ones. | Each thread that uses the library has an object which `exit` destroys first. For other threads, the handler is registered anew with each domain and region. |
 
-**Attempts.** [Holding peers off](exit_handlers_free_served_memory.md) covers the common case. It cannot last, since peers would give the process up, and its last injects with it.
-To end all regions and receives at that point, or at the start of the exit, would break correct programs, whose handlers wait for a receive or finalize MPI. That was not built.
+In a suspended domain, what arrives for a receive is parked in the library's memory, and is completed and acknowledged only when the program calls the library again. So a slow handler can still wait for
+its receive, or finalize MPI. Descriptors become readable, so that a handler which sleeps on one comes back.
 
-**Test.** `tests/bugs/slow_exit_serves_freed_memory`.
+**Test.** `tests/bugs/slow_exit_serves_freed_memory`. It has a new program, which also demands that the exiting process is not given up and does not crash, and that a handler of 13 s still gets its messages.
+
+**Cost.** It falls on a program whose exit stays out of the library for half of the peer timeout, though it frees nothing.
+
+- Until it comes back, accesses to its regions fail with `bad_key`, and sends to it wait. If a sender closes and its linger runs out first, the receive fails too.
+- Its sends, reads, writes, atomics and collectives from before the exit fail, if they are unfinished by then.
+- A handler that sleeps on a descriptor without `prepare_to_sleep` waits that long at each step, and not only at the first.
+
+A single copy reads one more word. Opening a region walks the list of exit handlers: 12 µs with 20,000 of them, and nothing measurable with few. The layout version of shared memory is 10.
+
+**Rejected.** To cancel every receive at that point would fail handlers that wait for one. To hold remote accesses for good would need memory without bound for writes.
+
+**Limit.** [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md).

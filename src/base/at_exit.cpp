@@ -1,5 +1,6 @@
 #include "base/at_exit.hpp"
 
+#include <cxxabi.h>
 #include <pthread.h>
 #include <unistd.h>
 #include <unwind.h>
@@ -7,6 +8,7 @@
 #include <atomic>
 #include <cstdlib>
 #include <future>
+#include <optional>
 #include <vector>
 
 #include "base/fork.hpp"
@@ -28,8 +30,6 @@ constexpr std::chrono::seconds kLongestWait{10};
 
 /// The process that last added an entry, or 0 while there is none.
 constinit std::atomic<pid_t> process_with_entries = 0;
-
-constinit std::atomic<bool> exit_has_begun = false;
 
 /// Guarded by `ForksHeldOff`. It is never destroyed, since it is read after the static destructors.
 Entries& entries() {
@@ -76,13 +76,13 @@ void disown(AddressRange gone) {
   });
 }
 
-/// The stack pointer of the function that has called `exit`, below which no frame of the program is alive. If that is
-/// not to be found, the address of this frame.
-[[gnu::noinline]] std::uintptr_t stack_pointer_at_exit() {
+/// The stack pointer of the function that has called `exit`, below which no frame of the program is alive. Nothing if
+/// no such call is to be found in this thread.
+std::optional<std::uintptr_t> stack_pointer_at_exit() {
   struct Search {
-    std::uintptr_t pointer;
-    bool follows_exit;
-  } search{reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)), false};
+    std::optional<std::uintptr_t> pointer{};
+    bool follows_exit = false;
+  } search;
   const auto visit = [](_Unwind_Context* frame, void* state) {
     auto& [pointer, follows_exit] = *static_cast<Search*>(state);
     if (follows_exit) return pointer = _Unwind_GetCFA(frame), _URC_END_OF_STACK;
@@ -104,19 +104,21 @@ AddressRange stack_below(pthread_t thread, std::uintptr_t pointer) {
   return begin < pointer && pointer - begin <= size_bytes ? AddressRange{begin, pointer} : AddressRange{0, 0};
 }
 
-/// `exit` destroys its thread's own objects before it runs any handler. For an `exit` in another thread there is a
-/// static one, which precedes the handlers and static objects that are older than the first owner.
-struct StartOfExit {
-  ~StartOfExit() {
-    if (process_with_entries != getpid() || exit_has_begun.exchange(true)) return;
-    run_while_exiting(
-        [thread = pthread_self(), pointer = stack_pointer_at_exit()] { disown(stack_below(thread, pointer)); });
+void take_first_step() {
+  if (process_with_entries != getpid() || exit_has_begun.exchange(true)) return;
+  const auto pointer = stack_pointer_at_exit().value_or(reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)));
+  run_while_exiting([thread = pthread_self(), pointer] { disown(stack_below(thread, pointer)); });
+}
+
+/// `exit` destroys its thread's own objects before it runs any handler. So does the end of any thread but the main one.
+struct ThreadWatch {
+  ~ThreadWatch() {
+    if (process_with_entries == getpid() && (gettid() == getpid() || stack_pointer_at_exit())) take_first_step();
   }
 };
 
 [[gnu::constructor]] void watch_for_end_of_main() {
-  if (gettid() != getpid()) return;
-  thread_local const StartOfExit watch;
+  if (gettid() == getpid()) watch_this_thread_for_exit();
 }
 
 void run_at_exit(int /*status*/, void* /*unused*/) {
@@ -137,6 +139,25 @@ void run_at_exit(int /*status*/, void* /*unused*/) {
 
 }  // namespace
 
+void watch_this_thread_for_exit() {
+  if (is_library_thread()) return;
+  thread_local const ThreadWatch watch;
+}
+
+// Handlers run youngest first. The only way to withdraw ours, so that they do not pile up, is to have it run.
+void watch_all_threads_for_exit() {
+  static constinit char owner = 0;
+  static constinit thread_local bool withdrawing = false;
+  if (exit_has_begun) return;
+  withdrawing = true;
+  abi::__cxa_finalize(&owner);
+  withdrawing = false;
+  const auto handler = [](void* /*unused*/) {
+    if (!withdrawing) take_first_step();
+  };
+  (void)abi::__cxa_atexit(handler, nullptr, &owner);
+}
+
 void run_while_exiting(const std::function<void()>& action) try {
   if (in_signal_handler()) return;
   const auto task = std::make_shared<std::packaged_task<void()>>(action);
@@ -148,8 +169,8 @@ void run_while_exiting(const std::function<void()>& action) try {
 }
 
 AtExit::AtExit(Actions actions) : entry_(new Entry{std::move(actions)}) {
-  watch_for_end_of_main();  // Another thread may have loaded the library.
-  static const StartOfExit watch;
+  watch_this_thread_for_exit();
+  watch_all_threads_for_exit();
   const ForksHeldOff held_off;
   entries().push_back(entry_);
   process_with_entries = getpid();

@@ -6,8 +6,10 @@
 // owner is told of each step before any of them lingers.
 //
 // Nothing runs in a forked child, nor if `exit` is called by a signal handler, which may have interrupted anything.
+// Such an exit shows only in `exit_has_begun`.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -36,6 +38,14 @@ class AtExit {
  private:
   std::shared_ptr<Entry> entry_;
 };
+
+/// Set at the first step, before any owner is told.
+inline constinit std::atomic<bool> exit_has_begun = false;
+
+/// Makes the first step precede every exit handler if this thread calls `exit`. It is quick when repeated.
+void watch_this_thread_for_exit();
+/// Makes the first step precede the handlers and static objects that exist by now, whichever thread calls `exit`.
+void watch_all_threads_for_exit();
 
 /// For an exit handler: runs an action as those of `AtExit` are run, on a thread and with a deadline, or not at all.
 void run_while_exiting(const std::function<void()>& action);

@@ -231,6 +231,13 @@ bool Messenger::settled() const { return parts_->requests.settled() && parts_->m
 
 void Messenger::disown(AddressRange gone) { parts_->disowning.disown(gone); }
 
+void Messenger::suspend() {
+  parts_->disowning.disown_doubted();
+  parts_->matcher.deliveries().begin_parking();
+}
+
+void Messenger::resume() { parts_->matcher.deliveries().end_parking(); }
+
 bool Messenger::uses_callers_memory(bool only_with_named_peers) const {
   return parts_->disowning.anything_left(only_with_named_peers);
 }
@@ -368,6 +375,7 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
   const bool needs_nothing = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
                              reason == Errc::peer_restarted;
   if (parts_->completions.closing() && !needs_nothing) ++parts_->lost_while_closing;
+  parts_->responder.forget_lost_bytes(peer);
   if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);
   if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);

@@ -114,6 +114,10 @@ class Messenger final : public TransportClient {
   /// For a process that is exiting: makes sure that no pending operation touches this memory again. If that throws
   /// `std::bad_alloc`, `abandon` must follow.
   void disown(AddressRange gone);
+  /// For the same: disowns the sends, reads, writes and atomics that were pending at `disown`, and parks what arrives
+  /// for receives until `resume`. Either may throw as `disown` does.
+  void suspend();
+  void resume();
   /// Whether a pending operation may yet touch the application's memory, perhaps leaving out receives from any peer.
   bool uses_callers_memory(bool only_with_named_peers) const;
   /// Completes every remaining operation as `canceled`, without waiting for the transport, which must never run again.

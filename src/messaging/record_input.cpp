@@ -126,8 +126,7 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
     case RecordKind::atomic:
       return take_rma_operation(first_byte, header, payload);
     case RecordKind::rma_more:
-      return payload.settle(header) && payload.size <= Responder::expected(peer_state_) &&
-             pour(Into::access, 0, payload);
+      return payload.settle(header) && take_rma_payload(first_byte, payload);
     case RecordKind::reply: {
       const auto id = header.take<std::uint32_t>();
       return payload.settle(header) && mechanisms_.initiator.find_replied(peer_state_, id, payload.size) &&
@@ -174,7 +173,16 @@ bool RecordInput::take_rma_operation(std::uint8_t first_byte, HeaderReader& head
     const auto data = first_byte & kHasData ? std::optional(header.take<std::uint64_t>()) : std::nullopt;
     sensible = payload.settle(header) && responder.write_arrived(peer_state_, access, size, data);
   }
-  return sensible && payload.size <= Responder::expected(peer_state_) && pour(Into::access, 0, payload);
+  return sensible && take_rma_payload(first_byte, payload);
+}
+
+bool RecordInput::take_rma_payload(std::uint8_t first_byte, const Payload& payload) {
+  const std::uint64_t expected = Responder::expected(peer_state_);
+  if ((first_byte & kWithdrawn) == 0) return payload.size <= expected && pour(Into::access, 0, payload);
+  if (payload.size != 0 || expected == 0) return false;
+  mechanisms_.responder.bytes_lost(peer_state_);
+  mechanisms_.responder.landed(peer_state_, expected);
+  return true;
 }
 
 // Prefetches the requests that a run of delivery ACKs names, so that their cache misses overlap.
@@ -311,7 +319,9 @@ void RecordInput::payload_lost() {
   if (peer_state_.aborted || arrival.left == 0) return;
   if (arrival.into == Into::delivery) {
     mechanisms_.matcher.deliveries().get(arrival.id).has_gap = true;
-  } else if (arrival.into != Into::eager) {
+  } else if (arrival.into == Into::access) {
+    mechanisms_.responder.bytes_lost(peer_state_);
+  } else if (arrival.into == Into::reply) {
     return mechanisms_.peer_states.abort(peer_state_.peer, Errc::peer_closed);
   } else if (peer_state_.eager_delivery) {
     peer_state_.eager_delivery->has_gap = true;

@@ -35,6 +35,7 @@ class RecordInput {
   bool take_record(HeaderReader& header, Payload& payload);
   bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
   bool take_rma_operation(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
+  bool take_rma_payload(std::uint8_t first_byte, const Payload& payload);
   void prefetch_acknowledged(HeaderReader header) const;
   bool take_control_message(HeaderReader& header);
   template <class ControlMessage>

@@ -63,8 +63,9 @@ inline constexpr std::uint8_t kUntagged = 0x20;
 inline constexpr std::uint8_t kCandidate = 0x40;
 /// Flag of a message: its eager part is left out, as the receiver advised.
 inline constexpr std::uint8_t kHeaderOnly = 0x80;
-/// Flag of an `eager` or `rendezvous_data` record without payload: the rest will never come. See `Disowning`.
-inline constexpr std::uint8_t kWithdrawn = 0x10;
+/// Flag of an `eager`, `rendezvous_data`, `write` or `rma_more` record without payload: the rest will never come. See
+/// `Disowning`.
+inline constexpr std::uint8_t kWithdrawn = 0x20;
 
 enum class ControlMessageKind : std::uint8_t {
   done,

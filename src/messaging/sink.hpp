@@ -36,6 +36,8 @@ class Sink {
   virtual void operations_moved(PeerIndex /*peer*/) {}
   /// Whether so many completions lie unread that peers must not add any of their own, such as those of remote writes.
   virtual bool completions_piled_up() const { return false; }
+  /// Called when a message has been parked whole, so that only the application's return can complete its receive.
+  virtual void needs_caller() {}
 };
 
 }  // namespace sennit::messaging

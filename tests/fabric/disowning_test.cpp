@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "security/tap.hpp"
@@ -100,6 +101,36 @@ TEST_P(Disowning, ASendThatWasLostIsNotSentAgain) {
   exit();
   EXPECT_TRUE(is_peer_failure(request.wait(kPatience).status.code()));
   EXPECT_EQ(receive(kInjectTag), Errc::ok);
+}
+
+TEST_P(Disowning, AnUnfinishedWriteCostsNoInjectAndSetsNoLaterFlag) {
+  std::vector<std::byte> table(kLargeBytes, std::byte{1});
+  std::uint64_t flag = 0;
+  const MemoryRegion data(staying_.domain, table), flags(staying_.domain, bytes_of(flag));
+  exiting_is_cut_ = true;
+  exiting_.endpoint.write(to_staying_, data.remote(), memory_).check();
+  exiting_.endpoint.write(to_staying_, flags.remote(), bytes_of(kLargeBytes), {.copy = true}).check();
+  inject_last_words();
+  exit();
+  EXPECT_EQ(receive(kInjectTag), Errc::ok);
+  exiting_.endpoint.close();
+  staying_.endpoint.abort();
+  EXPECT_EQ(std::ranges::count(table, std::byte{0}), 0) << "filler was written";
+  EXPECT_TRUE(flag == 0 || std::ranges::count(table, std::byte{7}) == std::ssize(table));
+}
+
+TEST_P(Disowning, AMessageThatIsFencedBehindAnUnfinishedWriteDoesNotArrive) {
+  if (!can_lose()) return;
+  std::vector<std::byte> table(kSmallBytes);
+  const MemoryRegion data(staying_.domain, table);
+  Request fenced = staying_.endpoint.async_receive(to_exiting_, kSendTag, Bytes());
+  exiting_is_cut_ = true;
+  exiting_.endpoint.write(to_staying_, data.remote(), memory_.first(kSmallBytes)).check();
+  inject_last_words();
+  exiting_.endpoint.inject(to_staying_, kSendTag, ConstBytes(), {.fence = true}).check();
+  exit();
+  EXPECT_EQ(receive(kInjectTag), Errc::ok);
+  EXPECT_TRUE(is_peer_failure(fenced.wait(kPatience).status.code()));
 }
 
 TEST_P(Disowning, AReadAndAnAtomicUnderWayCostNoInject) {

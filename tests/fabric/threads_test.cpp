@@ -57,6 +57,24 @@ TEST(Threads, CloseCountsTheCallersLostInjectsWhoeverHasFlushed) {
   }
 }
 
+TEST(Threads, AThreadThatOnlyFlushesLearnsOfALossThoughAnInjectingThreadHasFlushedFirst) {
+  const Settings settings = private_settings("shm");
+  Node node(settings), lost(settings), healthy(settings);
+  const Peer to_lost = node.peers.insert(lost.endpoint.address());
+  const Peer to_healthy = node.peers.insert(healthy.endpoint.address());
+  const Request receive = healthy.endpoint.async_receive(kAnyPeer, 1, Bytes());
+  node.endpoint.inject(to_lost, 1, {}).check();
+  node.endpoint.give_up(to_lost);
+  std::thread([&] {
+    node.endpoint.inject(to_healthy, 1, {}).check();
+    EXPECT_EQ(node.endpoint.flush(kPatience), Errc::peer_unreachable);
+    EXPECT_EQ(node.endpoint.flush(kPatience), Errc::ok);
+  }).join();
+  // Each thread of a pool must not be told anew.
+  for (const Errc expected : {Errc::peer_unreachable, Errc::ok})
+    std::thread([&] { EXPECT_EQ(node.endpoint.flush(kPatience), expected); }).join();
+}
+
 TEST(Threads, ACallerThatNearlyAlwaysHoldsTheLockAndMakesNoProgressStillServesItsPeers) {
   const Settings settings = private_settings("udp");
   Node busy(settings), caller(settings);

@@ -25,12 +25,12 @@ struct SharedMemory {
       view.theirs = 1 - side;
       view.session_memory = Segment::map(file, sizeof(SessionMemory), Access::read_write);
       view.bounce_pool = Segment::map(bounce_pools[1 - side].file(), kBouncePoolBytes, Access::read_only);
-      view.peer_memory = PeerMemory::attach(FileDescriptor(sockets[side]), incarnation,
-                                            reinterpret_cast<std::uintptr_t>(&incarnation));
+      view.peer_memory = PeerMemory::attach(FileDescriptor(sockets[side]), incarnation, page.address());
     }
   }
 
   Incarnation incarnation{1};
+  IncarnationPage page{incarnation};
   std::array<BouncePool, 2> bounce_pools;
   std::array<HandshakeResult, 2> views;
   FrameDraft draft;

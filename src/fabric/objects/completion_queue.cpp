@@ -113,6 +113,7 @@ int CompletionQueue::descriptor() {
 
 bool CompletionQueue::prepare_to_sleep() {
   const auto locked = state_->lock();
+  state_->domain().exit_guard.caller_sleeps();
   if (state_->size() != 0) return false;
   state_->progress().hand_over();
   return true;

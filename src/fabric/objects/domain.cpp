@@ -1,6 +1,3 @@
-#include <algorithm>
-
-#include "base/clock.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/counter_state.hpp"
 #include "fabric/objects/domain_state.hpp"
@@ -8,28 +5,11 @@
 
 namespace sennit {
 
-// In the program's domain, the library's own endpoints carry the arrays of collectives, though never from just any
-// peer.
-bool fabric::DomainState::exposes_memory() {
-  const auto is_own = [](Stack* stack) { return stack->port().options().buffers_outlast_exit; };
-  const auto uses_memory = [&](Stack* stack) { return stack->messenger().uses_callers_memory(is_own(stack)); };
-  const auto& stacks = inspector.stacks();
-  return !regions.empty() || (!std::ranges::all_of(stacks, is_own) && std::ranges::any_of(stacks, uses_memory));
-}
-
-// Exit handlers may free the memory that is left, or may still need it. So peers are served only while the program is
-// in the library, and otherwise wait as they would for a paused process. That must end before they give us up.
 void fabric::DomainState::disown(AddressRange gone) {
   const std::scoped_lock locked(progress);
-  regions.close_all_in(gone);
-  // From the back, since a stack that runs out of memory stops, and leaves the list.
-  for (std::size_t index = inspector.stacks().size(); index-- > 0;) {
-    Stack& stack = *inspector.stacks()[index];
-    if (!gone.is_everything() || !stack.port().options().buffers_outlast_exit) stack.disown(gone);
-  }
+  exit_guard.disown(gone);
   progress.posted();
-  const bool must_hold = !gone.is_everything() && exposes_memory();
-  progress.hold_until(must_hold ? now() + fabric->settings().peer_timeout / 2 : Time{});
+  progress.reconsider_hold();
 }
 
 void fabric::DomainState::incarnations_replaced() {

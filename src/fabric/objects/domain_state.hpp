@@ -6,6 +6,7 @@
 #include "base/at_exit.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/access.hpp"
+#include "fabric/objects/exit_guard.hpp"
 #include "fabric/objects/fabric_state.hpp"
 #include "fabric/progress/progress.hpp"
 #include "fabric/stack/inspector.hpp"
@@ -21,8 +22,6 @@ class DomainState final : public ReplacementListener {
   explicit DomainState(std::shared_ptr<FabricState> owner) : fabric(std::move(owner)) {}
 
   void incarnations_replaced() override;
-  /// Whether a region or an operation has memory that an exit may take away. It needs the lock.
-  bool exposes_memory();
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;
@@ -30,7 +29,8 @@ class DomainState final : public ReplacementListener {
   std::vector<std::weak_ptr<CounterState>> counters;  ///< All of the domain's counters, and some that are gone.
   Status remote_failure;                              ///< The latest argument of `Domain::fail_remote_counters`.
   Inspector inspector;
-  Progress progress{inspector.side_task()};
+  ExitGuard exit_guard{*this};
+  Progress progress{inspector.side_task(), std::bind_front(&ExitGuard::held_until, &exit_guard)};
 
  private:
   void disown(AddressRange gone);

@@ -56,7 +56,8 @@ Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {
   std::unique_lock locked(progress());
   if (health() != Errc::ok) return health();
   messaging::Messenger& messenger = stack_->messenger();
-  const messaging::FlushMark mark = messenger.flush_mark(this_thread_number());
+  messaging::FlushMark mark = messenger.flush_mark(this_thread_number());
+  mark.only_for_others = !this_thread_injects;
   const auto flushed = [&] { return messenger.flushed(mark); };
   if (messenger.take_transmit_due()) progress().posted();
   while (on_wait && timeout > kOnWaitPeriod && !flushed()) {
@@ -149,7 +150,7 @@ void EndpointState::disown_buffers() {
   const auto locked = lock();
   domain().regions.close_all_in({});
   if (health() == Errc::ok) stack_->disown({});
-  if (!domain().exposes_memory()) progress().hold_until({});
+  progress().reconsider_hold();
   if (health() != Errc::ok) return;
   if (!try_allocating([&] { stack_->messenger().begin_close(); })) return stop(Errc::closed);
   progress().posted();

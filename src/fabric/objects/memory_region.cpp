@@ -30,6 +30,7 @@ class RegionState : public InDomain {
       }
       pieces_.push_back(piece);
     }
+    watch_all_threads_for_exit();  // The memory's owner may be a static object that is younger than the domain.
     const auto locked = lock();
     if (!domain().regions.open(start_.key, memory, options, &is_accessible).ok()) {
       throw Error(Errc::invalid_argument,

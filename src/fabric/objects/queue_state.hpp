@@ -27,6 +27,11 @@ class QueueState : public InDomain {
   std::size_t wait(std::span<Completion> out, Duration timeout);
   void interrupt();
   int descriptor() { return ready_.descriptor(); }
+  /// Makes the descriptor readable though the queue may be empty, until `end_false_alarm`.
+  void raise_false_alarm() { ready_.raise(); }
+  void end_false_alarm() {
+    if (size_ == 0) ready_.lower();
+  }
   std::size_t size() const { return size_; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/try_allocating.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/request_state.hpp"
 #include "sennit/counter.hpp"
@@ -61,7 +62,7 @@ inline QueueState* Reporter::queue_for(const Completion& completion) const {
 }
 
 void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
-  if (silent_) return;
+  if (silent_ || (suspended_ && put_off({completion, peer, counter, enqueue}))) return;
   if (!completion.status.ok()) {
     note_failure(completion, peer);
     if (completion.buffered && late_failures_) late_failures_->count(completion.status);
@@ -74,6 +75,29 @@ void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, 
   if (!enqueue || queue == nullptr) return;
   name_peer(completion, peer);
   queue->push(completion);
+}
+
+bool Reporter::put_off(const PutOff& report) {
+  const bool is_request = report.counter == RequestState::marker();
+  const Counter* counter = is_request ? static_cast<RequestState*>(report.completion.context)->counter : report.counter;
+  if (counter == nullptr || !try_allocating([&] { put_off_.push_back(report); })) return false;
+  needs_caller();
+  return true;
+}
+
+void Reporter::needs_caller() {
+  for (QueueState* queue : {send_queue_.get(), receive_queue_.get()}) {
+    if (queue != nullptr) queue->raise_false_alarm();
+  }
+  peers_.domain().exit_guard.wake_counters();
+}
+
+void Reporter::resume() {
+  if (!std::exchange(suspended_, false)) return;
+  for (QueueState* queue : {send_queue_.get(), receive_queue_.get()}) {
+    if (queue != nullptr) queue->end_false_alarm();
+  }
+  for (PutOff& each : std::exchange(put_off_, {})) report(each.completion, each.peer, each.counter, each.enqueue);
 }
 
 void Reporter::note_failure(Completion& completion, PeerIndex peer) const noexcept try {

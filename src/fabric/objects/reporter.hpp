@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/log.hpp"
 #include "fabric/objects/address_vector_state.hpp"
@@ -23,6 +24,7 @@ class Reporter final : public messaging::Sink {
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   bool completions_piled_up() const override;
+  void needs_caller() override;
 
   /// Sets the error with which operations complete from now on, in place of `canceled`.
   void blame(Status cause) { cancel_cause_ = cause; }
@@ -33,6 +35,9 @@ class Reporter final : public messaging::Sink {
   }
   /// For a process that is exiting: reports no more failures, and touches no more counters, which may have gone.
   void fall_silent() { silent_ = true; }
+  /// For a process that is exiting: until `resume`, puts off the completions that would touch a counter.
+  void suspend() { suspended_ = true; }
+  void resume();
 
   /// Call when a peer number changes its meaning. Receives of messages that came before `next` then give the address
   /// too.
@@ -48,6 +53,14 @@ class Reporter final : public messaging::Sink {
   int event_descriptor() { return event_ready_.descriptor(); }
 
  private:
+  struct PutOff {
+    Completion completion;
+    PeerIndex peer;
+    Counter* counter;
+    bool enqueue;
+  };
+
+  [[gnu::cold]] bool put_off(const PutOff& report);
   [[gnu::cold]] void note_failure(Completion& completion, PeerIndex peer) const noexcept;
   [[gnu::noinline]] void report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue);
   bool predates_renumbering(const Completion& completion) const {
@@ -67,6 +80,8 @@ class Reporter final : public messaging::Sink {
   Status cancel_cause_ = Errc::canceled;
   bool events_ended_ = false;
   bool silent_ = false;
+  bool suspended_ = false;
+  std::vector<PutOff> put_off_;
 };
 
 }  // namespace sennit::fabric

@@ -16,4 +16,13 @@ inline messaging::ThreadNumber this_thread_number() {
   return messaging::ThreadNumber{number};
 }
 
+/// Whether the calling thread has ever posted an inject or a buffered send.
+inline constinit thread_local bool this_thread_injects = false;
+
+/// The calling thread's number, for a post that only `flush` will report on.
+inline messaging::ThreadNumber this_thread_as_poster() {
+  this_thread_injects = true;
+  return this_thread_number();
+}
+
 }  // namespace sennit::fabric

@@ -9,6 +9,7 @@
 #include <climits>
 #include <utility>
 
+#include "base/at_exit.hpp"
 #include "fabric/progress/progress_thread.hpp"
 
 namespace sennit::fabric {
@@ -43,6 +44,7 @@ void wake_sleepers(std::atomic<std::uint32_t>& word) { syscall(SYS_futex, &word,
 BiasedLock::BiasedLock() : can_bias_(syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, 0, 0) == 0) {}
 
 void BiasedLock::lock_mutex() {
+  watch_this_thread_for_exit();  // Every thread that uses the library comes this way at first.
   if (!mutex_.try_lock()) {
     ++contenders_;
     if (!comes_soon([this] { return mutex_.try_lock(); })) mutex_.lock();

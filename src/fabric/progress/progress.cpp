@@ -3,8 +3,8 @@
 #include <sched.h>
 
 #include "base/assert.hpp"
+#include "base/at_exit.hpp"
 #include "base/clock.hpp"
-#include "base/library_thread.hpp"
 #include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
@@ -24,7 +24,7 @@ constexpr auto kNeverMet = [] { return false; };
 
 }  // namespace
 
-Progress::Progress(SideTask side_task) {
+Progress::Progress(SideTask side_task, ExitHold exit_hold) : exit_hold_(std::move(exit_hold)) {
   leader_event_.descriptor();  // Made now, since waiting must not fail.
   progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
 }
@@ -97,9 +97,13 @@ void Progress::recall_watchers() {
   while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
 }
 
+inline Time Progress::held_until(Time now) const {
+  return exit_has_begun.load(std::memory_order_relaxed) ? exit_hold_(now, leader_asleep_) : Time{};
+}
+
 [[gnu::always_inline, gnu::flatten]] inline Progress::Pass Progress::pass(Time now, WaitPredicate predicate,
                                                                           bool idle) {
-  if (now < held_until_ && is_library_thread()) [[unlikely]] {
+  if (now < held_until(now)) [[unlikely]] {
     return {false, predicate.met()};
   }
   polled_since_sleep_ = true;
@@ -230,7 +234,7 @@ bool Progress::take_over(PollList& watched) {
   handoff_.take_over(kNever);
   while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
     const Time now = poller_.read_clock();
-    if (now < held_until_) return handoff_.take_over(held_until_), false;
+    if (const Time until = held_until(now); now < until) return handoff_.take_over(until), false;
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
         handoff_.take_over(*next_pass);

@@ -50,7 +50,11 @@ class Progress {
     std::function<void(Progress&)> run;
   };
 
-  explicit Progress(SideTask side_task);
+  /// Asked before each pass once an exit has begun. Returns until when the calling thread must make none.
+  /// `leader_asleep` says that another thread is waiting in the library.
+  using ExitHold = std::function<Time(Time now, bool leader_asleep)>;
+
+  Progress(SideTask side_task, ExitHold exit_hold);
   ~Progress();
 
   /// Takes the domain's lock. Throws `Error` in a forked child, where it may be held by a thread that does not exist.
@@ -95,11 +99,8 @@ class Progress {
   /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a
   /// thread would keep a closed socket's port bound.
   void recall_watchers();
-  /// Until then no thread of the library's own runs the transports. The application's still do.
-  void hold_until(Time when) {
-    held_until_ = when;
-    handoff_.take_over(Time{});
-  }
+  /// Call when `ExitHold` may give another answer than last time.
+  void reconsider_hold() { handoff_.take_over(Time{}); }
 
  private:
   struct Follower {
@@ -113,6 +114,7 @@ class Progress {
     bool satisfied;  ///< Whether the caller's predicate is met after the pass.
   };
 
+  Time held_until(Time now) const;
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   [[gnu::noinline]] void rest(SpinPolicy::Step step);
   void leave(Time now, bool with_results);
@@ -143,7 +145,7 @@ class Progress {
   /// How many callers have yielded their core inside the library, and will go on when they get it back.
   std::atomic<int> yielding_ = 0;
   bool stopping_ = false;
-  Time held_until_{};
+  const ExitHold exit_hold_;
   std::optional<ProgressThread> progress_thread_;
 };
 

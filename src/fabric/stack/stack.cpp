@@ -293,6 +293,20 @@ void Stack::disown(AddressRange gone) {
   if (!try_allocating([&] { messenger_.disown(gone); })) stop(Errc::closed);
 }
 
+void Stack::suspend() {
+  reporter_.suspend();
+  if (!try_allocating([&] { messenger_.suspend(); })) stop(Errc::closed);
+}
+
+void Stack::resume() {
+  reporter_.resume();
+  if (!try_allocating([&] { messenger_.resume(); })) stop(Errc::closed);
+}
+
+void Stack::disown_and_close() {
+  if (!try_allocating([&] { messenger_.disown({}), messenger_.begin_close(); })) stop(Errc::closed);
+}
+
 std::size_t Stack::lingering_peers() const {
   return (shm_ ? shm_->lingering_peers() : 0) + (datagrams_ ? datagrams_->lingering_peers() : 0);
 }
@@ -301,6 +315,7 @@ void Stack::stop(Status cause) {
   const Uncancelable uncancelable;
   if (health_ != Errc::ok) return;
   health_ = cause;
+  reporter_.resume();  // Nothing else would, once this stack has left the domain's list.
   log_state(name(cause.code()));
   const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
   peers_->domain().inspector.remove(*this);

@@ -53,6 +53,10 @@ class Stack {
   bool is_overtaken(void* context, const Completion& received);
   /// Makes sure that no operation touches this memory again. See `Messenger::disown`.
   void disown(AddressRange gone);
+  // See `ExitGuard`.
+  void suspend();
+  void resume();
+  void disown_and_close();
   void give_up(PeerIndex peer) { router_.abort(peer, Errc::peer_unreachable); }
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);

@@ -54,6 +54,9 @@ struct Delivery {
   std::uint32_t id = 0;
   bool lent = false;
   bool has_gap = false;  ///< Whether its sender has lost some of the bytes that `filled` counts.
+  /// While it is parked, where the bytes from `parked_from` to `wanted` go in place of the receive's buffer. Else null.
+  std::byte* parked = nullptr;
+  std::uint64_t parked_from = 0;
 };
 
 /// A message that came before its receive, or that a peek has claimed.

@@ -9,7 +9,7 @@ TagMatcher::TagMatcher(PeerStates& peer_states, ControlMessages& control_message
       completions_(completions),
       statistics_(statistics),
       receives_(peer_states, buffers, completions, sink, statistics, settings),
-      receiver_(peer_states, control_messages, statistics, receives_),
+      receiver_(peer_states, control_messages, sink, statistics, receives_),
       unexpected_(peer_states, control_messages, buffers, completions, statistics, settings),
       backpressure_(peer_states, control_messages, completions, statistics, receives_, unexpected_, returned_) {}
 

@@ -35,7 +35,8 @@ class TagMatcher {
   /// A shortcut for a message that has come whole. It applies only if the oldest receive matches, is a plain one and
   /// has room; otherwise it does nothing and returns false.
   bool place_expected(PeerState& peer_state, const MessageHeader& message, const std::byte* payload) {
-    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.backpressure) [[unlikely]] {
+    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.backpressure || receiver_.parks())
+        [[unlikely]] {
       return false;
     }
     Receive* receive = receives_.posted().oldest(peer_state);

@@ -43,15 +43,29 @@ void Disowning::disown(AddressRange gone) {
     if (reaches(gone, receive)) disown(receive);
   });
   requests_.all().for_each([&](Request& request) {
+    if (!reaches({}, request)) return;
+    request.doubted = true;
     if (request.loans != 0 && !request.buffer.copy) peer_states_.doubt_loans(request.peer);
-    if (!reaches(gone, request)) return;
-    if (request.operation == Operation::atomic) {
-      request.result = substitute(request.size());
-    } else {
-      request.operation == Operation::read ? redirect(request.buffer) : disown_source(request);
-    }
-    request.disowned = true;
+    if (reaches(gone, request)) disown(request);
   });
+}
+
+void Disowning::disown_doubted() {
+  requests_.all().for_each([&](Request& request) {
+    if (request.doubted && !request.disowned) disown(request);
+  });
+}
+
+void Disowning::disown(Request& request) {
+  if (request.operation == Operation::atomic) {
+    request.result = substitute(request.size());
+  } else if (request.operation == Operation::read) {
+    redirect(request.buffer);
+  } else if (request.loans != 0 &&
+             request.stage != Stage::orphaned) {  // Only a device may still have an orphan's bytes.
+    peer_states_.loan_lost(request.peer, make_loan(Lender::request, request.id));
+  }
+  request.disowned = true;
 }
 
 void Disowning::disown(Receive& receive) {
@@ -61,13 +75,6 @@ void Disowning::disown(Receive& receive) {
   PeerState* source = peer_states_.find(receive.pattern.source);
   receives_.fail(receive, Errc::canceled);
   if (source != nullptr) peer_states_.tidy(*source);
-}
-
-// An orphan's session has ended, and only a device may still have its bytes.
-void Disowning::disown_source(Request& request) {
-  if (request.stage == Stage::orphaned) return;
-  if (request.is_rma() && request.stage != Stage::awaiting) return peer_states_.abort(request.peer, Errc::canceled);
-  if (request.loans != 0) peer_states_.loan_lost(request.peer, make_loan(Lender::request, request.id));
 }
 
 std::byte* Disowning::substitute(std::size_t size_bytes) {

@@ -6,7 +6,8 @@
 // - A send keeps its place, so that no later message arrives instead. What has not left of it is withdrawn, which fails
 //   the receive that it matches.
 //   So do bytes that the transport has borrowed, and that the receiver turns out to lack.
-// - A write that cannot be finished ends its session, since later messages may speak of it.
+// - A write is withdrawn in the same way. What is ordered after it may say that its data is there, and so fails too:
+//   the target refuses later writes and atomics, and a fence ends the session once all else has been delivered.
 #pragma once
 
 #include <memory>
@@ -24,12 +25,14 @@ class Disowning {
       : peer_states_(peer_states), buffers_(buffers), requests_(requests), receives_(receives) {}
 
   void disown(AddressRange gone);
+  /// Disowns the requests that an earlier `disown` has spared.
+  void disown_doubted();
   /// See `Messenger::uses_callers_memory`.
   bool anything_left(bool only_with_named_peers) const;
 
  private:
   void disown(Receive& receive);
-  void disown_source(Request& request);
+  void disown(Request& request);
   std::byte* substitute(std::size_t size_bytes);
   void redirect(Buffer& buffer);
 

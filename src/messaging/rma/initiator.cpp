@@ -27,6 +27,12 @@ bool reads_bytes(const Request& request) { return request.operation == Operation
 
 std::uint32_t cost_of(const Request& request) { return window_cost(fetches(request) ? request.size() : 0); }
 
+std::size_t attach_next(Request& request, std::size_t room, OutRecord& record) {
+  const std::size_t size = Requests::next_size(request, request.until, room);
+  Requests::attach(request, size, record);
+  return size;
+}
+
 }  // namespace
 
 Status Initiator::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
@@ -101,9 +107,9 @@ bool Initiator::next_record(PeerState& peer_state, std::size_t room, OutRecord& 
     peer_state.window_used += cost_of(*request);
     peer_state.requests.reads_under_way += reads_bytes(*request) ? 1 : 0;
   }
-  const std::size_t size = Requests::next_size(*request, request->until, room);
-  Requests::attach(*request, size, record);
-  peer_state.requests.rma_bytes -= size;
+  const bool is_withdrawn = request->disowned && request->operation == Operation::write;
+  peer_state.requests.rma_bytes -=
+      is_withdrawn ? Requests::withdraw(*request, request->until, record) : attach_next(*request, room, record);
   if (request->moved == request->until) {
     peer_state.requests.rma_bytes -= kTypicalHeader;
     request->moved = 0;
@@ -175,6 +181,10 @@ void Initiator::landed(PeerState& peer_state, Request& request, std::size_t size
 void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
   SENNIT_ASSERT(request.stage == Stage::awaiting && cost_of(request) <= peer_state.window_used);
   if (request.disowned && status.ok() && reply_size(request) != 0) status = {Errc::canceled, Outcome::happened};
+  if (request.disowned && request.operation == Operation::write && !status.ok()) [[unlikely]] {
+    status = {Errc::canceled, status.outcome()};
+    if (Request* fenced = peer_state.requests[Stage::fenced].front()) fenced->barred = true;
+  }
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);
   peer_state.requests.reads_under_way -= reads_bytes(request) ? 1 : 0;

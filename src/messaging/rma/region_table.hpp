@@ -53,12 +53,14 @@ class RegionTable {
   /// Removes the regions that have a piece in the range. A sparse region has none, and goes only with everything.
   void close_all_in(AddressRange range);
   bool empty() const { return regions_.empty(); }
+  /// While the table is suspended, `find` finds nothing.
+  void set_suspended(bool suspended) { suspended_ = suspended; }
   void set_write_counter(RegionKey key, Counter* counter);
 
   /// The region with this key, or null. The pointer is good until the table changes.
   const Region* find(RegionKey key) const {
     const auto found = regions_.find(key);
-    return found == regions_.end() ? nullptr : &found->second;
+    return found == regions_.end() || suspended_ ? nullptr : &found->second;
   }
   /// The region with this key and serial number, or null if it has been closed, even if the key is in use again.
   const Region* find(RegionKey key, std::uint64_t serial) const {
@@ -75,6 +77,7 @@ class RegionTable {
  private:
   std::unordered_map<RegionKey, Region> regions_;
   std::uint64_t opened_ = 0;
+  bool suspended_ = false;
 };
 
 }  // namespace sennit::messaging

@@ -59,7 +59,7 @@ bool Responder::write_arrived(PeerState& peer_state, const RmaFields& access, st
   IncomingRma* write = begin(peer_state, access, size);
   if (write == nullptr) return false;
   const Region* region = regions_.find(access.key);
-  write->status = check(region, access, size, Rights::write);
+  if (write->status.ok()) write->status = check(region, access, size, Rights::write);
   if (data && write->status.ok() && sink_.completions_piled_up()) write->status = Errc::out_of_resources;
   write->serial = region ? region->serial : 0;
   write->data = data;
@@ -88,7 +88,7 @@ IncomingRma* Responder::begin(PeerState& peer_state, const RmaFields& access, st
     incoming.arrived = 0;
     incoming.atomic.reset();
     incoming.operands = {};
-    incoming.status = {};
+    incoming.status = with_lost_bytes_.contains(peer_state.peer) ? Errc::access_denied : Errc::ok;
   } else {
     peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   }
@@ -119,6 +119,11 @@ Bytes Responder::cut_short(IncomingRma& write, Errc reason) {
   ++statistics_.rma_cut_short;
   write.status = {reason, write.arrived == 0 ? Outcome::did_not_happen : Outcome::may_have_happened};
   return {};
+}
+
+void Responder::bytes_lost(PeerState& peer_state) {
+  with_lost_bytes_.insert(peer_state.peer);
+  if (peer_state.incoming->status.ok()) cut_short(*peer_state.incoming, Errc::access_denied);
 }
 
 void Responder::landed(PeerState& peer_state, std::size_t size) {
@@ -187,6 +192,7 @@ void Responder::end(PeerState& peer_state) {
 void Responder::session_ended(PeerState& peer_state) {
   if (peer_state.incoming) end(peer_state);
   replies_.drop_all(peer_state);
+  forget_lost_bytes(peer_state.peer);
 }
 
 }  // namespace sennit::messaging

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 
 #include "messaging/completions.hpp"
 #include "messaging/memory/buffer_pool.hpp"
@@ -61,6 +62,12 @@ class Responder {
   Bytes landing(const PeerState& peer_state);
   void landed(PeerState& peer_state, std::size_t size);
 
+  /// Fails the write under way, some of whose bytes the peer's exit has taken away, and all later writes and atomics of
+  /// the session. One of those may be the flag which says that the data is there.
+  void bytes_lost(PeerState& peer_state);
+  /// Call when any session ends, whether or not there is a `PeerState`.
+  void forget_lost_bytes(PeerIndex peer) { with_lost_bytes_.erase(peer); }
+
   Replies& replies() { return replies_; }
   void session_ended(PeerState& peer_state);
 
@@ -85,6 +92,7 @@ class Responder {
   const RegionTable& regions_;
   Slab<IncomingRma> incoming_;
   Replies replies_;
+  std::set<PeerIndex> with_lost_bytes_;  ///< The peers for whose present session `bytes_lost` has been called.
 };
 
 }  // namespace sennit::messaging

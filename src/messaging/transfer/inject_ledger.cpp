@@ -9,8 +9,12 @@ namespace sennit::messaging {
 
 void InjectLedger::note_failure(ThreadNumber poster, Status status) {
   if (failures_++ == reported_) first_failure_ = status;
-  if (!try_allocating([&] { ++untold_.try_emplace(poster, Untold{status}).first->second.failures; }))
-    failure_for_all_ = status;
+  const bool kept = try_allocating([&] {
+    Untold& untold = untold_.try_emplace(poster, Untold{status}).first->second;
+    ++untold.failures;
+    if (untold.for_others.ok()) untold.for_others = status;
+  });
+  if (!kept) failure_for_all_ = status;
 }
 
 void InjectLedger::ended(std::uint32_t epoch, ThreadNumber poster, Status status) {
@@ -37,7 +41,17 @@ Status InjectLedger::report(const FlushMark& mark) {
     for (auto& [thread, untold] : untold_) untold.reported = untold.failures;
   }
   if (const auto own = untold_.extract(mark.thread)) return own.mapped().first;
-  return failures_ != mark.reported ? first_failure_ : failure_for_all_;
+  const Status older = mark.only_for_others ? take_failures_for_others() : Status{};
+  if (failures_ != mark.reported) return first_failure_;
+  return older.ok() ? failure_for_all_ : older;
+}
+
+Status InjectLedger::take_failures_for_others() {
+  Status found;
+  for (auto& [thread, untold] : untold_) {
+    if (!untold.for_others.ok()) found = std::exchange(untold.for_others, {});
+  }
+  return found;
 }
 
 std::uint64_t InjectLedger::reported_to_others(ThreadNumber thread) const {

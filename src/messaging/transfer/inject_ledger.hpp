@@ -15,13 +15,14 @@ enum class ThreadNumber : std::uint32_t {};
 /// The state of the ledger when a flush began, which decides what that flush waits for and reports.
 struct FlushMark {
   std::uint64_t epoch = 0;
-  std::uint64_t reported = 0;  ///< How many failed injects had been reported by earlier flushes.
-  ThreadNumber thread{};       ///< The thread that flushes.
+  std::uint64_t reported = 0;    ///< How many failed injects had been reported by earlier flushes.
+  ThreadNumber thread{};         ///< The thread that flushes.
+  bool only_for_others = false;  ///< Whether that thread never injects, so that it must be flushing for those that do.
 };
 
 /// Counts injected operations for `flush`. Each mark ends an epoch, so that a flush does not wait for what another
 /// thread injects after it. A failure goes to the next flush of any thread, and is also kept for the thread that posted
-/// the inject until that one flushes.
+/// the inject until that one flushes. Until then it is also kept for one thread that flushes only for others.
 class InjectLedger {
  public:
   /// Counts a new inject as pending. Returns its epoch, to be passed to `ended`.
@@ -36,7 +37,8 @@ class InjectLedger {
     return (earlier_.empty() ? current_ : earlier_.front()).number >= mark.epoch;
   }
   /// Returns the error of an inject that the mark's thread posted and has not been told of; or else of one that no
-  /// flush had reported when the mark was taken; or ok. All count as reported afterwards.
+  /// flush had reported when the mark was taken; or else, for a thread that flushes only for others, of one that
+  /// neither its poster nor such a thread has been told of; or ok. All count as reported afterwards.
   Status report(const FlushMark& mark);
   std::uint64_t unreported() const { return failures_ - reported_; }
   /// How many of the thread's own failed injects have so far been reported to other threads only.
@@ -53,9 +55,12 @@ class InjectLedger {
     Status first;
     std::uint64_t failures = 0;
     std::uint64_t reported = 0;  ///< How many of them a flush of another thread has covered.
+    /// The first of them that no thread which flushes only for others has been told of, or ok.
+    Status for_others{};
   };
 
   [[gnu::cold]] void note_failure(ThreadNumber poster, Status status);
+  Status take_failures_for_others();
 
   Epoch current_;
   std::vector<Epoch> earlier_;  ///< The past epochs that still have injects pending, oldest first.

@@ -8,16 +8,18 @@ void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive,
                                         ConstBytes first) {
   const Receives::Share share = receives_.assign(receive, message);
   first = first.first(std::min<std::uint64_t>(first.size(), share.size));
-  receive.buffer.write(share.start, first);
-  if (first.size() == share.size) return finish(peer_state, receive, message, share);
+  const bool is_parked = parks_ && share.size != 0;
+  const std::size_t placed = is_parked ? 0 : first.size();
+  receive.buffer.write(share.start, first.first(placed));
+  if (placed == share.size) return finish(peer_state, receive, message, share);
 
   Delivery* delivery = slab_.take();
   if (delivery == nullptr) {
     peer_states_.abort(peer_state.peer, Errc::out_of_resources);
-    return receives_.conclude(receive, message, {share.start, first.size()},
+    return receives_.conclude(receive, message, {share.start, placed},
                               {Errc::out_of_resources, Outcome::may_have_happened});
   }
-  *delivery = {{}, message, &receive, share.start, share.size, first.size(), delivery->id, true};
+  *delivery = {{}, message, &receive, share.start, share.size, placed, delivery->id, true};
   if (peer_state.deliveries.empty()) peer_states_.watch(peer_state);
   peer_state.deliveries.push_back(*delivery);
   if (first.size() < message.eager) peer_state.eager_delivery = delivery;
@@ -25,6 +27,10 @@ void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive,
     ++statistics_.messages_pulled;
     control_messages_.urgent(peer_state, ClearToSend{message.id, delivery->id, message.eager, share.size});
   }
+  if (!is_parked) return;
+  park(*delivery);
+  copy_bytes(delivery->parked, first);
+  landed(peer_state, *delivery, first.size());
 }
 
 Delivery* RendezvousReceiver::find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const {
@@ -36,6 +42,9 @@ Delivery* RendezvousReceiver::find_rendezvous(const PeerState& peer_state, std::
 Bytes RendezvousReceiver::landing(const Delivery& delivery) {
   const std::uint64_t eager = delivery.message.eager;
   const std::uint64_t end = delivery.filled < eager ? std::min(eager, delivery.wanted) : delivery.wanted;
+  if (delivery.parked) [[unlikely]] {
+    return {delivery.parked + (delivery.filled - delivery.parked_from), end - delivery.filled};
+  }
   const Bytes piece = delivery.receive->buffer.at(delivery.start + delivery.filled);
   return piece.first(std::min<std::uint64_t>(piece.size(), end - delivery.filled));
 }
@@ -45,11 +54,42 @@ void RendezvousReceiver::landed(PeerState& peer_state, Delivery& delivery, std::
   SENNIT_ASSERT(delivery.filled <= delivery.wanted);
   if (delivery.filled == delivery.wanted) {
     if (delivery.has_gap) return withdrawn(peer_state, delivery);
-    finish(peer_state, *delivery.receive, delivery.message, {delivery.start, delivery.wanted});
-    remove(peer_state, delivery);
+    if (!delivery.parked) return complete(peer_state, delivery);
+    if (peer_state.eager_delivery == &delivery) peer_state.eager_delivery = nullptr;
+    sink_.needs_caller();
   } else if (delivery.filled == delivery.message.eager) {
     peer_state.eager_delivery = nullptr;
   }
+}
+
+void RendezvousReceiver::begin_parking() {
+  parks_ = true;
+  slab_.for_each([this](Delivery& delivery) { park(delivery); });
+}
+
+void RendezvousReceiver::park(Delivery& delivery) {
+  const std::uint64_t size = delivery.wanted - delivery.filled;
+  delivery.parked = parking_.emplace_back(std::make_unique_for_overwrite<std::byte[]>(size)).get();
+  delivery.parked_from = delivery.filled;
+}
+
+void RendezvousReceiver::end_parking() {
+  if (!std::exchange(parks_, false)) return;
+  peer_states_.for_each([this](PeerState& peer_state) {
+    for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
+      Delivery& delivery = *std::exchange(next, next->hook.next);
+      const ConstBytes parked(std::exchange(delivery.parked, nullptr), delivery.filled - delivery.parked_from);
+      if (!delivery.has_gap) delivery.receive->buffer.write(delivery.start + delivery.parked_from, parked);
+      if (delivery.filled == delivery.wanted) complete(peer_state, delivery);
+    }
+    peer_states_.tidy(peer_state);
+  });
+  parking_.clear();
+}
+
+void RendezvousReceiver::complete(PeerState& peer_state, Delivery& delivery) {
+  finish(peer_state, *delivery.receive, delivery.message, {delivery.start, delivery.wanted});
+  remove(peer_state, delivery);
 }
 
 void RendezvousReceiver::withdrawn(PeerState& peer_state, Delivery& delivery) {
@@ -68,7 +108,8 @@ void RendezvousReceiver::eager_part_withdrawn(PeerState& peer_state) {
 
 void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
   while (Delivery* delivery = peer_state.deliveries.front()) {
-    receives_.conclude(*delivery->receive, delivery->message, {delivery->start, delivery->filled},
+    const std::uint64_t placed = delivery->has_gap ? 0 : delivery->parked ? delivery->parked_from : delivery->filled;
+    receives_.conclude(*delivery->receive, delivery->message, {delivery->start, placed},
                        {reason, Outcome::may_have_happened});
     ++statistics_.deliveries_broken;
     remove(peer_state, *delivery);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <vector>
 
 #include "messaging/matching/receives.hpp"
 #include "messaging/peers/peer_states.hpp"
@@ -14,14 +16,18 @@ namespace sennit::messaging {
 /// queue the delivery ACK that lets the send complete (P1, which libfabric calls `FI_DELIVERY_COMPLETE`).
 class RendezvousReceiver {
  public:
-  RendezvousReceiver(PeerStates& peer_states, ControlMessages& control_messages, Statistics& statistics,
+  RendezvousReceiver(PeerStates& peer_states, ControlMessages& control_messages, Sink& sink, Statistics& statistics,
                      Receives& receives)
-      : peer_states_(peer_states), control_messages_(control_messages), statistics_(statistics), receives_(receives) {}
+      : peer_states_(peer_states),
+        control_messages_(control_messages),
+        sink_(sink),
+        statistics_(statistics),
+        receives_(receives) {}
 
   /// Starts to deliver a message into the receive that it has matched. `first` is as much of its eager part as has
   /// arrived.
   void begin(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first) {
-    if (receive.role != Role::receive || first.size() != message.size || message.size > receive.buffer.size) {
+    if (receive.role != Role::receive || first.size() != message.size || message.size > receive.buffer.size || parks_) {
       return begin_in_steps(peer_state, receive, message, first);
     }
     deliver_whole(peer_state, receive, message, first);
@@ -48,16 +54,27 @@ class RendezvousReceiver {
   void eager_part_withdrawn(PeerState& peer_state);
   void fail_all(PeerState& peer_state, Errc reason);
 
+  /// From now on no receive's buffer is touched. Messages still match, but their bytes are parked in our own memory.
+  void begin_parking();
+  /// Moves what is parked into the receives' buffers, and completes those that have all of their message.
+  void end_parking();
+  bool parks() const { return parks_; }
+
  private:
   void begin_in_steps(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first);
   void finish(PeerState& peer_state, Receive& receive, const MessageHeader& message, Receives::Share share);
+  void park(Delivery& delivery);
+  void complete(PeerState& peer_state, Delivery& delivery);
   void remove(PeerState& peer_state, Delivery& delivery);
 
   PeerStates& peer_states_;
   ControlMessages& control_messages_;
+  Sink& sink_;
   Statistics& statistics_;
   Receives& receives_;
   Slab<Delivery> slab_;
+  bool parks_ = false;
+  std::vector<std::unique_ptr<std::byte[]>> parking_;  ///< The memory of parked deliveries, until `end_parking`.
 };
 
 }  // namespace sennit::messaging

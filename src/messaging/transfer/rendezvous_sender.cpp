@@ -36,8 +36,7 @@ RecordKind kind_for(const Request& request, bool whole) {
 [[gnu::always_inline]] inline std::uint64_t attach_next(Request& request, std::uint64_t until, std::size_t room,
                                                         OutRecord& record) {
   if (request.disowned) [[unlikely]] {
-    record.header[0] |= std::byte{kWithdrawn};
-    return until - std::exchange(request.moved, until);
+    return Requests::withdraw(request, until, record);
   }
   const std::size_t size = Requests::next_size(request, until, room);
   Requests::attach(request, size, record);

@@ -55,6 +55,9 @@ struct Request {
   bool owed = false;     ///< Whether a hand-over waits for it to be delivered or adopted.
   /// Whether the application's memory has gone. See `Disowning`.
   bool disowned = false;
+  bool doubted = false;  ///< Whether it was pending when an exit began, which may have freed its memory since.
+  /// For one that is fenced: whether a write before it has been withdrawn, so that it must never start.
+  bool barred = false;
   Status status;  ///< Its result. Valid once `answered` is set.
   PeerIndex peer{};
   ThreadNumber poster{};  ///< For an inject, the thread that posted it.

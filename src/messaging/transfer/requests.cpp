@@ -92,7 +92,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->injected = draft.injected;
   request->buffered = draft.buffered;
   request->awaited = true;
-  request->disowned = false;
+  request->disowned = request->doubted = request->barred = false;
   request->ping = draft.ping;
   pings_ += draft.ping ? 1 : 0;
   request->quiet = options.quiet;
@@ -185,6 +185,7 @@ inline void Requests::start(PeerState& peer_state, Request& request) {
 
 void Requests::lift_fence(PeerState& peer_state) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
+  if (fenced.front()->barred) return peer_states_.abort(peer_state.peer, Errc::canceled);
   while (!fenced.empty() && (peer_state.requests.started == 0 || !fenced.front()->fence))
     start(peer_state, *fenced.pop_front());
 }

@@ -111,6 +111,13 @@ class Requests {
     request.handed = true;
   }
 
+  /// Marks the record as withdrawing the request's bytes before `end`. Returns how many that settles.
+  static std::uint64_t withdraw(Request& request, std::uint64_t end, OutRecord& record) {
+    record.header[0] |= std::byte{kWithdrawn};
+    request.handed = true;
+    return end - std::exchange(request.moved, end);
+  }
+
   /// Whether the quota of buffered sends has room now for `size` more bytes to this peer.
   bool has_room_to_buffer(PeerIndex peer, std::size_t size) const;
   /// Asks peers for all the delivery ACKs that they may be deferring. Call it when a flush, fence or close begins to

@@ -13,7 +13,7 @@ namespace sennit::shm {
 
 /// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
 /// or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 9;
+inline constexpr std::uint16_t kLayoutVersion = 10;
 
 /// The distance in bytes between words that have different writers. It is two cache lines, since processors fetch them
 /// in pairs.

@@ -32,17 +32,21 @@ class PeerMemory {
   static std::optional<PeerMemory> attach(const FileDescriptor& socket, Incarnation incarnation,
                                           std::uint64_t incarnation_address);
 
-  /// Copies bytes from the peer's memory. Returns false if they could not be read, or if another process has since
-  /// taken its process id.
+  /// Copies bytes from the peer's memory. Returns false if they could not be read, if it has begun to exit, or if
+  /// another process has since taken its process id.
   bool read(std::uint64_t address, Bytes into) const;
 
  private:
-  PeerMemory(pid_t process, Incarnation incarnation, std::uint64_t incarnation_address)
-      : process_(process), incarnation_(incarnation), incarnation_address_(incarnation_address) {}
+  PeerMemory(pid_t process, Incarnation incarnation, std::uint64_t incarnation_address, std::uint64_t exit_flag_address)
+      : process_(process),
+        incarnation_(incarnation),
+        incarnation_address_(incarnation_address),
+        exit_flag_address_(exit_flag_address) {}
 
   pid_t process_;
   Incarnation incarnation_;
   std::uint64_t incarnation_address_;
+  std::uint64_t exit_flag_address_;
 };
 
 }  // namespace sennit::shm
