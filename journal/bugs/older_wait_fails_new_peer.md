@@ -5,7 +5,17 @@ in which large packets are dropped. A small message succeeds. If one operation f
 
 **Cause.** A session has one deadline, and the 10 s of the oldest operation come first. The only way to end a send, read or write that is in the stream is to end the session.
 
-**Considered, and not built.** Waiting for padded hellos, as after a restart, would spare the new peer. But A's first message, which now arrives through the hole, would fail in its place, and a hub whose first answers
-are seconds late would have them all thrown away. A deadline for each operation needs a way to take one back from the stream, which the protocol has not.
+The older operation has had no usable path for 8.9 s, since the hole follows the absence without a lull. The same cause on a sound network [is fixed](expiring_attempt_resets_new_peer.md), except at a hub.
+
+**Tried.**
+
+| attempt | result |
+|---|---|
+| Every long silent attempt waits for padded hellos, as after a restart. | B is spared. But A's first message no longer passes through the hole, and fails after 8.5 s, so `restart_into_black_hole` fails. |
+| A stranger's small answer renews the deadline. | [small_hello_renews_deadline](small_hello_renews_deadline.md) is back, with its error after 16.0 s. Nor is this case mended, since the answer is to a hello that is 6.3 s old. |
+
+**Not built: a deadline for each operation.** The older operation must fail within 10 s, when nobody can know whether the hole will end, so it would have to fail alone. A send, read or write cannot be taken back from the stream.
+A receive could, but if the session goes on, its message fills the next receive that fits it: the program sees the first fail and the second succeed with the first one's data. Today a failure ends the session and both. That would trade a needless
+failure for a wrong answer. Moving the newer operations to a new session does not help either, since B's go with the old one.
 
 **Test.** `tests/bugs/older_wait_fails_new_peer`, an expected failure.

@@ -106,6 +106,24 @@ TEST_F(LongAwaitedRestart, AskingForPaddedHellosDoesNotFloodThePath) {
   EXPECT_LT(packets, 500);
 }
 
+TEST(LateStart, APeerThatStartsAsAnAttemptRunsOutLosesNothing) {
+  for (const bool introduces : {false, true}) {
+    for (Duration waited = 8300ms; waited < 8600ms; waited += 10ms) {
+      Side early{1, "early"}, late{2, "late"};
+      Wire wire;
+      wire.state = [](const Side&, Packet&) { return std::nullopt; };
+      early.send_to(late, 5000);
+      wire.run(early, late, waited);
+      wire.state = [](const Side&, Packet&) { return 20ms; };
+      if (introduces) late.named = early.incarnation;
+      late.send_to(early, 50'000);
+      wire.run(early, late, 3s);
+      EXPECT_TRUE(late.endings.empty() && early.received == 50'000) << waited / 1ms << " ms";
+      EXPECT_TRUE(early.endings.empty() || waited > 8350ms) << waited / 1ms << " ms";
+    }
+  }
+}
+
 TEST_F(Incarnations, EncryptionIsNeverNegotiatedAway) {
   Side careful{2, "c", "key", true};
   a.send_to(careful, 10);

@@ -112,7 +112,7 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = sessions_[peer];
   if (session.close_reason != Errc::ok) teardown_.end_session(peer, session.close_reason, now);
   if (closing_ && session.state == Session::State::closed) return;
-  if (hello.introduction && client_.has_met(peer)) sessions_.require_challenge(peer);
+  if (hello.introduction && (client_.has_met(peer) || is_running_out(peer, now))) sessions_.require_challenge(peer);
 
   liveness_.contract().meet(peer);
   switch (sessions_.judge(peer, hello, now)) {
@@ -142,7 +142,8 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       if (active.confirmation.introduces()) active.out.declare_tail_lost(active.mtu.lone_payload(), now);
       active.confirmation.answer(hello);
       // The peer may be waiting for a padded hello, and the one that rides on our packets is small.
-      if (hello.padded && hello.echo == 0 && !hello.nothing_taken)
+      const bool may_be_running_out = active.confirmation.pending() && !liveness_.contract().may_be_overloaded(peer);
+      if (hello.padded && hello.echo == 0 && (!hello.nothing_taken || may_be_running_out))
         hellos_.send(peer, sessions_.hello_to(peer, hello.timestamp, now), true, now);
       // A second answer to our first hellos shows only that the peer is behind with its reading.
       if (hello.echo != session.nonce || !active.confirmation.pending()) {
@@ -156,11 +157,18 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
 }
 
 // A session that small hellos opened would inherit what is left of the attempt's deadline, and fail the peer's new
-// operations with ours. A first contact does not wait, since thousands of those may be late just because they are many.
+// operations with ours. A first contact waits only at the last, since thousands of those may be late just because they
+// are many.
 bool Handshake::needs_padding(PeerIndex peer, const wire::Hello& hello, Time now) const {
   const Session& session = sessions_[peer];
-  return session.state == Session::State::connecting && session.took_packet && hellos_.long_silent(peer, now) &&
-         !hellos_.padded_both_ways(peer, hello, now);
+  const bool awaits_restart =
+      session.state == Session::State::connecting && session.took_packet && hellos_.long_silent(peer, now);
+  return (awaits_restart || is_running_out(peer, now)) && !hellos_.padded_both_ways(peer, hello, now);
+}
+
+bool Handshake::is_running_out(PeerIndex peer, Time now) const {
+  return sessions_[peer].state == Session::State::connecting && !liveness_.contract().may_be_overloaded(peer) &&
+         liveness_.time_against(peer, now) > liveness_.deadline() * 7 / 8;
 }
 
 void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {

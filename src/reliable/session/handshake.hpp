@@ -49,6 +49,9 @@ class Handshake {
   void take_stateless_reset(const Address& from, std::uint64_t session_id, Time now);
   /// Whether a hello that could open a session must first come again, at a size which shows that data can pass.
   bool needs_padding(PeerIndex peer, const wire::Hello& hello, Time now) const;
+  /// Whether an attempt is in the last eighth of its deadline, and so may end before a new session could prove its peer
+  /// alive. It never holds where either is a hub, which could not bear the extra hellos.
+  bool is_running_out(PeerIndex peer, Time now) const;
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void introduce(PeerIndex peer, const wire::Hello& foreseen, Time now);
   /// Opens the session that the hello names, stops repeating our first hello, and queues the session for a turn.
