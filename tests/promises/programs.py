@@ -68,7 +68,7 @@ def mpi(folder, seed):
                 launcher = subprocess.Popen(list(map(str, command)), env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
             await_events(logs, "entered", 5)
             time.sleep(lab.random.uniform(1, 2))
-            victim = [lab.random.choice(ranks_of(lab, "mpi"))]
+            victim = sorted(ranks_of(lab, "mpi"), key=lambda _: lab.random.random())[:1]  # none, if the job has crashed
             {"calm": lambda: (lab.pause(victim, 4.5), time.sleep(2.1), short_outage(lab)), "late": lambda: None, "pause": lambda: lab.pause(victim, 13),
              "cut": lambda: cut_udp(lab, lab.random.randrange(3), 13), "kill": lambda: send_signal(victim, signal.SIGKILL)}[story]()
             open(f"{logs}/stop", "w").close()
