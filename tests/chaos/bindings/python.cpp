@@ -33,7 +33,7 @@ class PythonLibrary final : public Library {
     library_ = py::globals()["Library"](roster, seat.self, view(seat.region.data(), seat.region.size()));
   }
 
-  Features features() const override { return {.events = true}; }
+  Features features() const override { return {.events = true, .watches_polled_peers = true}; }
   RegionKey key() const override { return RegionKey(library_.attr("key").cast<std::uint64_t>()); }
 
   Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) override {

@@ -68,8 +68,19 @@ class PathChecker {
     return time > path_.troubled.advance(digest_.totals.facts.ready, 3 * kSecond) && !path_.excuses({time, time});
   }
 
+  /// A poll that is the first after a computation stands for a wait that lasted through it, if the library watches.
+  Instant waited_since(const Wait& wait) const {
+    Instant since = wait.posted.end;
+    if (!digest_.totals.facts.watches_polled_peers || (wait.kind != Kind::peek && wait.kind != Kind::receive))
+      return since;
+    for (const auto& [begin, end] : digest_.noted({Note::Topic::computing})) {
+      if (end <= wait.posted.end && wait.posted.end <= end + kNews) since = std::min(since, begin);
+    }
+    return since;
+  }
+
   void check_cause(const Wait& wait) {
-    const Span pending{wait.posted.end, std::max(wait.posted.end, wait.ended.begin)};
+    const Span pending{waited_since(wait), std::max(wait.posted.end, wait.ended.begin)};
     const bool old_key = wait.code == Errc::bad_key && wait.target != 0 &&
                          history_.incarnation(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;

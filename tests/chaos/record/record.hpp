@@ -33,6 +33,7 @@ struct IncarnationFacts {
   std::uint8_t neighbour_count = 0;
   Workload workload = Workload::operations;
   bool notes_events = false;
+  bool watches_polled_peers = false;
   bool completions_in_order = true;  ///< As from a queue. Requests are found ended in any order.
 };
 

@@ -39,6 +39,22 @@ TEST_F(Freshness, AnUnpluggedAdapterIsNoExcuse) {
     EXPECT_TRUE(is_violated_after(fault)) << fault;
 }
 
+TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
+  const auto is_excused = [&](bool watches, Instant polled) {
+    sender.totals.facts.watches_polled_peers = watches;
+    sender.notes = {{.begin = 19 * kSecond, .end = 30 * kSecond, .topic = Note::Topic::computing}};
+    sender.waits = {{.posted = {polled, polled}, .ended = {polled, polled}, .count = 1, .rank = 1, .kind = Kind::peek}};
+    sender.waits[0].code = Errc::peer_unreachable;
+    Verdict verdict;
+    Figures figures;
+    check_paths(History({sender, first, second, third}, {}, 0), verdict, figures);
+    return figures.failed_by_death != 0;
+  };
+  EXPECT_TRUE(is_excused(true, 30 * kSecond));
+  EXPECT_FALSE(is_excused(true, 31 * kSecond));
+  EXPECT_FALSE(is_excused(false, 30 * kSecond));
+}
+
 /// Rank 1's first incarnation ends in second 10. Its message 7 is an inject, and the others are ordinary sends.
 class LateMessages : public Freshness {
  protected:

@@ -19,6 +19,7 @@ struct Features {
   bool overlapping_receives = false;  ///< Several receives that match the same message keep the order of their posting.
   bool events = false;
   bool hears_of_restarts = false;
+  bool watches_polled_peers = false;  ///< A peer that fails between two polls fails the second.
 };
 
 /// How many operations have ended, other than injects.

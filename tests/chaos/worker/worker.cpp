@@ -105,6 +105,7 @@ void live_under_load(const Life& life, const Options& options, const OpenLibrary
                              bytes_of(record.memory().region), options.among_bindings}));
   Workshop shop(record, *library, Prng(options.seed, life.rank), options.largest, !options.among_bindings);
   facts.notes_events = shop.features.events;
+  facts.watches_polled_peers = shop.features.watches_polled_peers;
   facts.completions_in_order = shop.features.completions_in_order;
   Load load(shop, options.rate);
   for (const Rank rank : neighbours) {
