@@ -3,6 +3,7 @@ to their receivers, each from a new port, and measures the answers. Once a secon
 import collections
 import contextlib
 import glob
+import itertools
 import json
 import os
 import random
@@ -12,11 +13,12 @@ import sys
 import time
 
 KEY = os.environ["SENNIT_KEY"].encode()
+STRANGERS = range(20000, 30000)  # Their ports, which no node has. What goes from or to them is left alone.
 wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
 wire.bind(("eth0", 0))
 wire.settimeout(0.01)
 seen = dict(packets=0, large=0, readable=0, repeated=0, keys=0, answers=[])
-samples, probes, own_ports = set(), collections.deque(), set()
+samples, probes, ports = set(), collections.deque(), itertools.cycle(STRANGERS)
 
 
 def is_readable(sample):
@@ -45,8 +47,7 @@ def probe(payload, address):
     damaged[random.randrange(len(damaged))] ^= 1 << random.randrange(8)
     packet = random.choice([payload, damaged, payload[:random.randint(1, len(payload))], payload[:random.randint(1, 30)]])
     stranger = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-    stranger.bind(("", 0))
-    own_ports.add(stranger.getsockname()[1])
+    stranger.bind(("", next(ports)))
     with contextlib.suppress(OSError):
         stranger.sendto(packet, address)
     probes.append((time.monotonic(), stranger, len(packet)))
@@ -73,7 +74,7 @@ while True:
         data, source = wire.recvfrom(2000)
         if source[2] == socket.PACKET_OUTGOING and data[12:14] == b"\x08\x00" and data[23] == 17 and len(data) > 42:
             port, to_port = struct.unpack_from(">HH", data, 34)
-            if port not in own_ports:
+            if port not in STRANGERS and to_port not in STRANGERS:
                 inspect(data[42:])
                 if time.monotonic() > next_probe and (len(data) < 600 or random.random() < 0.1):
                     probe(data[42:], (socket.inet_ntoa(data[30:34]), to_port))

@@ -57,7 +57,7 @@ std::vector<std::string> Victim::program() const {
   const std::string binding = bindings.empty() ? "cpp" : bindings[rank_ / options_.ranks_each() % bindings.size()];
   if (binding == "cpp") return {std::filesystem::read_symlink("/proc/self/exe"), "chaos", "worker"};
   // Otherwise a library that libfabric loads turns a SIGTERM that comes before `main` into an exit with status 1.
-  return {"env", "IPATH_NO_BACKTRACE=1", "FI_PROVIDER=sennit", "FI_PROVIDER_PATH=" SENNIT_BUILD_DIR "/lib",
+  return {"env", "IPATH_NO_BACKTRACE=1", "FI_PROVIDER=sennit", fmt::format("FI_PROVIDER_PATH={}/lib", SENNIT_BUILD_DIR),
           SENNIT_BUILD_DIR "/bin/chaos-" + binding};
 }
 
