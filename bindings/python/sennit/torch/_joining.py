@@ -22,6 +22,7 @@ import torch.distributed as dist
 
 from ..errors import Error, error_for
 from ..job import Job, ManualLaunch, join
+from . import _store_names
 from ._errors import for_torch
 from ._group import ProcessGroup
 from ._stores import JobStore
@@ -114,26 +115,17 @@ def meet_in_job(timeout: timedelta) -> bool:
     return True
 
 
-def _innermost(store: Any) -> Any:
-    while isinstance(store, dist.PrefixStore):
-        store = store.underlying_store
-    return store
-
-
-def _host_of(store: Any) -> str:
-    return str(inner.host) if isinstance(inner := _innermost(store), dist.TCPStore) else ""
-
-
 def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -> Job:
     # The store may outlive a default group, and still hold the entry of an earlier one.
     entry = f"sennit/root/{store.add(f'sennit/joins/{rank}', 1)}"
     if rank == 0:
-        nonce = secrets.token_hex(16)
-        manual = ManualLaunch(0, size, _host_of(store), lambda root: store.set(entry, f"{root} {nonce}"), nonce)
+        nonce = f"{secrets.token_hex(16)} {_store_names.name_of(store)}"
+        manual = ManualLaunch(0, size, _store_names.host_of(store), lambda root: store.set(entry, f"{root} {nonce}"), nonce)
     else:
         root, _, nonce = store.get(entry).decode().partition(" ")
-        if not nonce:  # The key itself would let this rank be led into any other job of the user's.
-            raise error_for("protocol_error", "torch's store holds an entry that no rank 0 has written")
+        if not _store_names.is_name_for(name := nonce.partition(" ")[2], store, root):
+            raise error_for("protocol_error", f"the entry in torch's store is for another store, {name!r}, and this one is "
+                            f"{_store_names.name_of(store)!r}. If the two are one, give all ranks the same address for it")
         manual = ManualLaunch(rank, size, root, nonce=nonce)
     return join(timeout.total_seconds(), manual=manual, **SETTINGS)
 
