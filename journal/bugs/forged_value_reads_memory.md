@@ -15,4 +15,4 @@ Without `allow_pickle`, a holder of the key could still attack a Python rank thr
 
 **Cost.** A frozen dataclass that occurs twice in a value arrives as two equal ones.
 
-**What is left.** Integers that were chosen to collide make a set or a `dict` take quadratic time. That is one of the ways in which a holder of the key can slow others down.
+**Found later:** [colliding_keys_hang_loading](colliding_keys_hang_loading.md) and [forged_shape_kills_rank](forged_shape_kills_rank.md).

@@ -16,6 +16,7 @@ import pickle
 import re
 import struct
 import sys
+import time
 import types
 from typing import Any, Callable
 
@@ -31,6 +32,9 @@ _FACTORIES: dict[str, Any] = {kind.__name__: kind for kind in (list, dict, set, 
 _SIMPLE_DTYPE = re.compile(r"\|O|[<>|][biufcSUV][0-9]+|[<>][mM]8(\[([1-9][0-9]*)?[A-Za-z]+\])?")
 # Python frees a deque, a `defaultdict` or an array of objects by recursion in C. So only so many may lie directly in one another.
 _DEEPEST = 16
+# Numbers hash alike in every process, so a peer can choose keys that collide, and each then costs as much as all before it.
+# With honest keys, filling a table takes a fraction of the time that reading them does.
+_FILLING_FOR_FREE_SECONDS, _FILLING_PER_READING, _KEYS_AT_ONCE = 1, 10, 256
 
 Translation = Callable[[Any], Any]
 
@@ -178,6 +182,7 @@ class _Reader:
         self._blobs, self._from_plain = blobs, from_plain
         self._seen: dict[int, Any] = {}
         self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
+        self._began, self._filling = time.thread_time(), 0.0  # In seconds of this thread's processor time.
 
     def read(self, node: Any, number: int | None = None) -> Any:
         """`number` is that by which later nodes refer to this one. So may its own parts, if it is a list or a mapping."""
@@ -202,8 +207,12 @@ class _Reader:
             case ["list", *parts]:
                 (value := remember([])).extend(map(self.read, parts))
                 return value
-            case [_, *parts] if node[0] in _SEQUENCES:
-                return _SEQUENCES[node[0]](map(self.read, parts))
+            case ["tuple", *parts]:
+                return tuple(map(self.read, parts))
+            case ["set" | "frozenset", *parts]:
+                members = list(map(self.read, parts))
+                self._insert(members, set().update)  # A `frozenset` cannot be made bit by bit, so this is a rehearsal.
+                return _SEQUENCES[node[0]](members)
             case [_, items, attributes] if node[0] in _MAPPINGS:
                 return self._set(self._fill(remember(_MAPPINGS[node[0]]()), items), attributes)
             case ["defaultdict", factory, items]:
@@ -257,10 +266,21 @@ class _Reader:
         return holder
 
     def _fill(self, mapping: Any, items: Any) -> Any:
-        for key, value in items:
-            key = self.read(key)
-            mapping[key] = self.read(value)
+        def put(pairs: list[Any]) -> None:
+            for key, value in pairs:
+                mapping[key] = value
+
+        self._insert([(self.read(key), self.read(value)) for key, value in items], put)
         return mapping
+
+    def _insert(self, entries: list[Any], put: Callable[[list[Any]], None]) -> None:
+        for first in range(0, len(entries), _KEYS_AT_ONCE):
+            before = time.thread_time()
+            put(entries[first:first + _KEYS_AT_ONCE])
+            reading = before - self._began - self._filling
+            self._filling += time.thread_time() - before
+            if self._filling > _FILLING_FOR_FREE_SECONDS + _FILLING_PER_READING * reading:
+                raise ValueError("its keys collide")
 
     def _set(self, holder: Any, attributes: Any) -> Any:
         for name, value in self._fill({}, attributes).items():
@@ -281,7 +301,7 @@ class _Reader:
 
 def array_of(data: bytearray, dtype: Any, shape: Any) -> np.ndarray:
     """The array with these bytes, all three from a peer. NumPy would take them for pointers if the dtype said so."""
-    is_shape = type(shape) in (list, tuple) and len(shape) <= 64 and all(type(length) is int for length in shape)
+    is_shape = type(shape) in (list, tuple) and len(shape) <= 64 and all(type(length) is int and length >= 0 for length in shape)
     if not is_shape or not isinstance(dtype, np.dtype) or dtype.hasobject or math.prod(shape) * dtype.itemsize != len(data):
         raise ValueError("an array's bytes do not fit its dtype and shape")
     return np.ndarray(shape, dtype, data)

@@ -16,6 +16,7 @@ from .errors import Closed, PeerFailed, WrittenOff
 from .group import Group
 
 T = TypeVar("T")
+_PIECE_BYTES = 1 << 20
 
 
 class ManualLaunch(NamedTuple):
@@ -90,9 +91,14 @@ class Job(Endpoint):
         """Every rank's value, in rank order. For set-up: it blocks. The values must be plain data, unless every rank gives
         `allow_pickle`, and so lets the others run code in it."""
         mine = _values.dumps(value, allow_pickle)
-        longest = int(np.frombuffer(self._core.all_gather(np.array([len(mine)], np.int64)), np.int64).max())
-        gathered = memoryview(self._core.all_gather(mine.ljust(longest)))
-        return [_values.loads(gathered[rank * longest:], allow_pickle) for rank in range(self.size)]
+        lengths = np.frombuffer(self._core.all_gather(np.array([len(mine)], np.int64)), np.int64).tolist()
+        longest, gathered = max(lengths), [bytearray() for _ in lengths]
+        for first in range(0, longest, _PIECE_BYTES):  # So a length that a peer merely claims takes no memory.
+            size = min(_PIECE_BYTES, longest - first)
+            pieces = memoryview(self._core.all_gather(mine[first:first + size].ljust(size)))
+            for rank, data in enumerate(gathered):
+                data += pieces[rank * size:][:min(size, max(lengths[rank] - first, 0))]
+        return [_values.loads(data, allow_pickle) for data in gathered]
 
     def _give_up(self) -> None:
         self.world._give_up()

@@ -8,6 +8,7 @@ import pickle
 import random
 import re
 import struct
+import sys
 import types
 import unittest
 
@@ -99,6 +100,9 @@ class Values(unittest.TestCase):
                             ["fields", 8, ["a", "<u8", 2147483644]], ["fields", 8, ["a", "<u8", -8]]):
             self.assertRaises(ValueError, _values.loads, forged(["array", ["dtype", description], [1], 8], bytes(8)))
 
+    def test_a_negative_length_crashes_nothing(self):  # NumPy takes -1 for all that fits, and divides by the element's size.
+        self.assertRaises(ValueError, _values.loads, forged(["array", ["dtype", "|V0"], [-1], 0]))
+
     def test_a_few_forged_bytes_cost_neither_years_nor_gigabytes(self):
         doubling = chain(60, lambda last: ["list", last, last])
         frozen = chain(60, lambda last: ["record", __name__, "Frozen", None, [["left", last], ["right", last]]])
@@ -107,6 +111,14 @@ class Values(unittest.TestCase):
                          ["list", frozen, ["set", ["same", 59]]], ["record", __name__, "Pair", ["range", 0, 1 << 20, 1], []]):
             self.assertRaises(ValueError, _values.loads, forged(document))
         self.assertRaises(ValueError, _values.array_of, bytearray(1), np.dtype("u1"), range(1, 1 << 60))
+
+    def test_keys_that_collide_are_refused_and_as_many_others_are_not(self):
+        for kind in "set", "frozenset", "dict":
+            def table(step):
+                keys = [["int", hex(i * step)] for i in range(60_000)]
+                return forged([kind, [[key, None] for key in keys], []] if kind == "dict" else [kind, *keys])
+            self.assertEqual(len(_values.loads(table(1 << 61))), 60_000)
+            self.assertRaisesRegex(ValueError, "collide", _values.loads, table(sys.hash_info.modulus))
 
     def test_no_value_is_loaded_that_would_overflow_the_stack_when_it_is_freed(self):
         for link in (lambda last: ["objects", [1], last], lambda last: ["deque", None, last],

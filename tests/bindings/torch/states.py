@@ -8,6 +8,7 @@ import unittest
 import torch
 
 from sennit.torch import State, survive
+from sennit.torch._plain import from_plain
 
 
 class Slotted:
@@ -26,6 +27,10 @@ def taken(own, furthest):
 
 
 class States(unittest.TestCase):
+    def test_a_forged_tensor_cannot_have_so_many_dimensions_that_loading_it_takes_hours(self):
+        forged = "tensor", torch.uint8, [1] * 1000, list(range(1000)), torch.zeros(1, dtype=torch.uint8).numpy()
+        self.assertRaises(ValueError, from_plain, forged)
+
     def test_what_would_be_trained_as_a_copy_is_refused(self):
         model = torch.nn.Linear(1, 1)
         for held in model, model.weight, torch.optim.SGD(model.parameters(), lr=1):

@@ -41,6 +41,8 @@ def from_plain(plain: Any) -> Any:
         case ("lazy", str(name), torch.dtype() as dtype):
             return _LAZY[name](dtype=dtype)
         case ("tensor", torch.dtype() as dtype, list(shape), list(order), np.ndarray() as data):
+            if not len(order) == len(shape) <= 64:
+                raise ValueError("a tensor has too many dimensions")
             tensor = torch.empty(data.nbytes // DTYPES[dtype].itemsize, dtype=dtype)
             Flat([tensor], read=False).array.view(np.uint8)[:] = data
             return tensor.view(shape).permute([order.index(dimension) for dimension in range(len(shape))]).detach()
