@@ -7,7 +7,6 @@
 
 #include <array>
 #include <filesystem>
-#include <fstream>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -29,40 +28,43 @@ constexpr int kRestPerWork = 20;
 constexpr std::size_t kMostReportBytes = 64 << 20;
 
 /// The file is another process's, and may be of any size.
-std::string contents_of(const fs::path& path, std::size_t most_bytes) {
-  std::ifstream file(path);
+std::string contents_of(const FileDescriptor& file, std::size_t most_bytes) {
   std::string text;
-  for (std::array<char, 1 << 16> piece; file;) {
-    file.read(piece.data(), piece.size());
-    text.append(piece.data(), static_cast<std::size_t>(file.gcount()));
+  for (std::array<char, 1 << 16> piece;;) {
+    const ssize_t size = pread(file.get(), piece.data(), piece.size(), std::ssize(text));
+    if (size <= 0) return text;
+    text.append(piece.data(), static_cast<std::size_t>(size));
     if (text.size() > most_bytes) throw Error(Errc::too_large, "the process's report is too large to be Sennit's");
   }
-  return text;
 }
 
-/// One of another process's descriptors, pinned so that it cannot be swapped, but not yet opened. Opening it would use
-/// our rights, and root must not be led to read or write a file of that process's choosing.
-class PinnedDescriptor {
- public:
-  PinnedDescriptor(const fs::path& link, std::string_view expected_kind)
-      : pinned_(own_or_throw(open(link.c_str(), O_PATH | O_CLOEXEC), "open " + link.string())) {
-    if (!fs::read_symlink(path()).string().starts_with(expected_kind)) {
-      throw Error(Errc::invalid_argument, fmt::format("{} does not belong to a Sennit domain", link.string()));
-    }
-  }
+/// Opens one of another process's descriptors, if it is of the same kind as ours. Opening uses our rights, and root
+/// must not be led to a file or a device of that process's choosing. A name proves nothing, since the process may have
+/// mounts of its own. But all pipes are on one file system of the kernel's, and all memfds on another.
+FileDescriptor open_like(const FileDescriptor& ours, const fs::path& link, int access) {
+  const std::string what = "open " + link.string();
+  const FileDescriptor pinned =
+      own_or_throw(open(link.c_str(), O_PATH | O_CLOEXEC), what);  // It cannot be swapped now.
+  struct stat expected{}, found{};
+  if (fstat(ours.get(), &expected) != 0 || fstat(pinned.get(), &found) != 0 || found.st_dev != expected.st_dev)
+    throw Error(Errc::invalid_argument, fmt::format("{} does not belong to a Sennit domain", link.string()));
+  // A blocking call would wait for the owner's lease.
+  return own_or_throw(open(fmt::format("/proc/self/fd/{}", pinned.get()).c_str(), access | O_NONBLOCK | O_CLOEXEC),
+                      what);
+}
 
-  fs::path path() const { return fmt::format("/proc/self/fd/{}", pinned_.get()); }
-
- private:
-  FileDescriptor pinned_;
-};
+FileDescriptor any_pipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_system_error("make a pipe");
+  const FileDescriptor writer(ends[1]);
+  return FileDescriptor(ends[0]);
+}
 
 std::string visit(const fs::path& report_link, const fs::path& request_link, std::size_t most_bytes, Time deadline) {
-  const PinnedDescriptor report(report_link, "/memfd:"), request(request_link, "pipe:");
-  const fs::path report_file = report.path(), request_path = request.path();
+  const FileDescriptor report_file =
+      open_like(own_or_throw(memfd_create("", MFD_CLOEXEC), "make a memfd"), report_link, O_RDONLY);
   // With the reading end too, a process that dies meanwhile sends us no SIGPIPE.
-  const FileDescriptor request_pipe =
-      own_or_throw(open(request_path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open " + request_path.string());
+  const FileDescriptor request_pipe = open_like(any_pipe(), request_link, O_RDWR);
   const auto serial_of = [](const std::string& text) { return std::strtoull(text.c_str(), nullptr, 10); };
   const std::uint64_t stale = serial_of(contents_of(report_file, most_bytes));
   for (; now() < deadline; std::this_thread::sleep_for(kLeastRest)) {
@@ -70,7 +72,7 @@ std::string visit(const fs::path& report_link, const fs::path& request_link, std
     if (text.ends_with('\0') && serial_of(text) != stale && text == contents_of(report_file, most_bytes)) {
       return text.c_str() + text.find('\n') + 1;
     }
-    if (write(request_pipe.get(), "?", 1) < 0 && errno != EAGAIN) throw_system_error("ring " + request_path.string());
+    if (write(request_pipe.get(), "?", 1) < 0 && errno != EAGAIN) throw_system_error("ring " + request_link.string());
   }
   throw Error(Errc::timed_out, "the process does not answer: it has ended, or is stopped (see `ps -o stat`)");
 }

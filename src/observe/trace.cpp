@@ -48,10 +48,11 @@ class Appender {
   off_t at_;
 };
 
-// Whoever can open the file can hold its lock, and so keep an endpoint from closing.
+// Whoever can open the file can hold its lock, and so keep an endpoint from closing. Its owner can hold a lease,
+// for which a blocking `open` would wait.
 FileDescriptor open_private(const std::string& path) {
-  FileDescriptor file = own_or_throw(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR),
-                                     "open SENNIT_TRACE=" + path);
+  constexpr int kFlags = O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
+  FileDescriptor file = own_or_throw(open(path.c_str(), kFlags, S_IRUSR | S_IWUSR), "open SENNIT_TRACE=" + path);
   struct stat facts{};
   if (fstat(file.get(), &facts) != 0 || (facts.st_uid != geteuid() && facts.st_uid != 0)) {
     throw Error(Errc::bad_setting, fmt::format("SENNIT_TRACE={}: the file is another user's; name another", path));

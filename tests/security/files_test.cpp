@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -62,6 +64,61 @@ TEST_F(SharedFolder, ATraceGoesNeitherToAnotherUsersFileNorThroughALink) {
   fs::create_symlink(folder / "elsewhere", file);
   Process([&](const Channel&) { EXPECT_THROW(Node{settings}, Error); }).join();
   EXPECT_FALSE(fs::exists(folder / "elsewhere"));
+}
+
+/// Makes whoever else opens the file wait for 45 s. Returns whether the file system allows that.
+bool take_lease(const FileDescriptor& file) {
+  std::signal(SIGIO, SIG_IGN);
+  return fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0;
+}
+
+/// The call must fail of its own accord, and long before a lease would be broken.
+void expect_prompt_error(const std::function<void()>& call) {
+  Process([&](const Channel&) {
+    alarm(20);
+    EXPECT_THROW(call(), Error);
+  }).join();
+}
+
+TEST_F(SharedFolder, AnotherUsersLeaseOnATracesNameBlocksNothing) {
+  Process stranger([&](const Channel& test) {
+    ASSERT_TRUE(setgid(kNobody) == 0 && setuid(kNobody) == 0);
+    const FileDescriptor bait(open(file.c_str(), O_RDWR | O_CREAT, 0666));
+    test.put(take_lease(bait));
+    test.get();
+  });
+  if (!stranger.channel().get<bool>()) GTEST_SKIP() << "needs leases";
+  expect_prompt_error([&] { const Node node(settings); });
+}
+
+// A process with a mount namespace of its own can give any file, or device, the name of a memfd.
+TEST_F(SharedFolder, StatOpensNothingElseThatAProcessPassesOffAsItsReport) {
+  Process impostor([&](const Channel& test) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(pipe(ends.data()), 0);
+    const std::string name = fmt::format("/memfd:sennit-stat:{}", ends[0]);
+    const bool has_own_root = unshare(CLONE_NEWNS) == 0 && mount("", "/", "", MS_REC | MS_PRIVATE, "") == 0 &&
+                              mount("", folder.c_str(), "tmpfs", 0, "") == 0 && chdir(folder.c_str()) == 0 &&
+                              mkfifo(&name[1], 0600) == 0;
+    const FileDescriptor report(open(&name[1], O_PATH));
+    test.put(has_own_root && umount2(".", MNT_DETACH) == 0);
+    test.get();
+  });
+  if (!impostor.channel().get<bool>()) GTEST_SKIP() << "needs a mount namespace";
+  expect_prompt_error([&] { observe::query_stat_channels(impostor.id(), 300ms); });
+}
+
+TEST(Stat, IsNotHeldUpByALeaseOnAReport) {
+  Process impostor([&](const Channel& test) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(pipe(ends.data()), 0);
+    FileDescriptor report(memfd_create(fmt::format("sennit-stat:{}", ends[0]).c_str(), 0));
+    report = FileDescriptor(open(fmt::format("/proc/self/fd/{}", report.get()).c_str(), O_RDWR));
+    test.put(take_lease(report));
+    test.get();
+  });
+  if (!impostor.channel().get<bool>()) GTEST_SKIP() << "needs leases";
+  expect_prompt_error([&] { observe::query_stat_channels(impostor.id(), 300ms); });
 }
 
 TEST_F(SharedFolder, StatWritesToNoFileThatAProcessPassesOffAsItsPipe) {
