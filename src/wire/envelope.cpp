@@ -16,6 +16,13 @@ SipHash hash_for(std::string_view purpose, const Secret& job_key) {
 
 }  // namespace
 
+bool is_path_trial(ConstBytes bytes) {
+  if (bytes.size() <= Envelope::kBytes) return bytes.size() == Envelope::kBytes;
+  Reader reader(&bytes[kSignedFrom]);
+  const Envelope claimed{Envelope::Purpose(reader.get<1>() >> 4), Envelope::Step(reader.get<1>())};
+  return claimed.carries_packet() && Envelope::is_padded(claimed.step);
+}
+
 std::optional<Address> claimed_source(ConstBytes bytes) {
   if (bytes.size() < Envelope::kBytes || kind_of(bytes) != Kind::envelope) return std::nullopt;
   return Reader(&bytes[kSourceAt]).get_address();

@@ -61,6 +61,9 @@ inline ConstBytes without_envelope(ConstBytes bytes) {
   return has_one ? bytes.subspan(Envelope::kBytes) : bytes;
 }
 
+/// Whether the envelope that the bytes begin with claims to be a step of path validation with no packet behind it.
+bool is_path_trial(ConstBytes bytes);
+
 /// The source that the envelope names, if the bytes begin with one. Nothing is checked.
 std::optional<Address> claimed_source(ConstBytes bytes);
 

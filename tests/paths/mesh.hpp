@@ -64,13 +64,16 @@ class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
       from.port += incoming.front().flow;
       deliver(from, std::move(incoming.front().bytes), incoming.front().bounced);
       incoming.pop_front();
-      return Mailbox::receive(arrivals);
+      const std::size_t count = Mailbox::receive(arrivals);
+      for (Arrival& arrival : arrivals.first(count)) arrival.at = arrival_time;
+      return count;
     }
 
     reliable::testing::Side client{1, "unused"};
     std::deque<Datagram> incoming;
     std::vector<PeerPath> changes;
     bool paused = false;
+    std::optional<Time> arrival_time;  ///< When its packets are said to have arrived, if not as they are read.
 
    private:
     Mesh& mesh_;

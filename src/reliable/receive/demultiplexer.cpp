@@ -18,10 +18,10 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
     rest = rest.subspan(packet.size());
     ++statistics_.packets_received;
     const Address* from = &arrival.from;
+    const std::size_t arrived_bytes = packet.size();
     if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
       // A path trial is answered at once. Answering those that are seconds old would keep us from ever catching up.
-      const bool is_trial = packet.size() == wire::Envelope::kBytes;
-      if (is_trial && now - arrived > contract_.longest_interval()) continue;
+      if (now - arrived > contract_.longest_interval() && wire::is_path_trial(packet)) continue;
       // The packets before it must not count as having come by the path that it may confirm.
       if (input && !paths_.repeats_last_envelope(packet)) {
         input->finish();
@@ -42,7 +42,7 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
       input_id = wire::id_of(packet);
       auto peer = sessions_.addressed_by(input_id);
       if (!peer && !hello.empty()) [[unlikely]] {
-        handshake_.take(*from, hello, now);
+        handshake_.take(*from, hello, arrived_bytes, now);
         peer = sessions_.addressed_by(input_id);
         if (!peer) {
           ++statistics_.dropped_no_session;  // The hello has drawn the only answer that is due.
@@ -66,7 +66,7 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
     } else if (wire::is_about_exit(packet)) {
       exit_proofs_.take(packet);
     } else {
-      handshake_.take(*from, packet, now);
+      handshake_.take(*from, packet, arrived_bytes, now);
     }
   }
   if (input) input->finish();

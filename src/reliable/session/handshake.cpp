@@ -44,7 +44,7 @@ void Handshake::repeat(ActiveSession& active, Time now) {
   active_sessions_.arm(active, now);
 }
 
-void Handshake::take(const Address& from, ConstBytes packet, Time now) {
+void Handshake::take(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now) {
   if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::dismissal) {
     ++statistics_.dropped_malformed;
     return;
@@ -55,9 +55,9 @@ void Handshake::take(const Address& from, ConstBytes packet, Time now) {
     ++statistics_.dropped_corrupt;
   } else if (kind == Kind::session) {
     ++statistics_.dropped_no_session;
-    hellos_.reject(from, Kind::stateless_reset, wire::id_of(packet), now);
+    hellos_.reject(from, Kind::stateless_reset, wire::id_of(packet), arrived_bytes, now);
   } else if (kind == Kind::hello || kind == Kind::dismissal) {
-    take_hello(from, packet, now);
+    take_hello(from, packet, arrived_bytes, now);
   } else if (kind == Kind::stateless_reset) {
     take_stateless_reset(from, wire::id_of(packet), now);
   } else if (const auto peer = sessions_.connecting_with(wire::id_of(packet))) {
@@ -65,7 +65,7 @@ void Handshake::take(const Address& from, ConstBytes packet, Time now) {
   }
 }
 
-void Handshake::take_hello(const Address& from, ConstBytes packet, Time now) {
+void Handshake::take_hello(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now) {
   // One of us has yet to hear of a recovery, so a refusal would fail what is merely early, or is about to be revoked.
   if (const auto epoch = wire::claimed_epoch(packet); epoch && *epoch != options_.epoch) {
     ++statistics_.dropped_stale_hello;
@@ -74,7 +74,7 @@ void Handshake::take_hello(const Address& from, ConstBytes packet, Time now) {
   const auto hello = wire::verify(packet, options_.job_key);
   if (!hello || hello->encrypted != options_.settings.encrypt) {
     ++statistics_.dropped_foreign;
-    hellos_.reject(from, Kind::auth_reject, wire::id_of(packet), now);
+    hellos_.reject(from, Kind::auth_reject, wire::id_of(packet), arrived_bytes, now);
     return;
   }
   if (hello->to != sessions_.own_address()) {

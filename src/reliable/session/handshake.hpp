@@ -35,7 +35,8 @@ class Handshake {
   [[gnu::noinline]] void initiate(PeerIndex peer, bool has_backlog, Time now);
   /// Sends the active session's first hello, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
-  [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
+  /// `arrived_bytes` is the size of the packet together with any envelope that it came in.
+  [[gnu::noinline]] void take(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now);
   /// Call with the hello that follows a packet of an open session. If two introductions have crossed, nothing else says
   /// how old that packet is.
   [[gnu::noinline]] void read_clock(PeerIndex peer, ConstBytes packet, Time now);
@@ -43,7 +44,7 @@ class Handshake {
   void turn_away_newcomers() { closing_ = true; }
 
  private:
-  void take_hello(const Address& from, ConstBytes packet, Time now);
+  void take_hello(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now);
   void take_hello(PeerIndex peer, const wire::Hello& hello, Time now);
   void take_dismissal(const wire::Hello& dismissal);
   void take_stateless_reset(const Address& from, std::uint64_t session_id, Time now);

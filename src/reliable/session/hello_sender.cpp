@@ -45,18 +45,20 @@ void HelloSender::send_unsent(std::size_t most, Time now) {
   }
 }
 
-void HelloSender::reject(const Address& to, wire::Kind kind, std::uint64_t id, Time now) {
+void HelloSender::reject(const Address& to, wire::Kind kind, std::uint64_t id, std::size_t asked_bytes, Time now) {
   RateLimit& limit = sessions_.peer_at(to) ? rejections_to_peers_ : rejections_to_unknown_;
-  if (limit.allows(now)) send_rejection(to, kind, id, now);
+  if (!limit.allows(now)) return;
+  // A packet that is so small came in no envelope, and so by the direct path.
+  const bool must_go_bare = asked_bytes < wire::Envelope::kBytes + wire::kPrefixBytes;
+  packet_builder_.send_or_drop(
+      must_go_bare ? paths::Departure{.to = to} : paths_.depart(to, {.needs_source = true}, now),
+      wire::make_rejection(kind, id));
 }
 
 void HelloSender::answer_fin(const ActiveSession& active, Time now) {
   // The answer is what any later copy of the FIN will draw too.
-  send_rejection(*active.address, wire::Kind::stateless_reset, active.ids.incoming, now);
-}
-
-void HelloSender::send_rejection(const Address& to, wire::Kind kind, std::uint64_t id, Time now) {
-  packet_builder_.send_or_drop(paths_.depart(to, {.needs_source = true}, now), wire::make_rejection(kind, id));
+  packet_builder_.send_or_drop(paths_.depart(*active.address, {.needs_source = true}, now),
+                               wire::make_rejection(wire::Kind::stateless_reset, active.ids.incoming));
 }
 
 }  // namespace sennit::reliable

@@ -32,7 +32,8 @@ class HelloSender {
   [[gnu::noinline]] void send_unsent(std::size_t most, Time now);
 
   /// Tells the sender of the packet with this `id` that it was not accepted, unless too many have been told so lately.
-  void reject(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
+  /// The answer is never larger than `asked_bytes`, the size in which that packet arrived.
+  void reject(const Address& to, wire::Kind kind, std::uint64_t id, std::size_t asked_bytes, Time now);
   /// Tells a peer that has sent its FIN that the session is over.
   void answer_fin(const ActiveSession& active, Time now);
 
@@ -44,8 +45,6 @@ class HelloSender {
   bool long_silent(PeerIndex peer, Time now) const { return proof_of_life_.long_silent(peer, now); }
 
  private:
-  void send_rejection(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
-
   Sessions& sessions_;
   const ProofOfLife& proof_of_life_;
   RateContract& contract_;
