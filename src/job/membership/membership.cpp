@@ -236,7 +236,7 @@ void Membership::take_from_candidate(const Report& report, bool far_behind) {
   if (!report.to_parent || far_behind || news.view_number < view_->number)
     replies_[sender] |= report.to_parent && far_behind && !sent_on;
   if (news.job == 0 || news.view_number != view_->number || finished()) return;
-  ready_below_[sender] = report.candidates;
+  if (sponsored_.contains(sender)) ready_below_[sender] = report.candidates;
   // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
   news_.suspicions.raise(news.suspicions.exited() & members_, Suspicions::kExited);
 }
@@ -272,7 +272,7 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
   // Where no witness is left, a long silence at a closed port gives last words too. A lost route shows nothing.
   const bool is_gone = last_words || (means_exit(reason) && reason != Errc::no_route);
   if (is_gone && std::ranges::count(introducers_, contact) != 0) exited_introducers_.insert(contact);
-  sponsored_.erase(contact);
+  if (sponsored_.erase(contact) != 0) ready_below_.erase(contact);
   std::erase_if(view_holders_, [&](const auto& entry) { return entry.second == contact; });
   if (sponsor_ == contact) sponsor_.reset();
   if (!in_view) return;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/memory.hpp"
+
 namespace sennit::membership {
 namespace {
 
@@ -67,6 +69,23 @@ TEST(Membership, ManyWaitingReplacementsFloodNoMachine) {
     }
     EXPECT_GT(repeats[0], vacancies);
     EXPECT_LT(most_in_a_second(repeats), 100U) << vacancies;
+  }
+}
+
+TEST(Membership, KeepsNothingOfCandidatesThatHaveComeAndGone) {
+  for (const bool to_parent : {false, true}) {
+    Membership membership(member_in(0), kPeerTimeout);
+    membership.found(view_of(16));
+    Report report{.sender = member_in(1), .receiver = member_in(0), .to_parent = to_parent};
+    report.news = membership.news();
+    report.candidates = view_of(16).members;
+    const std::ptrdiff_t before = test::heap_bytes();
+    for (report.sender.incarnation = 1; report.sender.incarnation < 10'000; ++report.sender.incarnation) {
+      membership.take(report);
+      membership.take_replies();
+      if (to_parent) membership.contact_failed(report.sender, Errc::peer_unreachable);
+    }
+    EXPECT_LT(test::heap_bytes() - before, 100'000);
   }
 }
 
