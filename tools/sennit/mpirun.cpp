@@ -17,6 +17,7 @@
 #include "base/file_descriptor.hpp"
 #include "base/job_key.hpp"
 #include "command.hpp"
+#include "job/bootstrap/launch.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/status.hpp"
 
@@ -64,9 +65,12 @@ int open_mpi_version() {
 // `pt2pt`. `sm` serves MPI_Win_allocate_shared.
 const char* one_sided_components() { return open_mpi_version() >= 5 ? "rdma,sm" : "pt2pt,sm"; }
 
+/// Ranks that have no SENNIT_KEY use the one of a `sennit run` that this command runs under.
+bool holds_key(std::string_view variable) { return variable == kKeyVariable || variable == bootstrap::kKeyVariable; }
+
 bool exports_key(const std::vector<std::string>& arguments) {
   const auto exports = [](const std::string& flag, const std::string& word) {
-    return (flag == "-x" || flag == "--x") && word.substr(0, word.find('=')) == kKeyVariable;
+    return (flag == "-x" || flag == "--x") && holds_key(word.substr(0, word.find('=')));
   };
   return std::ranges::adjacent_find(arguments, exports) != arguments.end();
 }
@@ -90,7 +94,7 @@ std::vector<std::string> exports(bool without_key) {
     const std::string_view variable = *entry;
     if (!variable.starts_with("SENNIT_") && !variable.starts_with("FI_")) continue;
     const std::string name(variable.substr(0, variable.find('=')));
-    if (!without_key || name != kKeyVariable) flags.insert(flags.end(), {"-x", name});
+    if (!without_key || !holds_key(name)) flags.insert(flags.end(), {"-x", name});
   }
   return flags;
 }

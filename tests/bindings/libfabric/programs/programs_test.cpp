@@ -299,6 +299,12 @@ TEST(SennitMpirun, NeverExportsTheKeyOfAnEncryptedJob) {
   }
 }
 
+TEST(SennitMpirun, NeverExportsTheKeyThatSennitRunGaveAnEncryptedJob) {
+  EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_JOB_KEY=k SENNIT_ENCRYPT=1").output,
+              Not(HasSubstr("-x SENNIT_JOB_KEY")));
+  EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_JOB_KEY=k").output, HasSubstr("-x SENNIT_MPIRUN_EXPORTED_KEY"));
+}
+
 TEST(SennitMpirun, DoesNotBlameAnotherTransportIfMpirunRefusesToStart) {
   const ShellResult result = shell(SENNIT_BUILD_DIR "/bin/sennit mpirun --no-such-flag -np 1 true");
   EXPECT_NE(result.status, 0);
