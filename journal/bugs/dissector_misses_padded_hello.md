@@ -7,6 +7,6 @@ whose flag it took for a foreign packet's. Another 7 went to protocols that have
 
 **Fix.** The heuristic tries the checksum of any packet of a known kind, and the tables are complete. The test has tshark try heuristics before ports; its filters are the same.
 
-**Test.** That replay, by hand: none is refused now. No test in the tree forces a padded hello to come first.
+**Test.** `Dissector.RecognisesAConversationThatBeginsWithAnyHello`. The old script fails it for a padded hello, an introduction and a dismissal.
 
 **Cost.** More foreign packets have their checksum tried.

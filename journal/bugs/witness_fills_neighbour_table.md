@@ -8,7 +8,7 @@ from reaching any neighbour that it did not know yet, for the minute after an ex
 
 **Fix.** That rate would not do here, since a thousand machines may rightly ask at once. Their answers leave at once, and forged ones do not. So a witness gives no answer while its vacant ports together hold 64 KiB of unsent ones. That is about 160 lookups at a time, with those from fresh ports.
 
-**Test.** None of the limit itself, for the reason above. The tests of exits show that honest askers are still answered.
+**Test.** `Witness.StopsAnsweringWhileItsAnswersWaitForNeighboursThatDoNotExist` forges one address, which takes one entry, and counts the answers to 2,000 packets. Without the limit there were 1,268. An honest asker is answered again once they have gone.
 
 **Cost.** One `ioctl` for each answer. Under such an attack an exit may be reported as `peer_unreachable`, at the timeout, to peers that were not among its latest 64. Notices to machines that are down count towards the limit, and can delay answers by 3 s.
 The limit is for each witness, and without `sennit run` a machine may have several.

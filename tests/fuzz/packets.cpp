@@ -11,6 +11,8 @@
 namespace sennit::fuzz {
 namespace {
 
+constexpr std::byte kFillerFlag{0x80};
+
 void garble(Data& packet, Input& input) {
   const std::size_t at = wire::kPrefixBytes - 1 + input.get();
   if (at < packet.size() && input.flag()) {
@@ -45,6 +47,7 @@ void forge_control(Data& packet, Input& input) {
   }
   ack.sack_blocks = ranges;
   const unsigned choice = input.get();
+  header.is_filler = choice % 2 == 1;
   ack.padded_answer = choice >= 192;
   packet.resize(wire::Header::kBytes + ack.size_bytes() + (ack.padded_answer ? 0 : choice));
   if (ack.padded_answer) {
@@ -71,9 +74,11 @@ void forge_hello(Data& packet, Input& input) {
 
 void tamper(std::vector<Data>& wire, unsigned deed, Input& input) {
   if (wire.empty()) return;
-  const std::size_t which = input.get() % wire.size();
+  const std::size_t choice = input.get(), which = choice % wire.size();
   Data& packet = input.flag() ? wire.emplace_back(Data(wire[which])) : wire[which];
-  if (deed == 0) {
+  if (choice >= 224 && wire::kind_of(packet) == wire::Kind::session) {
+    packet[wire::kPrefixBytes - 1] |= kFillerFlag;
+  } else if (deed == 0) {
     garble(packet, input);
   } else if (wire::kind_of(packet) == wire::Kind::hello) {
     forge_hello(packet, input);

@@ -5,6 +5,7 @@
 
 #include "support/jobs.hpp"
 #include "support/netlab.hpp"
+#include "wire/hello.hpp"
 
 namespace sennit::test {
 namespace {
@@ -57,6 +58,18 @@ TEST_F(Dissector, DecodesALossyNightWithAndWithoutOffloads) {
     expect_decoded(offload, {"sennit.hello.packet_bytes == 1472", "sennit.retransmission == 1", "sennit.range.size",
                              "sennit.control.ask == 3", "sennit.record.tag", "sennit.record.kind == 8",
                              "sennit.notice.kind == 0", "sennit.notice.result"});
+  }
+}
+
+TEST_F(Dissector, RecognisesAConversationThatBeginsWithAnyHello) {
+  for (const wire::Hello& hello : {wire::Hello{}, {.padded = true}, {.introduction = true}, {.dismissal = true}}) {
+    const std::vector<std::byte> packet = wire::sign(hello, Secret::from_text("key"));
+    const ShellResult result = job_script(fmt::format(R"(
+      echo 0 {:02x} | text2pcap -q -u 40000,40001 - $dir/capture
+      cp {}/tools/wireshark/sennit.lua $dir; chmod -R a+rX $dir
+      HOME=$dir setpriv --reuid 65534 tshark -X lua_script:$dir/sennit.lua -r $dir/capture -T fields -e frame.protocols)",
+                                                      fmt::join(packet, " "), SENNIT_SOURCE_DIR));
+    EXPECT_NE(result.output.find("udp:sennit"), std::string::npos) << packet.size() << " bytes: " << result;
   }
 }
 
