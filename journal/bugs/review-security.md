@@ -31,7 +31,7 @@ By a reviewer who had not written the code.
 | the bound on a bundle of `all_to_all` | No, though the code was reached. The corpus now has three inputs that show it. |
 | the check of a notice's code | No: the target judged a failure by the very function that it should test. It now looks at the code itself, and finds it. |
 
-No target reaches `Group::split`, which only `tests/bugs/split_crashes_on_wrong_colour` covers.
+No target reached `Group::split` until [the second review](review-security-2.md).
 
 ## Changed tests
 
