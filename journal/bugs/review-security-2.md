@@ -27,7 +27,7 @@ All ran clean, under the address and undefined-behaviour sanitizers, on busy cor
 | `collectives` | 600 | 185,395 | |
 | `saves` | 600 | 105,974 | |
 | `groups` | 600 | 37,809 | It is new, and calls the public `split`. With the check of a rank's own colour taken out, its corpus fails at once. |
-| `packets` | FUZZP | The harness dropped `payload_lost`, so no filler had ever reached messaging. Now it does, and any packet may be marked as filler. |
+| `packets` | 2 × 360 | 579,739 | The harness dropped `payload_lost`, so no filler had ever reached messaging. Now it does, and any packet may be marked as filler. |
 | `bootstrap` | 240 | 2,130,792 | It reaches the adapters in requests and tables. |
 | `membership` | 240 | 7,559 | It reaches both stages of suspicion, and garbles their counters. |
 
