@@ -10,6 +10,7 @@ A reviewer who had not written the code attacked what [the review of collectives
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | wrong answer | open |
 | [exit_loses_inject_behind_write](exit_loses_inject_behind_write.md) | lost data | fixed |
 | [worker_takes_coordinators_failure](worker_takes_coordinators_failure.md) | a loss that is not reported | fixed |
+| [stray_outlives_killed_launcher](stray_outlives_killed_launcher.md) | a process that is left behind | fixed |
 
 ## Tried between real processes, and sound
 

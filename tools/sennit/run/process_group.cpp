@@ -33,8 +33,15 @@ FileDescriptor beyond_standard_streams(int descriptor) {
   return own_or_throw(fcntl(descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "make a pipe");
 }
 
+// The pipe closes before the launcher's death makes our group an orphan. If a member were stopped by then, the kernel
+// would send SIGHUP to all. A signal to a group waits for the lock under which it decides that.
+void await_orphaning(pid_t launcher) {
+  while (getppid() == launcher) usleep(100);
+  kill(-getpid(), 0);
+}
+
 /// The pipe brings the number of each process that is started, and its negative once that has ended.
-[[noreturn]] void stand_guard(int lifeline, const std::string& mark) {
+[[noreturn]] void stand_guard(pid_t launcher, int lifeline, const std::string& mark) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
@@ -44,6 +51,7 @@ FileDescriptor beyond_standard_streams(int descriptor) {
     if (word > 0) started.insert(word);
     started.erase(-word);
   }
+  await_orphaning(launcher);
   // The search takes long on a busy machine, and meanwhile the ranks must not act. Killing them would hide their
   // children.
   for (const pid_t pid : started) kill(pid, SIGSTOP);
@@ -96,11 +104,12 @@ ProcessGroup::ProcessGroup() : mark_(fmt::format("SENNIT_JOB_LAUNCH={:x}", ungue
   lifeline_ = beyond_standard_streams(ends[1]);
   // Orphans of the group become ours, so that the destructor can wait until the last has gone.
   prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const pid_t launcher = getpid();
   guard_ = fork();
   if (guard_ < 0) throw_system_error("start a process");
   if (guard_ == 0) {
     close(lifeline_.get());
-    stand_guard(guards_end.get(), mark_);
+    stand_guard(launcher, guards_end.get(), mark_);
   }
   setpgid(guard_, guard_);
 }
