@@ -4,8 +4,10 @@
 
 **Cause.** `open` waits until a lease is broken, and the owner was looked at only afterwards.
 
-**Fix.** The file is opened with `O_NONBLOCK`, as the key file is.
+The file in `/tmp` that counts launches had the same flaw, with no setting at all, where `fs.protected_regular` is off.
 
-**Test.** `SharedFolder.AnotherUsersLeaseOnATracesNameBlocksNothing`.
+**Fix.** Both are opened with `O_NONBLOCK`, as the key file is.
+
+**Tests.** `SharedFolder.AnotherUsersLeaseOnATracesNameBlocksNothing` and `AnotherUsersLeaseOnTheCountOfLaunchesBlocksNothing`.
 
 **Cost.** None.

@@ -25,11 +25,12 @@ struct LastLaunch {
 // Not TMPDIR, which a scheduler may set anew for each launch.
 std::string path_of(std::uint64_t place) { return fmt::format("/tmp/sennit-launches-{}-{:016x}", geteuid(), place); }
 
-/// Gives nothing unless the file is this user's alone, and can be written without a signal.
+/// Gives nothing unless the file is this user's alone, and can be written without a signal. It waits for no lease.
 FileDescriptor open_own(std::uint64_t place, int flags) {
   rlimit limit{};
   if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < sizeof(LastLaunch)) return {};
-  FileDescriptor file(open(path_of(place).c_str(), flags | O_RDWR | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  FileDescriptor file(
+      open(path_of(place).c_str(), flags | O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, S_IRUSR | S_IWUSR));
   struct stat status{};
   if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || status.st_nlink != 1) return {};
   return file;
