@@ -4,11 +4,11 @@ Eight tasks polled for the same messages with `asyncio.wait_for`. One got messag
 
 **Cause.** It was shown 711 while 710 was with another task's receive. That task was cancelled, and put 710 back.
 
-**Fix.** A task is not shown a message while another task of its loop is waiting with an older one that it has in common with it (`Receives::leader_of`). That wait always ends, by a result or a withdrawal. A receive from any peer
+**Fix.** A task is not shown a message while another task of its loop is waiting with an older one that it has in common with it (`Receives::has_turn`). That wait always ends, by a result or a withdrawal. A receive from any peer
 does not know whose message is landing in it, and to wait for all such would let one paused client stop a server. So the library says (`Endpoint::is_overtaken`).
 
 **Tests.** `test_no_task_is_shown_a_later_message_while_another_may_give_an_earlier_one_back` and `test_tasks_that_poll_for_the_same_messages_get_each_once_and_in_order` in `tests/bindings/python/cancellation.py`.
 
 **Cost.** A task with a small message waits for an older large one of the same sender that it could have had. Each result costs a walk over the earlier pending receives.
 
-**Limit.** A thread, or a task of another loop, does not wait for a task, whose loop may be blocked until that very thread goes on. It gets each message once, but may get one that a cancelled task gave back after a later one. That is [an open bug](python_thread_overtakes_task.md).
+Threads, and tasks of other loops, [came later](python_thread_overtakes_task.md).

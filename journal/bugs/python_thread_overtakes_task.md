@@ -1,16 +1,27 @@
 # What happened
 
-**This bug is open.** A thread and an asyncio task received the same messages of one sender. The task was cancelled, and the thread got message 2 and then message 1. Each came once.
-api.md says that a withdrawn receive is as if it had never been posted. Threads alone, and [tasks of one loop](python_tasks_see_messages_reordered.md), keep the order.
+A thread and an asyncio task received the same messages of one sender. The task was cancelled, and the thread got message 2 and then message 1. Each came once.
 
 **Cause.** Message 1 had matched the task's receive, and the thread was shown message 2 before the task's loop ran again. The cancellation then put message 1 back.
+Only [tasks of one loop](python_tasks_see_messages_reordered.md) waited for each other. Even they did not in four cases:
 
-**Ways that were weighed,** by reasoning alone:
+- The earlier receive had a narrower mask, and could not have had the later message.
+- The later one was a claiming peek.
+- The earlier one's task was cancelled before its first step, as by `wait_for` with no time left.
+- A receive between the two gave its message back in order to move up.
 
-- The thread could wait for the task, as tasks of one loop do. That deadlocks if the loop is blocked until this thread goes on.
-- The thread could take message 1 from the task. If the task is then not cancelled, the earlier receive gets the later message, which breaks P2 without any cancellation.
-- The task could keep message 1 in spite of its cancellation. That swallows a cancellation, which asyncio's task groups and timeouts rely on.
+**Fix.** One rule holds for every look, by any thread or task (`Receives::has_turn`). A result is not shown while an earlier receive has an older message that this one could have had, and a wait may still give that back.
+The rule follows chains of overlapping patterns. A receive that a task has posted counts as awaited until the loop's next round. A claiming peek moves up like a receive.
 
-Until it is fixed, take the messages of one sender and tag either on threads or in one loop.
+An earlier receive that nobody waits for is passed, since nobody may ever look at it and P2 gives the later message to the later receive. From then on it keeps its message, and its first look shows it, so no timeout gives it back.
+Only the program's own `close` or drop of that request can.
 
-**Test.** `tests/bugs/python_thread_overtakes_task`, which is expected to fail.
+**When the loop is blocked** until that very thread goes on, no answer is right. Message 2 is wrong if the task is then cancelled. Message 1 breaks P2 if it is not. To let the task ignore its cancellation would lose
+the message for a program that cancels a task and forgets it. So after the peer timeout the thread's wait raises `TimedOut`, with the remedy, and both messages stay.
+A task that has posted both receives, and blocks its own loop on the later one, has chosen that order, and gets its result at once.
+
+**Tests.** `tests/bugs/python_thread_overtakes_task`, five cases in `tests/bindings/python/cancellation.py`, and `threads_and_tasks.py`. In that, two threads and six tasks of two loops compete at random.
+Each result is compared with all that anybody had been shown before its receive was posted.
+
+**Cost.** A busy loop delays the threads that compete with its tasks, and one that is blocked fails their waits. A small message waits for an older large one that it could have had.
+Each result costs a walk over the earlier pending receives, and each receive that a task posts costs a timer.

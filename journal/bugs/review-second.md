@@ -4,7 +4,7 @@ A reviewer who had written none of it attacked the fixes that came out of [the r
 
 **Found, and fixed:** [mpi_mrecv_drops_data](mpi_mrecv_drops_data.md), and the exit with status 0 in [failed_rank_leaves_receive_waiting](failed_rank_leaves_receive_waiting.md).
 
-**Open:** [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) and [python_thread_overtakes_task](python_thread_overtakes_task.md).
+**Found, and left for later:** [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) and [python_thread_overtakes_task](python_thread_overtakes_task.md).
 Python's other limits give no wrong answer to a program that follows api.md. A dropped receive's buffer is documented as the library's. A loop that drops every receive within a round trip gets no held message, but loses none.
 
 **Tried, and right.** 389 random nested datatypes, with negative offsets, resized bounds and counts of 0 to 3, went through nine kinds of send and receive and seven one-sided calls, and were compared with `MPI_Pack`.

@@ -86,6 +86,15 @@ def change_in(request: _core.Request) -> Iterator[asyncio.Future[None]]:
         sleepers.futures.pop(token, None)
 
 
+async def soon(changed: asyncio.Future[None]) -> None:
+    """Returns once the future has ended, and sometimes sooner."""
+    timer = asyncio.get_running_loop().call_later(_RECHECK_SECONDS, lambda: changed.done() or changed.set_result(None))
+    try:
+        await changed
+    finally:
+        timer.cancel()
+
+
 async def change_of(descriptor: int) -> None:
     """Returns once the descriptor is readable, and sometimes sooner."""
     changed = asyncio.Event()

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import weakref
 from typing import Any, Callable, Coroutine, Generator, TypeVar
 
 from . import _core
-from ._loop import change_in, seconds, watching
+from ._loop import change_in, seconds, soon, watching
 from .errors import error_for
 
 T = TypeVar("T")
@@ -85,7 +86,7 @@ class Request(Coroutine[Any, Any, T]):
                 if over():  # Another thread may have taken the completion meanwhile.
                     return
                 with watching(self._endpoint.descriptor(), self._endpoint.drain):
-                    await changed
+                    await (soon(changed) if self._core.is_delayed() else changed)
 
     def _result(self) -> Any:
         completion = self._core.completion
@@ -97,8 +98,18 @@ class Request(Coroutine[Any, Any, T]):
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
 
 
+def _stop_expecting_wait(request: weakref.ref[_core.Request]) -> None:
+    if (core := request()) is not None:
+        core.stop_expecting_wait()
+
+
 class Receive(Request[T]):
     """A request that takes something that has arrived, and so must leave it for the next if its waiter gives up."""
+
+    def __init__(self, endpoint: _core.Endpoint, core: _core.Request):
+        super().__init__(endpoint, core)
+        if (loop := asyncio._get_running_loop()) is not None:
+            loop.call_later(0, _stop_expecting_wait, weakref.ref(core))  # A timer runs after a new task's first step.
 
     def close(self) -> None:
         """Withdraws it, unless the program has had its result."""
@@ -108,10 +119,9 @@ class Receive(Request[T]):
     async def _wait_in_loop(self, thrown: BaseException | None = None) -> T:
         core = self._core
         unseen = core.completion is None
-        loop = id(asyncio.get_running_loop())
         try:
             try:
-                core.begin_wait(loop)
+                core.begin_wait()
                 return await super()._wait_in_loop(thrown)
             except asyncio.CancelledError:
                 if (answers := core.ask_holders()) is not None:

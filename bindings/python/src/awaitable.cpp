@@ -23,23 +23,18 @@ class AwaitedOperation final : public Awaitable {
 
 class AwaitedReceive final : public Awaitable {
  public:
-  AwaitedReceive(EndpointHandle& owner, std::shared_ptr<Receive> receive, bool keep_posted)
-      : Awaitable(owner), receive_(std::move(receive)), keep_posted_(keep_posted) {}
+  AwaitedReceive(EndpointHandle& owner, std::shared_ptr<Receive> receive)
+      : Awaitable(owner), receive_(std::move(receive)) {}
   ~AwaitedReceive() override {
     if (owner().inherited()) return;
     owner().receives.drop(*receive_);
     owner().requests.release_garbage();
   }
 
-  bool look() override {
-    if (!receive_->result) owner().queue();  // Throws in a forked child.
-    const bool ended = owner().receives.look(*receive_);
-    owner().requests.release_garbage();
-    return ended;
-  }
+  bool look() override { return look_from(false); }
   const std::optional<Completion>& result() const override { return receive_->result; }
   void unsee() override {
-    if (waiters_ == 0 && !keep_posted_ && !owner().inherited()) owner().receives.unsee(*receive_);
+    if (waiters_ == 0 && !receive_->keep_posted && !owner().inherited()) owner().receives.unsee(*receive_);
   }
   bool cancel() override {
     owner().queue();
@@ -50,7 +45,7 @@ class AwaitedReceive final : public Awaitable {
   Requests::Topic topic() const override { return static_cast<PendingOperation*>(receive_.get()); }
 
   bool wait(Duration timeout) override {
-    ++waiters_;
+    begin_wait();
     bool ended = false;
     try {
       ended = poll(timeout) || is_too_late_to_give_up();
@@ -63,16 +58,19 @@ class AwaitedReceive final : public Awaitable {
     await_landing();
     return ended;
   }
-  void begin_wait(std::uint64_t loop) override {
+  void begin_wait() override {
     ++waiters_;
-    loop_ = loop;
-    if (!keep_posted_) receive_->loop = loop;
+    if (!receive_->keep_posted) receive_->waiter = std::this_thread::get_id();
   }
   void end_wait() override {
-    if (--waiters_ != 0 || keep_posted_ || owner().inherited()) return;
-    receive_->loop = 0;
-    for (const Requests::Topic follower : std::exchange(receive_->followers, {})) owner().requests.wake(follower);
+    if (--waiters_ != 0 || receive_->keep_posted || owner().inherited()) return;
+    receive_->waiter.reset();
     give_up();
+  }
+  void stop_expecting_wait() override {
+    if (waiters_ != 0 || owner().inherited()) return;
+    receive_->waiter.reset();
+    owner().receives.wake_followers(*receive_);
   }
   void resume() override {
     if (receive_->result) return;
@@ -80,13 +78,10 @@ class AwaitedReceive final : public Awaitable {
     if (receive_->stage == Receive::Stage::withdrawn) owner().receives.enter(*receive_);
     if (is_posted()) owner().requests.record_now();
   }
-  bool look_in_turn() override {
-    Receive* leader = owner().inherited() ? nullptr : owner().receives.leader_of(*receive_, loop_);
-    if (leader != nullptr) leader->followers.insert(topic());
-    return leader == nullptr && look();
-  }
+  bool look_in_loop() override { return look_from(true); }
+  bool is_delayed() const override { return receive_->delay.has_value(); }
   std::unique_ptr<Awaitable> ask_holders() override {
-    if (waiters_ != 1 || keep_posted_ || owner().inherited() || !is_posted()) return nullptr;
+    if (waiters_ != 1 || receive_->keep_posted || owner().inherited() || !is_posted()) return nullptr;
     Requests& requests = owner().requests;
     const auto [source, tag, ignore] = receive_->pattern;
     const auto peek = std::make_shared<PendingOperation>();
@@ -108,9 +103,15 @@ class AwaitedReceive final : public Awaitable {
   }
 
  private:
+  bool look_from(bool in_loop) {
+    if (!receive_->result) owner().queue();  // Throws in a forked child.
+    const bool ended = owner().receives.look(*receive_, in_loop);
+    owner().requests.release_garbage();
+    return ended;
+  }
   /// For a wait that has timed out. If the receive has matched, this waits for the rest of its message, and shows it.
   bool is_too_late_to_give_up() {
-    if (waiters_ != 1 || keep_posted_ || receive_->returning) return false;
+    if (waiters_ != 1 || receive_->keep_posted || receive_->returning) return false;
     if (const std::unique_ptr<Awaitable> answers = ask_holders()) {
       owner().requests.wait(kLongestWaitForHolders, [&] { return answers->look() || !is_posted(); });
     }
@@ -132,9 +133,7 @@ class AwaitedReceive final : public Awaitable {
   }
 
   std::shared_ptr<Receive> receive_;
-  bool keep_posted_;
   int waiters_ = 0;
-  std::uint64_t loop_ = 0;
 };
 
 class AwaitedWrite final : public Awaitable {
@@ -189,7 +188,9 @@ std::unique_ptr<Awaitable> await_operation(EndpointHandle& owner, Requests::Hand
 std::unique_ptr<Awaitable> await_receive(EndpointHandle& owner, std::shared_ptr<Receive> receive, bool keep_posted) {
   owner.requests.prepare_to_post();
   receive->epoch = owner.requests.epoch();
-  auto awaited = std::make_unique<AwaitedReceive>(owner, receive, keep_posted);
+  receive->keep_posted = keep_posted;
+  if (receive->task != 0 && !keep_posted) receive->waiter = std::this_thread::get_id();
+  auto awaited = std::make_unique<AwaitedReceive>(owner, receive);
   owner.receives.enter(*receive);
   return awaited;
 }
@@ -211,7 +212,8 @@ void define_requests(py::module_& module) {
   py::class_<Awaitable>(module, "Request")
       .def_property_readonly("completion", [](const Awaitable& self) { return self.result(); })
       .def("resume", &Awaitable::resume)
-      .def("look", &Awaitable::look_in_turn)
+      .def("look", &Awaitable::look_in_loop)
+      .def("is_delayed", &Awaitable::is_delayed)
       .def("ask_holders", &Awaitable::ask_holders)
       .def("done", [](Awaitable& self) { return self.poll(Duration::zero()); })
       .def("wait", [](Awaitable& self, double timeout) { return self.wait(timeout_from_seconds(timeout)); })
@@ -220,6 +222,7 @@ void define_requests(py::module_& module) {
       .def("close", &Awaitable::close)
       .def("begin_wait", &Awaitable::begin_wait)
       .def("end_wait", &Awaitable::end_wait)
+      .def("stop_expecting_wait", &Awaitable::stop_expecting_wait)
       .def("is_landing", &Awaitable::is_landing)
       .def("subscribe",
            [](Awaitable& self, std::shared_ptr<Alarm> alarm, Alarm::Token token) {

@@ -25,12 +25,17 @@ class Awaitable {
   /// The same, and never gives up.
   bool poll(Duration timeout);
   /// These surround a wait in an event loop, which must then go on for as long as `is_landing`.
-  virtual void begin_wait(std::uint64_t /*loop*/) {}
+  virtual void begin_wait() {}
   virtual void end_wait() {}
+  /// A receive that a task has posted counts as awaited until this call, since it may have been handed to a new task,
+  /// and that be cancelled before its first step.
+  virtual void stop_expecting_wait() {}
   /// Readies it for the first look of such a wait, which may be the only one.
   virtual void resume() {}
   /// As `look`, in such a wait.
-  virtual bool look_in_turn() { return look(); }
+  virtual bool look_in_loop() { return look(); }
+  /// Whether it waits for another thread or task to run. Nothing wakes it if that never does, so it must look again.
+  virtual bool is_delayed() const { return false; }
   /// A sender that is holding messages, for lack of room here, gives one only to a receive that stays posted for a
   /// round trip. So a wait that is about to withdraw one first waits for this, unless it is null: a peek behind the
   /// receive, which ends when all such senders have answered.

@@ -40,6 +40,7 @@ void Receive::ended(EndpointHandle& owner) {
   stage = Stage::ended;
   if (has_lost_peer(*this) && pattern.names_peer())
     failure_is_current = owner.polled_peers.note_failure(pattern.source);
+  owner.receives.wake_followers(*this);
 }
 
 void Receives::enter(Receive& receive) {
@@ -98,17 +99,20 @@ void Receives::leave(Receive& receive) {
   vacate(receive);
   receive.room = {};
   receive.spare.reset();
+  receive.delay.reset();
+  receive.settled = false;
+  wake_followers(receive);
   receive.stage = receive.completion ? Stage::ended : Stage::withdrawn;
   if (receive.buffer) owner_.requests.let_go(std::move(receive.buffer));
 }
 
-bool Receives::look(Receive& receive) {
+bool Receives::look(Receive& receive, bool in_loop) {
   if (!receive.result && receive.stage == Stage::withdrawn) enter(receive);
   if (receive.result || receive.returning) return receive.result.has_value();
   const bool of_this_epoch = receive.epoch == owner_.requests.epoch();
   if (!of_this_epoch && receive.stage != Stage::ended) owner_.requests.revocation().check();
   if (receive.stage == Stage::unposted && receive.is_peek() && !must_wait(receive)) post(receive).check();
-  if (is_withheld(receive)) return false;
+  if (is_withheld(receive) || (of_this_epoch && !has_turn(receive, in_loop))) return false;
 
   PolledPeers& polled_peers = owner_.polled_peers;
   const bool found_nothing = receive.completion && receive.completion->status == Errc::no_message;
@@ -125,23 +129,74 @@ bool Receives::look(Receive& receive) {
   return receive.result.has_value();
 }
 
-Receive* Receives::leader_of(Receive& receive, std::uint64_t loop) {
-  const auto has_news = [&] { return has_message(receive) && !receive.result && !receive.returning; };
-  if (!has_news() || receive.epoch != owner_.requests.epoch() || receive.kind != Kind::plain) return nullptr;
-  const Completion message = receive.completion.value();
-  std::vector<Receive*> earlier;
-  for (auto each = unseen_.begin(); each != unseen_.end() && each->first < receive.order; ++each) {
-    Receive* other = each->second;
-    if (other->loop != loop || !other->pattern.overlaps({message.peer, message.tag})) continue;
-    if (other->stage != Stage::ended && owner_.endpoint().is_overtaken(other, message)) return other;
-    earlier.push_back(other);
+/// Returns false if the receive has a leader. Otherwise it settles those that it passes.
+bool Receives::has_turn(Receive& receive, bool in_loop) {
+  const auto leads = [&](const Receive* other) {
+    if (other->returning || (other->stage != Stage::ended && !other->keep_posted)) return true;
+    // A caller that has posted both, and blocks the other's waiter, has chosen to take the later one first.
+    return other->waiter && (in_loop || other->waiter != std::this_thread::get_id() || other->task != receive.task);
+  };
+  const std::vector<Receive*> predecessors = predecessors_of(receive);
+  if (const auto leader = std::ranges::find_if(predecessors, leads); leader != predecessors.end()) {
+    follow(receive, **leader);
+    return false;
   }
-  if (earlier.empty()) return nullptr;
-  owner_.requests.record_now();
-  const auto leader = std::ranges::find_if(earlier, [&](const Receive* other) {
-    return has_message(*other) && other->completion.value().address == message.address;
+  if (is_withheld(receive)) return false;
+  for (Receive* passed : predecessors) passed->settled = true;
+  return true;
+}
+
+/// The earlier receives, in order, that have matched a message of its sender which it could have had. So do those that
+/// have one which a predecessor would take in place of its own.
+std::vector<Receive*> Receives::predecessors_of(Receive& receive) {
+  if (!has_message(receive) || !receive.may_start_over()) return {};
+  Completion message = receive.completion.value();
+  const auto chain = [&](auto has_matched) {
+    std::vector<Receive*> found;
+    std::set<Pattern> patterns{{message.peer, receive.pattern.tag, receive.pattern.ignore}};
+    for (auto each = std::reverse_iterator(unseen_.find(receive.order)); each != unseen_.rend(); ++each) {
+      Receive* other = each->second;
+      const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(other->pattern); };
+      if (other->epoch != receive.epoch || std::ranges::none_of(patterns, overlaps) || !has_matched(other)) continue;
+      if (other->may_start_over()) patterns.insert({message.peer, other->pattern.tag, other->pattern.ignore});
+      found.push_back(other);
+    }
+    std::ranges::reverse(found);
+    return found;
+  };
+
+  std::vector<Receive*> pending = chain([](const Receive*) { return true; });
+  std::erase_if(pending, [](const Receive* other) { return other->stage == Stage::ended; });
+  std::set<const Receive*> landing;
+  if (!pending.empty()) {
+    const Claim matched = message.claim;
+    if (receive.is_peek()) message.claim = Claim{~std::uint64_t{0}};  // A peek's does not tell the order of arrival.
+    for (Receive* other : pending) {
+      if (owner_.endpoint().is_overtaken(other, message)) landing.insert(other);
+    }
+    owner_.requests.record_now();  // Those that had landed just before.
+    if (!has_message(receive) || receive.completion.value().claim != matched) return predecessors_of(receive);
+  }
+  return chain([&](const Receive* other) {
+    if (other->stage != Stage::ended) return landing.contains(other) || (other->is_peek() && other->spare);
+    return has_something_to_return(*other) && other->completion.value().address == message.address;
   });
-  return has_news() && leader != earlier.end() ? *leader : nullptr;
+}
+
+void Receives::follow(Receive& receive, Receive& leader) {
+  leader.followers.insert(static_cast<PendingOperation*>(&receive));
+  if (leader.stage != Stage::ended || leader.returning) return receive.delay.reset();
+  const Time now = std::chrono::steady_clock::now();
+  if (!receive.delay || receive.delay->leader != leader.order) receive.delay = {leader.order, now};
+  if (now - receive.delay->since < owner_.settings().peer_timeout) return;
+  receive.delay.reset();
+  throw Error(Errc::timed_out,
+              "a task or thread that waits for an older message of the same sender has not run for the peer timeout. "
+              "Do not block its event loop, or give its receive keep_posted=True");
+}
+
+void Receives::wake_followers(Receive& leader) {
+  for (const Requests::Topic follower : std::exchange(leader.followers, {})) owner_.requests.wake(follower);
 }
 
 void Receives::show(Receive& receive, Completion completion) {
@@ -200,6 +255,7 @@ void Receives::drop(Receive& receive) noexcept {
     owner_.endpoint().abort(Errc::out_of_resources);  // As in `put_back`.
   }
   if (receive.returning) return;
+  wake_followers(receive);
   unseen_.erase(receive.order);
   vacate(receive);
 }
@@ -264,6 +320,9 @@ bool Receives::try_to_return(Receive& given_up) {
   const std::vector<Receive*> affected = affected_by(given_up);
   // Even without a message, for a receive may have overtaken one that was left unposted.
   if (has_something_to_return(given_up) || std::ranges::count(affected, Stage::unposted, &Receive::stage) != 0) {
+    if (has_something_to_return(given_up)) {
+      for (Receive* other : affected) start_unclaiming(*other);
+    }
     if (!unpost_all(affected)) return false;
     if (has_something_to_return(given_up)) put_back(given_up);
     for (Receive* other : affected) start_over(*other);
@@ -311,6 +370,8 @@ bool Receives::start_unclaiming(Receive& peek) {
     return true;
   }
   owner_.requests.forget(peek);
+  peek.spare.reset();
+  peek.stage = Stage::unposted;
   return false;
 }
 
@@ -336,9 +397,13 @@ void Receives::start_over(Receive& receive) {
   if (has_lost_peer(receive) && receive.pattern.names_peer()) {
     pass_failure_on(receive);
     receive.completion.reset();
-  } else if (!has_message(receive) || !put_back(receive)) {
+  } else if (receive.is_peek() && receive.spare) {
+    if (has_message(receive)) put_back(receive);
+    receive.completion.reset();
+  } else if (receive.is_peek() || !has_message(receive) || !put_back(receive)) {
     return;
   }
+  if (receive.is_peek()) receive.spare.reset();
   receive.stage = Stage::unposted;
 }
 

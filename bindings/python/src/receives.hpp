@@ -9,7 +9,10 @@
 // - A receive whose buffer holds, or may come to hold, another's unseen message lands in spare memory. It is copied
 //   when it is shown, once the other has been moved to spare memory too.
 //
-// A task may be cancelled at any moment, so the tasks of one event loop are shown a sender's messages in their order.
+// A wait may give up at any moment, and a message that goes back must not be older than one that has been shown. So a
+// receive is not shown while an earlier one, its *leader*, has an older message that a wait may still give back. An
+// earlier one that nobody waits for is passed, since nobody may ever look at it, and is *settled*: it keeps its
+// message.
 //
 // No method blocks or gives up the GIL, and only `enter` and `unsee` may run Python code, before they change anything.
 #pragma once
@@ -32,7 +35,9 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   Poller poller() const { return {std::this_thread::get_id(), pattern, task}; }
   bool is_peek() const { return kind == Kind::looking_peek || kind == Kind::claiming_peek; }
   /// Whether nothing of its message can be known to the program before it is shown, so that it may swap it for another.
-  bool may_start_over() const { return kind == Kind::plain && counter.is_none() && !returning; }
+  bool may_start_over() const {
+    return (kind == Kind::plain || kind == Kind::claiming_peek) && counter.is_none() && !returning && !settled;
+  }
 
   Kind kind = Kind::plain;
   Pattern pattern;
@@ -41,8 +46,16 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   std::uint32_t epoch = 0;
   std::uint64_t task = 0;  ///< See `Poller`.
 
-  std::uint64_t loop = 0;  ///< Stands for the event loop in which a task is waiting for it, and may give it up.
-  std::set<Requests::Topic> followers;  ///< The later receives that are not shown until that wait has ended.
+  bool keep_posted = false;  ///< Whether it stays when a wait gives up.
+
+  std::optional<std::thread::id> waiter;  ///< The thread, or the task's thread, whose wait may give it up.
+  std::set<Requests::Topic> followers;    ///< The later receives that have found it their leader.
+  struct Delay {
+    std::uint64_t leader;  ///< Its `order`.
+    Time since;
+  };
+  std::optional<Delay> delay;  ///< Set while it follows a leader that lacks nothing but a look.
+  bool settled = false;        ///< Whether a later message of its sender has been shown.
 
   Stage stage = Stage::withdrawn;
   std::uint64_t order = 0;  ///< Counts up with each `enter`.
@@ -60,9 +73,10 @@ class Receives {
   /// Posts a receive that is new or withdrawn. Throws `Error` if that is refused.
   void enter(Receive& receive);
   /// Returns whether the receive has a `result`, and gives it one if it can. Posts it again if it was withdrawn.
-  bool look(Receive& receive);
-  /// The receive that a task of `loop` is waiting for, and which has an older message that this one could have had.
-  Receive* leader_of(Receive& receive, std::uint64_t loop);
+  /// `in_loop` says that the caller lets its event loop run if not. Throws `Error` if its leader's waiter has not run
+  /// for the peer timeout, as when it is blocked until the caller goes on.
+  bool look(Receive& receive, bool in_loop);
+  void wake_followers(Receive& leader);
   /// Takes back a message that `look` has shown, but which an exception has kept from the program.
   void unsee(Receive& receive);
   /// Gives it the result `canceled`, and returns true, unless it has matched.
@@ -84,6 +98,10 @@ class Receives {
   void leave(Receive& receive);
   void show(Receive& receive, Completion completion);
   void show_failure(Receive& receive, Status status, const Address& address);
+
+  bool has_turn(Receive& receive, bool in_loop);
+  std::vector<Receive*> predecessors_of(Receive& receive);
+  void follow(Receive& receive, Receive& leader);
 
   bool must_wait(const Receive& receive) const;
   bool is_withheld(const Receive& receive) const;

@@ -8,6 +8,7 @@ import signal
 import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -351,6 +352,58 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         first.cancel()
         await second
         self.assertEqual((buffers[1], await self.next_message()), (b"1", b"2"))
+
+    def take(self, tag=1, ignore=0):
+        buffer = bytearray(1)
+        self.receiver.receive(ANY_PEER, tag, buffer, ignore).wait(30)
+        return bytes(buffer)
+
+    async def test_nor_is_a_thread_whatever_its_mask_and_whether_or_not_the_task_has_started(self):
+        for starts in (True, False):
+            task = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 2, bytearray(1)))
+            if starts:
+                await asyncio.sleep(0)
+            taken = asyncio.get_running_loop().run_in_executor(None, lambda: [self.take(0, 3), self.take(0, 3)])
+            self.send(b"1", tag=2).wait(30), self.send(b"2").wait(30)
+            time.sleep(0.2)
+            task.cancel()
+            self.assertEqual(await taken, [b"1", b"2"])
+
+    async def test_a_task_that_is_not_cancelled_keeps_the_first_message_however_busy_its_loop(self):
+        buffer = bytearray(1)
+        task = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 1, buffer))
+        await asyncio.sleep(0)
+        taken = asyncio.get_running_loop().run_in_executor(None, self.take)
+        self.send(b"1").wait(30), self.send(b"2").wait(30)
+        time.sleep(0.2)
+        self.assertEqual((await taken, (await task).size, buffer), (b"2", 1, b"1"))
+
+    async def test_a_receive_that_nobody_waits_for_holds_no_other_up(self):
+        buffer = bytearray(1)
+        first = self.receiver.receive(ANY_PEER, 1, buffer)
+        self.send(b"1").wait(30), self.send(b"2")
+        self.assertEqual((await asyncio.to_thread(self.take), (await first).size, buffer), (b"2", 1, b"1"))
+
+    async def test_nor_does_a_task_hold_up_the_one_that_posted_its_receive_and_blocks_the_loop(self):
+        buffer = bytearray(1)
+        task = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 1, buffer))
+        await asyncio.sleep(0)
+        self.send(b"1").wait(30), self.send(b"2")
+        self.assertEqual((self.take(), (await task).size, buffer), (b"2", 1, b"1"))
+
+    async def test_a_loop_that_is_blocked_until_its_tasks_follower_ends_fails_that_and_loses_nothing(self):
+        def take_in_another_loop():
+            asyncio.run(self.next_message())
+
+        self.receiver = self.enterContext(sennit.Endpoint(peer_timeout="2s"))
+        buffer = bytearray(1)
+        for follower in (self.take, take_in_another_loop):
+            task = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 1, buffer))
+            await asyncio.sleep(0)
+            self.send(b"1").wait(30), self.send(b"2")
+            with ThreadPoolExecutor(1) as thread, self.assertRaisesRegex(sennit.TimedOut, "has not run"):
+                thread.submit(follower).result()
+            self.assertEqual(((await task).size, buffer, await self.next_message()), (1, b"1", b"2"))
 
     async def test_a_truncation_is_reported_though_its_receive_is_given_up(self):
         await self.cancel_after_matching(self.receiver.receive(ANY_PEER, 1, bytearray(9)), b"first")

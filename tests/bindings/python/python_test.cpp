@@ -101,6 +101,16 @@ TEST(Python, AnyMixtureOfWaysToGiveUpGetsEachMessageOnceAndInOrder) {
   }
 }
 
+TEST(Python, CompetingThreadsAndTasksGetEachMessageOnceAndInOrder) {
+  for (const std::string providers : {"shm", "udp"}) {
+    for (int seed = 0; seed < 2; ++seed) {
+      expect_all_ok(
+          python("-n 3 --providers " + providers, fmt::format("tests/bindings/python/threads_and_tasks.py {}", seed)),
+          3);
+    }
+  }
+}
+
 TEST(Python, TheShortestPollGetsAMessageThatItsSenderIsHolding) {
   for (const std::string providers : {"shm", "udp"}) {
     for (const std::string way : {"wait 0", "wait 4", "wait_for 4", "done 4"}) {
