@@ -9,4 +9,4 @@ A rank that closed even earlier is known from the endpoint's events.
 
 **Test.** `tests/bugs/torch_finished_worker_fails_recv`, and `torch_finished_lone_worker_fails_recv` with a host for each rank. **Cost.** The first such receive opens a session to each rank of the group.
 
-One case is open: `torch_unmet_worker_fails_recv`.
+A rank that the receiver had never met [came later](torch_unmet_worker_fails_recv.md).

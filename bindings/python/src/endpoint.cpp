@@ -102,6 +102,21 @@ void close_groups(EndpointHandle& self) {
   (GilReleased(), job.close_groups());
 }
 
+/// Whether a peer that something waits for has used up half of its timeout.
+bool is_silent(EndpointHandle& self, int peer) {
+  const InUse use(self);
+  return self.endpoint().silence_of(Peer(peer)) > self.settings().peer_timeout / 2;
+}
+
+/// An endpoint that stands alone, on a free port, and has this one's key and other settings.
+std::unique_ptr<EndpointHandle> open_sibling(EndpointHandle& self, double peer_timeout) {
+  const InUse use(self);
+  Settings settings = self.settings();
+  settings.peer_timeout = timeout_from_seconds(peer_timeout);
+  const EndpointOptions options{.address = Address{self.endpoint().address().ip}, .peers_have_started = true};
+  return std::make_unique<EndpointHandle>(settings, options);
+}
+
 }  // namespace
 
 // The count comes first, and `recover` sets its flag before it reads the count, so one of the two sees the other.
@@ -151,6 +166,8 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
            })
       .def("peer_count", [](Self& self) { return InUse(self), self.peers().size(); })
       .def("route", [](Self& self, int peer) { return InUse(self), self.endpoint().route(Peer(peer)); })
+      .def("is_silent", &is_silent)
+      .def("sibling", &open_sibling)
       .def("count_remote_accesses",
            [](Self& self, py::handle reads, py::handle writes) {
              const InUse use(self);

@@ -15,6 +15,7 @@ from ..errors import Error, error_for
 from ..job import Job
 from ..memory import RemoteAddress
 from ..request import Request
+from ._finishers import Finishers
 
 if TYPE_CHECKING:
     from ._operation import Operation
@@ -42,14 +43,14 @@ def _has_closed(job: Job, rank: int) -> bool:
 class Channel:
     """`ranks` are the members' ranks in the job, and `label` has 32 bits that no other group of the job has."""
 
-    def __init__(self, job: Job, ranks: list[int], label: int, timeout: float):
+    def __init__(self, job: Job, finishers: Finishers | None, ranks: list[int], label: int, timeout: float):
         self.job, self.ranks, self.timeout = job, ranks, timeout
         self.group = job.world.subgroup(ranks, label)
         self.closed = False
         self.has_lost_a_rank = False  # Whether an operation has failed with `PeerFailed`.
         self.has_given_up = False  # Whether a collective could not start here, which has failed the others'.
         self.unfinished: dict[int, Operation] = {}  # The collectives that have not ended, by their numbers.
-        self._label = label
+        self._label, self._finishers = label, finishers
         self._watches: dict[int, Request[Completion]] = {}
         self._watching = threading.Lock()
         # How many collectives this rank has started. The others can read that even while its program is stuck.
@@ -92,11 +93,20 @@ class Channel:
 
     def failure_of_a_sender(self) -> Error | None:
         """A rank that has merely finished is no failure, unless it was the last."""
-        failures = [failure for rank in self.ranks if rank != self.job.rank and (failure := self._failure_of(rank))]
-        if failures and len(failures) == len(self.ranks) - 1:
-            failures.sort(key=lambda failure: failure.code == "peer_closed")
-            return failures[0]
-        return next((failure for failure in failures if failure.code != "peer_closed"), None)
+        failures = {rank: failure for rank in self.ranks if rank != self.job.rank and (failure := self._failure_of(rank))}
+        unreachable = {rank for rank, failure in failures.items() if failure.code == "peer_unreachable"}
+        if self._finishers is not None:
+            silent = unreachable | {rank for rank in self.ranks if self.job._core.is_silent(rank)}
+            if not self._finishers.inquire(self.ranks, silent):
+                failures = {rank: failure for rank, failure in failures.items() if rank not in unreachable}
+        for rank, failure in failures.items():
+            if rank in unreachable and (_has_closed(self.job, rank) or rank in (self._finishers or ())):
+                failures[rank] = error_for("peer_closed", f"rank {rank} has finished", rank)  # Before it was watched.
+            elif failure.code != "peer_closed":
+                with self._watching:  # A peer that was only out of reach may be back for the next receive.
+                    self._watches.pop(rank, None)
+        worst = min(failures.values(), key=lambda failure: failure.code == "peer_closed", default=None)
+        return worst if worst is None or worst.code != "peer_closed" or len(failures) == len(self.ranks) - 1 else None
 
     def _failure_of(self, rank: int) -> Error | None:
         try:
@@ -104,12 +114,6 @@ class Channel:
             if (watch := self._watches.get(rank)) is not None and watch.done():
                 watch.wait()
         except Error as failure:
-            if failure.code == "peer_unreachable" and _has_closed(self.job, rank):  # It had gone before it was watched.
-                return error_for("peer_closed", f"rank {rank} has finished", rank)
-            # A peer that was only out of reach may be back for the next receive.
-            if failure.code != "peer_closed":
-                with self._watching:
-                    self._watches.pop(rank, None)
             return failure
         return None
 

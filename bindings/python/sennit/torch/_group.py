@@ -18,6 +18,7 @@ from ..job import Job
 from ._channel import Channel
 from ._completer import Completer
 from ._errors import for_torch
+from ._finishers import Finishers
 from ._operation import Barrier, Collective, Operation, Receive, ReceiveFromAny
 from ._shapes import describe, identity_of, require_fit
 from ._tensors import Flat
@@ -80,9 +81,9 @@ _collective, _message = _starting(gives_up=True), _starting(gives_up=False)
 
 
 class ProcessGroup(dist.ProcessGroup):
-    def __init__(self, job: Job, ranks: list[int], label: int, timeout: float):
+    def __init__(self, job: Job, finishers: Finishers | None, ranks: list[int], label: int, timeout: float):
         super().__init__(ranks.index(job.rank), len(ranks))  # type: ignore[call-arg]
-        self._channel = Channel(job, ranks, label, timeout)
+        self._channel = Channel(job, finishers, ranks, label, timeout)
         self._completer = Completer()
         weakref.finalize(self, self._completer.stop_when_idle).atexit = False
 

@@ -24,6 +24,7 @@ from ..errors import Error, error_for
 from ..job import Job, ManualLaunch, join
 from . import _store_names
 from ._errors import for_torch
+from ._finishers import Finishers
 from ._group import ProcessGroup
 from ._stores import JobStore
 
@@ -40,6 +41,7 @@ class JoinedJob:
         self.groups: weakref.WeakSet[ProcessGroup] = weakref.WeakSet()
         self.default_groups = 0  # How many this epoch has had. torch numbers its groups afresh with each.
         self.store: JobStore | None = None  # torch does not keep the Python half of a store alive.
+        self._finishers = None if survives else Finishers(job)  # A surviving job's ranks finish together.
         self.process = os.getpid()
         atexit.register(self.close)
         # A process that `multiprocessing` has forked runs no `atexit` handlers, and its last messages would be lost.
@@ -48,7 +50,7 @@ class JoinedJob:
     def make_group(self, name: str, ranks: list[int], timeout: timedelta) -> ProcessGroup:
         self.default_groups += not ranks
         label = zlib.crc32(f"{self.default_groups}/{name}".encode())
-        group = ProcessGroup(self.job, ranks or list(range(self.job.size)), label, timeout.total_seconds())
+        group = ProcessGroup(self.job, self._finishers, ranks or list(range(self.job.size)), label, timeout.total_seconds())
         self.groups.add(group)
         return group
 
@@ -74,6 +76,8 @@ class JoinedJob:
             if self._survives:  # Closing a group amid a call aborts it, and the others would not outlive that.
                 self.revoke()
             self.close_groups()
+            if self._finishers is not None:
+                self._finishers.leave_word()
             self.job.close()
 
 
