@@ -60,7 +60,7 @@ Domain::Domain(Fabric& fabric, const fi_info& info, void* context)
       serves_mpi_(is_called_by_mpi()) {
   ops = &table;
   mr = &registration_table;
-  if (serves_mpi_) repair_open_mpi_4();
+  if (serves_mpi_) repair_open_mpi();
 }
 
 int Domain::bind(::fid* other, std::uint64_t flags) {

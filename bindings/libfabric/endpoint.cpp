@@ -34,7 +34,6 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, 
                           .deepest_queues = tagged,
                           .unlimited_copies = tagged && !open_mpi_is_client(),
                           .halts_at_lost_message = domain.serves_mpi(),
-                          .receives_outlast_closing = domain.serves_mpi(),
                           .reads_no_events = true};
   require(options.address || name == nullptr, FI_EINVAL, "the endpoint's name is no IP socket address");
   if (options.address && is_wildcard(*options.address)) options.address->ip = domain.default_address().ip;

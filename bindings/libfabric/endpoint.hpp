@@ -6,6 +6,7 @@
 #include "bindings/libfabric/completion_queue.hpp"
 #include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/label.hpp"
+#include "bindings/libfabric/mpi.hpp"
 #include "sennit/endpoint.hpp"
 
 namespace sennit::plugin {
@@ -73,6 +74,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
             .label = label_ | kind | std::uint32_t{FI_RECV},
             .untagged = untagged,
             .quiet = receive_.is_quiet(flags),
+            .outlasts_closing = serves_mpi() && ((flags & FI_PEEK) != 0 || !is_of_blocking_call(context)),
             .multi_min_free = untagged && (flags & FI_MULTI_RECV) != 0 ? std::optional(multi_min_free_) : std::nullopt};
   }
 

@@ -3,9 +3,10 @@
 #include <dlfcn.h>
 #include <execinfo.h>
 #include <link.h>
+#include <pthread.h>
 
 #include <algorithm>
-#include <array>
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <span>
@@ -38,17 +39,110 @@ std::vector<std::string> libraries_of_mpi() {
   return paths;
 }
 
+std::vector<void*> callers() {
+  std::vector<void*> found(32);
+  found.resize(backtrace(found.data(), static_cast<int>(found.size())));
+  return found;
+}
+
+/// How each of Open MPI's components describes itself, since version 2: the start of `mca_base_component_t`.
+struct alignas(void*) Component {
+  int interface_version[3];
+  char project[16];
+  int project_version[3];
+  char framework[32];
+  int framework_version[3];
+  char name[64];
+};
+
+// These read across other variables and the gaps between them.
+[[gnu::no_sanitize("address", "thread")]] bool starts_with(const volatile char* field, const char* text) {
+  while (*text != 0 && *field == *text) ++field, ++text;
+  return *text == 0;
+}
+
+[[gnu::no_sanitize("address", "thread")]] int version_in(std::uintptr_t start, std::size_t size,
+                                                         const char* framework) {
+  constexpr std::size_t kStep = alignof(Component);
+  for (std::uintptr_t at = (start + kStep - 1) / kStep * kStep; at + sizeof(Component) <= start + size; at += kStep) {
+    const auto* const each = reinterpret_cast<const Component*>(at);
+    if (starts_with(each->framework, framework) && starts_with(each->name, "ofi") &&
+        (starts_with(each->project, "ompi") || starts_with(each->project, "opal")))
+      return each->project_version[0];
+  }
+  return 0;
+}
+
+/// Whether the program itself has the names of MPICH's settings for libfabric, as have the MPIs that derive from that.
+bool has_mpich_linked_in() {
+  const auto search_in = [](dl_phdr_info* program, std::size_t, void* found) {
+    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      constexpr char kPrefix[] = "MPIR_CVAR_CH4_OFI_";
+      if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) continue;
+      const auto* const bytes = reinterpret_cast<const char*>(program->dlpi_addr + segment.p_vaddr);
+      for (std::size_t at = 0; at + sizeof kPrefix <= segment.p_filesz; ++at)
+        *static_cast<bool*>(found) |= starts_with(bytes + at, kPrefix);
+    }
+    return 1;  // The program comes first.
+  };
+  bool found = false;
+  dl_iterate_phdr(search_in, &found);
+  return found;
+}
+
 }  // namespace
 
 bool is_called_by_mpi() {
-  if (is_on(kMpi) && libraries_of_mpi().empty()) return true;
-  std::array<void*, 32> callers{};
-  return std::ranges::any_of(std::span(callers).first(backtrace(callers.data(), callers.size())), is_in_mpi);
+  if (std::ranges::any_of(callers(), is_in_mpi) || calling_open_mpi("mtl") != 0) return true;
+  return libraries_of_mpi().empty() && (is_on(kMpi) || has_mpich_linked_in());
+}
+
+int calling_open_mpi(const char* framework) {
+  struct Search {
+    const char* framework;
+    std::vector<void*> callers;
+  } search{framework, callers()};
+  const auto search_in = [](dl_phdr_info* object, std::size_t, void* context) {
+    const Search& wanted = *static_cast<Search*>(context);
+    const std::span segments(object->dlpi_phdr, object->dlpi_phnum);
+    const auto has_caller = [&](const auto& segment) {
+      return segment.p_type == PT_LOAD && std::ranges::any_of(wanted.callers, [&](void* code) {
+               return reinterpret_cast<std::uintptr_t>(code) - (object->dlpi_addr + segment.p_vaddr) < segment.p_memsz;
+             });
+    };
+    if (std::ranges::none_of(segments, has_caller)) return 0;
+    for (const auto& segment : segments) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+      if (const int version = version_in(object->dlpi_addr + segment.p_vaddr, segment.p_filesz, wanted.framework))
+        return version;
+    }
+    return 0;
+  };
+  return dl_iterate_phdr(search_in, &search);
 }
 
 // It unloads the components that it has not chosen.
 bool open_mpi_is_client() {
   return std::ranges::any_of(libraries_of_mpi(), [](const auto& path) { return path.ends_with("/mca_mtl_ofi.so"); });
+}
+
+bool is_of_blocking_call(const void* context) {
+  struct Stack {
+    void* start = nullptr;
+    std::size_t size = 0;
+  };
+  thread_local const Stack stack = [] {
+    Stack found;
+    if (pthread_attr_t attributes; pthread_getattr_np(pthread_self(), &attributes) == 0) {
+      pthread_attr_getstack(&attributes, &found.start, &found.size);
+      pthread_attr_destroy(&attributes);
+    }
+    return found;
+  }();
+  // Not the stack's lower end: without a limit on its size, the heap may grow into that.
+  const auto at = reinterpret_cast<std::uintptr_t>(context), start = reinterpret_cast<std::uintptr_t>(stack.start);
+  const auto frame = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
+  return start <= frame && frame < at && at < start + stack.size;
 }
 
 // The program's own scope comes first, since it may have copied a variable. Components are not in that scope.

@@ -6,12 +6,20 @@
 namespace sennit::plugin {
 
 /// Whether an MPI library is among the callers of this function. Another client in an MPI process is not taken for it,
-/// unless MPI is linked statically: then only FI_SENNIT_MPI tells.
+/// unless MPI is linked statically. Then Open MPI and MPICH are known by their data, and others by FI_SENNIT_MPI.
 bool is_called_by_mpi();
+
+/// The major version of the Open MPI whose component `ofi` of this framework, "mtl" or "btl", is in the same program or
+/// library as a caller of this function, or else 0. It needs no symbols.
+int calling_open_mpi(const char* framework);
 
 /// Whether Open MPI 4 carries this process's messages over libfabric. It follows the context of every error entry,
 /// though libfabric gives an inject's none.
 bool open_mpi_is_client();
+
+/// Whether an operation with this context must end before the MPI call that posts it returns, so that the program
+/// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
+bool is_of_blocking_call(const void* context);
 
 /// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
 void* find_in_mpi(const char* symbol);

@@ -1,7 +1,6 @@
 #include "bindings/libfabric/open_mpi_repairs.hpp"
 
 #include <algorithm>
-#include <array>
 #include <climits>
 #include <cstddef>
 #include <cstdint>
@@ -10,8 +9,9 @@
 #include <memory>
 #include <new>
 #include <span>
-#include <string_view>
 
+#include "bindings/libfabric/errors.hpp"
+#include "bindings/libfabric/imports.hpp"
 #include "bindings/libfabric/mpi.hpp"
 #include "bindings/libfabric/provider.hpp"
 
@@ -21,12 +21,15 @@ namespace {
 using Datatype = struct OpenMpiDatatype*;
 using Offset = std::ptrdiff_t;
 
-constexpr int kNotSupported = 52;            ///< MPI_ERR_UNSUPPORTED_OPERATION.
-constexpr int kNoMemory = 39;                ///< MPI_ERR_NO_MEM.
-constexpr int kBufferedMode = 2;             ///< MCA_PML_BASE_SEND_BUFFERED.
-constexpr int kNamedCombiner = 0;            ///< MPI_COMBINER_NAMED.
-constexpr std::size_t kVersionBytes = 8192;  ///< The largest MPI_MAX_LIBRARY_VERSION_STRING, which is MPICH's.
-constexpr std::size_t kHeaderBytes = 64;     ///< More than osc/pt2pt puts ahead of a datatype and its data.
+constexpr int kNotSupported = 52;         ///< MPI_ERR_UNSUPPORTED_OPERATION.
+constexpr int kNoMemory = 39;             ///< MPI_ERR_NO_MEM.
+constexpr int kBufferedMode = 2;          ///< MCA_PML_BASE_SEND_BUFFERED.
+constexpr int kNamedCombiner = 0;         ///< MPI_COMBINER_NAMED.
+constexpr std::size_t kHeaderBytes = 64;  ///< More than osc/pt2pt puts ahead of a datatype and its data.
+
+constexpr char kOutOfReach[] =
+    "Open MPI gives wrong answers unless the plug-in repairs some of its calls, and this program hides them. Link it "
+    "with the shared libmpi.";
 
 template <class Signature>
 Signature* function(const char* name) {
@@ -91,7 +94,7 @@ struct SendInit {
   static int repaired(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
                       void* request) {
     if (mode == kBufferedMode)
-      return refuse_call("in Open MPI 4, MPI_Bsend_init would send its first data at every start. Use MPI_Ibsend.");
+      return refuse_call("in this Open MPI, MPI_Bsend_init would send its first data at every start. Use MPI_Ibsend.");
     const Layout layout(type);
     if (!layout.is_one_run() || layout.first_byte == 0)
       return original(buffer, count, type, to, tag, mode, group, request);
@@ -125,7 +128,7 @@ struct MatchedReceive {
   static int repaired(void* buffer, std::size_t count, Datatype type, void* message, Status* status) {
     if (is_received_in_place(count, type)) return original(buffer, count, type, message, status);
     const std::size_t room = count * Layout(type).size;
-    if (room > INT_MAX) return refuse_call("in Open MPI 4, so large an MPI_Mrecv must be contiguous. Use MPI_Recv.");
+    if (room > INT_MAX) return refuse_call("in this Open MPI, so large an MPI_Mrecv must be contiguous. Use MPI_Recv.");
     const std::unique_ptr<std::byte[]> packed(new (std::nothrow) std::byte[room]);
     if (!packed) return kNoMemory;
     Status ignored{};
@@ -141,7 +144,7 @@ struct MatchedReceive {
 struct StartMatchedReceive {
   static int repaired(void* buffer, std::size_t count, Datatype type, void* message, void* request) {
     if (is_received_in_place(count, type)) return original(buffer, count, type, message, request);
-    return refuse_call("in Open MPI 4, MPI_Imrecv would drop data that is not contiguous. Use MPI_Mrecv.");
+    return refuse_call("in this Open MPI, MPI_Imrecv would drop data that is not contiguous. Use MPI_Mrecv.");
   }
   static inline decltype(&repaired) original;
 };
@@ -202,6 +205,17 @@ struct GetAccumulate {
   static inline decltype(&repaired) original;
 };
 
+/// A copy within one rank is packed and unpacked in pieces. If the last piece holds only the end of one run of bytes,
+/// it is left out of the count of pieces, and so is never unpacked.
+struct Pack {
+  static int repaired(void* convertor, void* pieces, std::uint32_t* count, std::size_t* bytes) {
+    const int result = original(convertor, pieces, count, bytes);
+    if (result == 1 && *count == 0 && *bytes != 0) *count = 1;
+    return result;
+  }
+  static inline decltype(&repaired) original;
+};
+
 template <class Repair>
 void install(void*& slot) {
   if (slot == reinterpret_cast<void*>(&Repair::repaired)) return;
@@ -215,32 +229,39 @@ void install_for(const char* name, std::span<void*> table) {
   if (const auto slot = std::ranges::find(table, original); original && slot != table.end()) install<Repair>(*slot);
 }
 
-bool is_open_mpi_4() {
-  std::array<char, kVersionBytes> text{};
-  int length = 0;
-  auto* const get_version = function<int(char*, int*)>("PMPI_Get_library_version");
-  return get_version != nullptr && get_version(text.data(), &length) == 0 &&
-         std::string_view(text.data()).starts_with("Open MPI v4.");
+void repair_pml_cm(void** table, int version) {
+  constexpr std::size_t kSendInitSlot = 9, kImrecvSlot = 17, kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
+  if (version == 5) ++table;  // It has `pml_revoke_comm` ahead of them.
+  install<SendInit>(table[kSendInitSlot]);
+  install<StartMatchedReceive>(table[kImrecvSlot]);
+  install<MatchedReceive>(table[kMrecvSlot]);
+}
+
+void repair_osc_pt2pt(void** first) {
+  constexpr std::size_t kSlots = 14;  // `ompi_osc_base_module_t`, up to `osc_rget_accumulate`.
+  const std::span table(first, kSlots);
+  install_for<Accumulate<>>("ompi_osc_pt2pt_accumulate", table);
+  install_for<Accumulate<void*>>("ompi_osc_pt2pt_raccumulate", table);
+  install_for<GetAccumulate<>>("ompi_osc_pt2pt_get_accumulate", table);
+  install_for<GetAccumulate<void*>>("ompi_osc_pt2pt_rget_accumulate", table);
 }
 
 }  // namespace
 
-void repair_open_mpi_4() {
-  constexpr std::size_t kSendInitSlot = 9, kImrecvSlot = 17, kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
-  constexpr std::size_t kOneSidedSlots = 14;  // `ompi_osc_base_module_t`, up to `osc_rget_accumulate`.
-  if (!is_open_mpi_4()) return;
-  if (auto** const table = static_cast<void**>(find_in_mpi("ompi_pml_cm"))) {
-    install<SendInit>(table[kSendInitSlot]);
-    install<StartMatchedReceive>(table[kImrecvSlot]);
-    install<MatchedReceive>(table[kMrecvSlot]);
+void repair_open_mpi() {
+  const int version = std::max(calling_open_mpi("mtl"), calling_open_mpi("btl"));
+  if (version != 4 && version != 5) return;
+  auto** const messages = static_cast<void**>(find_in_mpi("ompi_pml_cm"));
+  Pack::original = reinterpret_cast<decltype(Pack::original)>(find_in_mpi("opal_convertor_pack"));
+  if ((messages == nullptr && calling_open_mpi("mtl") != 0) ||
+      !redirect_import(find_in_mpi("ompi_datatype_sndrcv"), "opal_convertor_pack",
+                       reinterpret_cast<void*>(&Pack::repaired))) {
+    show_once(kOutOfReach);
+    refuse(FI_ENOSYS, kOutOfReach);
   }
-  if (auto** const first = static_cast<void**>(find_in_mpi("ompi_osc_pt2pt_module_template"))) {
-    const std::span table(first, kOneSidedSlots);
-    install_for<Accumulate<>>("ompi_osc_pt2pt_accumulate", table);
-    install_for<Accumulate<void*>>("ompi_osc_pt2pt_raccumulate", table);
-    install_for<GetAccumulate<>>("ompi_osc_pt2pt_get_accumulate", table);
-    install_for<GetAccumulate<void*>>("ompi_osc_pt2pt_rget_accumulate", table);
-  }
+  if (messages != nullptr) repair_pml_cm(messages, version);
+  if (void* const one_sided = find_in_mpi("ompi_osc_pt2pt_module_template"))
+    repair_osc_pt2pt(static_cast<void**>(one_sided));
 }
 
 }  // namespace sennit::plugin

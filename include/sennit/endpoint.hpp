@@ -43,8 +43,6 @@ struct EndpointOptions {
   /// Whether every send is refused, with `try_again`, once one has failed with its session for any reason but
   /// `peer_closed`. It is for a caller that ends when it reads that failure, and must send nothing past the gap.
   bool halts_at_lost_message = false;
-  /// Whether an unmatched receive that names a peer stays posted when that peer closes in good order, as in MPI.
-  bool receives_outlast_closing = false;
   /// Whether the caller never reads `next_event`. If a peer then restarts and no operation has failed to say so, the
   /// first reads, writes or atomics for its new incarnation fail, since that may have chosen the old keys again.
   bool reads_no_events = false;

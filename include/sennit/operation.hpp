@@ -70,6 +70,8 @@ struct ReceiveOptions {
   std::uint32_t label = 0;
   bool untagged = false;  ///< Matches untagged sends only. The tag and `ignore` are not looked at.
   bool quiet = false;
+  /// Whether it stays posted when the peer that it names closes in good order, as one of MPI's must.
+  bool outlasts_closing = false;
   /// Makes an untagged receive a multi-receive: its one buffer takes message after message, each with a completion,
   /// until fewer than this many bytes are left. The last completion has `buffer_released` set.
   std::optional<std::size_t> multi_min_free{};

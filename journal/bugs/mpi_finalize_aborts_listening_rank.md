@@ -4,7 +4,7 @@ A rank's `MPI_Finalize` aborted a neighbour that had a receive posted for it, wh
 
 **Cause.** The end of a session failed every receive that named the peer.
 
-**Fix.** For an MPI library such a receive stays posted when the peer closes in good order (`receives_outlast_closing`). A crash or silence still fails it.
+**Fix.** For an MPI library such a receive stays posted when the peer closes in good order (`ReceiveOptions::outlasts_closing`). A crash or silence still fails it.
 
 **Tests.** `tests/bugs/mpi_finalize_aborts_listening_rank`; `Adoption.AReceiveCanOutlastItsPeersClosingButNotItsFailure`.
 

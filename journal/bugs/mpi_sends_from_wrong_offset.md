@@ -22,4 +22,4 @@ The tables are the same from 4.0.0 to 4.1.8, but only 4.1.4 was run.
 **Test.** `tests/bugs/mpi_sends_from_wrong_offset`. Its control, the run over `pml/ob1`, has given way to that comparison.
 
 **Cost.** The plug-in relies on private tables of a series that has ended. The two calls are refused even where they happened to be right. A mended call builds a datatype, which Open MPI before 4.1.7 never frees.
-An Open MPI that is linked statically exports no tables, and keeps its faults.
+An Open MPI that is linked statically exports no tables, and [is refused](static_open_mpi_keeps_faults.md).

@@ -15,7 +15,7 @@ Four threads made wrapped calls at once, also with `pml/ob1` chosen and without 
 ## A fault of Open MPI alone
 
 Two of those datatypes were copied wrongly by one-sided calls on the rank's own window. Each was several runs of bytes with gaps between them, over 64 KiB in all.
-`MPI_Gather` in a single process gets one of them wrong too, under a plain `mpirun --mca pml ob1 --mca btl self`. So the fault is in 4.1.4's local copy, whichever transport is chosen, and those bytes never reach the plug-in.
+`MPI_Gather` in a single process gets one of them wrong too, under a plain `mpirun --mca pml ob1 --mca btl self`. So the fault is in 4.1.4's local copy, whichever transport is chosen, and those bytes never reach the plug-in. It has [since been repaired](mpi_local_copy_drops_tail.md).
 
 ## Tests that had been changed
 

@@ -8,4 +8,4 @@ An MPI that is linked statically could [go on past a lost message](mpi_goes_on_a
 
 **Test.** `Incarnations.AStaticallyLinkedMpiDoesNotSucceedAfterALostMessage`, with a plain client in MPI's place.
 
-**Cost.** Under another launcher the user must set the variable.
+**Cost.** Under another launcher the user must set the variable, unless the MPI is [Open MPI or MPICH](static_open_mpi_keeps_faults.md).

@@ -26,11 +26,7 @@ struct Messenger::Parts : Mechanisms {
     sender.session_ended(peer_state);
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
-    if (reason == Errc::peer_closed && receives_outlast_closing) {
-      matcher.drop_messages(peer_state, reason);
-    } else {
-      matcher.session_ended(peer_state, reason);
-    }
+    matcher.session_ended(peer_state, reason);
     if (was_pinged && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
     if (was_pinged || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
     if (was_pinged) matcher.returned().fence(peer);
@@ -75,7 +71,6 @@ struct Messenger::Parts : Mechanisms {
     restarted_unseen.erase(peer);
   }
 
-  bool receives_outlast_closing = false;
   bool reads_no_events = false;
   /// With `reads_no_events`, the peers whose last session ended without failing anything, so that nobody knows.
   std::set<PeerIndex> ended_unseen;
@@ -102,7 +97,6 @@ void Messenger::apply(const EndpointOptions& options) {
   }
   if (options.unlimited_copies) parts_->requests.lift_limit_on_copies_of_messages();
   if (options.halts_at_lost_message) parts_->requests.halt_at_lost_message();
-  parts_->receives_outlast_closing = options.receives_outlast_closing;
   parts_->reads_no_events = options.reads_no_events;
 }
 

@@ -148,10 +148,11 @@ TEST_F(Adoption, AHaltedSenderSendsNothingPastALostMessage) {
 }
 
 TEST_F(Adoption, AReceiveCanOutlastItsPeersClosingButNotItsFailure) {
-  b()->apply({.receives_outlast_closing = true});
   Data got(1);
-  ASSERT_OK(b()->receive(kA, 1, got, {.context = context(1)}));
+  ASSERT_OK(b()->receive(kA, 1, got, {.context = context(1), .outlasts_closing = true}));
+  ASSERT_OK(b()->receive(kA, 1, got, {.context = context(2)}));
   b()->session_ended(kA, Errc::peer_closed);
+  EXPECT_EQ(outcome(b(), 2).status, Errc::peer_closed);
   EXPECT_FALSE(b().take(1));
   b()->session_ended(kA, Errc::peer_unreachable);
   EXPECT_EQ(outcome(b(), 1).status, Errc::peer_unreachable);

@@ -26,6 +26,7 @@ struct Receive {
   /// Whether it can still be matched with a message. False once it is used up, canceled or failed.
   bool accepting = true;
   bool disowned = false;  ///< Whether the application's buffer has gone. See `Disowning`.
+  bool outlasts_closing = false;
   Role role = Role::receive;
   Buffer buffer;
   void* context = nullptr;

@@ -64,6 +64,7 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
     return Errc::out_of_resources;
   }
   receive->quiet = options.quiet;
+  receive->outlasts_closing = options.outlasts_closing;
   receive->accepting = true;
   receive->disowned = false;
   receive->role = role;
@@ -87,8 +88,10 @@ bool Receives::post(Receive& receive) {
       fail(receive, Errc::out_of_resources);
       return false;
     }
-    // Whatever else waits for the peer has had it watched.
-    if (source->posted.empty() && !source->requests.any()) peer_states_.watch(*source);
+    // Whatever else waits for the peer has had it watched, unless that has outlasted the session.
+    const Receive* const oldest = source->posted.front();
+    if ((oldest == nullptr || (oldest->outlasts_closing && !receive.outlasts_closing)) && !source->requests.any())
+      peer_states_.watch(*source);
   }
   posted_.add(source, receive);
   if (receive.is_peek()) [[unlikely]] {

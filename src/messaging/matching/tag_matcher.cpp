@@ -267,7 +267,10 @@ void TagMatcher::eager_part_withdrawn(PeerState& peer_state) {
 void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
   receiver_.fail_all(peer_state, reason);
   if (peer_state.backpressure) backpressure_.none_held_before(peer_state, receives_.next_claim());
-  while (Receive* receive = peer_state.posted.front()) receives_.fail(*receive, reason);
+  for (Receive* next = peer_state.posted.front(); next != nullptr;) {
+    Receive& receive = *std::exchange(next, next->hook.next);
+    if (reason != Errc::peer_closed || !receive.outlasts_closing) receives_.fail(receive, reason);
+  }
   drop_messages(peer_state, reason);
 }
 

@@ -199,6 +199,48 @@ TEST_P(Incarnations, AStaticallyLinkedMpiDoesNotSucceedAfterALostMessage) {
   EXPECT_EXIT(lose_a_message(), testing::ExitedWithCode(1), "past a lost message");
 }
 
+// What a program that is linked with Open MPI has among its data, but for the project's name.
+struct alignas(void*) {
+  int interface_version[3]{2, 1, 0};
+  char project[16] = "none";
+  int project_version[3]{4, 1, 4};
+  char framework[32] = "mtl";
+  int framework_version[3]{2, 0, 0};
+  char name[64] = "ofi";
+} volatile component;
+
+void link_open_mpi_statically(int version) {
+  std::ranges::copy(std::string_view("ompi"), component.project);
+  component.project_version[0] = version;
+}
+
+TEST_P(Incarnations, AStaticallyLinkedOpenMpiIsKnownWithoutTheVariable) {
+  OtherProcess other(take_one_message_and_idle);
+  other.pause();
+  const auto lose_a_message = [&] {
+    link_open_mpi_statically(6);
+    {
+      const Client client;
+      must(fi_tinject(client.ep(), "x", 1, client.insert(other.name()), 1));
+    }
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(lose_a_message(), testing::ExitedWithCode(1), "past a lost message");
+}
+
+TEST_P(Incarnations, AnOpenMpiThatCannotBeRepairedGetsNoDomain) {
+  const auto open_a_domain = [] {
+    link_open_mpi_statically(4);
+    try {
+      const Client client;
+    } catch (const std::exception&) {
+      std::_Exit(3);
+    }
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(open_a_domain(), testing::ExitedWithCode(3), "Link it with the shared libmpi");
+}
+
 TEST_P(Incarnations, ClosingWaitsForAsLongAsALiveReceiverHasNoRoom) {
   setenv("SENNIT_UNEXPECTED_BYTES", "65536", 1);
   Pair pair;
