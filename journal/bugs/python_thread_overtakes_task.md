@@ -24,4 +24,4 @@ A task that has posted both receives, and blocks its own loop on the later one, 
 Each result is compared with all that anybody had been shown before its receive was posted.
 
 **Cost.** A busy loop delays the threads that compete with its tasks, and one that is blocked fails their waits. A small message waits for an older large one that it could have had.
-Each result costs a walk over the earlier pending receives, and each receive that a task posts costs a timer.
+A result costs a walk over the earlier pending receives if another could have had its message, and each receive that a task posts costs a timer.

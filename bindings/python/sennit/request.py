@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import time
 import weakref
 from typing import Any, Callable, Coroutine, Generator, TypeVar
 
@@ -136,4 +137,9 @@ class Receive(Request[T]):
             while isinstance(error, asyncio.CancelledError) and core.is_landing():
                 with contextlib.suppress(asyncio.CancelledError):  # The caller will take the buffer to be its own again.
                     await self._until(lambda: not core.is_landing())
+            # Were this task to post again at once, it would follow the one that has its message now, which may be about
+            # to be cancelled too. Tasks with short timeouts would hand a message round for ever, and none see it.
+            deadline = time.monotonic() + _core.LONGEST_WAIT_FOR_HOLDERS
+            while isinstance(error, asyncio.CancelledError) and core.is_passed_around() and time.monotonic() < deadline:
+                await asyncio.sleep(0)
             raise

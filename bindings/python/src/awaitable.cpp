@@ -97,6 +97,7 @@ class AwaitedReceive final : public Awaitable {
     return receive_->returning && receive_->stage == Receive::Stage::landing && !receive_->spare && receive_->buffer &&
            !owner().inherited();
   }
+  bool is_passed_around() const override { return owner().receives.is_passed_around(*receive_); }
   void close() override {
     if (waiters_ == 0) give_up();
     await_landing();
@@ -223,6 +224,7 @@ void define_requests(py::module_& module) {
       .def("begin_wait", &Awaitable::begin_wait)
       .def("end_wait", &Awaitable::end_wait)
       .def("stop_expecting_wait", &Awaitable::stop_expecting_wait)
+      .def("is_passed_around", &Awaitable::is_passed_around)
       .def("is_landing", &Awaitable::is_landing)
       .def("subscribe",
            [](Awaitable& self, std::shared_ptr<Alarm> alarm, Alarm::Token token) {

@@ -42,6 +42,8 @@ class Awaitable {
   virtual std::unique_ptr<Awaitable> ask_holders() { return nullptr; }
   /// Whether a message is still landing in the buffer of a receive that was given up.
   virtual bool is_landing() const { return false; }
+  /// See `Receives::is_passed_around`.
+  virtual bool is_passed_around() const { return false; }
   /// Gives up at once, unless somebody is waiting for it.
   virtual void close() {}
 

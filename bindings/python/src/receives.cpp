@@ -29,6 +29,12 @@ bool has_lost_peer(const Receive& receive) {
   return receive.completion && is_peer_failure(receive.completion->status.code());
 }
 
+constexpr Pattern kMasked{.ignore = ~Tag{0}};
+
+Pattern key_of(const Pattern& pattern) {
+  return pattern.ignore != 0 ? kMasked : Pattern{pattern.names_peer() ? pattern.source : kAnyPeer, pattern.tag};
+}
+
 std::shared_ptr<Buffer> view_for(const Receive& receive) {
   return receive.memory ? std::make_shared<Buffer>(receive.memory, Buffer::write) : nullptr;
 }
@@ -64,6 +70,7 @@ void Receives::enter(Receive& receive) {
   receive.order = ++entered_;
   receive.stage = Stage::unposted;
   unseen_.emplace(receive.order, &receive);
+  ++unseen_patterns_[key_of(receive.pattern)];
   if (!must_wait(receive)) post(receive).check();
 }
 
@@ -93,9 +100,15 @@ bool Receives::unpost(Receive& receive) {
   return withdrawn;
 }
 
+void Receives::remove_from_unseen(const Receive& receive) {
+  if (unseen_.erase(receive.order) == 0) return;
+  const auto entry = unseen_patterns_.find(key_of(receive.pattern));
+  if (--entry->second == 0) unseen_patterns_.erase(entry);
+}
+
 /// Takes a receive that the library does not have out of all tables. It is withdrawn, unless it keeps a completion.
 void Receives::leave(Receive& receive) {
-  unseen_.erase(receive.order);
+  remove_from_unseen(receive);
   vacate(receive);
   receive.room = {};
   receive.spare.reset();
@@ -146,10 +159,28 @@ bool Receives::has_turn(Receive& receive, bool in_loop) {
   return true;
 }
 
+/// Spares a program with many receives, each for other messages, a walk over them for every result.
+bool Receives::may_have_rival(const Receive& receive) const {
+  const auto count = [&](const Pattern& key) {
+    const auto entry = unseen_patterns_.find(key);
+    return entry == unseen_patterns_.end() ? 0 : entry->second;
+  };
+  const Pattern named{receive.completion.value().peer, receive.pattern.tag};
+  return count(kMasked) != 0 || (named.names_peer() ? count(named) : 0) + count({kAnyPeer, named.tag}) > 1;
+}
+
+bool Receives::is_passed_around(const Receive& given_up) const {
+  return given_up.shown_before_return == shown_ && std::ranges::any_of(unseen_, [&](const auto& each) {
+           const Receive& other = *each.second;
+           return other.waiter == std::this_thread::get_id() && has_something_to_return(other) &&
+                  other.pattern.overlaps(given_up.pattern);
+         });
+}
+
 /// The earlier receives, in order, that have matched a message of its sender which it could have had. So do those that
 /// have one which a predecessor would take in place of its own.
 std::vector<Receive*> Receives::predecessors_of(Receive& receive) {
-  if (!has_message(receive) || !receive.may_start_over()) return {};
+  if (!has_something_to_return(receive) || !receive.may_start_over() || !may_have_rival(receive)) return {};
   Completion message = receive.completion.value();
   const auto chain = [&](auto has_matched) {
     std::vector<Receive*> found;
@@ -166,6 +197,7 @@ std::vector<Receive*> Receives::predecessors_of(Receive& receive) {
   };
 
   std::vector<Receive*> pending = chain([](const Receive*) { return true; });
+  if (pending.empty()) return {};
   std::erase_if(pending, [](const Receive* other) { return other->stage == Stage::ended; });
   std::set<const Receive*> landing;
   if (!pending.empty()) {
@@ -175,7 +207,7 @@ std::vector<Receive*> Receives::predecessors_of(Receive& receive) {
       if (owner_.endpoint().is_overtaken(other, message)) landing.insert(other);
     }
     owner_.requests.record_now();  // Those that had landed just before.
-    if (!has_message(receive) || receive.completion.value().claim != matched) return predecessors_of(receive);
+    if (!receive.completion || receive.completion->claim != matched) return predecessors_of(receive);
   }
   return chain([&](const Receive* other) {
     if (other->stage != Stage::ended) return landing.contains(other) || (other->is_peek() && other->spare);
@@ -201,6 +233,7 @@ void Receives::wake_followers(Receive& leader) {
 
 void Receives::show(Receive& receive, Completion completion) {
   receive.result = completion;
+  ++shown_;
   if (!receive.returning) leave(receive);
 }
 
@@ -244,6 +277,7 @@ void Receives::give_up(Receive& receive) {
   if (receive.stage == Stage::withdrawn || receive.stage == Stage::unposted) return leave(receive);
   returning_.push_back(receive.shared_from_this());
   receive.returning = true;
+  receive.shown_before_return = shown_;
   owner_.requests.record_now();  // The program may write to the buffer next, so a whole message must leave it now.
 }
 
@@ -256,7 +290,7 @@ void Receives::drop(Receive& receive) noexcept {
   }
   if (receive.returning) return;
   wake_followers(receive);
-  unseen_.erase(receive.order);
+  remove_from_unseen(receive);
   vacate(receive);
 }
 
@@ -400,7 +434,7 @@ void Receives::start_over(Receive& receive) {
   } else if (receive.is_peek() && receive.spare) {
     if (has_message(receive)) put_back(receive);
     receive.completion.reset();
-  } else if (receive.is_peek() || !has_message(receive) || !put_back(receive)) {
+  } else if (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive)) {
     return;
   }
   if (receive.is_peek()) receive.spare.reset();

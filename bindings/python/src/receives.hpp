@@ -58,9 +58,10 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   bool settled = false;        ///< Whether a later message of its sender has been shown.
 
   Stage stage = Stage::withdrawn;
-  std::uint64_t order = 0;  ///< Counts up with each `enter`.
-  bool returning = false;   ///< It was given up too late, and its message has yet to go back.
-  Bytes room;               ///< Where its message lands: `buffer` or `spare`.
+  std::uint64_t order = 0;                           ///< Counts up with each `enter`.
+  bool returning = false;                            ///< It was given up too late, and its message has yet to go back.
+  std::optional<std::uint64_t> shown_before_return;  ///< `Receives::shown_` when it was last given up too late.
+  Bytes room;                                        ///< Where its message lands: `buffer` or `spare`.
   std::unique_ptr<std::byte[]> spare;
   std::weak_ptr<void> failure_is_current;  ///< See `PolledPeers::note_failure`.
   std::optional<Completion> result;        ///< What the program has been shown.
@@ -77,6 +78,8 @@ class Receives {
   /// for the peer timeout, as when it is blocked until the caller goes on.
   bool look(Receive& receive, bool in_loop);
   void wake_followers(Receive& leader);
+  /// Whether nothing has been shown since it gave a message back, and another task of this thread now has such a one.
+  bool is_passed_around(const Receive& given_up) const;
   /// Takes back a message that `look` has shown, but which an exception has kept from the program.
   void unsee(Receive& receive);
   /// Gives it the result `canceled`, and returns true, unless it has matched.
@@ -95,11 +98,13 @@ class Receives {
 
   Status post(Receive& receive);
   bool unpost(Receive& receive);
+  void remove_from_unseen(const Receive& receive);
   void leave(Receive& receive);
   void show(Receive& receive, Completion completion);
   void show_failure(Receive& receive, Status status, const Address& address);
 
   bool has_turn(Receive& receive, bool in_loop);
+  bool may_have_rival(const Receive& receive) const;
   std::vector<Receive*> predecessors_of(Receive& receive);
   void follow(Receive& receive, Receive& leader);
 
@@ -122,7 +127,9 @@ class Receives {
 
   EndpointHandle& owner_;
   std::uint64_t entered_ = 0;
-  std::map<std::uint64_t, Receive*> unseen_;  ///< By `order`.
+  std::uint64_t shown_ = 0;                         ///< How many results have been shown.
+  std::map<std::uint64_t, Receive*> unseen_;        ///< By `order`.
+  std::map<Pattern, std::size_t> unseen_patterns_;  ///< How many of those have each. All with a mask count as one.
   std::vector<std::shared_ptr<Receive>> returning_;
   /// The unseen receives that land in the program's own buffers, by where those start. None overlaps another.
   std::map<const std::byte*, Receive*> occupants_;

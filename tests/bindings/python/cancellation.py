@@ -353,6 +353,29 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         await second
         self.assertEqual((buffers[1], await self.next_message()), (b"1", b"2"))
 
+    async def test_tasks_that_are_always_cancelled_in_the_next_round_of_the_loop_still_get_messages(self):
+        async def by_timeout(request):
+            async with asyncio.timeout(1e-6):
+                await request
+
+        async def work(wait, rounds_late):
+            buffer = bytearray(1)
+            for _ in range(rounds_late):
+                await asyncio.sleep(0)
+            while len(got) < len(sends):
+                with contextlib.suppress(asyncio.TimeoutError):
+                    await wait(self.receiver.receive(ANY_PEER, 1, buffer))
+                    got.append(buffer[0])
+
+        self.receiver = self.enterContext(sennit.Endpoint(unexpected_messages=16))
+        for _ in range(60):
+            self.send(b"", tag=2)
+        for wait in (by_timeout, lambda request: asyncio.wait_for(request, 1e-6)):
+            for tasks in (2, 7):
+                got, sends = [], [self.send(bytes([number])) for number in range(40)]
+                await asyncio.wait_for(asyncio.gather(*(work(wait, late) for late in range(tasks))), 60)
+                self.assertEqual(sorted(got), list(range(40)))
+
     def take(self, tag=1, ignore=0):
         buffer = bytearray(1)
         self.receiver.receive(ANY_PEER, tag, buffer, ignore).wait(30)
@@ -416,6 +439,15 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         completion = raised.exception.completion
         self.assertEqual((buffer[:completion.size], completion.message_size), (b"fi", 5))
         self.assertEqual(await self.next_message(), b"second")
+
+    def test_a_truncated_receive_moves_up_like_any_other(self):
+        first, buffer = self.receiver.receive(ANY_PEER, 1, bytearray(9)), bytearray(1)
+        second = self.receiver.receive(ANY_PEER, 1, buffer)
+        self.send(b"1").wait(30)
+        self.assertRaises(sennit.Truncated, self.send(b"second").wait, 30)
+        first.close()
+        self.assertEqual((second.wait(30).size, buffer), (1, b"1"))
+        self.assertRaises(sennit.Truncated, self.take)
 
     def test_a_write_is_taken_only_by_the_request_that_reports_it(self):
         with self.receiver.register(bytearray(1)) as region:
