@@ -4,7 +4,7 @@ With the flags of `sennit mpirun`, `MPI_Put` landed in another rank's window whe
 
 **Cause.** Faults of `osc/rdma` in Open MPI 4.1.4, which the launcher selected.
 
-**Fix.** It asks `mpirun` for its version, and selects `osc/pt2pt` before 5. Open MPI 5 has only `osc/rdma`, and has not been run.
+**Fix.** It asks `mpirun` for its version, and selects `osc/pt2pt` before 5. Open MPI 5 has only `osc/rdma`, and [was run later](open_mpi_5_has_no_windows.md).
 
 **Tests.** `tests/bugs/mpirun_puts_reach_wrong_rank`; `SennitMpirun.TakesOscRdmaOnlyFromOpenMpi5`. `one_sided.py` now asks for `MPI_THREAD_SERIALIZED`, and `DoesNotTakeAProgramsArgumentForAParameter` accepts either component.
 

@@ -31,7 +31,6 @@ constexpr char kKeyVariable[] = "SENNIT_KEY";
 constexpr int kUnfinishedLineMs = 100;
 
 constexpr std::pair<const char*, const char*> kParameters[] = {
-    {"pml", "cm"},
     {"mtl", "ofi"},
     {"opal_common_ofi_provider_include", "sennit"},
     {"btl", "ofi,self"},
@@ -63,7 +62,11 @@ int open_mpi_version() {
 
 // In Open MPI 4, `rdma` can put data into the wrong rank's window, and hangs on a dynamic one. Version 5 has no
 // `pt2pt`. `sm` serves MPI_Win_allocate_shared.
-const char* one_sided_components() { return open_mpi_version() >= 5 ? "rdma,sm" : "pt2pt,sm"; }
+const char* one_sided_components(int version) { return version >= 5 ? "rdma,sm" : "pt2pt,sm"; }
+
+// From version 5 on only `ob1` starts `btl/ofi`, which `osc/rdma` needs. So it must be tried, and `cm` then outranks
+// it. A list of both would be read as its first name.
+const char* message_components(int version) { return version >= 5 ? "^ucx" : "cm"; }
 
 /// Ranks that have no SENNIT_KEY use the one of a `sennit run` that this command runs under.
 bool holds_key(std::string_view variable) { return variable == kKeyVariable || variable == bootstrap::kKeyVariable; }
@@ -113,7 +116,9 @@ std::vector<std::string> command_line(const std::vector<std::string>& arguments)
     // Open MPI refuses a parameter that is given twice. The user's stands, and the announcement shows what came of it.
     if (!sets_parameter(arguments, name)) words.insert(words.end(), {"--mca", name, value});
   }
-  if (!sets_parameter(arguments, "osc")) words.insert(words.end(), {"--mca", "osc", one_sided_components()});
+  const int version = open_mpi_version();
+  if (!sets_parameter(arguments, "pml")) words.insert(words.end(), {"--mca", "pml", message_components(version)});
+  if (!sets_parameter(arguments, "osc")) words.insert(words.end(), {"--mca", "osc", one_sided_components(version)});
   std::vector<std::string> flags = exports(withholds_key(arguments));
   if (exports_key(flags) || exports_key(arguments))
     flags.insert(flags.end(), {"-x", std::string(kKeyExportedVariable) + "=1"});

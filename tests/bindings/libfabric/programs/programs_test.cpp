@@ -289,6 +289,11 @@ TEST(SennitMpirun, TakesOscRdmaOnlyFromOpenMpi5) {
   EXPECT_THAT(passed_to_mpirun("5.0.7", "").output, HasSubstr("--mca osc rdma,sm "));
 }
 
+TEST(SennitMpirun, LetsOpenMpi5StartTheComponentThatItsWindowsNeed) {
+  EXPECT_THAT(passed_to_mpirun("4.1.4", "").output, HasSubstr("--mca pml cm "));
+  EXPECT_THAT(passed_to_mpirun("5.0.7", "").output, HasSubstr("--mca pml ^ucx "));
+}
+
 TEST(SennitMpirun, NeverExportsTheKeyOfAnEncryptedJob) {
   EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_KEY=k").output, HasSubstr("-x SENNIT_KEY"));
   for (const ShellResult& result : {passed_to_mpirun("4.1.4", "SENNIT_KEY=k SENNIT_ENCRYPT=1"),
