@@ -88,7 +88,11 @@ def change_in(request: _core.Request) -> Iterator[asyncio.Future[None]]:
 
 async def soon(changed: asyncio.Future[None]) -> None:
     """Returns once the future has ended, and sometimes sooner."""
-    timer = asyncio.get_running_loop().call_later(_RECHECK_SECONDS, lambda: changed.done() or changed.set_result(None))
+    def wake() -> None:
+        if not changed.done():
+            changed.set_result(None)
+
+    timer = asyncio.get_running_loop().call_later(_RECHECK_SECONDS, wake)
     try:
         await changed
     finally:
