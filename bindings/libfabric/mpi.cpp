@@ -56,13 +56,13 @@ struct alignas(void*) Component {
 };
 
 // These read across other variables and the gaps between them.
-[[gnu::no_sanitize("address", "thread")]] bool starts_with(const volatile char* field, const char* text) {
+__attribute__((no_sanitize("address", "thread"))) bool starts_with(const volatile char* field, const char* text) {
   while (*text != 0 && *field == *text) ++field, ++text;
   return *text == 0;
 }
 
-[[gnu::no_sanitize("address", "thread")]] int version_in(std::uintptr_t start, std::size_t size,
-                                                         const char* framework) {
+__attribute__((no_sanitize("address", "thread"))) int version_in(std::uintptr_t start, std::size_t size,
+                                                                 const char* framework) {
   constexpr std::size_t kStep = alignof(Component);
   for (std::uintptr_t at = (start + kStep - 1) / kStep * kStep; at + sizeof(Component) <= start + size; at += kStep) {
     const auto* const each = reinterpret_cast<const Component*>(at);
