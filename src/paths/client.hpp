@@ -23,6 +23,10 @@ class Client {
   virtual void probe(const Address& peer) = 0;
   /// How long the peer has been silent, as counted towards the deadline after which it is given up.
   virtual Duration time_against(const Address& peer, Time now) = 0;
+  /// Whether this process is behind and still owes the peer a packet, so that its silence is no fault of the path.
+  virtual bool keeps_waiting(const Address& peer, Time now) = 0;
+  /// Whether the peer has lately said that it is behind, and asked this machine to spare it.
+  virtual bool spares(const Address& peer, Time now) = 0;
   /// The nonces of the open session with the peer, or nothing if there is none.
   virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
   /// Called when the peer has a new path that is known to work. What was sent on the old one may be lost.

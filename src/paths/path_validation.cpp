@@ -24,6 +24,8 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
       break;
     case Step::search:
     case Step::challenge:
+      // An answer would take the place of the one that the peer is waiting for, and set off a race of more trials.
+      if (client_.keeps_waiting(peer, now)) break;
       if (Search* search = peers_.search(peer); search != nullptr && !path.relayed) {
         search->flow_that_arrives = envelope.flow;
       }

@@ -29,6 +29,8 @@ class PathClient final : public paths::Client {
   void send(const paths::Departure& departure, ConstBytes body) override;
   Duration time_against(const Address& peer, Time now) override;
   void probe(const Address& peer) override;
+  bool keeps_waiting(const Address& peer, Time now) override;
+  bool spares(const Address& peer, Time now) override;
   std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;
 

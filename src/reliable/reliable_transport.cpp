@@ -288,7 +288,7 @@ class ReliableTransport final : public Transport {
                                 network_,         jitter_,    grants_, ready_list_,  statistics_, tracer_};
 
   // Receiving.
-  CongestionMonitor congestion_monitor_{congestion_, network_, statistics_, tracer_};
+  CongestionMonitor congestion_monitor_{congestion_, network_, liveness_.contract(), statistics_, tracer_};
   PacketInput packet_input_{client_,  sessions_,      active_sessions_, protection_, pages_,
                             records_, proof_of_life_, hellos_,          paths_,      congestion_monitor_,
                             grants_,  network_,       ready_list_,      statistics_, tracer_};

@@ -173,6 +173,7 @@ void Liveness::run(Time now, Subject& subject) {
 void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   SENNIT_ASSERT(watching(peer));
   if (!subject.needs(peer)) return unwatch(peer);
+  contract_.heed_neighbours(peer, now);
   const Time own_proof = time_of(proofs_[peer], now);
   const Time proof = best_proof(peer, own_proof, now);
   Duration left = time_left(peer, proof, now);

@@ -11,6 +11,9 @@
 // The processes of a machine share its link. While that is overloaded, each advertises a gap for all of them, so that
 // the machine is asked no more often than one process would be.
 //
+// A process that is *behind* with its reading widens its gap in proportion, up to two deadlines, and says so. If that
+// makes it a hub, its peers *spare* it: they take its silence for overload and not for loss.
+//
 // Silence from many peers at once may be our own machine's overload, which more probes would keep up. So beyond a
 // trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md).
 //
@@ -25,6 +28,7 @@
 #include "base/rate_limit.hpp"
 #include "transport/peer_table.hpp"
 #include "transport/port_checks.hpp"
+#include "transport/read_lag.hpp"
 #include "transport/shared_liveness.hpp"
 
 namespace sennit {
@@ -41,8 +45,8 @@ class RateContract {
     std::uint64_t own_incarnation = 0;
     /// Returns the peer's incarnation in its open session, or `kAnyIncarnation` if none is open.
     std::function<std::uint64_t(PeerIndex)> incarnation_of{};
-    /// Opens the memory that this machine's processes share. It is called once, when a hub first appears, and may
-    /// return null.
+    /// Opens the memory that this machine's processes share. It is called once, when a hub appears or a peer is
+    /// retried, and may return null.
     std::function<SharedLiveness*()> open_shared{};
     /// Whether the transport never loses a keepalive, as shared memory does not, so that none needs a quick retry.
     bool lossless = false;
@@ -69,8 +73,16 @@ class RateContract {
   void forget(PeerIndex peer);
   Duration advertised_gap() const {
     const Duration own = kGapPerPeer * peers_met_;
-    return std::max(own, std::min(own * sharing_link_, deadline_));
+    return std::max({own, std::min(own * sharing_link_, deadline_), std::min(own * slowness_, 2 * deadline_)});
   }
+  /// Call when a packet that `arrived` is read. A process that is behind counts as overloaded.
+  void note_read(Time arrived, Time now) {
+    if (read_lag_.read(arrived, now)) note_overload(now);
+  }
+  /// Whether this process has lately been too short of processor time to read its packets promptly.
+  bool behind(Time now) const { return behind_by(now) != Duration::zero(); }
+  /// By how much this process has lately been behind with its reading, or zero.
+  Duration behind_by(Time now) const { return read_lag_.at(now); }
   /// Counts the machine's link as overloaded for the length of a deadline. Spending the budget of probes does so too.
   void note_overload(Time now);
   bool overloaded(Time now) const { return now < overloaded_until_; }
@@ -83,6 +95,13 @@ class RateContract {
   void take_advertised(PeerIndex peer, Duration gap);
   /// Whether either of the two is a hub, so that answers may come seconds late although the path is sound.
   bool may_be_overloaded(PeerIndex peer) { return gap(peer) > longest_interval(); }
+  /// Call after `take_advertised` if the peer says that it is behind. If it is a hub, this whole machine then spares
+  /// it.
+  void peer_is_behind(PeerIndex peer, Time now);
+  /// Whether the peer is a hub that has said, less than its gap ago and to any process here, that it is behind.
+  bool spares(PeerIndex peer, Time now) const { return respite(peer, now) != Duration::zero(); }
+  /// Adopts the gap of a peer that is spared, which may take long to tell each process itself.
+  void heed_neighbours(PeerIndex peer, Time now);
   /// Tells the contract by how much ACKs are arriving late (`lag`), and whether data has lately been lost (`lossy`).
   void set_conditions(Duration lag, bool lossy) { lag_ = lag, lossy_ = lossy; }
   /// Whether a timer may now probe the peer about a packet that has been unanswered since `since`. If so, the probe is
@@ -173,6 +192,8 @@ class RateContract {
     return kGapPerPeer * std::max(setting_.job_size, setting_.peers != nullptr ? setting_.peers->size() : 0);
   }
   Duration peers_gap(PeerIndex peer);
+  /// For how much longer the peer is spared.
+  Duration respite(PeerIndex peer, Time now) const;
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
   /// The unit of `Record::asked`. It grows with a long deadline, so that no wait for a keepalive outlasts the wrap.
   Duration asked_tick() const;
@@ -209,6 +230,8 @@ class RateContract {
   std::uint32_t peers_met_ = setting_.phantom_peers;
   Time overloaded_until_{};
   std::uint32_t sharing_link_ = 1;  ///< How many local processes were awake at our last mark; 1 unless overloaded.
+  ReadLag read_lag_{deadline_};
+  Duration::rep slowness_ = 0;  ///< The lag of our reading at our last mark, in multiples of `ReadLag::kLate`.
   Duration lag_{};
   bool lossy_ = false;
   /// Whether a retried keepalive has ever been answered promptly, which shows that keepalives get lost. Retries then

@@ -34,6 +34,8 @@ using Neighbour = SharedLiveness::Neighbour;
 using Turns = SharedLiveness::Turns;
 
 constexpr std::array kTimesOfTurns{&Turns::probed, &Turns::asked, &Turns::answered, &Turns::patient};
+constexpr std::uint64_t kTopicOfRespite = ~std::uint64_t{kTimesOfTurns.size()};
+constexpr Duration kLongestRespite = std::chrono::seconds(30);  // Its end must not seem to have wrapped.
 
 // A mark is, from the top, a time that wraps after three days, the part of an incarnation, and a port.
 constexpr int kPortBits = 16, kTimeShift = kPortBits + 8 * Neighbour::kIncarnationBytes;
@@ -92,6 +94,14 @@ Turns SharedLiveness::turns(const Address& peer, Time now) const {
   for (std::uint64_t topic = 0; topic < kTimesOfTurns.size(); ++topic)
     turns.*kTimesOfTurns[topic] = read(key_of(peer, ~topic), now);
   return turns;
+}
+
+void SharedLiveness::note_behind(const Address& peer, Duration gap, Time now) {
+  write(key_of(peer, kTopicOfRespite), now + std::min(gap, kLongestRespite));
+}
+
+Duration SharedLiveness::respite(const Address& peer, Time now) const {
+  return std::max(read(key_of(peer, kTopicOfRespite), now), now) - now;
 }
 
 void SharedLiveness::note_awake(std::uint16_t port, std::uint64_t incarnation, Time now) {

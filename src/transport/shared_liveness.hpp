@@ -63,6 +63,10 @@ class SharedLiveness {
     return std::min(read(key_of(peer, incarnation), now), now);
   }
 
+  /// Records that the peer says it is behind, and advertises `gap`. `respite` returns what is left of that gap.
+  void note_behind(const Address& peer, Duration gap, Time now);
+  Duration respite(const Address& peer, Time now) const;
+
   void note_awake(std::uint16_t port, std::uint64_t incarnation, Time now);
   /// Lists the processes of this machine that were lately awake. `rotation` chooses where the list starts.
   std::vector<Neighbour> awake(std::uint64_t rotation, Time now) const;

@@ -21,6 +21,7 @@ constexpr unsigned kMoreSackBlocks = 0x10;
 constexpr unsigned kPaddedProbe = 0x20;
 constexpr unsigned kPaddedAnswer = 0x40;
 constexpr unsigned kRetry = 0x80;
+constexpr unsigned kBehind = 0x80;  // In the count of SACK blocks.
 
 constexpr std::size_t kBytesFromSentOn = 9;  // In the fixed part of an ACK frame.
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
@@ -41,7 +42,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   if (out.data.size() < AckFrame::kFixedBytes) return false;
   Reader reader(out.data.data());
   const std::uint64_t flags = reader.get<1>();
-  const std::size_t range_count = reader.get<1>();
+  const std::size_t count_and_flag = reader.get<1>(), range_count = count_and_flag % kBehind;
   if (AckRequest(flags & kAckRequestMask) > AckRequest::reset) return false;
   if (out.data.size() < AckFrame::kFixedBytes + range_count * AckFrame::kBytesPerSackBlock) return false;
 
@@ -50,6 +51,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.padded_probe = (flags & kPaddedProbe) != 0;
   ack.padded_answer = (flags & kPaddedAnswer) != 0;
   ack.retry = (flags & kRetry) != 0;
+  ack.behind = count_and_flag >= kBehind;
   ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
   ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   ack.limit = ack.cumulative_ack + reader.get<3>();
@@ -92,7 +94,7 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
               (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) |
               (ack.retry ? kRetry : 0))
-      .put<1>(ack.sack_blocks.size())
+      .put<1>(ack.sack_blocks.size() | (ack.behind ? kBehind : 0))
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
       .put<kTimestampBytes>(ack.echo.value_or(0))

@@ -133,6 +133,37 @@ TEST_F(Contract, AnOverloadedMachineIsAskedAsOneProcessWouldBeUntilTheOverloadIs
   EXPECT_EQ(busy.advertised_gap(), own);
 }
 
+TEST_F(Contract, AProcessThatIsBehindWidensItsGapAndSendsNoCopies) {
+  RateContract root(kDeadline, setting(1000));
+  const Duration own = root.advertised_gap();
+  ASSERT_GT(root.copies_of_answer(peer, start), 1);
+  root.note_read(start, start + 200ms);
+  root.note_read(start + 210ms, start + 410ms);
+  EXPECT_EQ(root.advertised_gap(), 4 * own);
+  EXPECT_EQ(root.copies_of_answer(peer, start + 410ms), 1);
+  for (Time now = start + 410ms; now < start + kDeadline + 2s; now += 100ms) root.mark_awake(now);
+  EXPECT_EQ(root.advertised_gap(), own);
+}
+
+TEST_F(Contract, AProcessThatWasPausedOnceIsNotBehind) {
+  for (Time arrived = start; arrived < start + 4s; arrived += 10ms) we.note_read(arrived, start + 4s);
+  we.note_read(start + 4001ms, start + 4002ms);
+  EXPECT_FALSE(we.behind(start + 4002ms));
+}
+
+TEST_F(Contract, AHubThatSaysItIsBehindIsSparedByTheWholeMachineForItsGap) {
+  we.take_advertised(peer, 2s);
+  const Time covered_until = we.vouching_ends(peer, start, start);
+  neighbour.take_advertised(peer, 10s);
+  neighbour.peer_is_behind(peer, start);
+  we.keepalive_due(peer, silent, start);
+  we.heed_neighbours(peer, start);
+  EXPECT_GT(we.vouching_ends(peer, start, start), covered_until + 10s);
+  EXPECT_TRUE(we.spares(peer, start + 9s));
+  EXPECT_FALSE(we.spares(peer, start + 11s));
+  EXPECT_FALSE(we.spares(other, start));
+}
+
 TEST(ProbeBudget, AnEndpointThatHearsNothingProbesLittleHoweverManyPeersItHas) {
   RateContract contract(kDeadline, {});
   const Time start{100h};

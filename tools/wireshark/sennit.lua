@@ -238,7 +238,9 @@ local function add_control(tree, packet, summary)
   item:add(fields["control.ask"], first)
   add_flags(item, control_flags, first)
   local at, values = add_fields(item, control_steps, packet, HEADER_BYTES + 1)
-  for _ = 1, values.ranges:tonumber() do at = at and add_fields(item, range_steps, packet, at) end
+  local ranges = values.ranges:tonumber()
+  if has(ranges, 0x80) then summary[#summary + 1] = "behind" end
+  for _ = 1, bit.band(ranges, 0x7f) do at = at and add_fields(item, range_steps, packet, at) end
   if at and has(first:uint(), 0x60) then -- Padding follows, after its size.
     at = at + 2 <= packet:len() and at + 2 + packet(at, 2):le_uint()
     if at and at > packet:len() then at = nil end

@@ -8,7 +8,6 @@ namespace {
 // Packets that took this much longer than they could have met a queue. The packets of a burst also wait for each other.
 constexpr Duration kQueueDelay = std::chrono::microseconds(50);
 constexpr Duration kDelayPerPacket = std::chrono::microseconds(5);
-constexpr int kQueuesInLag = 4;
 // Hundreds of times what a fast port's queue holds. See journal/collapse.md.
 constexpr Duration kLongQueue = std::chrono::milliseconds(50);
 

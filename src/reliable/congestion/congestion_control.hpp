@@ -21,6 +21,9 @@
 
 namespace sennit::reliable {
 
+/// A queue counts as short beside a wait for a core that is this many times as long.
+inline constexpr int kQueuesInLag = 4;
+
 /// What a run of packets that arrived together from one sender shows about the path.
 struct CongestionSample {
   std::size_t packets = 0;

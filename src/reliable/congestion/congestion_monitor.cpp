@@ -8,7 +8,13 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
   const auto rtt = active.out.take_sample();
   if (rtt && incast) queueing_delay.presume_min_rtt(network_.min_rtt());
   const Duration delay = queueing_delay.measure(sent, arrived, rtt);
-  if (queueing_delay.has_rtt()) sample.queueing_delay = delay;
+  // A process that is behind needs a window that covers its own wait for a core, and a queue that is short beside that
+  // wait is no bottleneck. But its socket is one, once data there holds the keepalives up.
+  if (contract_.behind(now) && now - arrived > contract_.shortest_interval()) {
+    sample.queueing_delay = now - arrived;
+  } else if (queueing_delay.has_rtt()) {
+    sample.queueing_delay = std::max(delay - contract_.behind_by(now) / kQueuesInLag, Duration::zero());
+  }
   sample.lag = network_.wait_for_cores();
   sample.min_rtt = network_.min_rtt();
   if (sample.ecn_marked) statistics_.packets_ecn_marked += sample.packets;

@@ -3,14 +3,16 @@
 #include "reliable/congestion/congestion_control.hpp"
 #include "reliable/session/active_session.hpp"
 #include "reliable/tracer.hpp"
+#include "transport/rate_contract.hpp"
 
 namespace sennit::reliable {
 
 /// Measures the queueing delay of what arrives, and passes it to congestion control with the gaps and ECN marks.
 class CongestionMonitor {
  public:
-  CongestionMonitor(CongestionControl& control, NetworkEstimates& network, Statistics& statistics, Tracer tracer)
-      : control_(control), network_(network), statistics_(statistics), tracer_(tracer) {}
+  CongestionMonitor(CongestionControl& control, NetworkEstimates& network, const RateContract& contract,
+                    Statistics& statistics, Tracer tracer)
+      : control_(control), network_(network), contract_(contract), statistics_(statistics), tracer_(tracer) {}
 
   /// Takes in a run of the session's packets. The last of them bore the timestamp `sent`. Completes the `sample`.
   void observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived, bool incast,
@@ -19,6 +21,7 @@ class CongestionMonitor {
  private:
   CongestionControl& control_;
   NetworkEstimates& network_;
+  const RateContract& contract_;
   Statistics& statistics_;
   Tracer tracer_;
 };

@@ -11,6 +11,7 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
   const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
   statistics_.bytes_received += arrival.bytes.size();
   network_.suspect_lateness(now - arrived);
+  contract_.note_read(arrived, now);
   std::optional<PacketInput::Run> input;
   std::uint64_t input_id = 0;
   for (Bytes rest = arrival.bytes; !rest.empty();) {

@@ -18,7 +18,7 @@ class Demultiplexer {
  public:
   Demultiplexer(const Sessions& sessions, ActiveSessions& active_sessions, PacketInput& packet_input,
                 Handshake& handshake, ExitProofs& exit_proofs, paths::Paths& paths, NetworkEstimates& network,
-                const RateContract& contract, Statistics& statistics, Tracer tracer)
+                RateContract& contract, Statistics& statistics, Tracer tracer)
       : sessions_(sessions),
         active_sessions_(active_sessions),
         packet_input_(packet_input),
@@ -40,7 +40,7 @@ class Demultiplexer {
   ExitProofs& exit_proofs_;
   paths::Paths& paths_;
   NetworkEstimates& network_;
-  const RateContract& contract_;
+  RateContract& contract_;
   Statistics& statistics_;
   Tracer tracer_;
   std::optional<paths::Unwrapped> unwrapped_;  ///< The source and contents of the envelope that was opened last.

@@ -24,6 +24,7 @@ void ProofOfLife::probe_in_passing(ActiveSession& active, bool draws_answer) {
 void ProofOfLife::describe(ActiveSession& active, wire::AckFrame& ack, Time now) {
   RateContract& contract = liveness_.contract();
   ack.probe_gap = contract.advertised_gap();
+  ack.behind = contract.behind(now);
   if (!active.padding.pads()) [[likely]] {
     return;
   }
@@ -34,6 +35,7 @@ void ProofOfLife::describe(ActiveSession& active, wire::AckFrame& ack, Time now)
 
 void ProofOfLife::take(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now) {
   if (findings.newest) liveness_.contract().take_advertised(active.peer, ack.probe_gap);
+  if (findings.newest && ack.behind) liveness_.contract().peer_is_behind(active.peer, now);
   if (findings.new_echo) {
     liveness_.contract().earn_probes();
     // A path that passes probes and drops data must not keep the session from looking for another.

@@ -127,6 +127,17 @@ TEST(Gather, ARootThatNeedsSecondsToAnswerEverybodyIsNotGivenUp) {
   EXPECT_TRUE(run_gather(scenario, {.ranks = 2000, .message_bytes = 100}).all_right());
 }
 
+// As a real root does that shares its core with 125 polling ranks (journal/bugs/slow_root_is_given_up.md).
+TEST(Incast, ARootThatSendsFourHundredPacketsASecondIsNotGivenUp) {
+  ScenarioOptions scenario;
+  scenario.topology.nodes_per_host = 8;
+  scenario.topology.queue_bytes = 64 << 20;
+  scenario.socket_bytes = 8 << 20;
+  scenario.loss = 0.01;
+  scenario.send_time = std::chrono::microseconds(2500);
+  EXPECT_TRUE(run_incast(scenario, {.message_bytes = 16 << 10, .first_contact = true}).all_right());
+}
+
 TEST(Incast, TheWindowGrowsToCoverTheSendersWaitsForTheirCores) {
   EXPECT_LT(run_incast(crowded_cores(), {.senders = 2000, .message_bytes = 16 << 10})["last_ms"], 6000);
 }

@@ -1,0 +1,47 @@
+// How long packets wait in this process's socket because it is short of processor time.
+//
+// One long wait shows only a pause. The process is *behind* if a packet that arrived after one late read is read late
+// too, and sooner after it than it had waited. The shorter of the two waits is then the lag. As in CoDel (RFC 8289), it
+// is a queue that stands, and not one that fills once, which shows overload.
+#pragma once
+
+#include <algorithm>
+
+#include "sennit/time.hpp"
+
+namespace sennit {
+
+class ReadLag {
+ public:
+  /// A shorter wait is put down to the scheduler of a busy machine, and ignored.
+  static constexpr Duration kLate = std::chrono::milliseconds(50);
+
+  /// The longest lag is remembered for `memory`.
+  explicit ReadLag(Duration memory) : memory_(memory) {}
+
+  /// Call when a packet that `arrived` is read. Returns whether it shows that the process is behind.
+  bool read(Time arrived, Time now) {
+    const Duration wait = now - arrived;
+    if (wait <= kLate || arrived < last_late_read_) return false;
+    const Duration lag = std::min(wait, last_wait_);
+    const bool stands = arrived - last_late_read_ < lag;
+    last_late_read_ = now;
+    last_wait_ = wait;
+    if (stands && lag >= at(now)) {
+      lag_ = lag;
+      until_ = now + memory_;
+    }
+    return stands;
+  }
+  /// The longest recent lag, or zero if the process keeps up.
+  Duration at(Time now) const { return now < until_ ? lag_ : Duration::zero(); }
+
+ private:
+  Duration memory_;
+  Time last_late_read_{};
+  Duration last_wait_{};  ///< How long the packet that was read at `last_late_read_` had waited.
+  Duration lag_{};
+  Time until_{};
+};
+
+}  // namespace sennit
