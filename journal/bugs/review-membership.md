@@ -37,4 +37,4 @@ A reviewer who had not written the code attacked the fixes of membership, checkp
 
 ## Not done
 
-A quarter of the machines vanishing at once still costs about 2 s for each layer of lost watchers.
+A quarter of the machines vanishing at once still cost about 2 s for each layer of lost watchers. That [has since been shortened](suspected-membership.md#a-quarter-of-the-machines).

@@ -30,7 +30,11 @@ Request forge_request(Input& input, std::uint32_t job_size, JobId job) {
       .job_size = job_size + (choice >> 7),
       .rank_address = {Address::ipv4(choice >> 2 & 1, choice >> 3 & 1), 1, std::uint16_t(choice & 1), 1}};
   const JobId named = (more & 8) != 0 ? job : more >> 4 & 1;
-  return {Request::Kind(more & 7), choice >> 4 & 7, {member}, named, {choice >> 1 & 1, more >> 6, {more >> 5 & 1, 1}},
+  return {Request::Kind(more & 7),
+          choice >> 4 & 7,
+          {member},
+          named,
+          {choice >> 1 & 1, more >> 6, {more >> 5 & 1, 0, std::uint16_t(choice >> 6 & 1)}},
           Address::ipv4(1, 1)};
 }
 

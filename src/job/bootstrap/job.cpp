@@ -266,7 +266,9 @@ Job Job::join(const JoinOptions& options) {
       if (now() < wait.deadline()) continue;
       throw Error(Errc::timed_out, "cannot join the job: the one at this root has ended, and no other has begun");
     }
-    launch.succession.end();
+    // A replacement's launch is none of a script's, and so gives its number back.
+    if (state->survival && state->survival->epoch() != 0 && !launch.says_restart)
+      launch.succession.note_start(launch.name.attempts.first - 1);
     if (state->peers.size() == state->size) return Job(std::move(state));
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }

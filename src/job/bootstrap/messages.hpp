@@ -26,12 +26,14 @@ using JobId = std::uint64_t;
 /// How often a process that waits for an answer repeats its request.
 inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
 
-/// Where a launch stands among those on its machine that have not started a job at this root: see `Succession`. They
-/// count from 0, and those from `first` to `last`, which is this one, had one command.
+/// Where a launch stands among those on its machine at this root: see `Succession`.
 struct Attempts {
-  std::uint32_t first = 0, last = 0;
+  std::uint32_t first = 0;    ///< The number of the launch that first tried this command, since a job last started.
+  std::uint16_t repeats = 0;  ///< How many have tried it since. This launch is the last of them.
+  std::uint16_t follows_failure = 0;  ///< 1 if the launch before this one is not known to have started a job.
 
-  bool precede(const Attempts& other) const { return last < other.first; }
+  std::uint32_t last() const { return first + repeats; }
+  bool precede(const Attempts& other) const { return last() < other.first; }
   bool operator==(const Attempts&) const = default;
 };
 

@@ -131,20 +131,10 @@ void Registration::repeat() {
   next_repeat_ = now() + kRepeatPeriod;
 }
 
-// A request without members shows that the server is there. Only then is our admission noted, and then asked for. So a
-// death can leave no admission unnoted, and none noted before the server has come.
-bool Registration::must_greet() const {
-  return !has_greeted_ && target_ == job_.root && request_.kind == Kind::arrive && job_.launch.succession.is_counted();
-}
-
 void Registration::report() {
   repeat_due_ = repeat_due_ && !repeating_.empty();
   if (in_flight_ || now() < retry_at_ || (arriving_.empty() && !repeat_due_)) return;
   Request request = request_;
-  if (must_greet()) {
-    in_flight_ = std::make_shared<Message>(encode(request));
-    return mailbox_.send(target_, kRequestTag, in_flight_);
-  }
   if (arriving_.empty()) request.kind = Kind::repeat;
   Members& members = arriving_.empty() ? repeating_ : arriving_;
   while (!members.empty() && request.members.size() < Request::kMaxMembers)
@@ -156,10 +146,6 @@ void Registration::report() {
 // The relay's ranks repeat their own requests, so only ours needs sending again.
 void Registration::report_ended(Status status) {
   in_flight_.reset();
-  if (status.ok() && must_greet()) {
-    has_greeted_ = true;
-    job_.launch.succession.note_admission(true);
-  }
   if (status.ok()) return gone_since_.reset();
   repeat();
   if (std::exchange(target_, job_.root) != job_.root) return;  // The relay has gone, so go to the server directly.
@@ -209,10 +195,8 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
   if (!transfer.status.ok() && transfer.status != Errc::truncated) return std::nullopt;
   std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer || std::holds_alternative<Rejoined>(*answer)) throw_nonsense();
-  if (const auto* refusal = std::get_if<Refusal>(&*answer)) {
-    job_.launch.succession.note_admission(false);
+  if (const auto* refusal = std::get_if<Refusal>(&*answer))
     throw Error(refusal->code, "cannot join the job: " + refusal->text);
-  }
   if (const auto* notice = std::get_if<Notice>(&*answer)) {
     take(*notice, wait);
     return std::nullopt;
@@ -224,7 +208,7 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
   if (!lists_us && (table.pass_on || options_.rejoins != nullptr)) return std::nullopt;
   if (!lists_us && options_.on_running)
     throw Error(Errc::invalid_argument, "cannot join the job: it is running already, and without `survive`");
-  job_.launch.succession.end();  // Before any other rank can begin.
+  job_.launch.succession.note_start(table.name.attempts.last());
   note_adapters(table.adapters);
   if (table.pass_on) pass_on(table, transfer.message);
   if (lists_us) mailbox_.endpoint().close(kLinger);
@@ -242,7 +226,6 @@ void Registration::take(const Notice& notice, const JoinWait& wait) {
     if (relay_ && member != self_) relay_->tell(member, notice.reason);
   }
   if (std::ranges::count(notice.members, self_) == 0) return;
-  if (heard_ != notice.reason) job_.launch.succession.note_admission(notice.reason == Reason::admitted);
   heard_ = notice.reason;
   heard_at_ = now();
   const bool has_lost_its_job = request_.job != 0 && !options_.on_unserved;

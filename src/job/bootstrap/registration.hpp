@@ -42,7 +42,6 @@ class Registration {
   void still_waiting(const JoinWait& wait) const;
   void collect_from_relay();
   void repeat();
-  bool must_greet() const;
   void report();
   void report_ended(Status status);
   void replace_server();
@@ -61,7 +60,7 @@ class Registration {
   std::unique_ptr<Relay> relay_;  ///< Set if this process is the relay.
   Members arriving_;              ///< The members to report as soon as possible.
   Members repeating_;             ///< The members that have been admitted, to report together with our own repeat.
-  bool repeat_due_ = false, has_greeted_ = false;
+  bool repeat_due_ = false;
   std::shared_ptr<Message> in_flight_;  ///< The request that is on its way, if one is.
   Time next_repeat_, retry_at_{};
   std::optional<Notice::Reason> heard_;  ///< The latest notice for this rank.

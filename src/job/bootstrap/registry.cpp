@@ -22,7 +22,7 @@ Refusal also_claimed(Rank rank, const RankAddress& by) {
 Refusal overtaken() {
   return {Errc::written_off,
           "it has failed on the root's machine, which has gone on to another command. If that is of this very job, "
-          "start this one again, or give both the same SENNIT_JOB_NAME"};
+          "start this one as often, or give both the same SENNIT_JOB_NAME"};
 }
 
 }  // namespace
@@ -63,6 +63,14 @@ bool Registry::has_its_commands(const Request& request) const {
   });
 }
 
+// Machines that have not always worked together have different counts. Those matter only once something has failed, as
+// it has if an earlier server admitted the rank.
+bool Registry::is_in_step(const Request& request) const {
+  const Attempts &ours = own_name_.attempts, &theirs = request.name.attempts;
+  if (!ours.precede(theirs) && !theirs.precede(ours)) return true;
+  return request.kind == Kind::arrive && ours.follows_failure == 0 && theirs.follows_failure == 0;
+}
+
 // With no launcher to see how a rank has ended, its next process may be a restart or the next job of a script. So
 // somebody must say which: the newcomer, which then gives no command, or a member, by asking who has restarted.
 bool Registry::may_be_next_job(const Request& request) const {
@@ -88,9 +96,12 @@ std::vector<Registry::Reply> Registry::take_announcement(const Request& request)
 }
 
 void Registry::take_ended(const Request& request, Time now) {
-  if (started() ? request.job != job_ : request.job != 0 || !own_name_.matches(request.name)) return;
+  const bool is_of_this_launch =
+      own_name_.matches(request.name) ||
+      (naming_ == Naming::by_command && own_name_.root == request.name.root && is_in_step(request));
+  if (started() ? request.job != job_ : request.job != 0 || !is_of_this_launch) return;
   for (const Member& member : request.members) {
-    if (member.fits(size())) ended_.try_emplace(member.rank, now);
+    if (member.fits(size())) ended_.try_emplace(member.rank, End{now, request.name.command});
   }
 }
 
@@ -144,7 +155,7 @@ std::vector<Registry::Reply> Registry::take_arrivals(const Request& request, Tim
 
 bool Registry::awaits_ended_rank(Time now) const {
   return waiting() && std::ranges::any_of(ended_, [&](const auto& entry) {
-           return !registered(entry.first) && now - entry.second >= kTimeToRelaunch;
+           return !registered(entry.first) && now - entry.second.time >= kTimeToRelaunch;
          });
 }
 
@@ -152,7 +163,9 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
                                       std::vector<Reply>& replies) {
   // The ranks of a job may run different commands. But one that has been in a job, or has ended, begins anew only under
   // the same.
-  if ((request.job != 0 || ended_.contains(member.rank)) && !own_name_.matches(request.name)) return Reason::other_job;
+  const auto end = ended_.find(member.rank);
+  const bool ended_otherwise = end != ended_.end() && end->second.command != request.name.command;
+  if ((request.job != 0 || ended_otherwise) && !own_name_.matches(request.name)) return Reason::other_job;
   if (naming_ == Naming::by_launcher && !own_name_.matches(request.name.at_any_root())) return Reason::other_job;
   const auto refuse = [&](const RankAddress& whom, Refusal refusal) {
     replies.push_back({whom.joining(), std::move(refusal)});
@@ -167,12 +180,10 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
                                              member.rank, member.job_size, size())});
   }
   // Nor do different commands make one job if one machine has gone on to a later launch than the other.
-  if (!own_name_.matches(request.name.at_any_root())) {
-    Attempts theirs = request.name.attempts;
-    // If its machine's last launch is still listed, that has not started a job.
-    if (registered(member.rank) && commands_[member.rank] != request.name.command) theirs.first = theirs.last;
-    if (own_name_.attempts.precede(theirs)) return Reason::other_job;
-    if (theirs.precede(own_name_.attempts)) return refuse(member.rank_address, overtaken());
+  const bool is_listed = rank_addresses_[member.rank] == member.rank_address;
+  if (!is_listed && !own_name_.matches(request.name.at_any_root()) && !is_in_step(request)) {
+    if (own_name_.attempts.precede(request.name.attempts)) return Reason::other_job;
+    return refuse(member.rank_address, overtaken());
   }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;
@@ -236,6 +247,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
 
 AddressTable Registry::table(bool pass_on) const {
   AddressTable table{epoch_, pass_on, rank_addresses_, job_, name_, replaced_};
+  table.name.attempts = own_name_.attempts;
   for (const auto& entry : adapters_) list_adapters(entry.first, table.adapters);
   for (Rank rank = 0; rank < size() && survives() && name_.command == 0; ++rank)
     table.commands.append(rank, commands_[rank]);

@@ -38,6 +38,12 @@ class Registry {
   std::string missing_ranks() const;
 
  private:
+  /// What was said of a rank that will not be restarted.
+  struct End {
+    Time time;
+    std::uint64_t command;
+  };
+
   std::size_t size() const { return rank_addresses_.size(); }
   bool finished() const { return announced_ && announced_->members.empty(); }
   /// Whether ranks that arrive are collected for a new job.
@@ -48,6 +54,8 @@ class Registry {
   bool is_for_our_job(const Request& request, const JobName& name) const;
   /// Whether these members have the commands that their ranks began the job with.
   bool has_its_commands(const Request& request) const;
+  /// Whether the request may be of the same launch as the server, by its place in its machine's succession.
+  bool is_in_step(const Request& request) const;
   bool may_be_next_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
   AddressTable table(bool pass_on) const;
@@ -83,7 +91,7 @@ class Registry {
   /// For each rank that has restarted, the epoch that began when it last rejoined.
   std::map<Rank, std::uint32_t> rejoined_in_;
   std::vector<std::uint64_t> replaced_;  ///< See `AddressTable::replaced`.
-  std::map<Rank, Time> ended_;           ///< The ranks that will not be restarted, and when that was said.
+  std::map<Rank, End> ended_;
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
 };

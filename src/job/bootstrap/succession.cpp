@@ -6,7 +6,6 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
-#include <cstddef>
 #include <ctime>
 #include <sstream>
 
@@ -19,7 +18,7 @@ namespace {
 struct LastLaunch {
   std::uint64_t command = 0;
   Attempts attempts;
-  std::uint64_t is_admitted = 0;
+  std::uint64_t has_started = 0;
 };
 
 // Not TMPDIR, which a scheduler may set anew for each launch.
@@ -54,10 +53,10 @@ Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank f
   if (fstat(file.get(), &status) != 0) return {};
   const bool is_recent = std::chrono::seconds(std::time(nullptr) - status.st_mtime) < kMemory;
   if (LastLaunch last; is_recent && pread(file.get(), &last, sizeof last, 0) == sizeof last) {
-    const std::uint32_t number = last.attempts.last + 1;
-    succession.attempts_ = {last.command == name.command ? last.attempts.first : number, number};
-    // The machine of rank 0 has the server, and knows.
-    if (last.is_admitted != 0 && first_rank != 0) succession.attempts_.first = 0;
+    const bool has_failed = last.has_started == 0;
+    succession.attempts_ = {.first = last.attempts.last() + 1, .follows_failure = has_failed};
+    if (has_failed && last.command == name.command && last.attempts.repeats < UINT16_MAX)
+      succession.attempts_ = {last.attempts.first, static_cast<std::uint16_t>(last.attempts.repeats + 1), 1};
   }
   const LastLaunch own{name.command, succession.attempts_};
   return pwrite(file.get(), &own, sizeof own, 0) == sizeof own ? succession : Succession{};
@@ -65,22 +64,24 @@ Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank f
 
 Succession Succession::from_text(const std::string& text) {
   Succession succession;
-  std::istringstream words(text);
-  return words >> succession.place_ >> succession.attempts_.first >> succession.attempts_.last ? succession
-                                                                                               : Succession{};
+  auto& [first, repeats, follows_failure] = succession.attempts_;
+  if (!(std::istringstream(text) >> succession.place_ >> first >> repeats >> follows_failure)) return {};
+  return succession;
 }
 
-std::string Succession::to_text() const { return fmt::format("{} {} {}", place_, attempts_.first, attempts_.last); }
+std::string Succession::to_text() const {
+  return fmt::format("{} {} {} {}", place_, attempts_.first, attempts_.repeats, attempts_.follows_failure);
+}
 
-void Succession::note_admission(bool is_admitted) const {
+void Succession::note_start(std::uint32_t number) const {
   if (place_ == 0) return;
-  const FileDescriptor file = open_own(place_, 0);
-  const std::uint64_t word = is_admitted ? 1 : 0;
-  if (file && pwrite(file.get(), &word, sizeof word, offsetof(LastLaunch, is_admitted)) < 0) end();
+  const LastLaunch own{.attempts = {.first = number}, .has_started = 1};
+  if (pwrite(open_own(place_, 0).get(), &own, sizeof own, 0) < 0) return;  // The next launch then follows a failure.
 }
 
-void Succession::end() const {
-  if (place_ != 0) unlink(path_of(place_).c_str());
+bool Succession::has_started() const {
+  LastLaunch last;
+  return place_ != 0 && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last && last.has_started != 0;
 }
 
 }  // namespace sennit::bootstrap

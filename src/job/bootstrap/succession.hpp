@@ -1,10 +1,12 @@
-// Counts the launches on this machine that have tried to start a job at one root, until one succeeds.
+// Counts the launches on this machine at one root.
 //
 // The machines of a job may run different commands, so commands alone cannot tell a late rank of a script's failed job
-// from a rank of its next one. But every machine goes through the script in order. So different commands are of one job
-// only if they have the same place in their machines' successions, where a command that is repeated takes up several.
+// from a rank of its next one. But every machine goes through the script in order. So after a failure, different
+// commands are of one job only if they have the same place in their machines' successions, where a command that is
+// repeated takes up several. A job that starts gives all its machines the count of the root's. It does not reset them,
+// since a machine may miss the start: its ranks can die after they were admitted.
 //
-// The count is in a small file in the temporary folder. Where that cannot be written, every launch is the first.
+// The count is in a small file in /tmp. Where that cannot be written, every launch is the first.
 #pragma once
 
 #include <string>
@@ -23,13 +25,11 @@ class Succession {
   static Succession from_text(const std::string& text);
   std::string to_text() const;
 
-  bool is_counted() const { return place_ != 0; }
   const Attempts& attempts() const { return attempts_; }
-  /// Says whether the server may count on a rank of this launch. If that rank dies then, the job may start unknown to
-  /// this machine. So the next launch may be the first of a new succession, as well as the next of this one.
-  void note_admission(bool is_admitted) const;
-  /// Call when the job has started. The next launch is then the first.
-  void end() const;
+  /// Call when the job has started, with the number that this launch is to have had.
+  void note_start(std::uint32_t number) const;
+  /// Whether any process has called that since this launch was counted.
+  bool has_started() const;
 
  private:
   std::uint64_t place_ = 0;  ///< The hash that names the file, or 0 if the launch was not counted.

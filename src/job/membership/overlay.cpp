@@ -91,24 +91,31 @@ Overlay::Neighbours Overlay::neighbours(const SlotSet& present, const SlotSet& p
 }
 
 // A machine that is only silent stays in the ring, and the nearest edges pass over those that are gone. So some edge
-// crosses every partition, and finds out when it heals.
+// crosses every partition, and finds out when it heals. A further edge passes over the silent ones too.
 void Overlay::add_machine_ring(Neighbours& neighbours, const SlotSet& present, const SlotSet& possible) const {
   const std::size_t machines = starts_.size() - 1;
   const auto first_on = [&](std::size_t m, const SlotSet& slots) {
     return first_of(slots, starts_[m], starts_[m + 1]);
+  };
+  const auto link = [&](std::size_t machine, bool ahead) {
+    const Member* head = first_on(machine, present);
+    if (head == nullptr) head = first_on(machine, possible);
+    if (head == nullptr || machine == machine_) return;
+    (ahead ? neighbours.ahead : neighbours.behind).push_back(head);
+    std::size_t last = starts_[machine + 1] - 1;
+    while (&at(last) != head && !present.contains(at(last).slot)) --last;
+    if (ahead) neighbours.second_ahead.push_back(&at(last));
   };
   for (const std::size_t distance : ring_distances(machines)) {
     for (const bool ahead : {true, false}) {
       const std::size_t step = ahead ? distance : machines - distance;
       std::size_t machine = (machine_ + step) % machines;
       while (distance == 1 && first_on(machine, possible) == nullptr) machine = (machine + step) % machines;
-      const Member* head = first_on(machine, present);
-      if (head == nullptr) head = first_on(machine, possible);
-      if (head == nullptr || machine == machine_) continue;
-      (ahead ? neighbours.ahead : neighbours.behind).push_back(head);
-      std::size_t last = starts_[machine + 1] - 1;
-      while (&at(last) != head && !present.contains(at(last).slot)) --last;
-      if (ahead) neighbours.second_ahead.push_back(&at(last));
+      link(machine, ahead);
+      if (distance != 1 || first_on(machine, present) != nullptr) continue;
+      // The next beyond a silent one may have lost all its watchers.
+      while (machine != machine_ && first_on(machine, present) == nullptr) machine = (machine + step) % machines;
+      link(machine, ahead);
     }
   }
 }

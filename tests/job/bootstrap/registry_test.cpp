@@ -213,14 +213,38 @@ TEST_F(RegistryTest, TakesNoOtherCommandForARankThatHasEndedWithoutArriving) {
 }
 
 TEST_F(RegistryTest, TakesAnotherCommandOnlyFromTheSamePlaceInItsMachinesSuccession) {
-  Registry second(kSize, {1, 2, {1, 2}});
+  Registry second(kSize, {1, 2, {1, 1, 1}});
   const auto answer_to = [&](const JobName& name) {
+    second.abandon();
     return second.handle({arrive, 0, {member(1)}, 0, name, member(1).rank_address.joining()}).at(0).answer;
   };
   EXPECT_THAT(std::get<Refusal>(answer_to({1, 3, {0, 0}})).text, HasSubstr("SENNIT_JOB_NAME"));
-  EXPECT_EQ(std::get<Notice>(answer_to({1, 3, {3, 3}})).reason, Reason::other_job);
-  for (const JobName name : {JobName{1, 3, {0, 1}}, {1, 3, {2, 5}}, {1, 2, {0, 0}}, {1, 2, {7, 7}}})
+  EXPECT_EQ(std::get<Notice>(answer_to({1, 3, {3, 0}})).reason, Reason::other_job);
+  for (const JobName name : {JobName{1, 3, {0, 1, 1}}, {1, 3, {2, 3, 1}}, {1, 2, {0, 0}}, {1, 2, {7, 0}}})
     EXPECT_EQ(std::get<Notice>(answer_to(name)).reason, Reason::admitted);
+}
+
+TEST_F(RegistryTest, NobodyWaitsLongForARankOfAnotherCommandThatHasEndedInThisLaunch) {
+  const auto is_abandoned = [&] {
+    time += Registry::kTimeToRelaunch;
+    return !ask(repeat, 0).empty();
+  };
+  ask(arrive, 0);
+  registry.handle({ended, 0, {member(1)}, 0, {1, 3, {1, 1}}}, time);
+  EXPECT_FALSE(is_abandoned());
+  registry.handle({ended, 0, {member(1)}, 0, kOtherCommand}, time);
+  EXPECT_TRUE(is_abandoned());
+  EXPECT_EQ(notice_for(member(1), {1, 3, {0, 1}}), Reason::admitted);
+}
+
+TEST_F(RegistryTest, CountsOfLaunchesMayDifferUnlessSomethingHasFailed) {
+  Request request{repeat, 0, {member(1)}, 0, kOtherCommand, member(1).rank_address.joining()};
+  Registry later(kSize, {1, 2, {5}});
+  EXPECT_TRUE(std::holds_alternative<Refusal>(later.handle(request).at(0).answer));
+  for (const Request::Kind kind : {arrive, repeat}) {
+    request.kind = kind;
+    EXPECT_EQ(std::get<Notice>(later.handle(request).at(0).answer).reason, Reason::admitted);
+  }
 }
 
 TEST_F(RegistryTest, ARestartInAJobOfMixedCommandsNeedsThatOfItsOwnRank) {

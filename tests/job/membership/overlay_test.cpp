@@ -81,5 +81,12 @@ TEST(Overlay, EveryMachineIsWatchedByANearbyAndADistantOne) {
   EXPECT_EQ(watched, (std::set<Slot>{1, 2, 3, 4, 7, 32, 35, 252, 255, 2000, 2003}));
 }
 
+TEST(Overlay, AMachineWhoseWatchersAreAllSilentIsWatchedByTheNextThatIsNot) {
+  const Job job(4000, [](Slot slot) { return slot / 4; });
+  const Overlay::Neighbours neighbours = job.neighbours(0, job.all - SlotSet{{4, 12}});
+  const auto watches = [](const auto& list, Slot slot) { return std::ranges::count(list, slot, &Member::slot) == 1; };
+  EXPECT_TRUE(watches(neighbours.ahead, 4) && watches(neighbours.ahead, 12) && watches(neighbours.second_ahead, 15));
+}
+
 }  // namespace
 }  // namespace sennit::membership

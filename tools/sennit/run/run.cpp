@@ -98,6 +98,8 @@ class EndReporter {
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
     // A rank that has failed may be restarted by another launcher. A job that survives failures announces its own end.
     if (record && (!succeeded || !record->referral.members.empty())) return;
+    // Its job has started, though it has left no record. The next job would take the report for its own.
+    if (!record && options_.succession.has_started()) return;
     if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
     if (!departures_) return;
     departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}},
@@ -170,10 +172,7 @@ int run(RunOptions options) {
   const int status = supervisor.wait([&] { witness.sweep_now(); }, [&](int rank, bool ok) { ends->report(rank, ok); });
   ends.reset();
   // Ranks that are still starting elsewhere are told as the server closes that ours will never come.
-  if (server && server->has_started_a_job()) {
-    server.reset();
-    options.succession.end();
-  }
+  if (server && server->has_started_a_job()) server.reset();
   if (supervisor.saw_failure() && (options.nodes > 1 || !options.join.empty())) supervisor.linger(kLingerAfterFailure);
   server.reset();
   return status;
