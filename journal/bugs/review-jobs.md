@@ -18,6 +18,7 @@ A reviewer who had not written the code took up what was open in joining and che
   kills of ranks and of machines, pauses of either for 1 to 16 s, and cuts of a machine, of a pair, and one way. All came to an end, survivors always agreed, and no restore gave an older step.
   No rank was written off that had not been away for the whole timeout. Four jobs reported a loss, each after ranks of three machines or more had died between two restores.
   Three that were started by hand lost most of their ranks with no proof of it. The rest were told so, and the job began anew, as documented.
+  16 more jobs after the change to the overlay showed nothing new.
 - **Scripts.** 240 scripts of four jobs ran on three machines, with late starts, and with failures before, during and after `join`. They broke the first design of [the fix](late_rank_joins_next_job.md). With the present one no job was mixed.
   A script can stay out of step, and lose its further jobs to `join`'s timeout, if one machine gets ahead of the others by as much as that timeout.
 - **The simulator.** 10,000 combined seeds from 1731400000 passed after the change to the view, and 10,000 from 1842700000 after that to the overlay.

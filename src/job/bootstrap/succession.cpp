@@ -74,14 +74,15 @@ std::string Succession::to_text() const {
 }
 
 void Succession::note_start(std::uint32_t number) const {
-  if (place_ == 0) return;
+  if (!is_counted()) return;
   const LastLaunch own{.attempts = {.first = number}, .has_started = 1};
   if (pwrite(open_own(place_, 0).get(), &own, sizeof own, 0) < 0) return;  // The next launch then follows a failure.
 }
 
 bool Succession::has_started() const {
   LastLaunch last;
-  return place_ != 0 && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last && last.has_started != 0;
+  return is_counted() && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last &&
+         last.has_started != 0;
 }
 
 }  // namespace sennit::bootstrap

@@ -25,6 +25,7 @@ class Succession {
   static Succession from_text(const std::string& text);
   std::string to_text() const;
 
+  bool is_counted() const { return place_ != 0; }
   const Attempts& attempts() const { return attempts_; }
   /// Call when the job has started, with the number that this launch is to have had.
   void note_start(std::uint32_t number) const;
