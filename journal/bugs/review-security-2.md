@@ -10,7 +10,7 @@ By a reviewer who had written neither the code nor [the first review](review-sec
 | [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md) | The same, where the two stores cannot be told apart. | **open** |
 | [stat_opens_any_file](stat_opens_any_file.md) | Another user makes root's `sennit stat` open any file, or hang. | fixed |
 | [mpirun_sends_launchers_key](mpirun_sends_launchers_key.md) | A listener gets the key of an encrypted `sennit mpirun` under `sennit run`. | fixed |
-| [lease_blocks_trace](lease_blocks_trace.md) | Another user blocks the opening of an endpoint for 45 s. | fixed |
+| [lease_blocks_trace](lease_blocks_trace.md) | Another user blocks the opening of an endpoint, or a launch, for 45 s. | fixed |
 | [forged_shape_kills_rank](forged_shape_kills_rank.md) | A holder of the key kills a Python rank. | fixed |
 | [python_gather_believes_length](python_gather_believes_length.md) | It fills a Python rank's memory with 8 bytes. | fixed |
 | [colliding_keys_hang_loading](colliding_keys_hang_loading.md) | It keeps a Python rank busy for hours. | fixed |
@@ -24,9 +24,9 @@ All ran clean, under the address and undefined-behaviour sanitizers, on busy cor
 
 | target | seconds | inputs | |
 |---|---|---|---|
-| `collectives` | 600 | 185,395 | |
-| `saves` | 600 | 105,974 | |
-| `groups` | 600 | 37,809 | It is new, and calls the public `split`. With the check of a rank's own colour taken out, its corpus fails at once. |
+| `collectives` | 2 × 600 | 327,048 | |
+| `saves` | 2 × 600 | 216,857 | |
+| `groups` | 2 × 600 | 73,530 | It is new, and calls the public `split`. With the check of a rank's own colour taken out, its corpus fails at once. |
 | `packets` | 2 × 360 | 579,739 | The harness dropped `payload_lost`, so no filler had ever reached messaging. Now it does, and any packet may be marked as filler. |
 | `bootstrap` | 240 | 2,130,792 | It reaches the adapters in requests and tables. |
 | `membership` | 240 | 7,559 | It reaches both stages of suspicion, and garbles their counters. |
