@@ -23,7 +23,7 @@ A reviewer who had not written the code ran programs against the fixes that came
 - On Open MPI and MPICH a rank finalized from an exit handler, from a static destructor, or after its forked child had exited. None was taken for a crash: its last message arrived, and its neighbour cancelled a receive for it.
 
 Two limits stay, and are what api.md says. The buffer of a receive that is dropped while a large message lands is the library's until that is whole.
-And a receive that nobody waits for cannot hold a later one up, so if the program closes or drops it after taking the later result, its message comes second.
+And a receive that nobody has waited or polled for cannot hold a later one up, so if the program closes or drops it after taking the later result, its message comes second.
 
 ## Tests that had been changed
 

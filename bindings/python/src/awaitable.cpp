@@ -58,6 +58,11 @@ class AwaitedReceive final : public Awaitable {
     await_landing();
     return ended;
   }
+  bool done() override {
+    // A dropped receive with a counter goes on.
+    if (!receive_->keep_posted && receive_->counter.is_none()) receive_->checker = std::this_thread::get_id();
+    return Awaitable::done();
+  }
   void begin_wait() override {
     ++waiters_;
     if (!receive_->keep_posted) receive_->waiter = std::this_thread::get_id();
@@ -216,7 +221,7 @@ void define_requests(py::module_& module) {
       .def("look", &Awaitable::look_in_loop)
       .def("is_delayed", &Awaitable::is_delayed)
       .def("ask_holders", &Awaitable::ask_holders)
-      .def("done", [](Awaitable& self) { return self.poll(Duration::zero()); })
+      .def("done", &Awaitable::done)
       .def("wait", [](Awaitable& self, double timeout) { return self.wait(timeout_from_seconds(timeout)); })
       .def("unsee", &Awaitable::unsee)
       .def("cancel", &Awaitable::cancel)

@@ -24,6 +24,8 @@ class Awaitable {
   virtual bool wait(Duration timeout) { return poll(timeout); }
   /// The same, and never gives up.
   bool poll(Duration timeout);
+  /// Whether it has ended. It does not block, and never gives up.
+  virtual bool done() { return poll(Duration::zero()); }
   /// These surround a wait in an event loop, which must then go on for as long as `is_landing`.
   virtual void begin_wait() {}
   virtual void end_wait() {}

@@ -113,6 +113,7 @@ void Receives::leave(Receive& receive) {
   receive.room = {};
   receive.spare.reset();
   receive.delay.reset();
+  receive.checker.reset();
   receive.settled = false;
   wake_followers(receive);
   receive.stage = receive.completion ? Stage::ended : Stage::withdrawn;
@@ -146,8 +147,12 @@ bool Receives::look(Receive& receive, bool in_loop) {
 bool Receives::has_turn(Receive& receive, bool in_loop) {
   const auto leads = [&](const Receive* other) {
     if (other->returning || (other->stage != Stage::ended && !other->keep_posted)) return true;
-    // A caller that has posted both, and blocks the other's waiter, has chosen to take the later one first.
-    return other->waiter && (in_loop || other->waiter != std::this_thread::get_id() || other->task != receive.task);
+    // A caller that has posted both, and keeps the other from its next look, has chosen to take the later one first.
+    const auto is_another = [&](std::thread::id thread) {
+      return thread != std::this_thread::get_id() || other->task != receive.task;
+    };
+    return (other->waiter && (in_loop || is_another(*other->waiter))) ||
+           (other->checker && is_another(*other->checker));
   };
   const std::vector<Receive*> predecessors = predecessors_of(receive);
   if (const auto leader = std::ranges::find_if(predecessors, leads); leader != predecessors.end()) {
@@ -222,9 +227,10 @@ void Receives::follow(Receive& receive, Receive& leader) {
   if (!receive.delay || receive.delay->leader != leader.order) receive.delay = {leader.order, now};
   if (now - receive.delay->since < owner_.settings().peer_timeout) return;
   receive.delay.reset();
-  throw Error(Errc::timed_out,
-              "a task or thread that waits for an older message of the same sender has not run for the peer timeout. "
-              "Do not block its event loop, or give its receive keep_posted=True");
+  throw Error(
+      Errc::timed_out,
+      "a task or thread that waits or polls for an older message of the same sender has not run for the peer timeout. "
+      "Do not block its event loop, or give its receive keep_posted=True");
 }
 
 void Receives::wake_followers(Receive& leader) {

@@ -50,6 +50,8 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
 
   std::optional<std::thread::id> waiter;  ///< The thread, or the task's thread, whose wait may give it up.
   std::set<Requests::Topic> followers;    ///< The later receives that have found it their leader.
+  /// The thread that last found it unfinished by `done`. That may drop it next, and post another in its place.
+  std::optional<std::thread::id> checker;
   struct Delay {
     std::uint64_t leader;  ///< Its `order`.
     Time since;

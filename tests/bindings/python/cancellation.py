@@ -392,6 +392,21 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             task.cancel()
             self.assertEqual(await taken, [b"1", b"2"])
 
+    async def test_a_poll_that_is_dropped_is_overtaken_by_no_other_poller_but_may_be_by_its_own(self):
+        polled = self.receiver.receive(ANY_PEER, 1, bytearray(1))
+        self.assertFalse(polled.done())
+        await asyncio.sleep(0.01)
+        taken = asyncio.get_running_loop().run_in_executor(None, lambda: [self.take(), self.take()])
+        self.send(b"1").wait(30), self.send(b"2").wait(30)
+        await asyncio.sleep(0.2)
+        del polled
+        self.assertEqual(await taken, [b"1", b"2"])
+
+        polled = self.receiver.receive(ANY_PEER, 1, bytearray(1))
+        self.assertFalse(polled.done())
+        self.send(b"1").wait(30), self.send(b"2")
+        self.assertEqual(await self.next_message(), b"2")
+
     async def test_a_task_that_is_not_cancelled_keeps_the_first_message_however_busy_its_loop(self):
         buffer = bytearray(1)
         task = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 1, buffer))

@@ -1,6 +1,6 @@
 """Two ranks send numbered messages. In rank 0, threads and the tasks of two event loops compete for them with random patterns.
 
-Their waits time out or are cancelled at random. Each message must be had once, and none may be older than one that the
+Their waits time out or are cancelled, and their polls are closed, at random. Each message must be had once, and none may be older than one that the
 program already had from a receive which could have matched both. The argument is a seed; with an odd one senders hold messages.
 """
 
@@ -74,8 +74,13 @@ class Attempt:
 
 def block(attempt):
     timeout = draw.choice((0, short_time()))
-    if draw.random() < 0.2:
+    if (way := draw.randrange(5)) == 0:
         attempt.take_claimed(attempt.claim().wait(timeout))
+    elif way == 1:
+        with contextlib.closing(attempt.receive()) as request:
+            if request.done():
+                attempt.take(request.wait())
+            time.sleep(timeout)
     else:
         attempt.take(attempt.receive().wait(timeout))
 
