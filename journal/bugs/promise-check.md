@@ -15,7 +15,7 @@
 - **37, in `exits`:** [exit_handlers_share_stack_with_peers](exit_handlers_share_stack_with_peers.md), whose fix came after that run.
 - **14 and 15, in `holes`:** a new bug, [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md). A part of it is open: [older_wait_fails_new_peer](older_wait_fails_new_peer.md).
 
-A whole run is `tests/promises/run --at-once 4 --keep kept`, and takes 9 minutes on four cores. While the new trials were written, two of their rules raised false alarms and were corrected:
+A whole run is `tests/promises/run --at-once 4 --keep kept`, and takes 11 minutes on four cores. While the new trials were written, two of their rules raised false alarms and were corrected:
 a replaced life found its successor's write in their common window, and a receive that was canceled at the end of a trial was expected to be truncated.
 
 The saved check would take a late message that was handed back or adopted for a breach of promise 9, and never asks a dead address for one. Neither showed in its two runs.
@@ -39,8 +39,6 @@ The new trials were also run once against 0.3, to see whether they find the bugs
 | `joins` | Kills while the job or a replacement joins. | None. The windows of those bugs are too narrow for random kills. |
 | `distributed` | `torch.distributed` with a death, a stop or a disagreement. | Not run. |
 
-Promises 11, 12, 29, 31, 52 and 53 are still not judged there, and 25, 38 and 39 only in part.
-
 ## The checkers and a process's own pause
 
 The changes that came with [own_pause_delays_error](own_pause_delays_error.md) were read against the rule: a pause of under 10 s adds at most 2 s of listening, a longer one 5 to 6 s, and two pauses of 4 s in turn fail nothing.
@@ -53,3 +51,54 @@ The changes that came with [own_pause_delays_error](own_pause_delays_error.md) w
 | `P4-bounded` in `sennit chaos` | It still took all of the owner's pauses off, and so would not have seen the bug. | It also counts by the clock. |
 | The replaced test of `Watch` | It is as strict as the rule. | Two more tests begin the pause at any moment, and use a peer that advertises a long gap. |
 | `peek_for` | It tried again after any failure. | Only after a peer's failure, where the ledger has a gap that the peek could have met. |
+
+## A second check
+
+Someone else, who wrote neither the library nor the check, repeated it on four busy cores.
+
+| check | library | seed | trials | faults | operations | alarms |
+|---|---|---|---|---|---|---|
+| as saved at 0.3 | b6b328c | 272900 | 17 | 304 | 4,425,349 | none |
+| extended | b6b328c | 474460 | 25 | 507 | 4,991,950 | 2 of promise 6, false |
+| extended further | 44deb5d | 64329 | 35 | 555 | 8,122,668 | 4 of promise 7, 1 of 52 and 2 of 53, all false |
+| as saved at 0.3 | d461fb1 | 12520 | 17 | 337 | 4,743,504 | none |
+
+`sennit chaos --hosts 12 --per-host 3 --faults 1000 --rate 200` ran three times. None found lost data, or a wrong or repeated delivery.
+
+| seed | workers | library | operations | alarms |
+|---|---|---|---|---|
+| 611742967 | all bindings | b6b328c | 8,221,694 | [close_overruns_its_ten_seconds](close_overruns_its_ten_seconds.md) three times, [python_stale_failure_blames_live_peer](python_stale_failure_blames_live_peer.md) twice, and [expiring_attempt_resets_new_peer](expiring_attempt_resets_new_peer.md) once. |
+| 611742968 | C++, with encryption | b6b328c | 12,325,607 | none |
+| 195385151 | all bindings, with encryption | 0d70e3a | 8,226,122 | Two, both false. |
+
+### False alarms, and what changed for them
+
+| alarm | cause | now |
+|---|---|---|
+| 6, in `zombies` | A life was stopped between a write and its completion, and its successor wrote to their common window meanwhile. | A life that has been replaced does not judge that window. |
+| 7, in `storm` | Injects were lost, and an event said so in time. The node then added more to the same batch, and its `flush` rightly waited for those. The saved check has this fault too. | A batch is timed from its last post. |
+| 52 and 53, in the new trials | The eavesdroppers answered each other, and a relay forwarded a stranger's copy of a packet. | They leave each other alone, and count such copies apart. |
+| `no-crash` | A library that libfabric loads turns a SIGTERM before `main` into status 1. | Its handler is switched off. |
+| `no-needless-failure` | A Python worker computed for 11 s, while its peer was absent for 8.5 s and came back. Its next peek was told of that, [as it should be](python_poller_never_sees_death.md). | A poll within 0.5 s of a computation counts as pending through it, in Python only. |
+
+### New trials
+
+The judges found each of the 20 errors that were planted for these. [The list](../../tests/promises/PROMISES.md#what-is-not-judged-here) says what remains unjudged, and why.
+
+| trial | adds | on 0.3 |
+|---|---|---|
+| `wide` | 11 and 12. With 30% loss, 64 MB from 999 senders took 4 to 7 s. A hub of 8,000 took 1.8 to 2.6 KB for each. | Not run. |
+| `mpi` | 31, with pauses, cuts, a kill and a late receiver. | Wrong data from `MPI_Mrecv`. |
+| `waits` | 29, and threads that poll. | Lost and reordered messages. |
+| `launches` | 39. | Ranks outlive their launcher. |
+| `tapped`, `sealed` | 52 and 53. | Not run. Without encryption, 97% of the large packets are found readable. |
+| `c`, `repeats` | 29, and the bits of 38. | Not run. |
+| `turns`, `adapters` | Pauses in turn, a narrow path beside a detour, and a dead first adapter. | None: those bugs need ranks that have never spoken, or only one adapter. |
+
+### The edits of the checkers
+
+- The Python worker and `receiver.cpp` only lost an excuse.
+- The exemption of adopted injects is as narrow as the rule, but nothing tested that. `LateMessages.*` now does.
+- `check_late_arrivals` timed all of a dead sender's messages from the last receive, so an inject that was asked for late excused any other. It now times each by itself.
+- The edits in the table on a process's own pause, and the two exemptions from promise 9, were read against their rules and stand.
+  The simulator lets a gap before an adopted message excuse more than one failed receive; that was left.

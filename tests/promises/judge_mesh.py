@@ -22,6 +22,9 @@ class Life:
         self.ok = (rows.ends > 0) & (rows.code == OK)
         self.failed = (rows.ends > 0) & np.isin(rows.code, PEER_FAILURES)
         self.end = np.where(rows.ends > 0, rows.done, self.dying)
+        # A flush waits for its whole batch, and is called only after the last of it was posted.
+        flushed, self.awaited = np.flatnonzero((rows.kind == BUFFERED) & (rows.slot > 0)), rows.posted.copy()
+        self.awaited[flushed] = rows.posted[flushed[np.searchsorted(rows.slot[flushed], rows.slot[flushed], "right") - 1]]
         self.absences = [[row.posted, row.done] for row in rows[np.isin(rows.kind, [AWAY, CLOSE]) & (rows.done > 0)]]
         self.absences.append([max(rows.posted.max(initial=0), rows.done.max(initial=0)), NEVER])
 
@@ -304,7 +307,7 @@ def bounded(record, life, node, verdict):
 
     def must_end(operations, start, end):
         operations = operations[(rows.posted[operations] < end) & (life.end[operations] > start)]
-        since, till = np.maximum(start, rows.posted[operations]), np.minimum(end, life.end[operations])
+        since, till = np.maximum(start, life.awaited[operations]), np.minimum(end, life.end[operations])
         longest = int(awake(since, till, away).max(initial=0)) // 10**6
         verdict.totals["ms of the longest wait"] = max(verdict.totals["ms of the longest wait"], longest)
         complaint = f"its peer was out of reach from {(start - life.origin) / SECOND:.3f}"

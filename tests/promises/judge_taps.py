@@ -10,6 +10,7 @@ def read(folder):
 def judge(taps, verdict):
     for host, tap in enumerate(taps):
         verdict.totals["packets read"] += tap["packets"]
+        verdict.totals["copies relayed"] += tap["relayed again"]
         verdict.totals["strangers answered"] += sum(answered > 0 for _, answered in tap["answers"])
         verdict.check(52, [answered <= sent for sent, answered in tap["answers"]], lambda i: "a stranger's {} bytes drew {}".format(*tap["answers"][i]))
         verdict.check(53, [tap["large"] > 0] + [tap[sign] == 0 for sign in ("readable", "repeated", "keys")],

@@ -14,11 +14,12 @@ import time
 
 KEY = os.environ["SENNIT_KEY"].encode()
 STRANGERS = range(20000, 30000)  # Their ports, which no node has. What goes from or to them is left alone.
+SAMPLE = slice(700, 740)
 wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
 wire.bind(("eth0", 0))
 wire.settimeout(0.01)
-seen = dict(packets=0, large=0, readable=0, repeated=0, keys=0, answers=[])
-samples, probes, ports = set(), collections.deque(), itertools.cycle(STRANGERS)
+seen = dict(packets=0, large=0, readable=0, repeated=0, keys=0, answers=[]) | {"relayed again": 0}
+samples, arrived, probes, ports = set(), set(), collections.deque(), itertools.cycle(STRANGERS)
 
 
 def is_readable(sample):
@@ -34,11 +35,11 @@ def inspect(payload):
     seen["packets"] += 1
     seen["keys"] += KEY in payload
     if len(payload) > 1000:
-        # A packet that is sent again under the same nonce has the same ciphertext.
-        sample = payload[700:740]
+        # A packet that is sent again under the same nonce has the same ciphertext. So has one that is only relayed again.
+        sample = payload[SAMPLE]
         seen["large"] += 1
         seen["readable"] += is_readable(sample)
-        seen["repeated"] += sample in samples
+        seen["relayed again" if sample in arrived else "repeated"] += sample in samples
         samples.add(sample)
 
 
@@ -72,7 +73,9 @@ next_probe = next_report = 0
 while True:
     with contextlib.suppress(TimeoutError):
         data, source = wire.recvfrom(2000)
-        if source[2] == socket.PACKET_OUTGOING and data[12:14] == b"\x08\x00" and data[23] == 17 and len(data) > 42:
+        if source[2] != socket.PACKET_OUTGOING:
+            arrived.add(data[42:][SAMPLE])
+        elif data[12:14] == b"\x08\x00" and data[23] == 17 and len(data) > 42:
             port, to_port = struct.unpack_from(">HH", data, 34)
             if port not in STRANGERS and to_port not in STRANGERS:
                 inspect(data[42:])
