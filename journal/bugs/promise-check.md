@@ -83,7 +83,7 @@ Someone else, who wrote neither the library nor the check, repeated it on four b
 
 ### New trials
 
-The judges found each of the 20 errors that were planted for these. [The list](../../tests/promises/PROMISES.md#what-is-not-judged-here) says what remains unjudged, and why.
+The judges found each of the 20 errors that were planted for these. [The list](../../tests/promises/PROMISES.md) says what remains unjudged, and why.
 
 | trial | adds | on 0.3 |
 |---|---|---|
