@@ -27,6 +27,8 @@ class Client {
   virtual bool keeps_waiting(const Address& peer, Time now) = 0;
   /// Whether the peer has lately said that it is behind, and asked this machine to spare it.
   virtual bool spares(const Address& peer, Time now) = 0;
+  /// Whether this machine's link counts as overloaded, so that answers are late although their senders run.
+  virtual bool overloaded(Time now) const = 0;
   /// The nonces of the open session with the peer, or nothing if there is none.
   virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
   /// Called when the peer has a new path that is known to work. What was sent on the old one may be lost.

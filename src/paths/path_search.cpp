@@ -31,15 +31,11 @@ constexpr std::uint64_t kAllPeers = 0;
 // How many a search catches up to when it hurries. A search that nothing has held back is not far short of it by then.
 constexpr int kGuessesInTime = 3 * kGuessesAtOnce;
 
+// So many answers from relays show that guesses have been getting through to the peer.
+constexpr std::uint32_t kPongsOfLiveRelays = kGuessesAtOnce / 2;
+
 constexpr int kTrialsPerSilence = 6;
 constexpr int kWinsToMove = 4;
-
-/// Whether the search takes its steps at the fastest pace. Guesses are rationed because the peer may only be paused,
-/// which one that has responded on another path is not.
-bool is_quick(const Search& search) {
-  const bool has_responded = search.wins != 0 || search.moved;
-  return search.at_risk || (search.hurried && (has_responded || search.guesses < kGuessesInTime));
-}
 
 }  // namespace
 
@@ -57,6 +53,19 @@ Duration PathSearch::patience(Time now) const {
 // ends at a quarter, as the failure detector counts: the search may have begun late, or more than once.
 Duration PathSearch::until_hurry(const Address& peer, Time now) const {
   return options_.deadline / 4 - client_.time_against(peer, now);
+}
+
+bool PathSearch::relays_seem_dead(const Search& search) const {
+  const std::uint32_t pongs = pongs_ - search.pongs_before;
+  return pongs < kPongsOfLiveRelays && 2 * pongs < search.pings;
+}
+
+// Guesses are rationed because the peer may only be paused. One that has responded on another path is not, and guesses
+// at dead relays do not reach it.
+bool PathSearch::is_quick(const Search& search) const {
+  const bool has_responded = search.wins != 0 || search.moved;
+  return search.at_risk ||
+         (search.hurried && (has_responded || search.guesses < kGuessesInTime || relays_seem_dead(search)));
 }
 
 // Trials back off geometrically. Just before that outage would be too much, and again when it is about to end, many are
@@ -158,10 +167,14 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   }
   // A late response is a sign of overload, and the answer on the present path is then probably close behind it.
   search->candidate = {.path = path, .due = search->won_at + (now - sent), .round_trip = now - sent};
-  // Guesses are scarce where many peers are silent, and there is no time to wait for one to meet this path again.
-  if (search->hurried) search->candidate->tries_left = kGuessesAtOnce;
   schedule(*search, std::min(search->due, search->candidate->due));
   return false;
+}
+
+void PathSearch::ponged(const Address& process, Time now) {
+  notes_.note_answer(machine_of(process), {.at = now});
+  ++pongs_;
+  last_ponged_ = process;
 }
 
 void PathSearch::run(Time now) {
@@ -186,9 +199,13 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
   heed_neighbours(peer, search, now);
   // A path that has just proved itself is the best guess, and only reliability's own probe renews the deadline.
   if (search.moved && search.hurried) client_.probe(peer);
-  if (search.candidate && search.candidate->tries_left != 0 && now >= search.candidate->due) {
+  const bool may_race = search.candidate && now >= search.candidate->due;
+  if (may_race && search.candidate->tries_left != 0) {
+    --search.candidate->tries_left;
     race(peer, search, now);
   } else {
+    // Guesses are scarce where many peers are silent, and there is no time to wait for one to meet the candidate again.
+    if (may_race && search.hurried && search.candidate->path != peers_.path_to(peer)) race(peer, search, now);
     guess(peer, search, now);
   }
   if (search.candidate && search.candidate->tries_left != 0) {
@@ -198,9 +215,8 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
 }
 
 void PathSearch::race(const Address& peer, Search& search, Time now) {
-  SENNIT_ASSERT(search.candidate && search.candidate->tries_left != 0);
+  SENNIT_ASSERT(search.candidate);
   Search::Candidate& candidate = *search.candidate;
-  --candidate.tries_left;
   candidate.due = now + 2 * candidate.round_trip;
   // A neighbour has run the races for a candidate that has yet to respond to us.
   if (candidate.round_trip != Duration::zero()) {
@@ -266,6 +282,10 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
   const auto machine = static_cast<std::uint64_t>(machine_of(peer));
   if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
   const Path present = peers_.path_to(peer);
+  // A detour loses twice as much as a direct path, so the one that we are on may well be sound.
+  if (present.relayed && search.hurried) client_.probe(peer);
+  if (const std::optional<Address> live = live_relay(peer, search, now))
+    challenge(peer, search, {.next_hop = *live, .relayed = true}, Step::challenge, now);
   // A relay that has served once is likelier to serve than any other, although loss may have hidden that in the races.
   const bool again =
       search.candidate && search.candidate->path.relayed && search.candidate->path != present && random_.chance(0.5);
@@ -273,8 +293,20 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
                            : relay_pool_->draw(peer, present.next_hop, search.next_relay++, search.hurried, now);
   if (!relay) return false;
   challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
-  if (relay_pool_->needs_spares(now)) sender_.send_step(*relay, peers_.direct_path_to(*relay, now), now, Step::ping);
+  if (search.pings == 0) search.pongs_before = pongs_;
+  // Among many machines some relay runs, and under overload pings would only add to it.
+  const bool counts_relays = !again && pongs_ - search.pongs_before < kPongsOfLiveRelays &&
+                             relay_pool_->machines(now) < kPongsOfLiveRelays && !client_.overloaded(now);
+  if (counts_relays) ++search.pings;
+  if (counts_relays || relay_pool_->needs_spares(now))
+    sender_.send_step(*relay, peers_.direct_path_to(*relay, now), now, Step::ping);
   return true;
+}
+
+std::optional<Address> PathSearch::live_relay(const Address& peer, const Search& search, Time now) {
+  if (!relays_seem_dead(search) || pongs_ == search.pongs_before) return std::nullopt;
+  if (last_ponged_.ip == peer.ip || last_ponged_ == peers_.path_to(peer).next_hop) return std::nullopt;
+  return relay_pool_->find(short_name(last_ponged_), now);
 }
 
 void PathSearch::challenge(const Address& peer, Search& search, const Path& path, Step step, Time now) {

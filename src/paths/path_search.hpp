@@ -12,6 +12,9 @@
 // - Proof. A path is left only after another has answered several times in a row, each time with the present path
 //   challenged just before it. An overloaded peer answers both paths or neither.
 //
+// Where relays are few, a search also pings those that it tries. If most seem dead, it keeps its pace, and
+// keeps trying one that has answered.
+//
 // A machine that has found a detour leaves a note, and its other processes take that detour at their first probe.
 #pragma once
 
@@ -46,7 +49,7 @@ class PathSearch {
   /// Call when the peer responds on `path` to a challenge sent at `sent`. Returns whether to move to that path.
   bool responded(const Address& peer, const Path& path, Time sent, Time now);
   /// Call when any process answers a ping, which shows that its machine could serve as a relay.
-  void ponged(const Address& process, Time now) { notes_.note_answer(machine_of(process), {.at = now}); }
+  void ponged(const Address& process, Time now);
 
   void run(Time now);
   Time next_deadline() const { return peers_.has_searches() ? next_deadline_ : kNever; }
@@ -58,6 +61,10 @@ class PathSearch {
   Duration patience(Time now) const;
   /// How much longer the peer may be silent before patience with its path ends. Negative once it has.
   Duration until_hurry(const Address& peer, Time now) const;
+  /// Whether the search has been pinging the relays that it tries, and few have answered.
+  bool relays_seem_dead(const Search& search) const;
+  /// Whether the search takes its steps at the fastest pace.
+  bool is_quick(const Search& search) const;
   /// The time to leave between two trials of this search. It grows with the silence.
   Duration gap(const Search& search, Time now) const;
   /// When the search may begin to try detours.
@@ -75,6 +82,8 @@ class PathSearch {
   bool may_guess(MachineNotes::Turn turn, std::uint64_t subject, Duration gap, const Search& search, Time now);
   bool try_direct(const Address& peer, Search& search, Time now);
   bool try_detour(const Address& peer, Search& search, Time now);
+  /// A relay that is known to run, if most seem dead.
+  std::optional<Address> live_relay(const Address& peer, const Search& search, Time now);
   void challenge(const Address& peer, Search& search, const Path& path, EnvelopeSender::Step step, Time now);
   /// The pairs of adapters to try, the default path first.
   std::vector<Path> ends_to_try(const Address& peer) const;
@@ -92,6 +101,8 @@ class PathSearch {
   Statistics& statistics_;
   Random random_;
   Time next_deadline_ = kNever;
+  std::uint32_t pongs_ = 0;  ///< How many of our pings have been answered. It wraps.
+  Address last_ponged_;      ///< Who answered the latest of them.
 };
 
 }  // namespace sennit::paths

@@ -84,6 +84,13 @@ void Paths::answered(const Address& peer, Time now) {
   }
 }
 
+std::optional<Time> Paths::found_at(const Address& peer) const {
+  if (const Search* search = peers_.search(peer); search != nullptr && search->won_at > search->since)
+    return search->won_at;
+  const Route* route = peers_.route(peer);
+  return route != nullptr ? std::optional(route->changed_at) : std::nullopt;
+}
+
 void Paths::announce_adapters(const Address& peer, Time now) {
   if (peers_.adapter_pairs().we_have_several() && peers_.adapter_exchange(peer).should_announce(now)) {
     send_adapter_list(peer, Step::challenge, now);

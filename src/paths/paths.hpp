@@ -56,6 +56,8 @@ class Paths {
   /// Whether the peer's bulk may come by several adapters, and so out of order.
   bool may_stripe(const Address& peer) const { return !peers_.empty() && peers_.has_several_pairs(peer); }
   bool on_detour(const Address& peer) const { return peers_.path_to(peer).relayed; }
+  /// When the peer last responded to a trial of the present search, or else when its path was last chosen.
+  std::optional<Time> found_at(const Address& peer) const;
   /// Call when a session begins by an introduction, either side's, so that nothing has been answered yet.
   void session_introduced(const Address& peer, Time now) {
     if (!peers_.empty()) leave_other_adapter(peer, now);

@@ -38,6 +38,10 @@ class PeerPaths {
   /// The peers that have been probed and have not answered.
   std::unordered_map<Address, Search, AddressHash>& searches() { return searches_; }
   bool has_searches() const { return !searches_.empty(); }
+  const Search* search(const Address& peer) const {
+    const auto found = searches_.find(peer);
+    return found != searches_.end() ? &found->second : nullptr;
+  }
   Search* search(const Address& peer) {
     const auto found = searches_.empty() ? searches_.end() : searches_.find(peer);
     return found != searches_.end() ? &found->second : nullptr;

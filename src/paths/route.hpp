@@ -50,6 +50,8 @@ struct Search {
   std::uint32_t next_relay = 0;  ///< The number of the next draw from the pool. It starts at random, and counts up.
   /// How many guesses have been sent since the search began, or since another path last responded.
   std::uint16_t guesses = 0;
+  std::uint16_t pings = 0;         ///< How many relays the search has pinged, to learn whether they run.
+  std::uint32_t pongs_before = 0;  ///< How many pings of this process had been answered before the first of those.
   /// How many responses have come on other paths since the search began or the path changed. The fourth causes a move.
   std::uint8_t wins = 0;
   bool trying = false;  ///< Whether the search has sent a challenge yet.

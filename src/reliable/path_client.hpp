@@ -31,6 +31,7 @@ class PathClient final : public paths::Client {
   void probe(const Address& peer) override;
   bool keeps_waiting(const Address& peer, Time now) override;
   bool spares(const Address& peer, Time now) override;
+  bool overloaded(Time now) const override { return liveness_.contract().overloaded(now); }
   std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;
 

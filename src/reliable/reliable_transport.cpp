@@ -278,7 +278,7 @@ class ReliableTransport final : public Transport {
   Handshake handshake_{options_,  client_,  peers_,  sessions_, active_sessions_, hellos_,    teardown_,
                        liveness_, network_, jitter_, paths_,    ready_list_,      statistics_};
   ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, packet_builder_, statistics_};
-  Keepalive keepalive_{client_, sessions_,    active_sessions_, proof_of_life_,
+  Keepalive keepalive_{client_, sessions_,    active_sessions_, proof_of_life_, paths_,
                        hellos_, exit_proofs_, ready_list_,      statistics_};
   GracefulClose close_{client_, sessions_, active_sessions_, keepalive_, transmitter_, packet_builder_, jitter_};
   SessionStarter starter_{client_, sessions_, active_sessions_, handshake_,

@@ -20,6 +20,7 @@ constexpr Duration kDefaultDeadline = milliseconds(8500);
 constexpr Duration kBound = milliseconds(10'000);  // Of promise P4.
 constexpr Duration kLatestError = milliseconds(9750);
 constexpr Duration kListenAfterShortPause = milliseconds(1500);
+constexpr Duration kLongestListening = milliseconds(1750);  // After a short pause. P4 allows 2 s.
 constexpr Duration kListenAfterLongPause = milliseconds(5500);
 
 std::uint32_t ticks(Time time) {
@@ -125,7 +126,10 @@ Duration Liveness::scaled(Duration span) const {
 }
 
 Duration Liveness::time_left_at_most(Time then, Time now) const {
-  return std::max(time_left(then, now), unread_ + scaled(kLatestError) - (now - then));
+  const Time woke = clock_.woke_since(then, Duration::zero()).value_or(then);
+  const Duration listening =
+      std::min(woke + scaled(kLongestListening) - now, scaled(kLatestError) - clock_.awake_between(then, now));
+  return std::max(time_left(then, now), unread_ + std::max(then + scaled(kLatestError) - now, listening));
 }
 
 // A lone answer puts the error off only as far as the promised bound allows.
@@ -185,6 +189,11 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   }
   contract_.check_port(peer, evidence, now);
   left = std::min(left, time_left_for_port(peer, own_proof, now));
+  // A response to a search says nothing of the session, so it too puts the error off only as far as the bound allows.
+  if (const std::optional<Time> found = left <= Duration::zero() ? subject.found_at(peer) : std::nullopt) {
+    left = std::min(
+        {time_left(*found, now), time_left_at_most(evidence.proof, now), time_left_for_port(peer, own_proof, now)});
+  }
   if (left <= Duration::zero()) {
     unwatch(peer);
     return subject.give_up(peer, now);

@@ -36,6 +36,8 @@ class Liveness {
     virtual bool needs(PeerIndex peer) const = 0;
     /// Send the peer a keepalive.
     virtual void probe(PeerIndex peer, Time now) = 0;
+    /// When the peer last responded to a search for a path, if that is known. A proof may then be about to come.
+    virtual std::optional<Time> found_at(PeerIndex /*peer*/) const { return std::nullopt; }
     /// Called when the peer has been silent for the whole deadline. It is then no longer watched.
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };

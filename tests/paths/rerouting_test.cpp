@@ -58,6 +58,30 @@ TEST(PausedPeer, IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath) {
   EXPECT_LE(packets_while_paused({}), packets_while_paused({.flows = 1, .detours = false}));
 }
 
+// The pause begins while the search hurries, and leaves it little more than a second in all. Only one side
+// searches. Chance alone then fails about one run in 2,000, and a search that guesses blindly one in ten.
+TEST(PausedPeer, IsAlmostAlwaysFoundBehindACutByTheOneRelayThatRunsAtThirtyPercentLoss) {
+  int failed = 0;
+  for (int run = 0; run < 1000; ++run) {
+    Mesh mesh(3);
+    mesh.absent = 5;
+    ASSERT_TRUE(mesh.transfer(100, 1s));
+    mesh.run(1s);
+    Random random(run);
+    mesh.passes = [&](Datagram& packet) {
+      return !packet.between(0, 1) && !(packet.to == 1 && mesh[1].paused) && !random.chance(0.3);
+    };
+    mesh[0].send_to(1, 100);
+    mesh.run(2s + run % 200 * 7ms);
+    mesh[1].paused = true;
+    mesh.run(4990ms);
+    mesh[1].paused = false;
+    mesh.run(5s);
+    failed += !mesh[0].client.endings.empty();
+  }
+  EXPECT_LE(failed, 5);
+}
+
 TEST(BrokenFlow, ASessionMovesToAnotherFlowWhicheverDirectionIsBroken) {
   for (const std::size_t sender_of_broken_flow : {0, 1}) {
     Mesh mesh(2);

@@ -32,7 +32,7 @@ class Watch : public testing::Test, Liveness::Subject {
   double loss = 0;
   Random random{1};
   int probes = 0;
-  std::optional<Time> given_up;
+  std::optional<Time> given_up, found;
 
  private:
   bool needs(PeerIndex) const override { return needed; }
@@ -40,6 +40,7 @@ class Watch : public testing::Test, Liveness::Subject {
     ++probes;
     if (answers && !random.chance(loss)) liveness.alive_at(peer, when);
   }
+  std::optional<Time> found_at(PeerIndex) const override { return found; }
   void give_up(PeerIndex, Time when) override { given_up = when; }
 };
 
@@ -232,6 +233,14 @@ TEST_F(Watch, ASecondAnswerAfterALongSilenceRenewsTheWholeDeadline) {
   EXPECT_FALSE(liveness.answered(kPeer, now - 5ms, true, now));
   run_for(8s);
   EXPECT_FALSE(given_up);
+}
+
+TEST_F(Watch, AResponseToASearchPutsTheErrorOffButNotBeyondTenSeconds) {
+  found = start + 8s;
+  run_for(9500ms);
+  EXPECT_FALSE(given_up);
+  run_for(300ms);
+  EXPECT_TRUE(given_up);
 }
 
 TEST_F(Watch, OneAnswerOfAHubRenewsTheWholeDeadline) {

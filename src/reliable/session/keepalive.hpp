@@ -10,12 +10,13 @@ namespace sennit::reliable {
 class Keepalive final : public Liveness::Subject {
  public:
   Keepalive(const TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
-            const ProofOfLife& proof_of_life, HelloSender& hellos, ExitProofs& exit_proofs, ReadyList& ready_list,
-            Statistics& statistics)
+            const ProofOfLife& proof_of_life, const paths::Paths& paths, HelloSender& hellos, ExitProofs& exit_proofs,
+            ReadyList& ready_list, Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
         proof_of_life_(proof_of_life),
+        paths_(paths),
         hellos_(hellos),
         exit_proofs_(exit_proofs),
         ready_list_(ready_list),
@@ -23,6 +24,7 @@ class Keepalive final : public Liveness::Subject {
 
   bool needs(PeerIndex peer) const override;
   void probe(PeerIndex peer, Time now) override;
+  std::optional<Time> found_at(PeerIndex peer) const override { return paths_.found_at(sessions_.address_of(peer)); }
   void give_up(PeerIndex peer, Time now) override;
 
  private:
@@ -30,6 +32,7 @@ class Keepalive final : public Liveness::Subject {
   Sessions& sessions_;
   ActiveSessions& active_sessions_;
   const ProofOfLife& proof_of_life_;
+  const paths::Paths& paths_;
   HelloSender& hellos_;
   ExitProofs& exit_proofs_;
   ReadyList& ready_list_;

@@ -65,11 +65,12 @@ class Bounded final : public Checker {
   /// When the 10 s began in which the operation's owner must notice something that happened at `begin`.
   Time counts_from(const Op& op, Time begin) const {
     const Duration long_pause = has_hubs(ledger_.plan.seed) ? kLongPauseWithHubs : kLongPause;
+    Time stopped{}, woke{};  // Pauses that overlap are one.
     for (const Fault& fault : ledger_.plan.faults) {
-      if (fault.kind == Fault::Kind::pause && fault.node == op.owner->node && fault.begin <= begin + kBound) {
-        const Duration listening = fault.end - fault.begin >= long_pause ? kListeningAfterLongPause : kListening;
-        begin = std::max(begin, fault.end + listening - kBound);
-      }
+      if (fault.kind != Fault::Kind::pause || fault.node != op.owner->node || fault.begin > begin + kBound) continue;
+      if (fault.begin > woke) stopped = fault.begin;
+      woke = std::max(woke, fault.end);
+      begin = std::max(begin, woke + (woke - stopped >= long_pause ? kListeningAfterLongPause : kListening) - kBound);
     }
     return begin;
   }
