@@ -12,9 +12,9 @@ no answer from the first outage can be. That question is asked at once, and retr
 **Test.** `Watch.AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyondTenSeconds` and the two after it; `tests/bugs/held_answer_joins_two_outages`: 9.7 s.
 
 **Cost.** One probe after each such silence. A lull between two outages must hold two round trips where one was enough, and a peer that is no hub must answer within about 4.8 s, where it had 8.
+Fault seed 1000007000098 showed the first: in a lull of 2 s at 30% loss, where answers had lagged, only the last of five keepalives was answered, 90 ms before the next pause.
 
-**Limit.** Where either side is a hub, one answer still does. A hub may take 7 s for an answer, so two do not fit into 10 s, and up to the moment at which the error would be due, answers that a hub
-gives that late look the same as answers that the network has held for as long.
+**Limit.** Where either side is a hub, [one answer still does](hub_trusts_any_answer.md).
 
-**Attempts that failed.** With no haste after the first answer, two pauses with a lull of 2 s at 30% loss failed a session in one of 8,000 simulated runs. Not counting an answer that lacks our data as the first of the two failed
+**Attempts that failed.** Not counting an answer that lacks our data as the first of the two failed
 52 of 100 sessions in `LargeJob.TwoShortCutsFailNothingAt300msRtt`.

@@ -11,7 +11,7 @@
 
 **Cost.** Data that is stuck counts against a peer as silence does, so it adds up with an outage that follows.
 
-**Limit.** To a sender this looks just like a live receiver that is overloaded, and giving that up is worse. So where either side is a hub, which includes the processes of an overloaded machine with many sessions, any answer still counts.
+**Limit.** To a sender this looks just like a live receiver that is overloaded, and giving that up is worse. So where either side is a hub, which includes the processes of an overloaded machine with many sessions, [any answer still counts](hub_trusts_any_answer.md).
 
 **Attempts that failed.** Each ends a session whose oldest byte has been missing for a whole deadline, though the peer has answered meanwhile. The figures are the failures of
 `sennit sim all-to-all --ranks 128 --per-host 32 --size 20K --real-machines --tunnel-us 200`, which has no fault, with network seeds 1 to 8.

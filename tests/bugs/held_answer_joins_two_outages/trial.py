@@ -14,6 +14,8 @@ nft("add table ip trial; add chain ip trial in { type filter hook input priority
 tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
 tap.settimeout(0.1)
 with sennit.Endpoint("%s:%d" % A, providers="udp") as a, sennit.Endpoint("%s:%d" % B, providers="udp"):
+    for bystander in range(int(sys.argv[1]) if sys.argv[1:] else 0):
+        a.route(f"127.0.0.4:{8000 + bystander}")
     began, held = time.monotonic(), None
     send = a.send("%s:%d" % B, 1, b"never received")
     while time.monotonic() < began + 4:
