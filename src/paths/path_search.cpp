@@ -57,7 +57,7 @@ Duration PathSearch::until_hurry(const Address& peer, Time now) const {
 
 bool PathSearch::relays_seem_dead(const Search& search) const {
   const std::uint32_t pongs = pongs_ - search.pongs_before;
-  return pongs < kPongsOfLiveRelays && 2 * pongs < search.pings;
+  return search.has_pinged && pongs < kPongsOfLiveRelays && 2 * pongs < pings_ - search.pings_before;
 }
 
 // Guesses are rationed because the peer may only be paused. One that has responded on another path is not, and guesses
@@ -293,11 +293,11 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
                            : relay_pool_->draw(peer, present.next_hop, search.next_relay++, search.hurried, now);
   if (!relay) return false;
   challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
-  if (search.pings == 0) search.pongs_before = pongs_;
+  if (!search.has_pinged) search.pings_before = pings_, search.pongs_before = pongs_;
   // Among many machines some relay runs, and under overload pings would only add to it.
   const bool counts_relays = !again && pongs_ - search.pongs_before < kPongsOfLiveRelays &&
                              relay_pool_->machines(now) < kPongsOfLiveRelays && !client_.overloaded(now);
-  if (counts_relays) ++search.pings;
+  if (counts_relays) ++pings_, search.has_pinged = true;
   if (counts_relays || relay_pool_->needs_spares(now))
     sender_.send_step(*relay, peers_.direct_path_to(*relay, now), now, Step::ping);
   return true;

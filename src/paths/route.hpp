@@ -50,8 +50,9 @@ struct Search {
   std::uint32_t next_relay = 0;  ///< The number of the next draw from the pool. It starts at random, and counts up.
   /// How many guesses have been sent since the search began, or since another path last responded.
   std::uint16_t guesses = 0;
-  std::uint16_t pings = 0;         ///< How many relays the search has pinged, to learn whether they run.
-  std::uint32_t pongs_before = 0;  ///< How many pings of this process had been answered before the first of those.
+  bool has_pinged = false;  ///< Whether the search has pinged a relay, to learn whether it runs.
+  /// The counts of this process's pings and of their answers before it first did.
+  std::uint32_t pings_before = 0, pongs_before = 0;
   /// How many responses have come on other paths since the search began or the path changed. The fourth causes a move.
   std::uint8_t wins = 0;
   bool trying = false;  ///< Whether the search has sent a challenge yet.
