@@ -4,10 +4,25 @@
 
 **Cause.** A detour crosses such links four times in a round trip, and only about 3.5 s are left to find one. After 48 guesses a search slowed down until half of the deadline, even if a relay had responded. After a move it went on guessing, while the probes that renew the deadline kept their usual pace.
 
-**It is open.** It is rarer: 3 in 80,000 (`sennit sim faults --seed 2000641000001 --runs 40000`, and the same from 2000642000001). A search that has had a response keeps its full pace, and after a move it probes the new path at every step. What is left are runs in which too few of the 48 guesses meet the one live relay. More guesses would exceed what a paused peer may be sent.
+Later sweeps found 3 in 80,000 and 3 in 14,000. To have enough failures to trace, the loss was forced to 36% and the pause into the hurry of the search. That showed four more causes:
+
+| cause | what is done now |
+|---|---|
+| A relay that a neighbour used, or that had responded, was tried a few times, and then only by rationed guesses. | A search that hurries tries it at every step. |
+| A search on a sound detour spent all its haste on other paths. | It probes the present one with each guess at a relay. |
+| A path was found at the last moment, and the deadline came before a probe had crossed it. | A response puts the error off as far as the bound allows, to 9.75 s. |
+| Guesses at dead relays used up the ration that protects a paused peer, although they never reach it. | Where fewer than eight machines could relay, they are pinged. If most seem dead the search keeps its pace, and keeps trying one that has answered. |
+
+The first three took the forced runs from 15 failures in 8,000 to 4. In `PausedPeer.IsAlmostAlwaysFoundBehindACutByTheOneRelayThatRunsAtThirtyPercentLoss`, where only one side searches and the pause begins at the worst time, all four
+take the failures from 21 in 200 to 1 in 2,000.
+
+**It is open.** Sweeps of the unchanged family still fail: 2 of the 40,000 seeds from 2000777000001. That is too few to tell from the rate before. In seed 2000777006253 some twenty trials through the live relay were all lost, and the ration was then spent.
+In 2000777036871 a flow broke just before pauses in turn, one on each side. A finite number of tries can always be lost, and a paused peer may be sent only so many.
 
 **Test.** `tests/bugs/heavy_loss_gives_up_live_peers`, an expected failure.
 
-**Cost.** More trials towards a late peer: the senders of a gather of 8,000 at 200 µs a packet send 131,000 packets, where they sent 93,000, with the change to narrow paths included.
+**Cost.** More trials towards a late peer: the senders of a gather of 8,000 at 200 µs a packet send 131,000 packets, where they sent 93,000, with the change to narrow paths included. In a small job, a ping with each guess at a relay until eight are answered.
+A peer that responded to a trial and was then lost is reported up to 1.25 s later, still within 10 s.
 
-**Attempts that failed.** Moving on the first response in a hurry made no difference in 2,500 runs with the worst loss (4 failures against 3).
+**Attempts that failed.** Moving on the first response in a hurry made no difference in 2,500 runs with the worst loss (4 failures against 3). Pinging relays in jobs of any size took the failures of a paused hub of 8,000 at 200 µs a packet from 72 to 14,160.
+Pinging also while the machine is overloaded failed 17 of 300 overloaded all-to-alls, against 12.

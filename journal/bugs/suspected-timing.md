@@ -5,6 +5,7 @@
 | An operation that is posted 3.5 s after a long pause can fail with `session_reset`. | Real, and fixed: [stale_probes_keep_session_awake](stale_probes_keep_session_awake.md). |
 | With a very long peer timeout no keepalive is sent. | Real, and fixed: [long_timeout_sends_no_keepalive](long_timeout_sends_no_keepalive.md). |
 | A suspended machine takes old packets for young. | Real by reading, and fixed: [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md). |
+| `Incast.RandomLossIsNotTakenForCongestion` fails for 3 of 400 seeds by a fault of the library. | No. In those three (170, 247 and 378) the median sender finishes after 378 to 387 ms, and with seed 1, which passes, after 386. So loss was not taken for congestion. Only the last sender is 55 ms later. At 30% loss half of all tries fail, so now and then one of 999 senders loses [a dozen in a row](../tail-loss.md). Nothing fails, and the test is unchanged. |
 
 ## The simulator's `P4-bounded`, checked by someone who had not changed it
 

@@ -205,7 +205,8 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
     race(peer, search, now);
   } else {
     // Guesses are scarce where many peers are silent, and there is no time to wait for one to meet the candidate again.
-    if (may_race && search.hurried && search.candidate->path != peers_.path_to(peer)) race(peer, search, now);
+    if (may_race && search.hurried && search.candidate->path != peers_.path_to(peer) && !client_.spares(peer, now))
+      race(peer, search, now);
     guess(peer, search, now);
   }
   if (search.candidate && search.candidate->tries_left != 0) {
