@@ -1,9 +1,43 @@
-# In an incast of 999 real senders, a root that is slow but running is given up
+# In an incast of 999 real senders, a root that is slow but running was given up
 
-**How it showed.** 1,000 polling ranks share 8 cores, and 999 of them send to one. That root runs for about 7 ms in each second. After 8.5 s hundreds of sends fail with `peer_unreachable`.
+**How it showed.** 1,000 polling ranks share 8 cores, and 999 of them send to one, at 1% loss. After 8.5 s hundreds of sends failed with `peer_unreachable`.
 
-**Cause.** Not established. A root that has had 60 ms of processor time cannot have greeted 999 senders one by one, and nothing else tells them that it lives.
+**Where the root's time went.** It runs for 8 to 11 ms in each second, in turns that are 0.2 to 0.5 s apart. Its threads share one lock, so it does not matter which of them makes the passes, and all three did.
+The witness and repeated hellos took next to nothing, and all 999 sessions were open within 3 s. A packet costs it about 5 µs to read and 35 to send, so it can answer some 250 a second.
+In two typical seconds it read 2,048 packets, of which 1,599 were retries and 414 path trials. It sent 422 answers to trials, and 14 proofs of life.
 
-**It is open.** No fix has been tried yet. The first to try: a root that is behind answers one process of each machine first, hellos included, and the others accept that proof.
+**Causes.**
 
-**Test.** `tests/bugs/slow_root_is_given_up`, an expected failure.
+1. Trials were answered as they were read, and left no room for anything else. Each answer set off a race of more trials, and often a false change of path.
+2. The gap of 2.5 ms for each peer asks 400 answers a second of a root that can give 250, and nothing told the senders so.
+3. At that gap a neighbour's proof counts for only 2.2 s. After it each process asked for itself, up to 15 times a second, and the root answered the latest first. This needs no backlog in the socket.
+4. The root sent each answer to a retry in three copies.
+5. With those cured nobody failed, but the gather would have taken 20 minutes. Every packet seemed to have met a queue of 50 µs, so each random loss cut the window, which stayed near 20 KB for a round trip of 0.3 s.
+6. It still answered the latest retries first, which is to say at random. In one run of three, four machines had no answer at all in the first 8.5 s.
+
+**Fix.** A process whose packets keep waiting in its socket for over 50 ms is *behind* (`ReadLag`). It widens its gap in proportion, sends no copies, and ignores the trials of peers to which it still owes a packet.
+Every 2.8 s each machine that retries has one answer put ahead of all others, in turn. It says that it is behind in its ACK frames. One answer to a machine is enough for all of its processes to adopt that gap, to stop hurrying, and to guess no paths until half of the deadline has gone.
+Queues that are short beside its lag no longer hold its window down, and data that has waited in its socket for 0.5 s shrinks it. No deadline was changed, so a root that stops or dies is reported as before.
+
+**Tests.** `tests/bugs/slow_root_is_given_up`, which takes about two minutes and runs alone. `Incast.ARootThatSendsFourHundredPacketsASecondIsNotGivenUp` is its simulated twin, and `rate_contract_test.cpp` has the rules.
+
+**Cost.** A bit in the ACK frame. A process that is far behind can become a hub with as few as 21 peers, and its gap reaches 17 s, so [a fault of one port](hub_error_is_late_amid_trouble.md) can then go unreported for 30 s, or 2 minutes while its answers are late.
+A broken path to such a hub is searched for only from 4.25 s on. Where a slow receiver sits behind a shallow queue, more is dropped:
+`sennit sim incast --size 256K --per-host 8 --core-wait-ms 300 --gbit 1 --queue 64K --loss 1` takes 99 s and not 88, and drops 1.8% and not 0.6%.
+
+**The limit has moved, and is not gone.** A root must still answer each machine once in 7 s. In simulation it now bears 4,000 µs for a send with 999 senders, where 1,000 µs could fail, and fails at 5,000.
+A real run in which compilers took half of the same cores, and left the root 4 ms a second, failed at the start; that was before the turns of machines. With them, four runs on 6 cores all got past the start.
+
+**A root with 3% of a core** had also been given up, late in a gather and with its socket drained, by a program that was not kept. The same gather with such a root (`nice -7` on 6 cores) takes 31 s and fails neither before nor after the fix.
+The simulator showed those signs at `--send-us 1000`, where 187 of 999 sends were lost in one seed of two, and it no longer does. The first and third causes need no backlog, but that they were that program's is not proved.
+
+**Attempts that failed.** The figures are failures in `sennit sim incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 2500`, where there were 3,000.
+
+| | |
+|---|---|
+| Dropping trials that have waited for 50 ms | 3,000 |
+| That, and the gap multiplied by the root's busy neighbours, as for an overloaded link | 3,000: a root may have none |
+| That, and the gap widened by the lag, but trials answered whenever they are fresh | 2,100 |
+| All of the fix's first steps, but the gap not passed on among a machine's processes | 2,600 |
+| Putting first only one answer of each machine in every 1.4 s, and no other retry | more failures at 3,200 and 4,000 µs |
+| A window that grows without regard to the socket | none, but 150 at 3,200 µs, and a real run failed after 92 s |

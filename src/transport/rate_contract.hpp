@@ -9,7 +9,7 @@
 // `SharedLiveness`. The hub likewise asks one process of each machine, which answers for all in a roll call.
 //
 // The processes of a machine share its link. While that is overloaded, each advertises a gap for all of them, so that
-// the machine is asked no more often than one process would be.
+// the machine asks and is asked no more often than one process would be asked.
 //
 // A process that is *behind* with its reading widens its gap in proportion, up to two deadlines, and says so. If that
 // makes it a hub, its peers *spare* it: they take its silence for overload and not for loss.
@@ -73,7 +73,7 @@ class RateContract {
   void forget(PeerIndex peer);
   Duration advertised_gap() const {
     const Duration own = kGapPerPeer * peers_met_;
-    return std::max({own, std::min(own * sharing_link_, deadline_), std::min(own * slowness_, 2 * deadline_)});
+    return std::max({own, std::min(own * load_on_link_, deadline_), std::min(own * slowness_, 2 * deadline_)});
   }
   /// Call when a packet that `arrived` is read. A process that is behind counts as overloaded.
   void note_read(Time arrived, Time now) {
@@ -89,6 +89,10 @@ class RateContract {
   /// How many copies to send of the answer to a retried keepalive. It is up to 3 where the peer may retry only seldom,
   /// within a budget that the processes of an overloaded machine share.
   int copies_of_answer(PeerIndex peer, Time now);
+
+  /// Whether the answer to the peer's retry is its machine's turn, and goes ahead of other retries. A process that is
+  /// behind cannot answer them all, and chance would leave some machine out for a whole deadline.
+  bool takes_machines_turn(PeerIndex peer, Time now);
 
   // As a sender.
 
@@ -123,7 +127,10 @@ class RateContract {
   /// data can pass.
   void answered(PeerIndex peer, Time then, bool padded, Time now);
   /// Call when any peer answers a packet for the first time. That allows two more probes, enough at 30% loss each way.
-  void earn_probes() { probe_budget_.add(2); }
+  void earn_probes() {
+    probe_budget_.add(2);
+    earned_probes_ = std::min(earned_probes_ + 2, kProbesAtOnce);
+  }
   /// Call when the peer answers a probe sent at `then` with a roll call, which lists the awake processes of its
   /// machine.
   void machine_answered(PeerIndex peer, Time then, Time now);
@@ -161,6 +168,7 @@ class RateContract {
   using Turns = SharedLiveness::Turns;
 
   static constexpr Duration kGapPerPeer = std::chrono::microseconds(2500);
+  static constexpr int kProbesAtOnce = 64;
   static constexpr int kTickBits = 20;
 
   struct Record {
@@ -184,6 +192,9 @@ class RateContract {
   Duration last_resort() const { return deadline_ - deadline_ / 8; }
   /// Takes one probe from the budget, if it has any left.
   bool pay_for_probe(Time now);
+  /// Takes one of the probes that answers have earned, or else one from the trickle that this machine's processes
+  /// share.
+  bool machine_can_afford_probe(Time now);
   SharedLiveness* open_shared();
   /// Marks this process awake, twice a second for so long.
   void keep_marking(Duration span, Time now);
@@ -227,9 +238,12 @@ class RateContract {
   PerPeer<Record> records_;
   std::map<decltype(Address::ip), Turns> machines_;
   PortChecks ports_{deadline_, setting_.own_incarnation};
+  std::map<decltype(Address::ip), Time> next_turns_;  ///< Of the machines that retry us, while we are behind.
   std::uint32_t peers_met_ = setting_.phantom_peers;
   Time overloaded_until_{};
   std::uint32_t sharing_link_ = 1;  ///< How many local processes were awake at our last mark; 1 unless overloaded.
+  /// How many times the link carries what our peers ask of us: for each of those processes, and in both directions.
+  std::uint32_t load_on_link_ = 1;
   ReadLag read_lag_{deadline_};
   Duration::rep slowness_ = 0;  ///< The lag of our reading at our last mark, in multiples of `ReadLag::kLate`.
   Duration lag_{};
@@ -241,7 +255,8 @@ class RateContract {
   // To all peers together.
   RateLimit retries_{std::chrono::microseconds(500), 64};
   RateLimit last_retries_in_session_{std::chrono::microseconds(500), 64};
-  RateLimit probe_budget_{std::chrono::milliseconds(10), 64};
+  RateLimit probe_budget_{std::chrono::milliseconds(10), kProbesAtOnce};
+  int earned_probes_ = kProbesAtOnce;  ///< How much of that budget answers have paid for.
   RateLimit copies_{std::chrono::milliseconds(5), 64};
 };
 

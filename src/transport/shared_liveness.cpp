@@ -35,6 +35,7 @@ using Turns = SharedLiveness::Turns;
 
 constexpr std::array kTimesOfTurns{&Turns::probed, &Turns::asked, &Turns::answered, &Turns::patient};
 constexpr std::uint64_t kTopicOfRespite = ~std::uint64_t{kTimesOfTurns.size()};
+constexpr std::uint64_t kTopicOfProbes = kTopicOfRespite - 1;
 constexpr Duration kLongestRespite = std::chrono::seconds(30);  // Its end must not seem to have wrapped.
 
 // A mark is, from the top, a time that wraps after three days, the part of an incarnation, and a port.
@@ -102,6 +103,14 @@ void SharedLiveness::note_behind(const Address& peer, Duration gap, Time now) {
 
 Duration SharedLiveness::respite(const Address& peer, Time now) const {
   return std::max(read(key_of(peer, kTopicOfRespite), now), now) - now;
+}
+
+bool SharedLiveness::admit_probe(Duration gap, int burst, Time now) {
+  const std::uint64_t key = key_of({}, kTopicOfProbes);
+  const Time paid_until = std::max(read(key, now), now - gap * burst) + gap;
+  if (paid_until > now) return false;
+  write(key, paid_until);
+  return true;
 }
 
 void SharedLiveness::note_awake(std::uint16_t port, std::uint64_t incarnation, Time now) {

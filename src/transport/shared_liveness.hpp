@@ -67,6 +67,10 @@ class SharedLiveness {
   void note_behind(const Address& peer, Duration gap, Time now);
   Duration respite(const Address& peer, Time now) const;
 
+  /// A rate limit for all processes together: returns true once in each `gap`, and `burst` times at once after a rest.
+  /// Processes that race may get a few more.
+  bool admit_probe(Duration gap, int burst, Time now);
+
   void note_awake(std::uint16_t port, std::uint64_t incarnation, Time now);
   /// Lists the processes of this machine that were lately awake. `rotation` chooses where the list starts.
   std::vector<Neighbour> awake(std::uint64_t rotation, Time now) const;

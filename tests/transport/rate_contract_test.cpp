@@ -128,7 +128,7 @@ TEST_F(Contract, AnOverloadedMachineIsAskedAsOneProcessWouldBeUntilTheOverloadIs
   const Duration own = busy.advertised_gap();
   for (std::uint16_t port = 1; port < 8; ++port) shared.note_awake(port, 1, start);
   busy.note_overload(start);
-  EXPECT_EQ(busy.advertised_gap(), 8 * own);
+  EXPECT_EQ(busy.advertised_gap(), 2 * 8 * own);  // Its own questions cross the link too.
   for (Time now = start; now < start + kDeadline + 1s; now += 100ms) busy.mark_awake(now);
   EXPECT_EQ(busy.advertised_gap(), own);
 }
@@ -143,6 +143,15 @@ TEST_F(Contract, AProcessThatIsBehindWidensItsGapAndSendsNoCopies) {
   EXPECT_EQ(root.copies_of_answer(peer, start + 410ms), 1);
   for (Time now = start + 410ms; now < start + kDeadline + 2s; now += 100ms) root.mark_awake(now);
   EXPECT_EQ(root.advertised_gap(), own);
+}
+
+TEST_F(Contract, AProcessThatIsBehindGivesEachMachineThreeTurnsInADeadline) {
+  EXPECT_FALSE(we.takes_machines_turn(peer, start));
+  we.note_read(start, start + 200ms);
+  we.note_read(start + 210ms, start + 410ms);
+  EXPECT_TRUE(we.takes_machines_turn(peer, start + 1s));
+  EXPECT_FALSE(we.takes_machines_turn(other, start + 2s));
+  EXPECT_TRUE(we.takes_machines_turn(other, start + 4s));
 }
 
 TEST_F(Contract, AProcessThatWasPausedOnceIsNotBehind) {

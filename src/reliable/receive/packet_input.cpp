@@ -140,7 +140,11 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
                           now_);
   if (ack.padded_probe) {
     schedule_ack(AckUrgency::soon);
-    if (ack.retry) rx_.ready_list_.mark_first(active_);
+    if (ack.retry && rx_.proof_of_life_.takes_machines_turn(active_.peer, now_)) {
+      rx_.ready_list_.mark_overdue(active_);
+    } else if (ack.retry) {
+      rx_.ready_list_.mark_first(active_);
+    }
   }
   if (newest) {
     active_.in.take(ack);

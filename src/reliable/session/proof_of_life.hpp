@@ -45,6 +45,8 @@ class ProofOfLife {
   void describe(ActiveSession& active, wire::AckFrame& ack, Time now);
   void fill_padding(PeerIndex peer, Bytes padding, Time now) { roll_call_.write(peer, padding, now); }
 
+  bool takes_machines_turn(PeerIndex peer, Time now) { return liveness_.contract().takes_machines_turn(peer, now); }
+
   /// Passes what an arriving ACK frame shows to the failure detector and the paths layer, and notes a probe in it.
   void take(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now);
 

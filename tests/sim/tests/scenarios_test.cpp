@@ -239,6 +239,18 @@ TEST(AllToAll, GivesNobodyUpWithManyRanksBehindATunnelThatMayFallSilent) {
   EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 128, .message_bytes = 20 << 10}).all_right());
 }
 
+TEST(AllToAll, GivesNobodyUpWhereKeepalivesInBothDirectionsWouldFillTheTunnel) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 8, .tunnel_time = std::chrono::microseconds(400)}};
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 64, .message_bytes = 100 << 10}).all_right());
+}
+
+TEST(AllToAll, GivesNobodyUpWhereEveryRanksTrickleOfProbesWouldFillTheTunnel) {
+  ScenarioOptions scenario{.topology = {.nodes_per_host = 64}};
+  scenario.imitate_real_machines();
+  scenario.topology.tunnel_time = std::chrono::microseconds(200);
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 128, .message_bytes = 20 << 10}).all_right());
+}
+
 TEST(AllToAll, RepeatsASendThatFindsTheQueueFull) {
   EXPECT_TRUE(run_all_to_all({.settings = {.send_queue = 2}}, {.ranks = 24}).all_right());
 }
