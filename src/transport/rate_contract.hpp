@@ -11,8 +11,9 @@
 // The processes of a machine share its link. While that is overloaded, each advertises a gap for all of them, so that
 // the machine asks and is asked no more often than one process would be asked.
 //
-// A process that is *behind* with its reading widens its gap in proportion, up to two deadlines, and says so. If that
-// makes it a hub, its peers *spare* it: they take its silence for overload and not for loss.
+// A process that is *behind* with its reading widens its gap in proportion, up to two deadlines. It says that it is
+// behind, as does one behind a long queue. If it is a hub, its peers *spare* it: they take its silence for overload and
+// not for loss.
 //
 // Silence from many peers at once may be our own machine's overload, which more probes would keep up. So beyond a
 // trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md).
@@ -79,8 +80,10 @@ class RateContract {
   void note_read(Time arrived, Time now) {
     if (read_lag_.read(arrived, now)) note_overload(now);
   }
-  /// Whether this process has lately been too short of processor time to read its packets promptly.
-  bool behind(Time now) const { return behind_by(now) != Duration::zero(); }
+  /// Call when a packet from another machine has arrived after waiting in the network's queues.
+  void note_queued(Duration delay, Time arrived) { link_lag_.read(arrived - delay, arrived); }
+  /// Whether this process has lately got its packets late, for want of processor time or of room on its link.
+  bool behind(Time now) const { return behind_by(now) + link_lag_.at(now) != Duration::zero(); }
   /// By how much this process has lately been behind with its reading, or zero.
   Duration behind_by(Time now) const { return read_lag_.at(now); }
   /// Counts the machine's link as overloaded for the length of a deadline. Spending the budget of probes does so too.
@@ -244,7 +247,7 @@ class RateContract {
   std::uint32_t sharing_link_ = 1;  ///< How many local processes were awake at our last mark; 1 unless overloaded.
   /// How many times the link carries what our peers ask of us: for each of those processes, and in both directions.
   std::uint32_t load_on_link_ = 1;
-  ReadLag read_lag_{deadline_};
+  ReadLag read_lag_{deadline_}, link_lag_{deadline_};
   Duration::rep slowness_ = 0;  ///< The lag of our reading at our last mark, in multiples of `ReadLag::kLate`.
   Duration lag_{};
   bool lossy_ = false;

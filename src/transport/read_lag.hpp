@@ -1,4 +1,5 @@
-// How long packets wait in this process's socket because it is short of processor time.
+// How long packets wait in this process's socket because it is short of processor time, or in the queue before its
+// link.
 //
 // One long wait shows only a pause. The process is *behind* if a packet that arrived after one late read is read late
 // too, and sooner after it than it had waited. The shorter of the two waits is then the lag. As in CoDel (RFC 8289), it

@@ -69,7 +69,7 @@ struct AckFrame {
   /// The time that the writer asks each peer to leave between probes of it. It travels in whole milliseconds, up to a
   /// minute.
   Duration probe_gap{};
-  bool behind = false;  ///< Whether the writer is short of processor time, so that its answers may come seconds late.
+  bool behind = false;  ///< Whether the writer gets its packets late, so that its answers may take seconds.
 
   // About the reader's stream.
   Offset cumulative_ack = 0;           ///< The offset before which all of the reader's stream has arrived.

@@ -10,7 +10,7 @@ namespace sennit::reliable {
 /// Measures the queueing delay of what arrives, and passes it to congestion control with the gaps and ECN marks.
 class CongestionMonitor {
  public:
-  CongestionMonitor(CongestionControl& control, NetworkEstimates& network, const RateContract& contract,
+  CongestionMonitor(CongestionControl& control, NetworkEstimates& network, RateContract& contract,
                     Statistics& statistics, Tracer tracer)
       : control_(control), network_(network), contract_(contract), statistics_(statistics), tracer_(tracer) {}
 
@@ -21,7 +21,7 @@ class CongestionMonitor {
  private:
   CongestionControl& control_;
   NetworkEstimates& network_;
-  const RateContract& contract_;
+  RateContract& contract_;
   Statistics& statistics_;
   Tracer tracer_;
 };
