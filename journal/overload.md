@@ -42,6 +42,8 @@ The last cure made `night --ranks 64 --steps 10` about a tenth faster with `--lo
 
 ## What is left
 
+Most of this has since been [mended](bugs/overload_gives_up_live_peers.md).
+
 - **Strangers that have never used the library** are in no roll call, so a root must greet each of them. If they all begin to send meanwhile (`--senders-compute-ms 5000` without `--warm-up`),
   it bears 100 µs a packet and not 150. Ranks that have communicated in the last 8.5 s are listed.
 - At 200 µs, keepalives in both directions take most of the time of a root that watches 1,000 machines. Asking along a tree would end that.
