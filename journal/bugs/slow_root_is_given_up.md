@@ -1,4 +1,6 @@
-# In an incast of 999 real senders, a root that is slow but running was given up
+# In an incast of 999 real senders, a root that is slow but running is given up
+
+**Open.** The causes below are cured, but the check lies at the new limit. It failed in every run, and now passes in some.
 
 **How it showed.** 1,000 polling ranks share 8 cores, and 999 of them send to one, at 1% loss. After 8.5 s hundreds of sends failed with `peer_unreachable`.
 
