@@ -16,7 +16,7 @@ Later sweeps found 3 in 80,000 and 3 in 14,000. To have enough failures to trace
 The first three took the forced runs from 15 failures in 8,000 to 4. In `PausedPeer.IsAlmostAlwaysFoundBehindACutByTheOneRelayThatRunsAtThirtyPercentLoss`, where only one side searches and the pause begins at the worst time, all four
 take the failures from 21 in 200 to 1 in 2,000.
 
-**It is open.** Sweeps of the unchanged family still fail: 2 of the 40,000 seeds from 2000777000001. That is too few to tell from the rate before. In seed 2000777006253 some twenty trials through the live relay were all lost, and the ration was then spent.
+**It is open.** Sweeps of the unchanged family still fail: 2 of the 40,000 seeds from 2000777000001, and 1 of those from 2000888000001 (2000888003007, not traced). That is too few to tell from the rate before. In seed 2000777006253 some twenty trials through the live relay were all lost, and the ration was then spent.
 In 2000777036871 a flow broke just before pauses in turn, one on each side. A finite number of tries can always be lost, and a paused peer may be sent only so many.
 
 **Test.** `tests/bugs/heavy_loss_gives_up_live_peers`, an expected failure.
