@@ -1,6 +1,6 @@
 # In an incast of 999 real senders, a root that is slow but running is given up
 
-**Open.** The causes below are cured, but the check lies at the new limit. It failed in every run, and now passes in some.
+**Open.** The causes below are cured, but the check lies at the new limit. It failed in every run after 8.5 s. It has since passed twice, but it can still fail, or crawl.
 
 **How it showed.** 1,000 polling ranks share 8 cores, and 999 of them send to one, at 1% loss. After 8.5 s hundreds of sends failed with `peer_unreachable`.
 
@@ -19,16 +19,27 @@ In two typical seconds it read 2,048 packets, of which 1,599 were retries and 41
 
 **Fix.** A process whose packets keep waiting in its socket for over 50 ms is *behind* (`ReadLag`). It widens its gap in proportion, sends no copies, and ignores the trials of peers to which it still owes a packet.
 Every 2.8 s each machine that retries has one answer put ahead of all others, in turn. It says that it is behind in its ACK frames. One answer to a machine is enough for all of its processes to adopt that gap, to stop hurrying, and to guess no paths until half of the deadline has gone.
-Queues that are short beside its lag no longer hold its window down, and data that has waited in its socket for 0.5 s shrinks it. No deadline was changed, so a root that stops or dies is reported as before.
+Queues that are short beside its lag no longer hold its window down, and data that has waited in its socket for 0.5 s shrinks it. No deadline was changed.
 
-**Tests.** `tests/bugs/slow_root_is_given_up`, which takes about two minutes and runs alone. `Incast.ARootThatSendsFourHundredPacketsASecondIsNotGivenUp` is its simulated twin, and `rate_contract_test.cpp` has the rules.
+**Tests.** `tests/bugs/slow_root_is_given_up`, an expected failure. It needs 8 cores to itself to have a chance. `Incast.ARootThatSendsFourHundredPacketsASecondIsNotGivenUp` is its simulated twin, and `rate_contract_test.cpp` has the rules.
 
 **Cost.** A bit in the ACK frame. A process that is far behind can become a hub with as few as 21 peers, and its gap reaches 17 s, so [a fault of one port](hub_error_is_late_amid_trouble.md) can then go unreported for 30 s, or 2 minutes while its answers are late.
 A broken path to such a hub is searched for only from 4.25 s on. Where a slow receiver sits behind a shallow queue, more is dropped:
 `sennit sim incast --size 256K --per-host 8 --core-wait-ms 300 --gbit 1 --queue 64K --loss 1` takes 99 s and not 88, and drops 1.8% and not 0.6%.
 
 **The limit has moved, and is not gone.** A root must still answer each machine once in 7 s. In simulation it now bears 4,000 µs for a send with 999 senders, where 1,000 µs could fail, and fails at 5,000.
-A real run in which compilers took half of the same cores, and left the root 4 ms a second, failed at the start; that was before the turns of machines. With them, four runs on 6 cores all got past the start.
+These are the real runs. Other work shared the cores in some of them.
+
+| version | the root's ms a second | result |
+|---|---|---|
+| without the turns of machines | 9 to 11 | finished in 110 and 87 s; once 32 sends failed at 8.5 s |
+| the same | 4 | 374 failed at 8.5 s |
+| with them, on 6 cores | 6 to 7 | four runs of four got past the first 12 s |
+| as it is | about 5 | 8 failed after 20 s, and 40 after 100 s; in a run whose share was not recorded, 648 failed at the start |
+| as it is | 9 | nobody failed in 240 s, but only 6 sends had finished |
+| as it is, with the root stopped after 21 s | 9 | all 988 that were waiting failed, 4.8 to 7.6 s later |
+
+No run of the last version has finished the gather. The crawl was not traced. A guess: once keepalives alone keep the root's lag over 0.5 s, its window stays at the minimum. The next thing to try is to shrink the window only for the lag that data causes.
 
 **A root with 3% of a core** had also been given up, late in a gather and with its socket drained, by a program that was not kept. The same gather with such a root (`nice -7` on 6 cores) takes 31 s and fails neither before nor after the fix.
 The simulator showed those signs at `--send-us 1000`, where 187 of 999 sends were lost in one seed of two, and it no longer does. The first and third causes need no backlog, but that they were that program's is not proved.
