@@ -23,10 +23,13 @@ void Restore::count_holdings() {
   if (!end_opening()) return;
   Version& version = store_.committed();
   if (version.number == 0) {
-    if (store_.knows_history()) return finish();
-    return refuse(Errc::data_lost,
-                  "the checkpoint is lost: every rank that knew whether one was saved has failed, before any "
-                  "replacement could restore it");
+    if (!store_.knows_history()) {
+      return refuse(Errc::data_lost,
+                    "the checkpoint is lost: every rank that knew whether one was saved has failed, before any "
+                    "replacement could restore it");
+    }
+    next_step_ = &Restore::finish;
+    return start_({Kind::barrier});
   }
   corrupt_copies_ = std::erase_if(
       version.copies, [&](const auto& entry) { return !is_intact(entry.second.bytes(), version.number, entry.first); });

@@ -5,6 +5,8 @@
 //   2. Each verifies its copies, drops those that are corrupt, and tells all others which it has.
 //   3. All compute the same `RepairPlan`, and move copies to the ranks that need them.
 //   4. A last vote shows that every rank has its new copies, and that they fit its buffers. Only then are those filled.
+//
+// If nothing was ever saved, a barrier follows the first vote, so that no rank returns before all know that.
 #pragma once
 
 #include "job/checkpoint/procedure.hpp"

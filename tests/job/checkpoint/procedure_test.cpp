@@ -81,6 +81,17 @@ TEST(Procedure, FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved) {
   EXPECT_EQ(job.call<Restore>(), Errc::ok);
 }
 
+// The rank that knew may fail as soon as it has returned.
+TEST(Procedure, ARestoreOfNothingReturnsOnlyOnceAllRanksHaveHeardTheVote) {
+  Store store(founder());
+  const Seat seat(1, 0, Placement(std::vector{Address::ipv4(1, 1), Address::ipv4(2, 1)}, 1), 2);
+  std::vector<Collective::Kind> started;
+  Restore restore(store, seat, [&](const Collective& collective) { started.push_back(collective.kind); }, {});
+  while (!restore.done()) restore.advance();
+  EXPECT_FALSE(restore.refusal());
+  EXPECT_EQ(started, (std::vector{Collective::Kind::all_reduce, Collective::Kind::barrier}));
+}
+
 struct Processes {
   SmallJob make_checkpoint() const { return {.stores = {Store(ledgers[0]), Store(ledgers[1]), Store(ledgers[2])}}; }
   /// As a recovery does, with the checkpoint that the replacement makes at its start, if any.

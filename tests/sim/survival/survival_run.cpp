@@ -173,6 +173,7 @@ class SurvivalRun {
 
   void remove(Rank& rank) {
     gone_.insert(rank.process->membership().self());
+    write_offs_.exited(rank.process->membership().self(), world_.now());
     marks_.operations += rank.process->calls_done();
     ranks_.remove_if([&](const Rank& other) { return &other == &rank; });
   }

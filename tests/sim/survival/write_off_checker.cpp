@@ -36,10 +36,13 @@ WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::
                                                    bool at_worst) const {
   const std::uint32_t hosts = topology_.hosts;
   std::vector<membership::SlotSet> awake(hosts);
+  std::vector<bool> passes_news(hosts, !at_worst);
   for (const Member& member : view.members) {
-    const auto stops_it = [&](const auto& pause) { return pause.first.holds(time) && pause.second == member; };
-    if (std::ranges::none_of(pauses_, stops_it))
-      awake[topology_.host_of(topology_.node_at(member.monitor))].append(member.slot);
+    const auto stops_it = [&](const auto& stop) { return stop.first.holds(time) && stop.second == member; };
+    if (std::ranges::any_of(pauses_, stops_it)) continue;
+    const std::uint32_t host = topology_.host_of(topology_.node_at(member.monitor));
+    awake[host].append(member.slot);
+    if (std::ranges::none_of(exits_, stops_it)) passes_news[host] = true;
   }
   std::vector<std::vector<bool>> apart(hosts, std::vector<bool>(hosts));
   for (const auto& [span, from, to] : cuts_) {
@@ -51,6 +54,7 @@ WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::
   }
   std::vector<bool> visited(hosts);
   for (std::uint32_t first = 0; first < hosts; ++first) {
+    if (!passes_news[first]) continue;
     membership::SlotSet side = std::exchange(awake[first], {});
     for (std::vector<std::uint32_t> reached(side.empty() ? 0 : 1, first); !reached.empty();) {
       const std::uint32_t host = reached.back();
@@ -59,7 +63,7 @@ WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::
         if (apart[host][other] || visited[other] || (at_worst && awake[other].empty())) continue;
         visited[other] = true;
         side |= std::exchange(awake[other], {});
-        reached.push_back(other);
+        if (passes_news[other]) reached.push_back(other);
       }
     }
     if (membership::is_quorum(view, side)) return side.contains(lost.slot) ? Quorum::with_it : Quorum::without_it;

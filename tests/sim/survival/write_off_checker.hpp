@@ -14,6 +14,8 @@ class WriteOffChecker {
 
   void cut(std::uint32_t from_host, std::uint32_t to_host, Time begin, Time end);
   void paused(const membership::Member& member, Time begin, Time end);
+  /// The member has exited. It still counts towards a quorum, but passes no news on.
+  void exited(const membership::Member& member, Time time) { exits_.emplace_back(Span{time, kNever}, member); }
   /// The host's link loses so many packets that it may count as cut, or as whole.
   void lossy(std::uint32_t host, Time begin, Time end);
 
@@ -35,7 +37,7 @@ class WriteOffChecker {
 
   const Topology& topology_;
   std::vector<std::tuple<Span, std::uint32_t, std::uint32_t>> cuts_;
-  std::vector<std::pair<Span, membership::Member>> pauses_;
+  std::vector<std::pair<Span, membership::Member>> pauses_, exits_;
   std::vector<std::pair<Span, std::uint32_t>> lossy_;
   Time first_fault_ = kNever;
 };

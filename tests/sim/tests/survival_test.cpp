@@ -59,6 +59,10 @@ TEST(Survival, AQuorumThatIsInTouchByADetourMayWriteAMemberOff) {
 
 TEST(Survival, AnEpochThatBeginsWithAnAccusedMemberEndsAtOnce) { EXPECT_EQ(run_checkpoints(1009).violation, ""); }
 
+TEST(Checkpoints, AReplacementKnowsThatNothingWasSavedOnceARestoreHasReturned) {
+  EXPECT_EQ(run_checkpoints(52'005'786).violation, "");
+}
+
 TEST(Survival, CollectivesThatOverloadEveryHostStillEnd) {
   for (const std::uint64_t seed : {8133, 23499, 26985, 27305}) {
     EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
