@@ -4,11 +4,13 @@ A peer's Python value of 1.6 MB took 9 s to load, and the time grew with the squ
 
 **Cause.** Python hashes numbers alike in every process, so the sender can choose where they fall in the receiver's table.
 
-**Fix.** Keys are read first, and then inserted a few hundred at a time. If inserting has taken a second more of the thread's processor time than ten times all the reading, the value is refused with `ValueError`.
-Honest keys take a fraction of the reading.
+**Fix.** Before a table of more than 260 keys is filled, `_hash_tables.py` counts the probes that CPython will make. If they come to more than 260 for each insertion, the value is refused with `ValueError`.
+The most regular honest keys that were tried take 88. Nothing that is slow to hash or to compare may be shared, so the work is linear in the size of the value.
 
-**Test.** `test_keys_that_collide_are_refused_and_as_many_others_are_not` in `tests/bindings/python/values.py`.
+**Tests.** Those with `keys`, `collide` or `slow` in their names in `tests/bindings/python/values.py`.
 
-**Cost.** Two readings of a clock for each table: 200,000 small dictionaries load in 2.0 s in place of 1.3. A set is built twice. A value of the program's own whose keys collide so badly is refused too, and perhaps only on the slower ranks.
+**Cost.** A dictionary of 500,000 strings loads in 2.1 s in place of 1.4, and a set of as many numbers in 2.6 s in place of 0.4. A dtype is written out for each array. A value of the program's own whose keys collide so badly is refused too.
 
-**Rejected.** Counting equal hashes misses the second attack. Predicting the probes would tie the loader to one version of Python.
+**A failed attempt** went by processor time: see [slow_loading_is_refused](slow_loading_is_refused.md) and [shared_numbers_collide](shared_numbers_collide.md).
+
+**Rejected.** Counting equal hashes misses the second attack.

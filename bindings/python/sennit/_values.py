@@ -10,17 +10,19 @@ from __future__ import annotations
 import collections
 import dataclasses
 import enum
+import itertools
 import json
 import math
 import pickle
 import re
 import struct
 import sys
-import time
 import types
 from typing import Any, Callable
 
 import numpy as np
+
+from ._hash_tables import check_for_dict, check_for_set
 
 _PLAIN, _PICKLED = b"d", b"p"
 _HEADER = struct.Struct("<cQ")  # The form, and the length of the document.
@@ -32,9 +34,6 @@ _FACTORIES: dict[str, Any] = {kind.__name__: kind for kind in (list, dict, set, 
 _SIMPLE_DTYPE = re.compile(r"\|O|[<>|][biufcSUV][0-9]+|[<>][mM]8(\[([1-9][0-9]*)?[A-Za-z]+\])?")
 # Python frees a deque, a `defaultdict` or an array of objects by recursion in C. So only so many may lie directly in one another.
 _DEEPEST = 16
-# Numbers hash alike in every process, so a peer can choose keys that collide, and each then costs as much as all before it.
-# With honest keys, filling a table takes a fraction of the time that reading them does.
-_FILLING_FOR_FREE_SECONDS, _FILLING_PER_READING, _KEYS_AT_ONCE = 1, 10, 256
 
 Translation = Callable[[Any], Any]
 
@@ -79,9 +78,10 @@ def _record_class(module: str, name: str) -> Any:
     return found if _is_record(found) else None
 
 
-def _is_hashed_by_parts(kind: Any) -> bool:
-    """Such values are never shared, since hashing one whose parts share theirs could take for ever."""
-    return issubclass(kind, (tuple, frozenset)) or (dataclasses.is_dataclass(kind) and kind.__hash__ not in (None, object.__hash__))
+def _is_slow_to_hash(kind: Any) -> bool:
+    """Or to compare. Such values are never shared, since a few bytes could then make a key that takes for ever."""
+    return issubclass(kind, (tuple, frozenset, int, str, range, np.flexible, np.dtype)) or \
+        (dataclasses.is_dataclass(kind) and kind.__hash__ not in (None, object.__hash__))
 
 
 def _description_of(dtype: Any) -> Any:
@@ -126,7 +126,7 @@ class _Writer:
             return value if value.bit_length() <= 64 else ["int", hex(value)]
         if id(value) in self._seen:
             return ["same", self._seen[id(value)][0]]
-        if _is_hashed_by_parts(kind):
+        if _is_slow_to_hash(kind):
             return self._contents_of(value)
         number = len(self._seen)
         self._seen[id(value)] = number, value
@@ -181,22 +181,23 @@ class _Reader:
     def __init__(self, blobs: memoryview, from_plain: Translation | None):
         self._blobs, self._from_plain = blobs, from_plain
         self._seen: dict[int, Any] = {}
+        self._numbers = itertools.count()  # They come in order. Others could be chosen to collide in `_seen`.
         self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
-        self._began, self._filling = time.thread_time(), 0.0  # In seconds of this thread's processor time.
+        self._bytes: dict[bytes, bytes] = {}  # Equal ones become one, or keys that share them would be slow to compare.
 
     def read(self, node: Any, number: int | None = None) -> Any:
         """`number` is that by which later nodes refer to this one. So may its own parts, if it is a list or a mapping."""
         def remember(value: Any) -> Any:
-            if number is not None and not _is_hashed_by_parts(type(value)):
+            if number is not None and not _is_slow_to_hash(type(value)):
                 self._seen[number] = value
             return value
 
         match node:
             case None | bool() | int() | float() | str():
                 return node
-            case ["first", int(first), contents]:
+            case ["first", int(first), contents] if first == next(self._numbers):
                 value = self.read(contents, first)
-                if _is_hashed_by_parts(type(value)):
+                if _is_slow_to_hash(type(value)):
                     raise ValueError(f"a {type(value).__name__} is shared")
                 self._seen[first] = value
                 return value
@@ -211,7 +212,7 @@ class _Reader:
                 return tuple(map(self.read, parts))
             case ["set" | "frozenset", *parts]:
                 members = list(map(self.read, parts))
-                self._insert(members, set().update)  # A `frozenset` cannot be made bit by bit, so this is a rehearsal.
+                check_for_set(members)
                 return _SEQUENCES[node[0]](members)
             case [_, items, attributes] if node[0] in _MAPPINGS:
                 return self._set(self._fill(remember(_MAPPINGS[node[0]]()), items), attributes)
@@ -222,7 +223,7 @@ class _Reader:
                 (value := remember(collections.deque(maxlen=longest))).extend(map(self.read, parts))
                 return self._shallow(value, value)
             case ["bytes", size]:
-                return bytes(self._blob(size))
+                return self._bytes.setdefault(value := bytes(self._blob(size)), value)
             case ["bytearray", size]:
                 return bytearray(self._blob(size))
             case ["complex", float(real), float(imaginary)]:
@@ -266,21 +267,11 @@ class _Reader:
         return holder
 
     def _fill(self, mapping: Any, items: Any) -> Any:
-        def put(pairs: list[Any]) -> None:
-            for key, value in pairs:
-                mapping[key] = value
-
-        self._insert([(self.read(key), self.read(value)) for key, value in items], put)
+        pairs = [(self.read(key), self.read(value)) for key, value in items]
+        check_for_dict([key for key, _ in pairs])
+        for key, value in pairs:
+            mapping[key] = value
         return mapping
-
-    def _insert(self, entries: list[Any], put: Callable[[list[Any]], None]) -> None:
-        for first in range(0, len(entries), _KEYS_AT_ONCE):
-            before = time.thread_time()
-            put(entries[first:first + _KEYS_AT_ONCE])
-            reading = before - self._began - self._filling
-            self._filling += time.thread_time() - before
-            if self._filling > _FILLING_FOR_FREE_SECONDS + _FILLING_PER_READING * reading:
-                raise ValueError("its keys collide")
 
     def _set(self, holder: Any, attributes: Any) -> Any:
         for name, value in self._fill({}, attributes).items():

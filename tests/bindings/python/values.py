@@ -3,12 +3,14 @@
 import collections
 import dataclasses
 import enum
+import itertools
 import json
 import pickle
 import random
 import re
 import struct
 import sys
+import time
 import types
 import unittest
 
@@ -33,6 +35,18 @@ class Slotted:
 class Frozen:
     left: object
     right: object
+
+
+@dataclasses.dataclass
+class Slow:
+    """It stands for a collection of a large heap, or a signal's handler, while a key is inserted."""
+    seconds = 0
+
+    def __hash__(self):
+        end = time.thread_time() + self.seconds
+        while time.thread_time() < end:
+            pass
+        return 0
 
 
 class Code:
@@ -119,6 +133,42 @@ class Values(unittest.TestCase):
                 return forged([kind, [[key, None] for key in keys], []] if kind == "dict" else [kind, *keys])
             self.assertEqual(len(_values.loads(table(1 << 61))), 60_000)
             self.assertRaisesRegex(ValueError, "collide", _values.loads, table(sys.hash_info.modulus))
+
+    def test_keys_with_different_hashes_along_one_sequence_of_probes_are_refused(self):
+        mask = (1 << 16) - 1
+        run = list(itertools.accumulate(range(21_000), lambda slot, _: (5 * slot + 1) & mask))
+        early, taken = set(run[:10_000]), set(run)
+
+        def falls_into_run(key):
+            slot = key & mask
+            while key and slot in taken:
+                key >>= 5
+                slot = (5 * slot + 1 + key) & mask
+            return not key and slot in early
+
+        late = itertools.islice(filter(falls_into_run, itertools.count(mask + 1)), 5000)
+        self.assertRaisesRegex(ValueError, "collide", _values.loads, _values.dumps(dict.fromkeys([*run, *late])))
+
+    def test_the_numbers_of_shared_values_cannot_be_made_to_collide(self):
+        document = ["list", *(["first", i * sys.hash_info.modulus, ["list"]] for i in range(100))]
+        self.assertRaises(ValueError, _values.loads, forged(document))
+
+    def test_regular_keys_are_not_refused(self):
+        tables = [[i << shift for i in range(3000)] for shift in range(0, 64, 3)]
+        tables += [[1 << i for i in range(3000)], [i / 1024 for i in range(3000)], list(itertools.product(range(-2, 2), repeat=6))]
+        for keys in tables:
+            for table in set(keys), dict.fromkeys(keys):
+                self.assertEqual(_values.loads(_values.dumps(table)), table)
+
+    def test_a_value_is_not_refused_for_the_time_that_loading_it_takes(self):
+        data = _values.dumps({Slow(): 1})
+        self.addCleanup(setattr, Slow, "seconds", 0)
+        Slow.seconds = 1.2
+        self.assertEqual(len(_values.loads(data)), 1)
+
+    def test_nothing_is_shared_that_is_slow_to_hash(self):
+        for slow in ["int", "0x" + "f" * 100], ["range", 0, 1 << 400, 1], "text", ["dtype", "<u8"]:
+            self.assertRaisesRegex(ValueError, "shared", _values.loads, forged(["first", 0, slow]))
 
     def test_no_value_is_loaded_that_would_overflow_the_stack_when_it_is_freed(self):
         for link in (lambda last: ["objects", [1], last], lambda last: ["deque", None, last],
