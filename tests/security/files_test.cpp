@@ -93,7 +93,7 @@ TEST_F(SharedFolder, AnotherUsersLeaseOnATracesNameBlocksNothing) {
   expect_prompt_error([&] { const Node node(settings); });
 }
 
-TEST_F(SharedFolder, AnotherUsersLeaseOnTheCountOfLaunchesBlocksNothing) {
+TEST_F(SharedFolder, AnotherUsersFileAndLeaseNeitherBlockNorStopTheCountOfLaunches) {
   const auto count = [name = bootstrap::JobName{.root = unguessable_number()}] {
     return bootstrap::Succession::count(name, 2, 0);
   };
@@ -108,9 +108,15 @@ TEST_F(SharedFolder, AnotherUsersLeaseOnTheCountOfLaunchesBlocksNothing) {
   stranger.channel().get<bool>();
   Process([&](const Channel&) {
     alarm(20);
-    EXPECT_FALSE(count().is_counted());
+    count().note_start(7);
+    EXPECT_EQ(count().attempts().first, 8U);
   }).join();
+  EXPECT_EQ(fs::file_size(path), 0U);
   fs::remove(path);
+  EXPECT_EQ(count().attempts().last(), 9U);
+  for (const auto& entry : fs::directory_iterator("/tmp")) {
+    if (entry.path().native().starts_with(path)) fs::remove(entry);
+  }
 }
 
 // A process with a mount namespace of its own can give any file, or device, the name of a memfd.

@@ -85,6 +85,49 @@ TEST(RelayPort, ARelayForwardsNoPacketThatWasAltered) {
   }
 }
 
+// Each forgery is made of genuine parts, and has its envelope's checksum mended. It follows the genuine packet, whose
+// envelope the relay may remember, and goes to both ends as well.
+TEST(RelayPort, NothingThatIsCutAndPastedFromRelayedPacketsIsTakenAnywhere) {
+  constexpr std::size_t kEnvelope = wire::Envelope::kBytes;
+  Mesh mesh(3);
+  const std::vector<Datagram> heard = overhear_detour(mesh);
+  mesh.run(1s);
+  mesh.passes = [](Datagram&) { return false; };
+  const auto taken = [&] { return mesh[kRelay].client.statistics.packets_relayed; };
+  const std::uint64_t received = mesh[1].client.received;
+  const auto refuses = [&](const Datagram& genuine, Packet forged) {
+    wire::add_checksum(Bytes(forged).first(kEnvelope));
+    if (forged == genuine.bytes) return true;
+    const std::uint64_t before = taken();
+    mesh.inject(genuine);
+    for (const std::size_t to : {kRelay, 0UL, 1UL}) mesh.inject({.from = 0, .to = to, .bytes = forged});
+    mesh.run(100us);
+    return taken() - before == 1;
+  };
+  for (const Datagram& genuine : {heard.front(), heard.back()}) {
+    const Packet& bytes = genuine.bytes;
+    for (std::size_t bit = 8 * wire::kChecksumBytes; bit < 8 * kEnvelope; ++bit) {
+      Packet forged = bytes;
+      forged[bit / 8] ^= std::byte{1} << bit % 8;
+      ASSERT_TRUE(refuses(genuine, forged)) << "bit " << bit;
+    }
+    for (std::size_t size = kEnvelope; size < bytes.size() + 16; size += size < 2 * kEnvelope ? 1 : 7) {
+      Packet forged = bytes;
+      forged.resize(size);
+      ASSERT_TRUE(refuses(genuine, forged)) << "size " << size;
+    }
+    for (const Datagram& other : heard) {
+      for (const std::size_t cut : {wire::kPrefixBytes - 1, kEnvelope, kEnvelope + wire::kPrefixBytes - 1}) {
+        Packet forged = other.bytes;
+        std::copy_n(bytes.begin(), cut, forged.begin());
+        ASSERT_TRUE(forged == other.bytes || refuses(genuine, forged)) << "cut " << cut;
+      }
+    }
+  }
+  EXPECT_EQ(mesh[1].client.received, received);
+  EXPECT_EQ(mesh[0].client.statistics.sessions_failed + mesh[1].client.statistics.sessions_failed, 0U);
+}
+
 TEST(RelayPort, NoTwoRelayedPacketsShareAMask) {
   Mesh mesh(3);
   std::set<std::uint64_t> masked_ids;

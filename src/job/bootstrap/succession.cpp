@@ -7,10 +7,12 @@
 #include <sys/stat.h>
 
 #include <ctime>
+#include <filesystem>
 #include <sstream>
 
 #include "base/file_descriptor.hpp"
 #include "base/random.hpp"
+#include "base/secret.hpp"
 
 namespace sennit::bootstrap {
 namespace {
@@ -22,17 +24,34 @@ struct LastLaunch {
 };
 
 // Not TMPDIR, which a scheduler may set anew for each launch.
-std::string path_of(std::uint64_t place) { return fmt::format("/tmp/sennit-launches-{}-{:016x}", geteuid(), place); }
+constexpr const char* kFolder = "/tmp";
 
-/// Gives nothing unless the file is this user's alone, and can be written without a signal. It waits for no lease.
-FileDescriptor open_own(std::uint64_t place, int flags) {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < sizeof(LastLaunch)) return {};
-  FileDescriptor file(
-      open(path_of(place).c_str(), flags | O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, S_IRUSR | S_IWUSR));
+std::string path_of(std::uint64_t place) {
+  return fmt::format("{}/sennit-launches-{}-{:016x}", kFolder, geteuid(), place);
+}
+
+/// Gives nothing unless the file is this user's alone. It waits for no lease.
+FileDescriptor open_if_own(const std::string& path, int flags = 0) {
+  FileDescriptor file(open(path.c_str(), flags | O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, S_IRUSR | S_IWUSR));
   struct stat status{};
   if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || status.st_nlink != 1) return {};
   return file;
+}
+
+/// Gives nothing unless the file can be written without a signal. If another user has taken its name, it has a suffix
+/// that nobody can foresee, and keeps that when the name is free again.
+FileDescriptor open_own(std::uint64_t place, int flags) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < sizeof(LastLaunch)) return {};
+  const std::string path = path_of(place);
+  if (FileDescriptor file = open_if_own(path)) return file;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(kFolder, error), end; entry != end; entry.increment(error)) {
+    if (!entry->path().native().starts_with(path)) continue;
+    if (FileDescriptor file = open_if_own(entry->path())) return file;
+  }
+  if (FileDescriptor file = open_if_own(path, flags)) return file;
+  return open_if_own(fmt::format("{}-{:016x}", path, unguessable_number()), flags);
 }
 
 /// Tells this network namespace from all others that share the folder, past ones too. It is 0 before Linux 5.14.
