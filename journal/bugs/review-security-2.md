@@ -7,7 +7,7 @@ By a reviewer who had written neither the code nor [the first review](review-sec
 | bug | who can do what | |
 |---|---|---|
 | [torch_rank_led_to_other_job](torch_rank_led_to_other_job.md) | A stranger leads a rank into another job of the same user. | fixed |
-| [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md) | The same, where the two stores cannot be told apart. | **open** |
+| [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md) | The same, where the two stores cannot be told apart. | fixed [later](review-values.md) |
 | [stat_opens_any_file](stat_opens_any_file.md) | Another user makes root's `sennit stat` open any file, or hang. | fixed |
 | [mpirun_sends_launchers_key](mpirun_sends_launchers_key.md) | A listener gets the key of an encrypted `sennit mpirun` under `sennit run`. | fixed |
 | [lease_blocks_trace](lease_blocks_trace.md) | Another user blocks the opening of an endpoint, or a launch, for 45 s. | fixed |

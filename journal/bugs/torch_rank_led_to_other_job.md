@@ -4,12 +4,15 @@ Two torch jobs of one user were starting, with the key file. A stranger copied r
 
 **Cause.** The nonce that keeps the jobs apart came from the store, and so did the address. Nothing that the rank knew by itself went into the key.
 
-**Fix.** Rank 0 adds the place of its store to the nonce, and a rank joins only if that is a name for its own store: the same path, or the same port at one of the same addresses. A stranger who alters the name alters the key.
+**Fix.** Rank 0 leaves a mark in its store, under a random name that it tells the others only through the job. A store does not list its keys, so a stranger cannot copy that, and a rank that does not find it leaves (`_same_store.py`).
+A `FileStore` can be read whole. So there the mark is also a file beside the store's, and its owner counts.
 
-**Test.** `tests/bugs/torch_rank_led_to_other_job`: another port, another machine, an altered name and another file. It also joins a job whose ranks name the store differently.
+**Test.** `tests/bugs/torch_rank_led_to_other_job`: another port, another machine, and another file, from which a second user copies all that it finds.
 
-**Cost.** Ranks that reach one store through a forwarded port, or at different addresses of its machine, no longer join. The error says what to do. Rank 0 may still say `localhost`, if the others give the address that the job uses for that machine.
+**Cost.** A broadcast, a barrier and a request to the store, for each default group. The job that a rank was led to fails too.
 
-**Rejected.** A challenge through the store: the stranger can pass on every word. The command line: the ranks of a job may have different ones.
+**A failed attempt** compared the ranks' names for the store, and [refused honest jobs](torch_refuses_own_store.md).
 
-**What is left** is [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md).
+**Rejected.** A challenge under a known key of the store: the stranger can pass on every word. The command line: the ranks of a job may have different ones.
+
+**What is left** is [torch_stranger_serves_store](torch_stranger_serves_store.md).

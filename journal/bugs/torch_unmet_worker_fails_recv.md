@@ -14,4 +14,6 @@ Both use a second endpoint, with a peer timeout of 1 s, so that no exit waits lo
 **Cost.** A rank's exit takes a round trip more, and up to 1.1 s if it tries a rank whose machine is empty by then. Of 12 ranks on 12 hosts, 3 to 5 took that long. A silence costs the receiver a message to each rank.
 If the only rank that knows is out of reach in just that second, the receiver still takes the finished rank for dead.
 
+A review found [torch_inquiries_put_error_off](torch_inquiries_put_error_off.md) and [torch_crashed_rank_passes_for_finished](torch_crashed_rank_passes_for_finished.md).
+
 **Ways that were weighed.** A farewell to every rank, or watches from the start, need a session for each pair of ranks in every job. A note in torch's store is lost with rank 0, and strangers can forge it.

@@ -96,6 +96,14 @@ void close(EndpointHandle& self) {
   if (interruption) std::rethrow_exception(interruption);
 }
 
+/// Delivers what the world's finished collectives still owe, and then closes as a crash would.
+void abort_job(EndpointHandle& self) {
+  if (self.inherited()) return;
+  Group& world = self.job().world();
+  self.run_collective(world, [&](const OnWait& on_wait) { world.flush(on_wait); });
+  (GilReleased(), self.endpoint().abort());
+}
+
 void close_groups(EndpointHandle& self) {
   if (self.inherited()) return;
   Job& job = self.job();
@@ -179,6 +187,7 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
       .def("drain", [](Self& self) { self.requests.drain(); })
       .def("descriptor", [](Self& self) { return self.queue().descriptor(); })
       .def("statistics", &statistics)
+      .def("abort_job", &abort_job)
       .def("close_groups", &close_groups)
       .def("close", &close);
 }

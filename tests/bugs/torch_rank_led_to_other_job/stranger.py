@@ -1,17 +1,28 @@
-"""stranger.py FROM TO [doctored]: has no key. It copies rank 0's entry from one job's store to another's, and lets both pass torch's barrier."""
-import datetime, sys, urllib.parse
+"""stranger.py FROM TO: is another user, without the key. It copies rank 0's entry from one job's store to another's, and
+then, until it is stopped, whatever else it can find in a store's file or beside it."""
+import datetime, glob, re, sys, time, urllib.parse
 import torch.distributed as dist
 
-def store_at(method):
-    url = urllib.parse.urlparse(method)
+def store_at(url):
     store = dist.FileStore(url.path, -1) if url.scheme == "file" else dist.TCPStore(url.hostname, url.port, 2, False)
     store.set_timeout(datetime.timedelta(seconds=40))
-    return dist.PrefixStore("default_pg", store)
+    return store
 
-source, target = store_at(sys.argv[1]), store_at(sys.argv[2])
-entry, own = source.get("0/sennit/root/1").split(b" ", 2), target.get("0/sennit/root/1").split(b" ", 2)
-if sys.argv[3:]:  # All but the address and the nonce is as the victim expects it.
-    entry[2:] = own[2:]
-target.set("0/sennit/root/1", b" ".join(entry))
+def copy_marks():
+    for key in set(re.findall(rb"default_pg/0/sennit/marks/\d+", open(origin.path, "rb").read())) - copied:
+        target.add(key.decode(), 1)
+        copied.add(key)
+    for name in glob.glob(origin.path + ".*"):
+        open(goal.path + name.removeprefix(origin.path), "w").close()
+
+origin, goal = map(urllib.parse.urlparse, sys.argv[1:])
+source, target, copied = store_at(origin), store_at(goal), set()
+entry = "default_pg/0/sennit/root/1"
+target.get(entry)
+target.set(entry, source.get(entry))
 for store in source, target:
-    store.add("store_based_barrier_key:1", 1)
+    store.add("default_pg/store_based_barrier_key:1", 1)
+print("ready", flush=True)
+while origin.scheme == "file":
+    copy_marks()
+    time.sleep(0.01)

@@ -97,8 +97,8 @@ class Channel:
         unreachable = {rank for rank, failure in failures.items() if failure.code == "peer_unreachable"}
         if self._finishers is not None:
             silent = unreachable | {rank for rank in self.ranks if self.job._core.is_silent(rank)}
-            if not self._finishers.inquire(self.ranks, silent):
-                failures = {rank: failure for rank, failure in failures.items() if rank not in unreachable}
+            for rank in unreachable & self._finishers.inquire(self.ranks, silent):
+                del failures[rank]
         for rank, failure in failures.items():
             if rank in unreachable and (_has_closed(self.job, rank) or rank in (self._finishers or ())):
                 failures[rank] = error_for("peer_closed", f"rank {rank} has finished", rank)  # Before it was watched.

@@ -35,26 +35,27 @@ class Finishers:
         self._region = job.register(self._table, key=_TABLE.key)
         self._known = self._table.copy()  # With what other ranks have answered.
         self._messenger: Endpoint | None = None
-        self._inquiries: list[Request[Any]] = []
+        self._inquiries: dict[Request[Any], set[int]] = {}  # With the silent ranks that each was made for.
         self._suspects: set[int] = set()  # The silent ranks that the inquiries so far were made for.
         self._lock = threading.Lock()
 
     def __contains__(self, rank: int) -> bool:
         return _has(self._known, rank) or _has(self._table, rank)
 
-    def inquire(self, ranks: list[int], silent: set[int]) -> bool:
-        """Asks the job if one of the ranks has newly fallen silent. Returns whether all answers are in, and does not block."""
+    def inquire(self, ranks: list[int], silent: set[int]) -> set[int]:
+        """Asks the job if one of the ranks has newly fallen silent. Returns those for which answers are still due, and does
+        not block."""
         with self._lock, contextlib.suppress(Error):
             suspects = {rank for rank in silent if rank not in self}
-            if suspects - self._suspects:
+            if new := suspects - self._suspects:
                 others = set(range(self._job.size)) - suspects - {self._job.rank}
-                self._inquiries += [self._exchange(rank, np.zeros_like(self._table)) for rank in others if rank not in self]
+                self._inquiries |= {self._exchange(rank, np.zeros_like(self._table)): new for rank in others if rank not in self}
             self._suspects = self._suspects.difference(ranks) | suspects
             for inquiry in [each for each in self._inquiries if each.done()]:
-                self._inquiries.remove(inquiry)
+                del self._inquiries[inquiry]
                 self._learn(inquiry, 0)
-            return not self._inquiries
-        return True
+            return set().union(*self._inquiries.values())
+        return set()
 
     def leave_word(self) -> None:
         """Call before the job closes. A rank that leaves word here from now on sees this one's bit, and tries another."""

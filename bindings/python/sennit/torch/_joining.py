@@ -13,6 +13,7 @@ import itertools
 import multiprocessing.util
 import os
 import secrets
+import sys
 import weakref
 import zlib
 from datetime import timedelta
@@ -22,10 +23,10 @@ import torch.distributed as dist
 
 from ..errors import Error, error_for
 from ..job import Job, ManualLaunch, join
-from . import _store_names
 from ._errors import for_torch
 from ._finishers import Finishers
 from ._group import ProcessGroup
+from ._same_store import host_of, require_same_store
 from ._stores import JobStore
 
 # A torch program has no way to wait for room, so the queues are as deep as they can be.
@@ -43,9 +44,9 @@ class JoinedJob:
         self.store: JobStore | None = None  # torch does not keep the Python half of a store alive.
         self._finishers = None if survives else Finishers(job)  # A surviving job's ranks finish together.
         self.process = os.getpid()
-        atexit.register(self.close)
+        atexit.register(self._exit)
         # A process that `multiprocessing` has forked runs no `atexit` handlers, and its last messages would be lost.
-        self._finalizer = multiprocessing.util.Finalize(None, self.close, exitpriority=0)
+        self._finalizer = multiprocessing.util.Finalize(None, self._exit, exitpriority=0)
 
     def make_group(self, name: str, ranks: list[int], timeout: timedelta) -> ProcessGroup:
         self.default_groups += not ranks
@@ -69,16 +70,28 @@ class JoinedJob:
         self.groups.clear()
         self.default_groups = 0
 
-    def close(self) -> None:
+    def _exit(self) -> None:
+        self.close(has_crashed=_exits_by_error())
+
+    def close(self, has_crashed: bool = False) -> None:
         if os.getpid() == self.process:
-            atexit.unregister(self.close)
+            atexit.unregister(self._exit)
             self._finalizer.cancel()
             if self._survives:  # Closing a group amid a call aborts it, and the others would not outlive that.
                 self.revoke()
             self.close_groups()
-            if self._finishers is not None:
+            if has_crashed and not self._survives:  # An orderly close would tell the others that this rank has finished.
+                with contextlib.suppress(Error):
+                    self.job._core.abort_job()
+            elif self._finishers is not None:
                 self._finishers.leave_word()
             self.job.close()
+
+
+def _exits_by_error() -> bool:
+    """`multiprocessing` runs its finalizers while the exception is in flight. A prompt's last error has ended nothing."""
+    error = sys.exc_info()[1] or (None if hasattr(sys, "ps1") else getattr(sys, "last_value", None))
+    return bool(error.code) if isinstance(error, SystemExit) else error is not None
 
 
 _current: JoinedJob | None = None
@@ -123,15 +136,20 @@ def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -
     # The store may outlive a default group, and still hold the entry of an earlier one.
     entry = f"sennit/root/{store.add(f'sennit/joins/{rank}', 1)}"
     if rank == 0:
-        nonce = f"{secrets.token_hex(16)} {_store_names.name_of(store)}"
-        manual = ManualLaunch(0, size, _store_names.host_of(store), lambda root: store.set(entry, f"{root} {nonce}"), nonce)
+        nonce = secrets.token_hex(16)
+        manual = ManualLaunch(0, size, host_of(store), lambda root: store.set(entry, f"{root} {nonce}"), nonce)
     else:
         root, _, nonce = store.get(entry).decode().partition(" ")
-        if not _store_names.is_name_for(name := nonce.partition(" ")[2], store, root):
-            raise error_for("protocol_error", f"the entry in torch's store is for another store, {name!r}, and this one is "
-                            f"{_store_names.name_of(store)!r}. If the two are one, give all ranks the same address for it")
+        if not nonce:  # The key itself would let this rank be led into any other job of the user's.
+            raise error_for("protocol_error", "torch's store holds an entry that no rank 0 has written")
         manual = ManualLaunch(rank, size, root, nonce=nonce)
-    return join(timeout.total_seconds(), manual=manual, **SETTINGS)
+    job = join(timeout.total_seconds(), manual=manual, **SETTINGS)
+    try:
+        require_same_store(job, store, timeout)
+    except BaseException:
+        job.close()
+        raise
+    return job
 
 
 def create_group(options: Any, _: object) -> ProcessGroup:
