@@ -9,4 +9,4 @@ The target refuses the later writes and atomics of that session, one of which ma
 
 **Tests.** `tests/bugs/exit_loses_inject_behind_write`; `AnUnfinishedWriteCostsNoInjectAndSetsNoLaterFlag` and `AMessageThatIsFencedBehindAnUnfinishedWriteDoesNotArrive` in `tests/fabric/disowning_test.cpp`.
 
-**Cost.** Two more kinds of record have the flag for withdrawal, which is now 0x20. The target looks into a set, nearly always empty, for each write and atomic.
+**Cost.** Two more kinds of record have the flag for withdrawal, which is now 0x20. The initiator looks into a set for each fence. The target looks into one, nearly always empty, for each write and atomic.

@@ -15,7 +15,7 @@ its receive, or finalize MPI. Descriptors become readable, so that a handler whi
 
 **Cost.** It falls on a program whose exit stays out of the library for half of the peer timeout, though it frees nothing.
 
-- Until it comes back, accesses to its regions fail with `bad_key`, and sends to it wait. If a sender closes and its linger runs out first, the receive fails too.
+- Until it comes back, accesses to its regions fail, [with what is ordered after them](slow_exit_takes_flag_without_data.md), and sends to it wait.
 - Its sends, reads, writes, atomics and collectives from before the exit fail, if they are unfinished by then.
 - A handler that sleeps on a descriptor without `prepare_to_sleep` waits that long at each step, and not only at the first.
 

@@ -1,14 +1,17 @@
 #include "base/at_exit.hpp"
 
 #include <cxxabi.h>
+#include <gnu/libc-version.h>
 #include <pthread.h>
 #include <unistd.h>
 #include <unwind.h>
 
 #include <atomic>
 #include <cstdlib>
+#include <cstring>
 #include <future>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/fork.hpp"
@@ -145,13 +148,20 @@ void watch_this_thread_for_exit() {
 }
 
 // Handlers run youngest first. The only way to withdraw ours, so that they do not pile up, is to have it run.
+// That takes the C library's lock on the handlers, which a child would inherit and wait for in its own `exit`. Before
+// glibc 2.36 it also takes one that `fork` holds while it is held off, so there ours is registered only once.
 void watch_all_threads_for_exit() {
   static constinit char owner = 0;
   static constinit thread_local bool withdrawing = false;
+  static constinit bool registered = false;
   if (exit_has_begun) return;
-  withdrawing = true;
-  abi::__cxa_finalize(&owner);
-  withdrawing = false;
+  const ForksHeldOff held_off;
+  if (std::exchange(registered, true)) {
+    if (strverscmp(gnu_get_libc_version(), "2.36") < 0) return;
+    withdrawing = true;
+    abi::__cxa_finalize(&owner);
+    withdrawing = false;
+  }
   const auto handler = [](void* /*unused*/) {
     if (!withdrawing) take_first_step();
   };

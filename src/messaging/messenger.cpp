@@ -40,6 +40,7 @@ struct Messenger::Parts : Mechanisms {
   /// may be gone afterwards.
   std::uint64_t forget_session(PeerState& peer_state) {
     responder.session_ended(peer_state);
+    requests.unbar_fences(peer_state.peer);
     control_messages.drop_all(peer_state);
     peer_state.arrival = {};
     peer_state.owed_bytes = peer_state.requests.reads_under_way = peer_state.window_used = 0;
@@ -370,6 +371,7 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
                              reason == Errc::peer_restarted;
   if (parts_->completions.closing() && !needs_nothing) ++parts_->lost_while_closing;
   parts_->responder.forget_lost_bytes(peer);
+  parts_->requests.unbar_fences(peer);
   if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);
   if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);

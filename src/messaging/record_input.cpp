@@ -23,6 +23,7 @@ bool plausible(const Failed& control_message) {
     case Errc::misaligned:
     case Errc::peer_closed:
     case Errc::out_of_resources:
+    case Errc::canceled:
       return control_message.outcome <= Outcome::may_have_happened;
     default:
       return false;
@@ -256,8 +257,8 @@ bool RecordInput::pass_to_sender(HeaderReader& header) {
 [[gnu::always_inline]] inline bool RecordInput::take_answer(std::uint32_t id, Status status) {
   Request* request = mechanisms_.requests.find(peer_state_, id);
   if (request == nullptr) return false;
-  return request->is_rma() ? mechanisms_.initiator.answer(peer_state_, *request, status)
-                           : mechanisms_.sender.answer(peer_state_, *request, status);
+  if (request->is_rma()) return mechanisms_.initiator.answer(peer_state_, *request, status);
+  return status != Errc::canceled && mechanisms_.sender.answer(peer_state_, *request, status);
 }
 
 // Places the part of the payload that came with the header, just as the rest will be. It always returns true, so that

@@ -40,10 +40,13 @@ void ExitGuard::disown(AddressRange gone) {
 Time ExitGuard::held_until(Time now, bool leader_asleep) {
   if (state_ == State::before_exit) disown({0, 0});  // An exit from a signal handler takes no steps.
   if (state_ == State::off) return {};
-  if (!is_library_thread() || leader_asleep) hold_end_ = now + domain_.fabric->settings().peer_timeout / 2;
+  const Duration peer_timeout = domain_.fabric->settings().peer_timeout;
+  if (!is_library_thread() || leader_asleep) hold_end_ = now + peer_timeout / 2;
   if (!is_library_thread()) {
     resume();
     caller_sleeps_ = false;
+  } else if (now >= hold_end_ && now < Progress::last_call_at_exit() + peer_timeout / 32) {
+    resume();  // The margin is for a waiting thread that has lost its core.
   } else if (state_ == State::holding && !caller_sleeps_ && exposes_memory()) {
     if (now < hold_end_) return hold_end_;
     suspend();

@@ -4,12 +4,13 @@
 // When the program is not, the library's own threads at first *hold* the whole domain, and peers wait as they would for
 // a paused process. That must end before they give us up. From then on those threads run a *suspended* domain:
 //
-// - accesses to regions are refused;
+// - accesses to regions are refused, and with a write or atomic so is all that is ordered after it;
 // - what arrives for a receive is parked, and neither completed nor acknowledged;
 // - sends, reads, writes and atomics that began before the exit are disowned, and so is a collective;
 // - no counter is touched.
 //
-// When the program comes back, regions and receives go on as before.
+// When the program comes back, regions and receives go on as before. A thread that waits in another domain, or leaves
+// the passes to the progress thread, may need this memory too. While one does, the domain is held, and then served.
 #pragma once
 
 #include "base/at_exit.hpp"

@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "base/at_exit.hpp"
 #include "base/clock.hpp"
+#include "base/library_thread.hpp"
 #include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
@@ -20,7 +21,18 @@ constexpr Duration kLongWait = std::chrono::milliseconds(10);
 // One that has yielded its core for longer may not get it back in time for its peers.
 constexpr Duration kLongestPreemption = std::chrono::milliseconds(250);
 
+constexpr Duration kLongestSleepAtExit = std::chrono::milliseconds(10);
+
 constexpr auto kNeverMet = [] { return false; };
+
+constinit std::atomic<Time> last_call{};
+
+/// Notes that this thread is in the library during an exit. Returns when it must wake to say so again.
+Time note_call_at_exit(Time now) {
+  if (!exit_has_begun.load(std::memory_order_relaxed) || is_library_thread()) return kNever;
+  last_call = now;
+  return now + kLongestSleepAtExit;
+}
 
 }  // namespace
 
@@ -69,7 +81,7 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout) {
   for (bool standing_by = false;; now = poller_.read_clock()) {
     if (leader_ != nullptr || standing_by) {
       if (predicate.met() || now >= deadline) return predicate.met();
-      follow(predicate, deadline, standing_by);
+      follow(predicate, std::min(deadline, note_call_at_exit(now)), standing_by);
       continue;
     }
     leader_ = &predicate;
@@ -88,6 +100,12 @@ void Progress::hand_over() {
   if (handoff_.caller_in_charge()) handoff_.take_over(poller_.read_clock());
 }
 
+void Progress::reconsider_hold() {
+  handoff_.take_over(Time{});
+  for (Follower* follower = followers_.front(); follower != nullptr; follower = follower->hook.next)
+    follower->turn.notify_one();
+}
+
 void Progress::recall_watchers() {
   if (watchers_ == 0) return;
   if (leader_asleep_) leader_event_.raise();
@@ -97,8 +115,12 @@ void Progress::recall_watchers() {
   while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
 }
 
+Time Progress::last_call_at_exit() { return last_call; }
+
 inline Time Progress::held_until(Time now) const {
-  return exit_has_begun.load(std::memory_order_relaxed) ? exit_hold_(now, leader_asleep_) : Time{};
+  if (!exit_has_begun.load(std::memory_order_relaxed)) return {};
+  note_call_at_exit(now);
+  return exit_hold_(now, leader_asleep_);
 }
 
 [[gnu::always_inline, gnu::flatten]] inline Progress::Pass Progress::pass(Time now, WaitPredicate predicate,
@@ -159,7 +181,7 @@ bool Progress::sleep_as_leader(Time now, Time deadline) {
   polled_since_sleep_ = false;
   ++watchers_;
   lock_.unlock();
-  watched.sleep_until(std::min(*next_pass, deadline));
+  watched.sleep_until(std::min({*next_pass, deadline, note_call_at_exit(now)}));
   --watchers_;
   lock_.lock();
   leader_asleep_ = false;

@@ -100,7 +100,9 @@ class Progress {
   /// thread would keep a closed socket's port bound.
   void recall_watchers();
   /// Call when `ExitHold` may give another answer than last time.
-  void reconsider_hold() { handoff_.take_over(Time{}); }
+  void reconsider_hold();
+  /// When a thread of the program was last seen to wait or poll during the exit, in any domain.
+  static Time last_call_at_exit();
 
  private:
   struct Follower {

@@ -370,6 +370,7 @@ void Runtime::run_background() {
     ::poll(watched.data(), standing_by ? 1 : 2, static_cast<int>(timeout.count()));
     Lock lock(mutex_);
     if (closed_) return;
+    if (watched[0].revents != 0) stop_.value();  // An exit has made every counter's descriptor readable.
     if (now() >= next_retry) {
       next_retry = kNever;
       checking_sends_ = channel_.recheck_buffered();

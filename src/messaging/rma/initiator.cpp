@@ -180,11 +180,10 @@ void Initiator::landed(PeerState& peer_state, Request& request, std::size_t size
 
 void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
   SENNIT_ASSERT(request.stage == Stage::awaiting && cost_of(request) <= peer_state.window_used);
-  if (request.disowned && status.ok() && reply_size(request) != 0) status = {Errc::canceled, Outcome::happened};
-  if (request.disowned && request.operation == Operation::write && !status.ok()) [[unlikely]] {
+  if (request.disowned && request.operation == Operation::write && !status.ok())
     status = {Errc::canceled, status.outcome()};
-    if (Request* fenced = peer_state.requests[Stage::fenced].front()) fenced->barred = true;
-  }
+  if (status == Errc::canceled) requests_.bar_fences(peer_state.peer);
+  if (request.disowned && status.ok() && reply_size(request) != 0) status = {Errc::canceled, Outcome::happened};
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);
   peer_state.requests.reads_under_way -= reads_bytes(request) ? 1 : 0;

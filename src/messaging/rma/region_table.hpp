@@ -55,6 +55,7 @@ class RegionTable {
   bool empty() const { return regions_.empty(); }
   /// While the table is suspended, `find` finds nothing.
   void set_suspended(bool suspended) { suspended_ = suspended; }
+  bool suspended() const { return suspended_; }
   void set_write_counter(RegionKey key, Counter* counter);
 
   /// The region with this key, or null. The pointer is good until the table changes.

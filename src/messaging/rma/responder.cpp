@@ -88,7 +88,8 @@ IncomingRma* Responder::begin(PeerState& peer_state, const RmaFields& access, st
     incoming.arrived = 0;
     incoming.atomic.reset();
     incoming.operands = {};
-    incoming.status = with_lost_bytes_.contains(peer_state.peer) ? Errc::access_denied : Errc::ok;
+    incoming.status = with_lost_bytes_.contains(peer_state.peer) ? Errc::canceled : Errc::ok;
+    if (regions_.suspended()) bytes_lost(peer_state);
   } else {
     peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   }
@@ -97,6 +98,7 @@ IncomingRma* Responder::begin(PeerState& peer_state, const RmaFields& access, st
 
 Bytes Responder::landing(const PeerState& peer_state) {
   IncomingRma& incoming = *peer_state.incoming;
+  if (regions_.suspended()) bytes_lost(peer_state);
   if (!incoming.status.ok()) return {};
   if (incoming.atomic) return incoming.operands.at(incoming.arrived);
   const Region* region = regions_.find(incoming.access.key, incoming.serial);
@@ -121,9 +123,9 @@ Bytes Responder::cut_short(IncomingRma& write, Errc reason) {
   return {};
 }
 
-void Responder::bytes_lost(PeerState& peer_state) {
+void Responder::bytes_lost(const PeerState& peer_state) {
   with_lost_bytes_.insert(peer_state.peer);
-  if (peer_state.incoming->status.ok()) cut_short(*peer_state.incoming, Errc::access_denied);
+  if (peer_state.incoming->status.ok()) cut_short(*peer_state.incoming, Errc::canceled);
 }
 
 void Responder::landed(PeerState& peer_state, std::size_t size) {

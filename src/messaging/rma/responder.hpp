@@ -62,9 +62,9 @@ class Responder {
   Bytes landing(const PeerState& peer_state);
   void landed(PeerState& peer_state, std::size_t size);
 
-  /// Fails the write under way, some of whose bytes the peer's exit has taken away, and all later writes and atomics of
-  /// the session. One of those may be the flag which says that the data is there.
-  void bytes_lost(PeerState& peer_state);
+  /// Fails the write under way, which an exit on either side has stopped, and all later writes and atomics of the
+  /// session, as `canceled`. One of those may be the flag which says that the data is there.
+  void bytes_lost(const PeerState& peer_state);
   /// Call when any session ends, whether or not there is a `PeerState`.
   void forget_lost_bytes(PeerIndex peer) { with_lost_bytes_.erase(peer); }
 

@@ -20,7 +20,7 @@ void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive,
                               {Errc::out_of_resources, Outcome::may_have_happened});
   }
   *delivery = {{}, message, &receive, share.start, share.size, placed, delivery->id, true};
-  if (peer_state.deliveries.empty()) peer_states_.watch(peer_state);
+  if (!waiting_on(peer_state)) peer_states_.watch(peer_state);
   peer_state.deliveries.push_back(*delivery);
   if (first.size() < message.eager) peer_state.eager_delivery = delivery;
   if (share.size > message.eager) {
@@ -107,7 +107,12 @@ void RendezvousReceiver::eager_part_withdrawn(PeerState& peer_state) {
 }
 
 void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
-  while (Delivery* delivery = peer_state.deliveries.front()) {
+  for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
+    Delivery* delivery = std::exchange(next, next->hook.next);
+    if (delivery->parked && delivery->filled == delivery->wanted && reason != Errc::canceled) {
+      delivery->message.orphaned = true;
+      continue;
+    }
     const std::uint64_t placed = delivery->has_gap ? 0 : delivery->parked ? delivery->parked_from : delivery->filled;
     receives_.conclude(*delivery->receive, delivery->message, {delivery->start, placed},
                        {reason, Outcome::may_have_happened});
@@ -119,7 +124,8 @@ void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
 void RendezvousReceiver::finish(PeerState& peer_state, Receive& receive, const MessageHeader& message,
                                 Receives::Share share) {
   if (receive.disowned) [[unlikely]] {
-    control_messages_.urgent(peer_state, Failed{message.id, Errc::peer_closed, Outcome::may_have_happened});
+    if (!message.orphaned)
+      control_messages_.urgent(peer_state, Failed{message.id, Errc::peer_closed, Outcome::may_have_happened});
     return receives_.conclude(receive, message, {}, {Errc::canceled, Outcome::may_have_happened});
   }
   const bool keeps = receive.role <= Role::multi_receive;

@@ -52,7 +52,14 @@ class RendezvousReceiver {
   void withdrawn(PeerState& peer_state, Delivery& delivery);
   /// The same for `PeerState::eager_delivery`, unless a clear-to-send is still to be answered.
   void eager_part_withdrawn(PeerState& peer_state);
+  /// Call when the session ends. A message that is parked whole outlasts it, unless the reason is `canceled`.
   void fail_all(PeerState& peer_state, Errc reason);
+  /// Whether a delivery still needs the peer's present session.
+  static bool waiting_on(const PeerState& peer_state) {
+    const Delivery* each = peer_state.deliveries.front();
+    while (each != nullptr && each->message.orphaned) each = each->hook.next;
+    return each != nullptr;
+  }
 
   /// From now on no receive's buffer is touched. Messages still match, but their bytes are parked in our own memory.
   void begin_parking();

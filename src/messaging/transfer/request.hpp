@@ -56,9 +56,7 @@ struct Request {
   /// Whether the application's memory has gone. See `Disowning`.
   bool disowned = false;
   bool doubted = false;  ///< Whether it was pending when an exit began, which may have freed its memory since.
-  /// For one that is fenced: whether a write before it has been withdrawn, so that it must never start.
-  bool barred = false;
-  Status status;  ///< Its result. Valid once `answered` is set.
+  Status status;         ///< Its result. Valid once `answered` is set.
   PeerIndex peer{};
   ThreadNumber poster{};  ///< For an inject, the thread that posted it.
   Tag tag = 0;            ///< The message's tag or, for an RMA operation, the region's key.

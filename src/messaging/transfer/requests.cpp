@@ -92,7 +92,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->injected = draft.injected;
   request->buffered = draft.buffered;
   request->awaited = true;
-  request->disowned = request->doubted = request->barred = false;
+  request->disowned = request->doubted = false;
   request->ping = draft.ping;
   pings_ += draft.ping ? 1 : 0;
   request->quiet = options.quiet;
@@ -124,12 +124,13 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
 [[gnu::flatten]] void Requests::start_or_fence(PeerState& peer_state, Request& request) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
-  if (request.ping || (fenced.empty() && !(request.fence && peer_state.requests.started != 0)))
-    return start(peer_state, request);
+  const bool must_wait = request.fence && (peer_state.requests.started != 0 || barred_.contains(peer_state.peer));
+  if (request.ping || (fenced.empty() && !must_wait)) return start(peer_state, request);
   ++statistics_.posts_fenced;
   request.stage = Stage::fenced;
   fenced.push_back(request);
   await_all();
+  if (peer_state.requests.started == 0) lift_fence(peer_state);
 }
 
 bool Requests::has_room_to_buffer(PeerIndex peer, std::size_t size) const {
@@ -185,7 +186,7 @@ inline void Requests::start(PeerState& peer_state, Request& request) {
 
 void Requests::lift_fence(PeerState& peer_state) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
-  if (fenced.front()->barred) return peer_states_.abort(peer_state.peer, Errc::canceled);
+  if (barred_.contains(peer_state.peer)) return peer_states_.abort(peer_state.peer, Errc::canceled);
   while (!fenced.empty() && (peer_state.requests.started == 0 || !fenced.front()->fence))
     start(peer_state, *fenced.pop_front());
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <set>
 #include <span>
 
 #include "messaging/backpressure/budget.hpp"
@@ -118,6 +119,12 @@ class Requests {
     return end - std::exchange(request.moved, end);
   }
 
+  /// Call when an exit has stopped a write or atomic. A fence to that peer then ends the session, once all before it
+  /// has ended, since what is fenced may say that the data is there.
+  void bar_fences(PeerIndex peer) { barred_.insert(peer); }
+  /// Call when any session ends, whether or not there is a `PeerState`.
+  void unbar_fences(PeerIndex peer) { barred_.erase(peer); }
+
   /// Whether the quota of buffered sends has room now for `size` more bytes to this peer.
   bool has_room_to_buffer(PeerIndex peer, std::size_t size) const;
   /// Asks peers for all the delivery ACKs that they may be deferring. Call it when a flush, fence or close begins to
@@ -177,6 +184,7 @@ class Requests {
   std::array<Quota, kCopyQuotas> copies_;
   bool unlimited_copies_ = false;
   InjectLedger injects_;
+  std::set<PeerIndex> barred_;  ///< The peers for whose present session `bar_fences` has been called.
   ThreadNumber poster_{};
   std::uint64_t posted_bytes_ = 0;
   std::uint32_t posts_ = 0;
