@@ -7,10 +7,18 @@ In both the program breaks the rule of `buffers.hpp`, "The memory must last unti
 the receive into it, or for a barrier before which peers read its region. The second is correct and must be served, also if it waits in a thread that a handler joins. The library does not see `free`, and so
 cannot tell the two apart. Nor do the bytes show it, since the program may write them, and the locals of `main` are freed before an exit can be noticed.
 
-**If a thread that has never called the library calls `exit`,** during the handlers and static destructors that are younger than every domain and region. glibc runs nothing of ours before those.
+A reviewer who had not written this confirmed it. Hooks on `free` and `munmap` would not help, since a pool, or a stack, gives memory back without either.
 
-- Registering our handler anew with each region covers the owners of regions. It walks all handlers, so it cannot be done for each receive.
-- The progress thread could do it when it takes over, but an exit that follows a post at once would come first. That was not built.
-- A definition of `exit` in the library would come first only where a program links it directly, and not for the plug-in or Python. It would also bind those programs' `exit` to the library. That was not built.
+**If a thread that has never called the library calls `exit` from code that is not linked with `libsennit.so`,** during the handlers and static destructors that are younger than every domain and region.
+Such code is another library, such as the C library's `errx`, or a program that has only the plug-in or the Python module.
+
+glibc runs two things before the youngest handler: whatever the name `exit` is bound to, and the destructors of the calling thread's own objects. Both are now used as far as they reach.
+
+- `libsennit.so` defines `exit`, which takes the first step and then calls the C library's. That fixed the case for programs that link it. A library that is loaded later cannot take the name, and the C library's own calls do not use it.
+  Its cost is one exported symbol, which `Install.TheLibraryExportsOnlyWhatThePublicHeadersName` now allows.
+- A thread gets an object of ours only by running our code.
+
+What remains is to keep our handler the youngest, and that cannot be done. The program may register one after its last call of ours. To register anew with every post, or whenever the progress thread takes over, would not even be a safe improvement:
+ours must first be withdrawn, or the list grows without bound, and an exit in that moment finds none. Those two were not built.
 
 **Test.** `tests/bugs/exit_serves_freed_memory_in_calls`.

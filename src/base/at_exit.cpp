@@ -1,6 +1,7 @@
 #include "base/at_exit.hpp"
 
 #include <cxxabi.h>
+#include <dlfcn.h>
 #include <gnu/libc-version.h>
 #include <pthread.h>
 #include <unistd.h>
@@ -30,6 +31,14 @@ namespace {
 using Entries = std::vector<std::shared_ptr<AtExit::Entry>>;
 
 constexpr std::chrono::seconds kLongestWait{10};
+
+using Exit = void (*)(int);
+
+/// The `exit` that ours hides. If none follows ours in the loader's order, the C library's precedes it.
+Exit next_exit() {
+  static const auto next = reinterpret_cast<Exit>(dlsym(RTLD_NEXT, "exit"));
+  return next != nullptr ? next : reinterpret_cast<Exit>(dlsym(RTLD_DEFAULT, "exit"));
+}
 
 /// The process that last added an entry, or 0 while there is none.
 constinit std::atomic<pid_t> process_with_entries = 0;
@@ -89,7 +98,8 @@ std::optional<std::uintptr_t> stack_pointer_at_exit() {
   const auto visit = [](_Unwind_Context* frame, void* state) {
     auto& [pointer, follows_exit] = *static_cast<Search*>(state);
     if (follows_exit) return pointer = _Unwind_GetCFA(frame), _URC_END_OF_STACK;
-    follows_exit = _Unwind_GetRegionStart(frame) == reinterpret_cast<std::uintptr_t>(&std::exit);
+    const auto function = reinterpret_cast<Exit>(_Unwind_GetRegionStart(frame));
+    follows_exit = function == &std::exit || function == next_exit();
     return _URC_NO_REASON;
   };
   _Unwind_Backtrace(visit, &search);
@@ -121,6 +131,7 @@ struct ThreadWatch {
 };
 
 [[gnu::constructor]] void watch_for_end_of_main() {
+  next_exit();  // A signal handler must not be the first to look it up.
   if (gettid() == getpid()) watch_this_thread_for_exit();
 }
 
@@ -199,3 +210,10 @@ void disown_if_exiting() {
 }
 
 }  // namespace sennit
+
+// Nothing else of ours precedes the youngest handlers if a thread that has never used the library calls `exit`.
+extern "C" [[gnu::visibility("default")]] void exit(int status) noexcept {
+  sennit::take_first_step();
+  sennit::next_exit()(status);
+  std::abort();
+}

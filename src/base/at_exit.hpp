@@ -5,6 +5,8 @@
 // and static destructors of the program and its libraries have run; until then they may still use the owner. Every
 // owner is told of each step before any of them lingers.
 //
+// The library defines `exit`, which takes the first step and then calls the C library's.
+//
 // Nothing runs in a forked child, nor if `exit` is called by a signal handler, which may have interrupted anything.
 // Such an exit shows only in `exit_has_begun`.
 #pragma once

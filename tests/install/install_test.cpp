@@ -109,7 +109,7 @@ TEST(Install, ThePythonPackageFindsItsLibrary) {
 TEST(Install, TheLibraryExportsOnlyWhatThePublicHeadersName) {
   const std::string headers = shell("cat " SENNIT_SOURCE_DIR "/include/sennit/*").output;
   const ShellResult symbols =
-      shell("nm -DC --defined-only -j " SENNIT_BUILD_DIR "/lib/libsennit.so | grep -v '^SENNIT_0'");
+      shell("nm -DC --defined-only -j " SENNIT_BUILD_DIR "/lib/libsennit.so | grep -v '^SENNIT_0\\|^exit@@'");
   const std::regex api(
       R"((?:\w+ (?:name )?for )?(?:sennit::(?:(\w+)::(?:\w+::)?)?([~\w]+)(?:=| co_await|\[abi:cxx11\])?(?:\(.*)?|(sennit_\w+))@@SENNIT_0\.4)");
   std::istringstream lines(symbols.output);

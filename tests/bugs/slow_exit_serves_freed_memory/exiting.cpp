@@ -11,6 +11,8 @@
 //         needed_by_sleeper   the same, but it first sleeps on the queue's descriptor
 // CALLER  main, signal        `exit` is called by the main thread, or by a signal handler
 //         worker, stranger    it is called by another thread, which has or has never called the library
+//         libc                a stranger has the C library call it
+#include <err.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -73,6 +75,7 @@ static void exit_from(const std::string& caller) {
   if (caller == "signal") std::signal(SIGUSR1, [](int) { std::exit(0); }), std::raise(SIGUSR1);
   std::thread([&] {
     if (caller == "worker") job->domain().progress();
+    if (caller == "libc") errx(0, "leaving");
     std::exit(0);
   }).join();
 }
