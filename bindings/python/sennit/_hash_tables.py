@@ -31,7 +31,8 @@ def check_for_set(keys: Sequence[Any]) -> None:
         while (full := -(-3 * (len(table) - 1) // 5)) <= len(keys):
             rehearsal.insert(range(used, used := full), table)
             held = [index for index in table if index is not None]
-            rehearsal.insert(held, table := [None] * (1 << (used * (2 if used > 50_000 else 4)).bit_length()))
+            table = [None] * (1 << (used * (2 if used > 50_000 else 4)).bit_length())
+            rehearsal.insert(held, table)
         rehearsal.insert(range(used, len(keys)), table)
 
 

@@ -195,7 +195,9 @@ class _Reader:
         match node:
             case None | bool() | int() | float() | str():
                 return node
-            case ["first", int(first), contents] if first == next(self._numbers):
+            case ["first", int(first), contents]:
+                if first != next(self._numbers):
+                    raise ValueError("its shared parts are out of order")
                 value = self.read(contents, first)
                 if _is_slow_to_hash(type(value)):
                     raise ValueError(f"a {type(value).__name__} is shared")
