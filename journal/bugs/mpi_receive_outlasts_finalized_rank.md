@@ -14,4 +14,7 @@ An exit without `MPI_Finalize` can be told apart, and [does fail it](failed_rank
 - A backtrace at each post would tell, and would be paid for by every message.
 - A backtrace only once the peer has closed shows that the thread is in `MPI_Recv`, but not that this is the call which posted the receive. It may be waiting for a rank on its own machine, which MPICH reaches without libfabric.
 
+**A way that was weighed, and not tried, for Open MPI's `MPI_Wait`.** Without `MPI_THREAD_MULTIPLE` nobody can cancel meanwhile, and the plug-in could take the call over in `ompi_request_functions`. It would need the layout of Open MPI's requests,
+and a new call of the library that changes a posted receive. It would help only between worlds, since `MPI_Finalize` waits for the ranks of its own.
+
 **Test.** `tests/bugs/mpi_receive_outlasts_finalized_rank`, which is expected to fail.

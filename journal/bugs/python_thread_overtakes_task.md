@@ -14,7 +14,7 @@ Only [tasks of one loop](python_tasks_see_messages_reordered.md) waited for each
 The rule follows chains of overlapping patterns. A receive that a task has posted counts as awaited until the loop's next round, and one that `done` has found unfinished until it is shown or dropped. A claiming peek moves up like a receive.
 
 An earlier receive that nobody has waited or polled for is passed, since nobody may ever look at it and P2 gives the later message to the later receive. From then on it keeps its message, and its first look shows it, so no timeout gives it back.
-Only the program's own `close` or drop of that request can.
+Only the program's own `close` or drop of that request can, or a cancellation before that look.
 
 **When the loop is blocked** until that very thread goes on, no answer is right. Message 2 is wrong if the task is then cancelled. Message 1 breaks P2 if it is not. To let the task ignore its cancellation would lose
 the message for a program that cancels a task and forgets it. So after the peer timeout the thread's wait raises `TimedOut`, with the remedy, and both messages stay.
@@ -24,4 +24,4 @@ A task that has posted both receives, and blocks its own loop on the later one, 
 Each result is compared with all that anybody had been shown before its receive was posted.
 
 **Cost.** A busy loop, or a thread that computes between two calls of `done`, delays those that compete with it, and after the peer timeout fails their waits. `keep_posted` avoids that. A small message waits for an older large one that it could have had.
-A result costs a walk over the earlier pending receives if another could have had its message, and each receive that a task posts costs a timer.
+A result costs a walk over the earlier pending receives if another could have had its message, and each step of a task that posts receives costs a timer.

@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import itertools
 import weakref
-from typing import Callable, Iterator
+from typing import Any, Callable, Iterator
 
 from . import _core
 
@@ -21,10 +21,14 @@ def seconds(timeout: float | None) -> float:
     return -1.0 if timeout is None else max(timeout, 0.0)
 
 
+def running_task() -> asyncio.Task[Any] | None:
+    loop = asyncio._get_running_loop()
+    return None if loop is None else asyncio.current_task(loop)
+
+
 def task_number() -> int:
     """Stands for the running task, or is 0. Its name helps, since a new task often gets the memory of the last."""
-    loop = asyncio._get_running_loop()
-    task = None if loop is None else asyncio.current_task(loop)
+    task = running_task()
     return 0 if task is None else abs(hash((id(task), task.get_name())))
 
 

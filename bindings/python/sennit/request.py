@@ -9,7 +9,7 @@ import weakref
 from typing import Any, Callable, Coroutine, Generator, TypeVar
 
 from . import _core
-from ._loop import change_in, seconds, soon, watching
+from ._loop import change_in, running_task, seconds, soon, watching
 from .errors import error_for
 
 T = TypeVar("T")
@@ -78,7 +78,8 @@ class Request(Coroutine[Any, Any, T]):
 
     async def _end(self) -> None:
         self._core.resume()
-        await self._until(self._core.look)
+        loop = id(asyncio.get_running_loop())
+        await self._until(lambda: self._core.look(loop))
 
     async def _until(self, over: Callable[[], bool]) -> None:
         self._endpoint.drain()
@@ -99,9 +100,21 @@ class Request(Coroutine[Any, Any, T]):
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
 
 
-def _stop_expecting_wait(request: weakref.ref[_core.Request]) -> None:
-    if (core := request()) is not None:
-        core.stop_expecting_wait()
+_posted: weakref.WeakKeyDictionary[asyncio.Task[Any], weakref.WeakSet[_core.Request]] = weakref.WeakKeyDictionary()
+
+
+def _expect_wait(task: asyncio.Task[Any], request: _core.Request) -> None:
+    """Times `stop_expecting_wait`, once for all that a task posts in one step. That may never end, as in a notebook."""
+    def stop() -> None:
+        for each in list(requests):
+            each.stop_expecting_wait()
+
+    if task not in _posted:
+        _posted[task] = weakref.WeakSet()
+        task.get_loop().call_soon(_posted.pop, task)
+        task.get_loop().call_later(0, stop)  # A timer runs after a new task's first step.
+    requests = _posted[task]
+    requests.add(request)
 
 
 class Receive(Request[T]):
@@ -109,8 +122,8 @@ class Receive(Request[T]):
 
     def __init__(self, endpoint: _core.Endpoint, core: _core.Request):
         super().__init__(endpoint, core)
-        if (loop := asyncio._get_running_loop()) is not None:
-            loop.call_later(0, _stop_expecting_wait, weakref.ref(core))  # A timer runs after a new task's first step.
+        if (task := running_task()) is not None:
+            _expect_wait(task, core)
 
     def close(self) -> None:
         """Withdraws it, unless the program has had its result."""

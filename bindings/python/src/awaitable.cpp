@@ -31,7 +31,7 @@ class AwaitedReceive final : public Awaitable {
     owner().requests.release_garbage();
   }
 
-  bool look() override { return look_from(false); }
+  bool look() override { return look_in_loop(0); }
   const std::optional<Completion>& result() const override { return receive_->result; }
   void unsee() override {
     if (waiters_ == 0 && !receive_->keep_posted && !owner().inherited()) owner().receives.unsee(*receive_);
@@ -83,7 +83,12 @@ class AwaitedReceive final : public Awaitable {
     if (receive_->stage == Receive::Stage::withdrawn) owner().receives.enter(*receive_);
     if (is_posted()) owner().requests.record_now();
   }
-  bool look_in_loop() override { return look_from(true); }
+  bool look_in_loop(std::uint64_t loop) override {
+    if (!receive_->result) owner().queue();  // Throws in a forked child.
+    const bool ended = owner().receives.look(*receive_, loop);
+    owner().requests.release_garbage();
+    return ended;
+  }
   bool is_delayed() const override { return receive_->delay.has_value(); }
   std::unique_ptr<Awaitable> ask_holders() override {
     if (waiters_ != 1 || receive_->keep_posted || owner().inherited() || !is_posted()) return nullptr;
@@ -109,12 +114,6 @@ class AwaitedReceive final : public Awaitable {
   }
 
  private:
-  bool look_from(bool in_loop) {
-    if (!receive_->result) owner().queue();  // Throws in a forked child.
-    const bool ended = owner().receives.look(*receive_, in_loop);
-    owner().requests.release_garbage();
-    return ended;
-  }
   /// For a wait that has timed out. If the receive has matched, this waits for the rest of its message, and shows it.
   bool is_too_late_to_give_up() {
     if (waiters_ != 1 || receive_->keep_posted || receive_->returning) return false;

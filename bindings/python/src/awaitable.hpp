@@ -34,8 +34,8 @@ class Awaitable {
   virtual void stop_expecting_wait() {}
   /// Readies it for the first look of such a wait, which may be the only one.
   virtual void resume() {}
-  /// As `look`, in such a wait.
-  virtual bool look_in_loop() { return look(); }
+  /// As `look`, in such a wait. `loop` is a number that stands for the event loop.
+  virtual bool look_in_loop(std::uint64_t /*loop*/) { return look(); }
   /// Whether it waits for another thread or task to run. Nothing wakes it if that never does, so it must look again.
   virtual bool is_delayed() const { return false; }
   /// A sender that is holding messages, for lack of room here, gives one only to a receive that stays posted for a

@@ -25,6 +25,35 @@ bool has_something_to_return(const Receive& receive) {
          (receive.completion && receive.completion->status == Errc::truncated && receive.counter.is_none());
 }
 
+/// Whether it has ended with a message of the same sender.
+bool has_same_sender(const Receive& other, const Completion& message) {
+  return has_something_to_return(other) && other.completion.value().address == message.address;
+}
+
+/// Whether a predecessor leads its follower whatever the program does, and goes on without a look.
+bool is_under_way(const Receive& other) {
+  return other.returning || (other.stage != Receive::Stage::ended && !other.keep_posted);
+}
+
+/// Whether a predecessor is to be shown its message, or give it back, before the receive is shown anything.
+bool leads(const Receive& other, const Receive& receive) {
+  // A caller that has posted both, and keeps the other from its next look, has chosen to take the later one first.
+  const auto is_another = [&](std::thread::id thread) {
+    return thread != std::this_thread::get_id() || other.task != receive.task;
+  };
+  return is_under_way(other) || (other.waiter && (receive.loop != 0 || is_another(*other.waiter))) ||
+         (other.checker && is_another(*other.checker));
+}
+
+void follow(Receive& receive, Receive& leader) {
+  leader.followers.emplace(receive.order, static_cast<PendingOperation*>(&receive));
+}
+
+/// See `start_unclaiming`.
+bool is_unclaiming(const Receive& receive) { return receive.is_peek() && receive.spare; }
+
+bool has_found_nothing(const Receive& peek) { return peek.completion && peek.completion->status == Errc::no_message; }
+
 bool has_lost_peer(const Receive& receive) {
   return receive.completion && is_peer_failure(receive.completion->status.code());
 }
@@ -44,6 +73,7 @@ std::shared_ptr<Buffer> view_for(const Receive& receive) {
 void Receive::ended(EndpointHandle& owner) {
   if (stage == Stage::landing && !returning) owner.requests.wake_all();  // Another may be waiting for its buffer.
   stage = Stage::ended;
+  ended_at = std::chrono::steady_clock::now();
   if (has_lost_peer(*this) && pattern.names_peer())
     failure_is_current = owner.polled_peers.note_failure(pattern.source);
   owner.receives.wake_followers(*this);
@@ -120,17 +150,25 @@ void Receives::leave(Receive& receive) {
   if (receive.buffer) owner_.requests.let_go(std::move(receive.buffer));
 }
 
-bool Receives::look(Receive& receive, bool in_loop) {
+bool Receives::look(Receive& receive, std::uint64_t loop) {
+  receive.loop = loop;
   if (!receive.result && receive.stage == Stage::withdrawn) enter(receive);
   if (receive.result || receive.returning) return receive.result.has_value();
   const bool of_this_epoch = receive.epoch == owner_.requests.epoch();
   if (!of_this_epoch && receive.stage != Stage::ended) owner_.requests.revocation().check();
   if (receive.stage == Stage::unposted && receive.is_peek() && !must_wait(receive)) post(receive).check();
-  if (is_withheld(receive) || (of_this_epoch && !has_turn(receive, in_loop))) return false;
-
   PolledPeers& polled_peers = owner_.polled_peers;
-  const bool found_nothing = receive.completion && receive.completion->status == Errc::no_message;
-  const Completion* failure = of_this_epoch ? polled_peers.failure_for(receive.poller(), receive.is_peek()) : nullptr;
+  const auto kept_failure = [&] {
+    return of_this_epoch ? polled_peers.failure_for(receive.poller(), receive.is_peek()) : nullptr;
+  };
+  if (kept_failure() != nullptr) owner_.requests.record_now();  // An earlier receive may just have matched.
+  if (is_withheld(receive) || (of_this_epoch && !has_turn(receive))) return false;
+
+  const bool found_nothing = has_found_nothing(receive);
+  const Completion* failure = kept_failure();
+  const bool fails =
+      has_lost_peer(receive) || (failure != nullptr && (found_nothing || receive.stage == Stage::posted));
+  if (fails && of_this_epoch && !failure_has_turn(receive)) return false;
   if (failure != nullptr && (found_nothing || (receive.stage == Stage::posted && unpost(receive)))) {
     show_failure(receive, failure->status, failure->address);
   } else if (receive.stage == Stage::ended && copy_from_spare(receive)) {
@@ -144,19 +182,17 @@ bool Receives::look(Receive& receive, bool in_loop) {
 }
 
 /// Returns false if the receive has a leader. Otherwise it settles those that it passes.
-bool Receives::has_turn(Receive& receive, bool in_loop) {
-  const auto leads = [&](const Receive* other) {
-    if (other->returning || (other->stage != Stage::ended && !other->keep_posted)) return true;
-    // A caller that has posted both, and keeps the other from its next look, has chosen to take the later one first.
-    const auto is_another = [&](std::thread::id thread) {
-      return thread != std::this_thread::get_id() || other->task != receive.task;
-    };
-    return (other->waiter && (in_loop || is_another(*other->waiter))) ||
-           (other->checker && is_another(*other->checker));
-  };
+bool Receives::has_turn(Receive& receive) {
+  if (Receive* const leader = nearest_running_leader(receive)) {
+    follow(receive, *leader);
+    receive.delay.reset();
+    return false;
+  }
   const std::vector<Receive*> predecessors = predecessors_of(receive);
-  if (const auto leader = std::ranges::find_if(predecessors, leads); leader != predecessors.end()) {
-    follow(receive, **leader);
+  const auto first = std::ranges::find_if(predecessors, [&](const Receive* other) { return leads(*other, receive); });
+  if (first != predecessors.end()) {
+    follow(receive, **first);
+    note_delay(receive, **first);
     return false;
   }
   if (is_withheld(receive)) return false;
@@ -164,13 +200,33 @@ bool Receives::has_turn(Receive& receive, bool in_loop) {
   return true;
 }
 
+/// The same for the failure of the peer that it names. That must be reported in time, so a leader that has had its
+/// message for the peer timeout is passed.
+bool Receives::failure_has_turn(Receive& receive) {
+  const Peer sender = receive.pattern.source;
+  const bool is_revoked = receive.completion && receive.completion->status == Errc::revoked;  // That ends no stream.
+  if (is_revoked || !receive.pattern.names_peer() || !may_have_rival(receive, sender)) return true;
+  const Time now = std::chrono::steady_clock::now();
+  const auto has_matched = [&](const Receive* other) {
+    return has_something_to_return(*other) && other->completion.value().peer == sender;
+  };
+  for (Receive* other : chain_before(receive, sender, has_matched)) {
+    if (!leads(*other, receive) || now - other->ended_at >= owner_.settings().peer_timeout) continue;
+    follow(receive, *other);
+    receive.delay = {other->order, now};
+    return false;
+  }
+  return true;
+}
+
 /// Spares a program with many receives, each for other messages, a walk over them for every result.
-bool Receives::may_have_rival(const Receive& receive) const {
+bool Receives::may_have_rival(const Receive& receive, Peer sender) const {
+  if (!receive.may_start_over()) return false;
   const auto count = [&](const Pattern& key) {
     const auto entry = unseen_patterns_.find(key);
     return entry == unseen_patterns_.end() ? 0 : entry->second;
   };
-  const Pattern named{receive.completion.value().peer, receive.pattern.tag};
+  const Pattern named{sender, receive.pattern.tag};
   return count(kMasked) != 0 || (named.names_peer() ? count(named) : 0) + count({kAnyPeer, named.tag}) > 1;
 }
 
@@ -182,50 +238,74 @@ bool Receives::is_passed_around(const Receive& given_up) const {
          });
 }
 
-/// The earlier receives, in order, that have matched a message of its sender which it could have had. So do those that
-/// have one which a predecessor would take in place of its own.
-std::vector<Receive*> Receives::predecessors_of(Receive& receive) {
-  if (!has_something_to_return(receive) || !receive.may_start_over() || !may_have_rival(receive)) return {};
+/// Whether an older message of the receive's sender is landing for the other.
+bool Receives::is_landing_ahead(Receive& other, const Receive& receive) {
   Completion message = receive.completion.value();
-  const auto chain = [&](auto has_matched) {
-    std::vector<Receive*> found;
-    std::set<Pattern> patterns{{message.peer, receive.pattern.tag, receive.pattern.ignore}};
-    for (auto each = std::reverse_iterator(unseen_.find(receive.order)); each != unseen_.rend(); ++each) {
-      Receive* other = each->second;
-      const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(other->pattern); };
-      if (other->epoch != receive.epoch || std::ranges::none_of(patterns, overlaps) || !has_matched(other)) continue;
-      if (other->may_start_over()) patterns.insert({message.peer, other->pattern.tag, other->pattern.ignore});
-      found.push_back(other);
-    }
-    std::ranges::reverse(found);
-    return found;
-  };
+  if (receive.is_peek()) message.claim = Claim{~std::uint64_t{0}};  // A peek's does not tell the order of arrival.
+  return owner_.endpoint().is_overtaken(&other, message);
+}
 
-  std::vector<Receive*> pending = chain([](const Receive*) { return true; });
+/// The latest leader that is under way or awaited in the caller's own loop, and so cannot be blocked by the caller. By
+/// following that, many receives form a queue, in which each result wakes only the next.
+Receive* Receives::nearest_running_leader(Receive& receive) {
+  if (!has_something_to_return(receive) || !may_have_rival(receive, receive.completion.value().peer)) return nullptr;
+  const Completion& message = receive.completion.value();
+  const Pattern wanted{message.peer, receive.pattern.tag, receive.pattern.ignore};
+  for (auto each = std::reverse_iterator(unseen_.find(receive.order)); each != unseen_.rend(); ++each) {
+    Receive& other = *each->second;
+    const bool is_running = is_under_way(other) || (other.waiter && other.loop != 0 && other.loop == receive.loop);
+    if (!is_running || other.epoch != receive.epoch || !wanted.overlaps(other.pattern)) continue;
+    if (other.stage == Stage::ended ? has_same_sender(other, message) : is_landing_ahead(other, receive)) return &other;
+  }
+  return nullptr;
+}
+
+/// The earlier receives, in order, that have matched a message of the sender which it could have had. So do those that
+/// have one which such a one would take in place of its own.
+std::vector<Receive*> Receives::chain_before(const Receive& receive, Peer sender,
+                                             const std::function<bool(const Receive*)>& has_matched) const {
+  std::vector<Receive*> found;
+  std::set<Pattern> patterns{{sender, receive.pattern.tag, receive.pattern.ignore}};
+  for (auto each = std::reverse_iterator(unseen_.find(receive.order)); each != unseen_.rend(); ++each) {
+    Receive* other = each->second;
+    const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(other->pattern); };
+    if (other->epoch != receive.epoch || std::ranges::none_of(patterns, overlaps) || !has_matched(other)) continue;
+    if (other->may_start_over()) patterns.insert({sender, other->pattern.tag, other->pattern.ignore});
+    found.push_back(other);
+  }
+  std::ranges::reverse(found);
+  return found;
+}
+
+/// The chain before a receive that has a message.
+std::vector<Receive*> Receives::predecessors_of(Receive& receive) {
+  if (!has_something_to_return(receive) || !may_have_rival(receive, receive.completion.value().peer)) return {};
+  const Completion message = receive.completion.value();
+  std::vector<Receive*> pending = chain_before(receive, message.peer, [](const Receive*) { return true; });
   if (pending.empty()) return {};
   std::erase_if(pending, [](const Receive* other) { return other->stage == Stage::ended; });
   std::set<const Receive*> landing;
   if (!pending.empty()) {
-    const Claim matched = message.claim;
-    if (receive.is_peek()) message.claim = Claim{~std::uint64_t{0}};  // A peek's does not tell the order of arrival.
     for (Receive* other : pending) {
-      if (owner_.endpoint().is_overtaken(other, message)) landing.insert(other);
+      if (is_landing_ahead(*other, receive)) landing.insert(other);
     }
     owner_.requests.record_now();  // Those that had landed just before.
-    if (!receive.completion || receive.completion->claim != matched) return predecessors_of(receive);
+    if (!receive.completion || receive.completion->claim != message.claim) return predecessors_of(receive);
   }
-  return chain([&](const Receive* other) {
-    if (other->stage != Stage::ended) return landing.contains(other) || (other->is_peek() && other->spare);
-    return has_something_to_return(*other) && other->completion.value().address == message.address;
+  return chain_before(receive, message.peer, [&](const Receive* other) {
+    if (other->stage != Stage::ended) return landing.contains(other) || is_unclaiming(*other);
+    return has_same_sender(*other, message);
   });
 }
 
-void Receives::follow(Receive& receive, Receive& leader) {
-  leader.followers.insert(static_cast<PendingOperation*>(&receive));
-  if (leader.stage != Stage::ended || leader.returning) return receive.delay.reset();
+void Receives::note_delay(Receive& receive, const Receive& leader) {
+  if (is_under_way(leader)) return receive.delay.reset();
   const Time now = std::chrono::steady_clock::now();
+  const Duration timeout = owner_.settings().peer_timeout;
   if (!receive.delay || receive.delay->leader != leader.order) receive.delay = {leader.order, now};
-  if (now - receive.delay->since < owner_.settings().peer_timeout) return;
+  // What has kept the follower from looking, such as a pause or a long hold of the GIL, has kept the leader too.
+  receive.delay->length += std::min<Duration>(now - std::exchange(receive.delay->last_look, now), timeout / 4);
+  if (receive.delay->length < timeout) return;
   receive.delay.reset();
   throw Error(
       Errc::timed_out,
@@ -234,7 +314,7 @@ void Receives::follow(Receive& receive, Receive& leader) {
 }
 
 void Receives::wake_followers(Receive& leader) {
-  for (const Requests::Topic follower : std::exchange(leader.followers, {})) owner_.requests.wake(follower);
+  for (const auto& [order, follower] : std::exchange(leader.followers, {})) owner_.requests.wake(follower);
 }
 
 void Receives::show(Receive& receive, Completion completion) {
@@ -322,14 +402,15 @@ bool Receives::is_withheld(const Receive& receive) const {
 }
 
 /// The unseen receives that could match its message, or one that those would give back in turn. They are in order.
+/// A peek that has used up its claim must start over, though the receive that linked it to them may have gone since.
 std::vector<Receive*> Receives::affected_by(const Receive& given_up) const {
   std::vector<Receive*> affected;
   std::set<Pattern> patterns{given_up.pattern};
   for (const auto& [order, other] : unseen_) {
     const Pattern& wanted = other->pattern;
     const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(wanted); };
-    if (!other->may_start_over() || other->epoch != given_up.epoch || std::ranges::none_of(patterns, overlaps))
-      continue;
+    if (!other->may_start_over() || other->epoch != given_up.epoch) continue;
+    if (!is_unclaiming(*other) && std::ranges::none_of(patterns, overlaps)) continue;
     patterns.insert(wanted);
     affected.push_back(other);
   }
@@ -437,7 +518,7 @@ void Receives::start_over(Receive& receive) {
   if (has_lost_peer(receive) && receive.pattern.names_peer()) {
     pass_failure_on(receive);
     receive.completion.reset();
-  } else if (receive.is_peek() && receive.spare) {
+  } else if (is_unclaiming(receive) || has_found_nothing(receive)) {
     if (has_message(receive)) put_back(receive);
     receive.completion.reset();
   } else if (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive)) {

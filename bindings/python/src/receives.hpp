@@ -12,10 +12,12 @@
 // A wait may give up at any moment, and a message that goes back must not be older than one that has been shown. So a
 // receive is not shown while an earlier one, its *leader*, has an older message that a wait may still give back. An
 // earlier one that nobody waits for is passed, since nobody may ever look at it, and is *settled*: it keeps its
-// message.
+// message. A peer's failure waits for its turn too, since a program takes it for the end of that peer's messages.
 //
 // No method blocks or gives up the GIL, and only `enter` and `unsee` may run Python code, before they change anything.
 #pragma once
+
+#include <functional>
 
 #include "polled_peers.hpp"
 
@@ -49,17 +51,21 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   bool keep_posted = false;  ///< Whether it stays when a wait gives up.
 
   std::optional<std::thread::id> waiter;  ///< The thread, or the task's thread, whose wait may give it up.
-  std::set<Requests::Topic> followers;    ///< The later receives that have found it their leader.
+  std::uint64_t loop = 0;                 ///< Stands for the event loop that made the latest look, if one did.
+  /// The later receives that have found it their leader, by their `order`, in which they are woken.
+  std::map<std::uint64_t, Requests::Topic> followers;
   /// The thread that last found it unfinished by `done`. That may drop it next, and post another in its place.
   std::optional<std::thread::id> checker;
   struct Delay {
     std::uint64_t leader;  ///< Its `order`.
-    Time since;
+    Time last_look;
+    Duration length{};
   };
   std::optional<Delay> delay;  ///< Set while it follows a leader that lacks nothing but a look.
   bool settled = false;        ///< Whether a later message of its sender has been shown.
 
   Stage stage = Stage::withdrawn;
+  Time ended_at;
   std::uint64_t order = 0;                           ///< Counts up with each `enter`.
   bool returning = false;                            ///< It was given up too late, and its message has yet to go back.
   std::optional<std::uint64_t> shown_before_return;  ///< `Receives::shown_` when it was last given up too late.
@@ -76,9 +82,9 @@ class Receives {
   /// Posts a receive that is new or withdrawn. Throws `Error` if that is refused.
   void enter(Receive& receive);
   /// Returns whether the receive has a `result`, and gives it one if it can. Posts it again if it was withdrawn.
-  /// `in_loop` says that the caller lets its event loop run if not. Throws `Error` if its leader's waiter has not run
-  /// for the peer timeout, as when it is blocked until the caller goes on.
-  bool look(Receive& receive, bool in_loop);
+  /// `loop` stands for the event loop that the caller lets run if not, or is 0. Throws `Error` if its leader's waiter
+  /// has not run for the peer timeout, as when it is blocked until the caller goes on.
+  bool look(Receive& receive, std::uint64_t loop);
   void wake_followers(Receive& leader);
   /// Whether nothing has been shown since it gave a message back, and another task of this thread now has such a one.
   bool is_passed_around(const Receive& given_up) const;
@@ -105,10 +111,15 @@ class Receives {
   void show(Receive& receive, Completion completion);
   void show_failure(Receive& receive, Status status, const Address& address);
 
-  bool has_turn(Receive& receive, bool in_loop);
-  bool may_have_rival(const Receive& receive) const;
+  bool has_turn(Receive& receive);
+  bool failure_has_turn(Receive& receive);
+  bool may_have_rival(const Receive& receive, Peer sender) const;
+  std::vector<Receive*> chain_before(const Receive& receive, Peer sender,
+                                     const std::function<bool(const Receive*)>& has_matched) const;
+  bool is_landing_ahead(Receive& other, const Receive& receive);
+  Receive* nearest_running_leader(Receive& receive);
   std::vector<Receive*> predecessors_of(Receive& receive);
-  void follow(Receive& receive, Receive& leader);
+  void note_delay(Receive& receive, const Receive& leader);
 
   bool must_wait(const Receive& receive) const;
   bool is_withheld(const Receive& receive) const;

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import ctypes
 import gc
+import itertools
 import random
 import signal
 import threading
 import time
 import unittest
+import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -442,6 +445,112 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             with ThreadPoolExecutor(1) as thread, self.assertRaisesRegex(sennit.TimedOut, "has not run"):
                 thread.submit(follower).result()
             self.assertEqual(((await task).size, buffer, await self.next_message()), (1, b"1", b"2"))
+
+    async def test_the_end_of_a_sender_is_not_shown_while_a_task_may_give_its_last_message_back(self):
+        def drain(source, claims):
+            got, buffer = [], bytearray(1)
+            with self.assertRaises(sennit.PeerFailed):
+                while True:
+                    if not claims:
+                        self.receiver.receive(source, 1, buffer).wait(30)
+                    elif (claimed := self.receiver.peek(source, 1, claim=True).wait(30)) is not None:
+                        self.receiver.receive_claimed(claimed, buffer).wait(30)
+                    else:
+                        continue
+                    got.append(bytes(buffer))
+            return got
+
+        for claims, has_polled in itertools.product((False, True), repeat=2):
+            self.sender = self.enterContext(sennit.Endpoint())
+            source = self.sender.address
+            task = asyncio.ensure_future(self.receiver.receive(source, 1, bytearray(1)))
+            await asyncio.sleep(0)
+            self.send(b"1").wait(30)
+            if has_polled:
+                self.assertRaises(sennit.TimedOut, self.receiver.receive(source, 1, bytearray(1)).wait, 0)
+            drained = asyncio.get_running_loop().run_in_executor(None, drain, source, claims)
+            time.sleep(0 if has_polled else 0.2)
+            self.sender.close()
+            time.sleep(0.3)
+            task.cancel()
+            self.assertEqual(await drained, [b"1"])
+
+    async def test_nor_is_an_end_that_was_kept_for_a_poller(self):
+        source, buffer = self.sender.address, bytearray(1)
+        first = self.receiver.receive(source, 1, bytearray(1))
+        self.send(b"1").wait(30)
+        self.assertRaises(sennit.TimedOut, self.receiver.receive(source, 1, bytearray(1)).wait, 0)
+        self.sender.close()
+        await asyncio.sleep(0.3)
+        first.close()
+        awaited = self.receiver.receive(source, 1, bytearray(1))  # It matches at once, and nobody has recorded that.
+        with ThreadPoolExecutor(1) as thread:
+            later = thread.submit(self.receiver.receive, source, 1, buffer).result()
+            self.assertFalse(thread.submit(later.done).result())
+            awaited.close()
+            self.assertEqual((thread.submit(later.wait, 30).result().size, buffer), (1, b"1"))
+
+    async def test_but_a_blocked_loop_puts_the_news_off_for_no_longer_than_the_peer_timeout(self):
+        self.receiver = self.enterContext(sennit.Endpoint(peer_timeout="2s"))
+        source = self.sender.address
+        task = asyncio.ensure_future(self.receiver.receive(source, 1, bytearray(1)))
+        await asyncio.sleep(0)
+        self.send(b"1").wait(30)
+        with ThreadPoolExecutor(1) as thread, self.assertRaises(sennit.PeerFailed):
+            later = thread.submit(self.receiver.receive, source, 1, bytearray(1)).result()
+            self.sender.close()
+            thread.submit(later.wait, 30).result()
+        self.assertEqual((await task).size, 1)
+
+    def test_a_claim_that_has_begun_to_move_up_keeps_its_message_when_it_no_longer_needs_to(self):
+        other, buffer = self.enterContext(sennit.Endpoint()), bytearray(30_000_000)
+        first = self.receiver.receive(ANY_PEER, 1, bytearray(1))
+        link = self.receiver.receive(other.address, 0, bytearray(1), ignore=3)  # It overlaps both of the others.
+        self.send(b"1").wait(30)
+        self.send(b"2" * len(buffer), tag=2)
+        while not self.receiver.peek(ANY_PEER, 2).wait(30):
+            pass
+        claim = self.receiver.peek(ANY_PEER, 2, claim=True)
+        first.close(), link.close()
+        self.receiver.receive_claimed(claim.wait(30), buffer).wait(30)
+        self.assertEqual((buffer.count(b"2"), self.take()), (len(buffer), b"1"))
+
+    def test_a_pause_of_both_does_not_fail_the_follower(self):
+        self.receiver = self.enterContext(sennit.Endpoint(peer_timeout="4s"))
+        polled, later = (self.receiver.receive(ANY_PEER, 1, bytearray(1)) for _ in range(2))
+        self.assertFalse(polled.done())
+        self.send(b"1").wait(30), self.send(b"2").wait(30)
+        with ThreadPoolExecutor(1) as thread:
+            self.assertFalse(thread.submit(later.done).result())
+            ctypes.PyDLL(None).sleep(5)  # It keeps the GIL.
+            self.assertFalse(thread.submit(later.done).result())
+            polled.wait(30), thread.submit(later.wait, 30).result()
+
+    async def test_many_tasks_behind_one_leader_are_each_woken_only_a_few_times(self):
+        def counted(request):
+            looks.append(request)
+            return change_in(request)
+
+        count, looks, change_in = 300, [], sennit.request.change_in
+        self.enterContext(unittest.mock.patch("sennit.request.change_in", counted))
+        self.receiver = self.enterContext(sennit.Endpoint(peer_timeout="60s"))
+        polled, *later = (self.receiver.receive(ANY_PEER, 1, bytearray(1)) for _ in range(count))
+        self.assertFalse(await asyncio.to_thread(polled.done))
+        for send in [self.send(b"x") for _ in range(count)]:
+            send.wait(30)
+        results = asyncio.gather(*later)
+        await asyncio.sleep(0.5)
+        polled.wait(30)
+        await results
+        self.assertLess(len(looks), 3 * count)
+
+    async def test_a_task_that_never_lets_its_loop_run_keeps_nothing_of_its_receives(self):
+        gc.collect()
+        objects = len(gc.get_objects())
+        for _ in range(5000):
+            self.receiver.receive(ANY_PEER, 1, bytearray(1)).close()
+        gc.collect()
+        self.assertLess(len(gc.get_objects()) - objects, 1000)
 
     async def test_a_truncation_is_reported_though_its_receive_is_given_up(self):
         await self.cancel_after_matching(self.receiver.receive(ANY_PEER, 1, bytearray(9)), b"first")

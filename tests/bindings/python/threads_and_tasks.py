@@ -118,7 +118,11 @@ async def task():
 
 
 async def tasks():
-    await asyncio.gather(task(), task(), task())
+    try:
+        await asyncio.gather(task(), task(), task())
+    except Exception:
+        failed.set()  # The other tasks would ignore their cancellation.
+        raise
 
 
 def event_loop():
