@@ -91,14 +91,15 @@ void restart_under_threads(Job& job) {
   const auto refresh = [&](const std::stop_token& stop) {
     while (!stop.stop_requested()) job.refresh();
   };
-  const std::jthread first(refresh), second(refresh);
-  while (true) {
+  for (const std::jthread first(refresh), second(refresh);;) {
     try {
-      return job.barrier();
+      job.barrier();
+      break;
     } catch (const PeerFailed&) {
       continue;
     }
   }
+  job.barrier();  // Rank 0 may hold the bootstrap server, and so must outlast the other's calls of `refresh`.
 }
 
 /// Says when all have joined, and goes on when a file appears.
