@@ -209,7 +209,7 @@ class SENNIT_API Endpoint {
   /// we have restarted. It is not known to be delivered, so the report counts it.
   CloseReport close(Duration linger = std::chrono::seconds(10));
   /// Begins to close, and waits until each of `which` has ended or been adopted: for as long as a live peer has no room
-  /// for one. Returns false if the time ran out. Call `close` next, which then waits for no adopted message.
+  /// for one. False if the time ran out. `close`, next, waits for no adopted message, and deducts a wait of under 10 s.
   bool hand_over(Sends which, Duration timeout = kForever);
   /// For a process that is exiting, whose buffers may have gone with `main`. None is touched again: all of the domain's
   /// regions close, receives end, and a send or write fails if its peer lacks bytes that it has not copied.

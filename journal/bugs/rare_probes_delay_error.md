@@ -9,7 +9,17 @@
 
 **Test.** `Silences.RareProbesDoNotPutOffTheErrorOfDataThatIsAllDropped`, with gaps of 0.5 to 8.5 s; `tests/bugs/rare_probes_delay_error`: 8.9 s.
 
-**Cost.** Data that is stuck counts against a peer as silence does, so it adds up with an outage that follows.
+**Cost.** Data that is stuck counts against a peer as silence does, so it adds up with an outage that follows. And where a round trip is very long, few tries fit into the deadline.
+These are the transfers of 60 KB between two transports that failed, of 100, before and after the fix. None did without loss.
+
+| round trip | 5% loss | 15% | 30% |
+|---|---|---|---|
+| up to 1 s | 0, 0 | 0, 0 | at most 1 |
+| 2 s | 0, 0 | 0, 0 | 1, 10 |
+| 3 s | 0, 0 | 0, 6 | 7, 42 |
+| 4 s | 0, 7 | 1, 31 | 13, 72 |
+
+Four all-to-alls of 40 ranks, at 0.5 s and 30%, had 28 failures before and 54 after. One of 48 ranks had none at 0.3 s.
 
 **Limit.** To a sender this looks just like a live receiver that is overloaded, and giving that up is worse. So where either side is a hub, which includes the processes of an overloaded machine with many sessions, [any answer still counts](hub_trusts_any_answer.md).
 

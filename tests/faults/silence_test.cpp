@@ -193,6 +193,32 @@ TEST(Closing, AHandOverToASilentPeerCountsTowardsItsTenSeconds) {
   silent.kill();
 }
 
+// No time is left to wait for the answer to the FIN, and the inject must not depend on that.
+TEST(Closing, AHandOverOfOverNineSecondsCountsTooAndLosesNoInject) {
+  const Settings settings = private_settings("udp");
+  Process late([&](const Channel& test) {
+    Node node(settings);
+    test.put(node.endpoint.address());
+    test.get();
+    node.endpoint.receive(kAnyPeer, 1, {}).check();
+    test.put(node.next().status.code());
+  });
+  Node node(settings), live(settings);
+  node.peers.insert(late.channel().get<Address>());
+  node.peers.insert(live.endpoint.address());
+  node.endpoint.inject(Peer(0), 1, {}).check();
+  node.endpoint.send(Peer(1), 1, {}).check();
+  EXPECT_TRUE(node.endpoint.hand_over(Sends::copied));
+  const Time start = Clock::now();
+  EXPECT_FALSE(node.endpoint.hand_over(Sends::all, 9200ms));
+  late.pause();
+  node.endpoint.close();
+  EXPECT_LT(Clock::now() - start, kPromisedBound + 1s);  // Apart from each other, they take 18 s.
+  late.resume();
+  late.channel().put();
+  EXPECT_EQ(late.channel().get<Errc>(), Errc::ok);
+}
+
 TEST_P(Late, AnOutageOfUnderFiveSecondsFailsNothing) {
   const Mapping stop(1);
   std::deque<Process> pair;

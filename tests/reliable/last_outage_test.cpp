@@ -54,5 +54,26 @@ TEST(Silences, RareProbesDoNotPutOffTheErrorOfDataThatIsAllDropped) {
   }
 }
 
+// The peer is a hub, which is sent few keepalives, so the repair depends on the probe timeout.
+TEST(Silences, PacketsThatWereHeldUpForSecondsDoNotSlowLaterRepairs) {
+  Side a{1, "a"}, b{2, "b", "key", false, ProviderLimits{}.packet_bytes, Settings{}.reorder_bytes, 8000};
+  Wire wire;
+  a.send_to(b, 100);
+  wire.run(a, b, 1s);
+  wire.state = [](const Side&, Packet&) { return 1500ms; };
+  for (int i = 0; i < 1200; ++i) {
+    a.send_to(b, 100);
+    wire.run(a, b, 25ms);
+  }
+  int to_drop = 4;
+  wire.state = [&](const Side& from, Packet& packet) -> std::optional<Duration> {
+    const bool has_data = packet.size() > ProviderLimits::least_packet_bytes;
+    return &from == &a && has_data && to_drop-- > 0 ? std::nullopt : std::optional(20us);
+  };
+  a.send_to(b, 1000);
+  EXPECT_TRUE(wire.run(a, b, 3500ms, [&] { return b.received == 121'100; }));
+  EXPECT_TRUE(a.endings.empty());
+}
+
 }  // namespace
 }  // namespace sennit::reliable::testing

@@ -23,7 +23,8 @@ inline constexpr Time kStart{1h};  ///< Where the clock of a `Wire` begins.
 class Side final : public test::Mailbox, public TransportClient {
  public:
   Side(std::uint16_t port, std::string_view incarnation, std::string_view key = "key", bool encrypt = false,
-       std::size_t packet_bytes = ProviderLimits{}.packet_bytes, std::size_t reorder_bytes = Settings{}.reorder_bytes)
+       std::size_t packet_bytes = ProviderLimits{}.packet_bytes, std::size_t reorder_bytes = Settings{}.reorder_bytes,
+       std::uint32_t phantom_peers = 0)
       : Mailbox({Address::ipv4(0x7f000001, port)},
                 {.packet_bytes = packet_bytes, .burst_packets = 44, .receive_bytes = 1 << 20},
                 [this](const Burst&, Packet packet) { outgoing.push_back(std::move(packet)); }),
@@ -36,7 +37,8 @@ class Side final : public test::Mailbox, public TransportClient {
                                 .named_incarnation = [this](PeerIndex) { return named; },
                                 .named_by = [this] { return named_by; },
                                 .is_replaced = [this](std::uint64_t other) { return other == replaced; },
-                                .first_offset = (std::uint64_t{1} << 48) - 5000});
+                                .first_offset = (std::uint64_t{1} << 48) - 5000,
+                                .phantom_peers = phantom_peers});
   }
 
   void send_to(const Side& other, std::uint64_t bytes) {

@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 // Closing waits for operations until just after a silent peer would be given up, and then for the answers to its FINs.
 // The rest of the promised 10 s is for taking everything apart, in which a busy machine has taken 0.4 s.
 constexpr Duration kLongestSettling = 8700ms, kTimeForFins = 500ms;
+constexpr Duration kPromisedBound = 10s;
 
 /// The kernel's interface for each of several adapters, or nothing if there is only one or the kernel lacks any.
 std::vector<Interface> interfaces_of(const std::vector<Address>& adapters) {
@@ -263,9 +264,9 @@ CloseReport Stack::close(Duration linger) {
   if (std::exchange(closing_, true) && !stopped()) progress.wait(stopped, kForever);
   if (stopped()) return report_;
 
-  // A hand-over is part of the 10 s, unless it had to wait for so long that they cannot be kept.
-  const Duration spent = handing_over_ <= kLongestSettling ? handing_over_ : Duration::zero();
-  linger = std::clamp(linger, Duration::zero(), kLongestSettling + kTimeForFins - spent);
+  // A hand-over is part of the 10 s, unless a live receiver has made it wait for longer than that.
+  const Duration spent = handing_over_ < kPromisedBound ? handing_over_ : Duration::zero();
+  linger = std::max(std::min(linger, kLongestSettling + kTimeForFins - spent), Duration::zero());
   const Duration time_for_fins = std::min({(spent + linger) / 10, kTimeForFins, linger});
   const Time deadline = now() + linger;
   try {

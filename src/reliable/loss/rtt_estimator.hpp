@@ -24,6 +24,9 @@ class RttEstimator {
     srtt_ += (sample - srtt_) / 8;
   }
 
+  /// Lets the next sample replace the estimate, if `sample` shows it to be far too high (RFC 6298, end of section 5).
+  void forget_if_far_above(Duration sample) { measured_ = measured_ && srtt_ <= 4 * sample; }
+
   /// Returns a copy that serves as the first guess for another peer, and that its first sample overwrites.
   RttEstimator as_guess() const {
     RttEstimator guess = *this;

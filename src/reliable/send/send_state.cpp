@@ -11,6 +11,12 @@ constexpr Duration kLeastSkew = std::chrono::microseconds(1000);
 
 constexpr std::size_t kFewRecordsInFlight = 32;
 
+// Packets that an outage held up can leave the round trip estimated at many seconds. So the probe timeout is at most
+// about a keepalive's interval longer than the network explains, and once data has been stuck for two of those, a quick
+// answer replaces the estimate. See journal/bugs/stale_round_trip_starves_data.md.
+constexpr Duration kMostExtraWait = std::chrono::milliseconds(500);
+constexpr Duration kLongStuck = 2 * kMostExtraWait;
+
 }  // namespace
 
 SendState::SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now,
@@ -117,7 +123,8 @@ void SendState::restart_timer(Time now) {
   if (fixed_policy_ && !loss_detector.empty()) {
     probe_.start_exactly(now + fixed_policy_->timeout);
   } else if (!loss_detector.empty() || request_timestamp_ != 0) {
-    probe_.start(now, time_to_answer(), network_->ack_allowance(), *jitter_);
+    const Duration wait = time_to_answer(), explained = 2 * std::min(network_->min_rtt(), wait);
+    probe_.start(now, std::min(wait, explained + kMostExtraWait), network_->ack_allowance(), *jitter_);
   } else {
     // A peer that has our request repeats a grant that is lost. In case it has forgotten us, keepalives repeat the
     // request.
@@ -143,6 +150,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     if (ack.ack_delay) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *ack.ack_delay, Duration::zero());
       sample_ = sample;
+      if (stuck_for(now) > kLongStuck) rtt_.forget_if_far_above(sample);
       rtt_.add(sample);
       network_->saw_rtt(sample);
     }

@@ -68,11 +68,12 @@ class PathChecker {
     return time > path_.troubled.advance(digest_.totals.facts.ready, 3 * kSecond) && !path_.excuses({time, time});
   }
 
-  /// A poll that is the first after a computation stands for a wait that lasted through it, if the library watches.
+  /// A poll that fails at once after a computation stands for a wait that lasted through it, if the library watches.
   Instant waited_since(const Wait& wait) const {
     Instant since = wait.posted.end;
     if (!digest_.totals.facts.watches_polled_peers || (wait.kind != Kind::peek && wait.kind != Kind::receive))
       return since;
+    if (wait.ended.begin > path_.away.advance(wait.posted.end, kNews)) return since;
     for (const auto& [begin, end] : digest_.noted({Note::Topic::computing})) {
       if (end <= wait.posted.end && wait.posted.end <= end + kNews) since = std::min(since, begin);
     }

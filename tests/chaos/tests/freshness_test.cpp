@@ -40,10 +40,11 @@ TEST_F(Freshness, AnUnpluggedAdapterIsNoExcuse) {
 }
 
 TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
-  const auto is_excused = [&](bool watches, Instant polled) {
+  const auto is_excused = [&](bool watches, Instant polled, Instant took = 0) {
     sender.totals.facts.watches_polled_peers = watches;
     sender.notes = {{.begin = 19 * kSecond, .end = 30 * kSecond, .topic = Note::Topic::computing}};
     sender.waits = {{.posted = {polled, polled}, .ended = {polled, polled}, .count = 1, .rank = 1, .kind = Kind::peek}};
+    sender.waits[0].ended = {polled + took, polled + took};
     sender.waits[0].code = Errc::peer_unreachable;
     Verdict verdict;
     Figures figures;
@@ -53,6 +54,7 @@ TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
   EXPECT_TRUE(is_excused(true, 30 * kSecond));
   EXPECT_FALSE(is_excused(true, 31 * kSecond));
   EXPECT_FALSE(is_excused(false, 30 * kSecond));
+  EXPECT_FALSE(is_excused(true, 30 * kSecond, 20 * kSecond));
 }
 
 /// Rank 1's first incarnation ends in second 10. Its message 7 is an inject, and the others are ordinary sends.

@@ -45,6 +45,8 @@ TEST(Faults, SeedsThatFailedBeforeTheReleasePass) {
   }
 }
 
+TEST(Faults, APauseTooShortToNoticeDoesNotMakeAFailureNeedless) { expect_clean({.first_seed = 1052006702}); }
+
 TEST(Faults, TheSameSeedGivesTheSameTrace) {
   const SeedSweepResult alone = run_seed_sweep({.runs = 100, .jobs = 1, .most_violations = 100});
   const SeedSweepResult shared = run_seed_sweep({.runs = 100, .jobs = 3, .most_violations = 100});

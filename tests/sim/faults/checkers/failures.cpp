@@ -17,6 +17,8 @@ constexpr Duration kHarmless = 5s;
 // The last proof may be older when an outage begins if the peer is a hub, or keepalives are lost.
 constexpr Duration kHarmlessInTurn = 9s, kHarmlessInTurnAfterOldProof = 8s;
 constexpr Duration kListening = 1s;
+// A process cannot tell so short a pause from a late timer, so it does not begin to listen anew.
+constexpr Duration kUnnoticedPause = 350ms;
 constexpr Duration kBound = 10s;
 // Under heavy loss a pair needs this long to be sure of each other again. Faults closer together count as one.
 constexpr Duration kRecovery = 2s;
@@ -89,10 +91,13 @@ class Failures final : public Checker {
 
   /// Whether an outage was too long by the clock, and was not over soon after `node` last woke.
   bool outlasts_own_pauses(Node node, Time begin, Time end) const {
+    Time stopped{}, woke{};  // Pauses that overlap are one.
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind != Fault::Kind::pause || fault.node != node || fault.begin >= end) continue;
-      if (fault.end + kListening >= end) return false;
-      if (fault.end - fault.begin >= kBound) begin = std::max(begin, fault.end);
+      if (fault.begin > woke) stopped = fault.begin;
+      woke = std::max(woke, fault.end);
+      if (woke - stopped >= kUnnoticedPause && awake_between(node, woke, end) <= kListening) return false;
+      if (woke - stopped >= kBound) begin = std::max(begin, woke);
     }
     return end - begin > (proofs_may_be_old() ? kHarmlessInTurnAfterOldProof : kHarmlessInTurn);
   }

@@ -1,0 +1,32 @@
+# A review of the later fixes of timing and closing, and of the judges
+
+It was made by a reviewer who had not written the code. It found no lost data and no wrong answer.
+
+## What was tried
+
+| | result |
+|---|---|
+| Three needless failures with hubs. | [stale_round_trip_starves_data](stale_round_trip_starves_data.md), fixed. |
+| Round trips of 0.1 to 6 s, with up to 30% loss, before and after the rules for lone answers and stuck data. | From 0.5 s on, heavy loss fails more sessions than it did. That is now [a recorded cost](rare_probes_delay_error.md). |
+| Links of 32 kbit/s to 10 Mbit/s, with queues of 20 ms to 4.5 s. | Nothing fails from 1 Mbit/s on. At 128 kbit/s a queue of 2.5 s now fails, where it took 4.5 s. And [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md), which is older, and open. |
+| Two outages of 4.8 s with a lull of 2 s, with and without a hub. | As before: at most one run of 300 fails, and only at 30% loss. |
+| A hand-over of 8.7 to 10 s. | Closing began its time anew. [Fixed](close_overruns_its_ten_seconds.md). |
+| A hand-over that leaves no time for the FINs. | The inject is delivered. By reading, an adopted message outlasts its session whatever ends that, and all else has had the time of the hand-over to finish. |
+
+By reading only: an exit with several libfabric endpoints counts each one's hand-over for that one alone, so it can take up to twice as long.
+
+## The judges
+
+| change | verdict |
+|---|---|
+| chaos: a Python poll just after a computation counts as pending through it | Too lax. It also excused a receive that failed any time later. The poll must now fail within 0.5 s. |
+| chaos: `check_close` | Stricter. It allows nothing beyond 10 s, and also sees a close that never returns. |
+| chaos: `IPATH_NO_BACKTRACE` | It hides nothing: it only removes a library's signal handlers. |
+| promises: a flushed batch is timed from its last post | Right. The flush is the only wait that the node sees, and it begins after that post. |
+| promises: a replaced life does not judge the shared window | Needed. It leaves unjudged only the writes that were in flight at the replacement. |
+| promises: relayed copies are no repeated ciphertexts | Right. Only what has arrived at a host is spared there, so a repeat still counts at its origin. |
+| simulator: `P4-bounded` joins pauses that overlap | Right. `no-needless-failure` did not, and so demanded too little listening after two that made a long one. Now it does. |
+| `liveness_test.cpp`, and the check of `held_answer_joins_two_outages` | Only additions. |
+
+One checker was loosened here. `no-needless-failure` demanded a second of listening after a pause of 8 µs (seed 1052006702), which no process can notice. A pause of under 0.35 s now only takes
+its own length off the listening: a timer must be 0.27 s late to show one, and retries come up to 0.08 s apart.
