@@ -8,6 +8,6 @@ A torch rank died of an uncaught exception. A `recv` from any rank did not fail,
 
 **Test.** `tests/bugs/torch_crashed_rank_passes_for_finished`.
 
-**Cost.** If it was the job's last process on its machine, the others learn of it after the peer timeout, as of a rank that was killed, and no longer at once.
+**Cost.** If it was the job's last process on its machine, a receive learns of it after the peer timeout, as of a rank that was killed, and no longer at once.
 
 **What is left.** Python does not show its exit handlers the status of a `sys.exit`, so that counts as finishing, except in a process of `multiprocessing`'s.
