@@ -202,6 +202,7 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   Time due = contract_.keepalive_due(peer, evidence, now);
   const bool probes = due <= now && contract_.admit_keepalive(peer, evidence, now);
   if (due <= now) due = contract_.keepalive_due(peer, evidence, now);
+  due = std::min(due, contract_.port_review_due(peer, now));
   checks_.schedule(std::min(jittered(std::max(due, now + milliseconds(1)), now), now + left), peer);
   if (probes) subject.probe(peer, now);
 }

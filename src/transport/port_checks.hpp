@@ -47,7 +47,7 @@ class PortChecks {
   struct Check {
     Time since = kNever;  ///< Our last proof, or the start of the calm if that is later.
     Time asked;
-    bool overtaken = false;
+    Time counts_from = kNever;  ///< The start of the deadline, once a later question has been answered.
   };
 
   Duration deadline_;

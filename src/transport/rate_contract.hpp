@@ -141,6 +141,10 @@ class RateContract {
   void forget_machines() { machines_ = {}, ports_.forget_machines(); }
   /// Brings `singled_out_since` up to date, and returns when this process must next ask the peer for itself.
   Time check_port(PeerIndex peer, const Evidence& evidence, Time now);
+  /// When to see again whether a neighbour's answer has overtaken our question. Retries can begin only then.
+  Time port_review_due(PeerIndex peer, Time now) const {
+    return ports_.is_open(peer) ? now + shortest_interval() / 4 : kNever;
+  }
   /// See `PortChecks`.
   Time singled_out_since(PeerIndex peer) const { return ports_.singled_out_since(peer); }
 

@@ -47,6 +47,15 @@ TEST_F(Contract, AProcessAsksForItselfOnceAHubsSuccessorHasAnsweredItsNeighbour)
   EXPECT_GT(we.keepalive_due(peer, silent, now), now + 250ms);
 }
 
+TEST_F(Contract, APeerThatIsNoLongerAHubIsNoLongerSingledOut) {
+  we.sent_probe(peer, true, start + 3500ms);
+  we.check_port(peer, {start, start + 3600ms, {}, {}}, start + 3600ms);
+  ASSERT_EQ(we.singled_out_since(peer), start);
+  we.take_advertised(peer, 10ms);
+  const Time answered = start + 3700ms;
+  EXPECT_GE(we.keepalive_due(peer, {answered, answered, {}, {}}, answered), answered + we.shortest_interval());
+}
+
 TEST_F(Contract, AKeepaliveComesDueWithTheLongestPeerTimeout) {
   RateContract patient{24h, {}};
   patient.sent_probe(peer, true, start);

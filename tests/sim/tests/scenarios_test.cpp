@@ -176,6 +176,15 @@ TEST_P(Hub, ALongFaultFailsInTimeExactlyThoseThatItTouches) {
   EXPECT_TRUE(hub({.fault = GetParam(), .length = std::chrono::seconds(15), .sending = true}).all_right());
 }
 
+TEST(LossyHub, APauseOfUnderFiveSecondsFailsNoWaiter) {
+  ScenarioOptions scenario{.loss = 0.2, .socket_bytes = 8 << 20};
+  scenario.topology.nodes_per_host = 8;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 4 << 20;
+  EXPECT_TRUE(
+      run_hub(scenario, {.waiters = 3000, .fault = HubOptions::Fault::neighbours, .sending = true}).all_right());
+}
+
 TEST(Flood, IsPushedBackAndThenArrivesInOrder) {
   const Figures figures = run_flood({}, {.senders = 3, .messages = 120'000});
   EXPECT_EQ(figures["told_to_try_again"], 1);
