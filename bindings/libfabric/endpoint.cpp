@@ -25,6 +25,10 @@ std::uint32_t next_label() {
   return ++opened << label::kEndpointShift;
 }
 
+bool exposes_chosen_keys(const Domain& domain, std::uint64_t caps) {
+  return !domain.provider_keys() && (caps & (FI_RMA | FI_ATOMIC)) != 0;
+}
+
 /// A client may have put any address in its `fi_info`; the wildcard leaves the choice to the settings.
 EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, std::uint64_t caps) {
   const bool tagged = (caps & FI_TAGGED) != 0;  // As every MPI's endpoint for messages is.
@@ -40,8 +44,7 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, 
   // A port that the client chose may see many incarnations, which one name serves. But keys that it chooses may serve
   // many too, and then only the name can say which is meant.
   const bool any_port = !options.address || options.address->port == 0;
-  const bool exposes_chosen_keys = !domain.provider_keys() && (caps & (FI_RMA | FI_ATOMIC)) != 0;
-  if (exposes_chosen_keys || (any_port && domain.address_format() == FI_SOCKADDR_IN))
+  if (exposes_chosen_keys(domain, caps) || (any_port && domain.address_format() == FI_SOCKADDR_IN))
     options.incarnation = draw_short_incarnation();
   return options;
 }
@@ -222,7 +225,7 @@ int Endpoint::set_option(int level, int name, const void* value, std::size_t siz
 }
 
 int Endpoint::get_name(void* name, std::size_t* size) {
-  const std::uint64_t incarnation = enabled_ ? native_.incarnation() : 0;
+  const std::uint64_t incarnation = enabled_ || exposes_chosen_keys(*domain_.get(), caps_) ? native_.incarnation() : 0;
   return SocketAddress(native_.address(), domain_->address_format(), incarnation).copy_to(name, size) ? 0
                                                                                                       : -FI_ETOOSMALL;
 }

@@ -1,5 +1,6 @@
 #include "bindings/libfabric/memory_region.hpp"
 
+#include "bindings/libfabric/drawn_key.hpp"
 #include "bindings/libfabric/io_vector.hpp"
 
 namespace sennit::plugin {
@@ -20,11 +21,12 @@ sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attribu
     options.base = reinterpret_cast<std::uintptr_t>(attributes.mr_iov[0].iov_base);
   }
   // The requested key means nothing without remote access, and clients then pass the same one for every region.
-  if (!domain.provider_keys() && options.rights != Rights::none) options.key = RegionKey{attributes.requested_key};
+  const bool is_chosen = !domain.provider_keys() && options.rights != Rights::none;
+  options.key = is_chosen ? RegionKey{attributes.requested_key} : draw_key();
   try {
     return {domain.native(), memory.list(), options};
   } catch (const Error& error) {
-    if (options.key && error.code() == Errc::invalid_argument) throw Refusal(FI_ENOKEY, error.what());
+    if (is_chosen && error.code() == Errc::invalid_argument) throw Refusal(FI_ENOKEY, error.what());
     throw;
   }
 }

@@ -15,5 +15,5 @@ the write must succeed. Such an address means the first incarnation that is met.
 
 **Tests.** `Incarnations.AWriteForAnIncarnationThatWasNeverMet*`, `Incarnations.*SuccessorThatHasSpokenFirst` and `Replaced.*OneThatWasOnlyNamed*`.
 
-**Cost.** One failed access for a client that learnt the new key without inserting the new name, even if Sennit drew that key. Such an endpoint's name at a fixed port no longer reads back byte for byte once it is enabled,
+**Cost.** One failed access for a client that learnt the new key without inserting the new name, [unless Sennit drew that key](drawn_key_is_refused_after_restart.md). Such an endpoint's name at a fixed port no longer reads back byte for byte,
 and a send to a name that it had in an earlier life may fail once.

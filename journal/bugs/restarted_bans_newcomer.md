@@ -12,4 +12,4 @@ named nor the first to be met there is only presumed to be replaced. It is refus
 
 **Tests.** `Replaced.ANewcomerAtTheOldAddressIsTakenBackOnceThatIsListedAgain`, and `Replaced.TheFirstThatWasMetStaysRefused*` for the other direction.
 
-**Cost.** About 40 bytes for each address that has changed hands. A program that lists the address of a second life which still runs lets it back in.
+**Cost.** About 40 bytes for each address that has changed hands. A program that lists the address of a second life which still runs lets it back in, [unless it had announced that life](second_life_gets_back_in.md).

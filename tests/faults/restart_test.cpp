@@ -244,6 +244,41 @@ TEST_P(Replaced, TheFirstThatWasMetStaysRefusedThoughItsAddressIsListedAgain) {
   EXPECT_EQ(send_to(old_incarnation, survivor), Errc::written_off);
 }
 
+TEST_P(Replaced, ASecondLifeThatWasAnnouncedStaysRefusedThoughItsAddressIsListedAgain) {
+  for (const bool starts_first : {true, false}) {
+    Node told(settings), first_life(settings), third_life(settings);
+    const Address address = first_life.endpoint.address();
+    told.peers.insert(address);
+    for (int i = 0; i < 4; ++i) told.endpoint.receive(kAnyPeer, kOld, {}).check();
+    ASSERT_EQ(send_to(first_life, told), Errc::ok);
+    first_life.endpoint.close();
+    if (!starts_first) told.peers.restarted(kOther, address).check();
+    Node second_life(settings, {address});
+    if (starts_first) told.peers.restarted(kOther, address).check();
+    ASSERT_EQ(send_to(second_life, told), Errc::ok);
+    told.peers.restarted(kOther, third_life.endpoint.address()).check();
+    told.peers.insert(address);
+    EXPECT_FALSE(send_to(second_life, told).ok()) << starts_first;
+    EXPECT_EQ(send_to(second_life, told), Errc::written_off) << starts_first;
+  }
+}
+
+TEST_P(Replaced, ASecondLifeStaysRefusedIfAnotherIncarnationIsNamedForItsAddress) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address, old_incarnation.endpoint.incarnation());
+  old_incarnation.endpoint.close();
+  Node second_life(settings, {address});
+  for (int i = 0; i < 4; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(second_life, survivor), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  const Peer listed = survivor.peers.insert(address, other_domain.endpoint.incarnation());
+  EXPECT_FALSE(send_to(second_life, survivor).ok());
+  EXPECT_EQ(send_to(second_life, survivor), Errc::written_off);
+  survivor.peers.remove(listed).check();
+  survivor.peers.insert(address, second_life.endpoint.incarnation());
+  EXPECT_EQ(send_to(second_life, survivor), Errc::ok);
+}
+
 TEST_P(Replaced, AWriteForOneThatWasOnlyNamedDoesNotLandInASuccessorThatChoseItsKey) {
   const Address address = old_incarnation.endpoint.address();
   survivor.peers.insert(address, old_incarnation.endpoint.incarnation());

@@ -60,9 +60,23 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
 }
 
 void AddressVectorState::readmit(PeerIndex index) {
-  const auto [first, end] = presumed_replaced_.equal_range(index);
-  for (auto each = first; each != end; ++each) withdraw_presumption(each->second);
-  presumed_replaced_.erase(first, end);
+  const std::uint64_t named = incarnation_of(index);
+  for (auto [each, end] = presumed_replaced_.equal_range(index); each != end;) {
+    const bool is_meant = named == 0 || named == each->second;
+    if (is_meant) withdraw_presumption(each->second);
+    each = is_meant ? presumed_replaced_.erase(each) : std::next(each);
+  }
+}
+
+void AddressVectorState::note_met(PeerIndex index, std::uint64_t incarnation, bool is_successor) {
+  if (is_successor) changed_hands_.insert(index);
+  const auto announced = announced_.find(index);
+  if (announced != announced_.end() && announced->second == 0) announced->second = incarnation;
+}
+
+bool AddressVectorState::was_announced(PeerIndex index, std::uint64_t incarnation) const {
+  const auto announced = announced_.find(index);
+  return announced != announced_.end() && announced->second == incarnation;
 }
 
 bool AddressVectorState::is_named(std::uint64_t incarnation) const {
@@ -81,7 +95,8 @@ Replacements AddressVectorState::incarnations_at(PeerIndex index) const {
     for (const Acquaintance& met : stack->acquaintances_at(*there)) {
       // Another peer may have moved to the address since this one left it.
       if (met.incarnation == 0 || (named != 0 && is_named(met.incarnation))) continue;
-      const bool may_be_stranger = named != 0 || stack->peers().changed_hands_.contains(*there);
+      const bool may_be_stranger =
+          (named != 0 || stack->peers().changed_hands_.contains(*there)) && !was_announced(index, met.incarnation);
       (may_be_stranger ? incarnations.presumed : incarnations.certain).push_back(met.incarnation);
     }
   }
@@ -105,15 +120,18 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
   progress().wait([&] { return std::ranges::none_of(stacks, &Stack::fencing); }, kForever);
   // A peer that has kept its address may not have restarted after all. Only an answer from there can tell.
   bool is_certain = table_.address_of(*was_at) != address;
+  std::uint64_t successor = 0;
   for (const Stack* stack : stacks) {
     if (&stack->peers() != this) continue;
     for (const Acquaintance& met : stack->acquaintances_at(table_.intern(address))) {
       if (!met.in_session) continue;
       is_certain = true;
+      successor = met.incarnation;
       std::erase(earlier.certain, met.incarnation);
       std::erase(earlier.presumed, met.incarnation);
     }
   }
+  if (!keeps_adopted) announced_[table_.intern(address)] = successor;
   if (!is_certain) return {};
   if (table_.address_of(*was_at) == address) {  // Whoever they were, they have left it.
     std::ranges::copy(std::exchange(earlier.presumed, {}), std::back_inserter(earlier.certain));
@@ -156,6 +174,7 @@ void AddressVectorState::release_number(Peer peer, PeerIndex index) {
     if (&stack->peers() == this) stack->renumbered(peer);
   }
   if (std::uint64_t* named = incarnations_.find(index)) *named = 0;
+  announced_.erase(index);
 }
 
 void AddressVectorState::set_relays(std::vector<Address> addresses) {

@@ -56,8 +56,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
     const std::uint64_t* named = incarnations_.find(index);
     return named != nullptr ? *named : 0;
   }
-  /// Call when an endpoint meets another incarnation at the address than it did before.
-  void note_changed_hands(PeerIndex index) { changed_hands_.insert(index); }
+  /// Call when an endpoint opens a session. A successor is another incarnation than it has met there before.
+  void note_met(PeerIndex index, std::uint64_t incarnation, bool is_successor);
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
 
@@ -80,8 +80,9 @@ class AddressVectorState : public InDomain, public paths::Directory {
   /// Call when the number is about to stop standing for the address at `index`.
   void release_number(Peer peer, PeerIndex index);
   /// Call when the address gets a number. Whoever was only presumed to be a replaced peer there is another one after
-  /// all.
+  /// all, unless the application has named somebody else.
   void readmit(PeerIndex index);
+  bool was_announced(PeerIndex index, std::uint64_t incarnation) const;
   const std::vector<Address>& sorted_relays() const;
   /// The incarnations that the peer at `index` is known by: the one that was given for it, and those last met there.
   Replacements incarnations_at(PeerIndex index) const;
@@ -98,6 +99,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Time named_by_{};
   std::set<PeerIndex> restarts_;
   std::set<PeerIndex> changed_hands_;
+  /// For each peer that was said to have restarted, the first incarnation met there since: 0 until there is one.
+  std::map<PeerIndex, std::uint64_t> announced_;
   std::multimap<PeerIndex, std::uint64_t> presumed_replaced_;  ///< By the address at which each was met.
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;

@@ -197,7 +197,9 @@ std::array<Acquaintance, 2> Stack::acquaintances_at(PeerIndex peer) const {
 }
 
 void Stack::session_opened(PeerIndex peer, Router::Met met) {
-  if (met == Router::Met::successor) peers_->note_changed_hands(peer);
+  for (const Acquaintance& each : acquaintances_at(peer)) {
+    if (each.in_session) peers_->note_met(peer, each.incarnation, met == Router::Met::successor);
+  }
   if (renamed_.erase(peer) != 0 || met == Router::Met::first) check_name(peer, met == Router::Met::successor);
 }
 

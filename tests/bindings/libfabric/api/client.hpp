@@ -64,6 +64,7 @@ struct ClientOptions {
   std::uint64_t queue_flags = 0;
   std::uint64_t counter_flags = 0;  ///< What `counter` counts.
   std::uint16_t port = 0;
+  const char* host = own_loopback().c_str();
 };
 
 /// A failed operation, with the provider's words for it.
@@ -78,7 +79,7 @@ struct Client {
     hints->caps = options.caps;
     const std::string port = std::to_string(options.port);
     info = opened<fi_info>([&](auto out) {
-      return fi_getinfo(options.api_version, own_loopback().c_str(), port.c_str(), FI_SOURCE, hints.get(), out);
+      return fi_getinfo(options.api_version, options.host, port.c_str(), FI_SOURCE, hints.get(), out);
     });
     info->domain_attr->mr_mode = options.mr_mode;
     fabric = opened<fid_fabric>([&](auto out) { return fi_fabric(info->fabric_attr, out, nullptr); });

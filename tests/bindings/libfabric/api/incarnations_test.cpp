@@ -367,6 +367,64 @@ TEST_P(Incarnations, AWriteForAnOldIncarnationDoesNotLandInASuccessorThatHasSpok
   successor.expect_only_second_write_to_land(client, peer);
 }
 
+TEST_P(Incarnations, ANameThatWasTakenBeforeEnablingTellsAnIncarnationFromItsSuccessor) {
+  const Client client;
+  const sockaddr_in name = Client::name_of(opened<fid_ep>([&](auto out) {
+                                             return fi_endpoint(client.domain.get(), client.info.get(), out, nullptr);
+                                           }).get());
+  const fi_addr_t peer = client.insert(name);
+  Successor(name).expect_only_second_write_to_land(client, peer);
+}
+
+TEST_P(Incarnations, AKeyThatTheSuccessorHasDrawnWorksAtOnce) {
+  const Client server({.mr_mode = FI_MR_PROV_KEY});
+  const sockaddr_in name = Client().name();
+  const fi_addr_t peer = server.insert(name);
+  const Client successor({.mr_mode = FI_MR_PROV_KEY, .port = ntohs(name.sin_port)});
+  must(fi_recv(server.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+  send_and_wait(successor, successor.insert(server.name()));
+  server.next();
+  char memory = 0;
+  const auto region = successor.expose(&memory, 1, 0);
+  must(fi_write(server.ep(), "x", 1, nullptr, peer, 0, fi_mr_key(region.get()), nullptr));
+  server.next();
+}
+
+TEST_P(Incarnations, AWriterThatDrawsItsOwnKeysIsStillKeptFromAChosenOne) {
+  const Client client({.mr_mode = FI_MR_PROV_KEY});
+  const sockaddr_in name = Client().name();
+  const fi_addr_t peer = client.insert(name);
+  const Successor successor(name);
+  successor.greet(client);
+  successor.expect_only_second_write_to_land(client, peer);
+}
+
+TEST_P(Incarnations, AnIpv6NameTellsAnIncarnationFromItsSuccessor) {
+  const auto name_of = [](const Client& client) {
+    sockaddr_in6 name{};
+    std::size_t size = sizeof(name);
+    must(fi_getname(&client.ep()->fid, &name, &size));
+    return name;
+  };
+  std::optional<Client> owner;
+  try {
+    owner.emplace(ClientOptions{.host = "::1"});
+  } catch (const std::runtime_error&) {
+    GTEST_SKIP() << "needs IPv6";
+  }
+  const Client client({.host = "::1"});
+  const sockaddr_in6 name = name_of(*owner);
+  owner.emplace(ClientOptions{.port = ntohs(name.sin6_port), .host = "::1"});
+  std::uint64_t memory = 0;
+  const auto region = owner->expose(&memory, sizeof(memory), Successor::kKey);
+  fi_addr_t peer = FI_ADDR_NOTAVAIL;
+  must(fi_av_insert(client.peers.get(), &name, 1, &peer, 0, nullptr) - 1);
+  must(fi_write(client.ep(), "x", 1, nullptr, peer, 0, Successor::kKey, nullptr));
+  EXPECT_EQ(client.next_failure().err, FI_ECONNRESET);
+  must(fi_write(client.ep(), "x", 1, nullptr, peer, 0, Successor::kKey, nullptr));
+  client.next();
+}
+
 TEST_P(Incarnations, InsertingTheSuccessorsNameSparesTheFirstWrite) {
   const Client client;
   const sockaddr_in name = Client().name();
