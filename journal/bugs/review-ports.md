@@ -11,7 +11,7 @@ A reviewer who had not written the code tried to break seven fixes.
 | [drawn_key_is_refused_after_restart](drawn_key_is_refused_after_restart.md) | needless failure | fixed |
 | [port_check_gives_up_paused_waiter](port_check_gives_up_paused_waiter.md) | live peer given up | fixed |
 | [former_hub_is_asked_without_end](former_hub_is_asked_without_end.md) | needless traffic | fixed |
-| [port_checks_overload_slow_hub](port_checks_overload_slow_hub.md) | live peer given up | open |
+| [port_checks_overload_slow_hub](port_checks_overload_slow_hub.md) | live peer given up | fixed |
 
 A second life that the program has neither named nor announced still gets back in if it runs on and its address is listed again. It cannot be told from [a newcomer](restarted_bans_newcomer.md).
 

@@ -376,6 +376,22 @@ TEST_P(Incarnations, ANameThatWasTakenBeforeEnablingTellsAnIncarnationFromItsSuc
   Successor(name).expect_only_second_write_to_land(client, peer);
 }
 
+TEST_P(Incarnations, ASendToANameThatWasTakenBeforeEnablingWaitsForThat) {
+  if (GetParam() == std::string_view("shm")) GTEST_SKIP() << "shared memory alone reaches only enabled endpoints";
+  const Client sender, late;
+  const auto ep =
+      opened<fid_ep>([&](auto out) { return fi_endpoint(late.domain.get(), late.info.get(), out, nullptr); });
+  must(fi_send(sender.ep(), "x", 1, nullptr, sender.insert(Client::name_of(ep.get())), nullptr));
+  EXPECT_TRUE(sender.stays_quiet(300));
+  must(fi_ep_bind(ep.get(), &late.peers->fid, 0));
+  must(fi_ep_bind(ep.get(), &late.queue->fid, FI_TRANSMIT | FI_RECV));
+  must(fi_enable(ep.get()));
+  char got = 0;
+  must(fi_recv(ep.get(), &got, 1, nullptr, FI_ADDR_UNSPEC, nullptr));
+  EXPECT_EQ(late.next().len, 1U);
+  sender.next();
+}
+
 TEST_P(Incarnations, AKeyThatTheSuccessorHasDrawnWorksAtOnce) {
   const Client server({.mr_mode = FI_MR_PROV_KEY});
   const sockaddr_in name = Client().name();
