@@ -7,7 +7,7 @@ If A's machines had different arguments, B's rank could also stand in for A's. R
 
 **Fix.** Each machine counts its launches at a root (`succession.hpp`). `sennit run` counts for its ranks, and a rank that is started by hand counts in `join`. Once a launch has failed to start a job, different commands make one only if they have
 the same place in that count. A rank that is behind the server is refused at once, so that its script goes on, and one that is ahead waits. A command that is repeated keeps its earlier places, so a retry on one machine still joins.
-A job that starts gives all its machines one count. With it, waiting ranks are now also told of a rank of another command that has ended without arriving.
+A machine that is admitted takes the root's count, and [one that was not in its last job](unrelated_counts_refuse_job.md) counts from its own last. With the count, waiting ranks are now also told of a rank of another command that has ended without arriving.
 `SENNIT_JOB_NAME` stands for the command if it is set, and then only equal names make a job.
 
 **Tests.** `tests/bugs/late_rank_joins_next_job` has the trial that `mixed_commands_join_another_job` used to have, and seven more. It also demands that B runs. `RegistryTest.TakesAnotherCommandOnlyFromTheSamePlace*`, `OtherJobs.AMachineThatMissed*`.

@@ -13,7 +13,7 @@ Without it they are in the rank's record, since no save can succeed between a ra
 The simulator carries the marks too. The fuzzer of saves no longer excuses "nothing was saved".
 
 **Cost.** A word more in a save's first vote, three in a report, and one in a view. And checkpoints have no names. So once a saved one has lost all its keepers, `restore` throws `data_lost` for any that has never been saved or restored
-by the present ranks: the same calls are made if it is the lost one. A program avoids that by destroying a checkpoint that it has done with, where replacements will not restore it.
+by the present ranks: [the same calls are made](new_checkpoint_taken_for_lost.md) if it is the lost one. A program avoids that by destroying a checkpoint that it has done with, where replacements will not restore it.
 The answer is also `data_lost` if every rank of a job without `survive` has restarted without its record, as behind a wrapper that closes descriptors.
 
 **Rejected.** Passing the marks on in the barrier that begins an epoch needs no change to the membership, but leaves a replacement without them if that barrier fails. Counting saves cannot tell two checkpoints apart.

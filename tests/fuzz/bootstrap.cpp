@@ -34,7 +34,7 @@ Request forge_request(Input& input, std::uint32_t job_size, JobId job) {
           choice >> 4 & 7,
           {member},
           named,
-          {choice >> 1 & 1, more >> 6, {more >> 5 & 1, 0, std::uint16_t(choice >> 6 & 1)}},
+          {choice >> 1 & 1, more >> 6, {more >> 5 & 1, 0, std::uint8_t(choice >> 6 & 1)}},
           Address::ipv4(1, 1)};
 }
 

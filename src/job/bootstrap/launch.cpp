@@ -108,7 +108,7 @@ Launch read_launch(const Environment& environment) {
   const bool has_root_name = has(kRankVariable) && has(kRootNameVariable);
   launch.name = name_job(has_root_name ? environment(kRootNameVariable) : launch.root, command);
   launch.name.attempts = launch.succession.attempts();
-  if (says_restart) launch.name.attempts.follows_failure = 1;
+  launch.name.attempts.is_restart = says_restart ? 1 : 0;
   launch.follows_other_jobs = !launch.root.empty() && !(has_root_name && command.empty());
   if (launch.size > 1 && launch.root.empty()) {
     throw Error(Errc::bad_setting,

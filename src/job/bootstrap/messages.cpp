@@ -118,7 +118,7 @@ void put_body(Message& out, const Refusal& refusal) {
 }
 
 void put_body(Message& out, const Notice& notice) {
-  put(out, notice.reason);
+  put(out, notice.reason, notice.attempts);
   for (const Member& member : notice.members) put(out, member);
 }
 
@@ -162,7 +162,7 @@ std::optional<Answer> decode_refusal(ConstBytes in) {
 
 std::optional<Answer> decode_notice(ConstBytes in) {
   Notice notice;
-  if (!take(in, notice.reason) || notice.reason > Notice::Reason::taken) return std::nullopt;
+  if (!take(in, notice.reason, notice.attempts) || notice.reason > Notice::Reason::taken) return std::nullopt;
   if (!take_members(in, notice.members) || notice.members.size() > Request::kMaxMembers) return std::nullopt;
   return notice;
 }

@@ -28,12 +28,17 @@ inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
 
 /// Where a launch stands among those on its machine at this root: see `Succession`.
 struct Attempts {
-  std::uint32_t first = 0;    ///< The number of the launch that first tried this command, since a job last started.
-  std::uint16_t repeats = 0;  ///< How many have tried it since. This launch is the last of them.
-  std::uint16_t follows_failure = 0;  ///< 1 if the launch before this one is not known to have started a job.
+  std::uint32_t first = 0;      ///< The number of the launch that first tried this command, since a job last started.
+  std::uint16_t repeats = 0;    ///< How many have tried it since. This launch is the last of them.
+  std::uint8_t failures = 0;    ///< How many launches lie between the last that started a job and `first`, up to 255.
+  std::uint8_t is_restart = 0;  ///< 1 if an earlier process of this launch has had the rank.
 
   std::uint32_t last() const { return first + repeats; }
   bool precede(const Attempts& other) const { return last() < other.first; }
+  /// Whether the other machine has started a job with this launch's number, or with a higher one.
+  bool precede_start_of(const Attempts& other) const { return last() < other.first - other.failures; }
+  /// The same attempts, numbered from the last start of a job.
+  Attempts since_start() const { return {failures, repeats, failures}; }
   bool operator==(const Attempts&) const = default;
 };
 
@@ -158,6 +163,7 @@ struct Notice {
 
   Reason reason = Reason::admitted;
   std::vector<Member> members;
+  Attempts attempts{};  ///< Those of the server's launch, which the admitted take for theirs.
 
   bool operator==(const Notice&) const = default;
 };

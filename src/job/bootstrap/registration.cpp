@@ -223,9 +223,13 @@ void Registration::take(const Notice& notice, const JoinWait& wait) {
     return;
   }
   for (const Member& member : notice.members) {
-    if (relay_ && member != self_) relay_->tell(member, notice.reason);
+    if (relay_ && member != self_) relay_->tell(member, notice);
   }
   if (std::ranges::count(notice.members, self_) == 0) return;
+  if (notice.reason == Reason::admitted && heard_ != Reason::admitted) {
+    request_.name.attempts = notice.attempts;
+    job_.launch.succession.note_admission(request_.name);
+  }
   heard_ = notice.reason;
   heard_at_ = now();
   const bool has_lost_its_job = request_.job != 0 && !options_.on_unserved;

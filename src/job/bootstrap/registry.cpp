@@ -63,12 +63,18 @@ bool Registry::has_its_commands(const Request& request) const {
   });
 }
 
-// Machines that have not always worked together have different counts. Those matter only once something has failed, as
-// it has if an earlier server admitted the rank.
-bool Registry::is_in_step(const Request& request) const {
-  const Attempts &ours = own_name_.attempts, &theirs = request.name.attempts;
-  if (!ours.precede(theirs) && !theirs.precede(ours)) return true;
-  return request.kind == Kind::arrive && ours.follows_failure == 0 && theirs.follows_failure == 0;
+// No job starts without a rank from each of its machines. So if a rank arrives for the first time, and one machine has
+// started a job under a number that the other has not passed, they were not in it together, and their counts have
+// nothing to do with each other. Any other request may be from a rank of that very job.
+std::strong_ordering Registry::compare_launch(const Request& request) const {
+  Attempts ours = open_launch(), theirs = request.name.attempts;
+  const bool is_first_arrival = request.kind == Kind::arrive && theirs.is_restart == 0;
+  if (is_first_arrival && (theirs.precede_start_of(ours) || ours.precede_start_of(theirs))) {
+    ours = ours.since_start();
+    theirs = theirs.since_start();
+  }
+  if (theirs.precede(ours)) return std::strong_ordering::less;
+  return ours.precede(theirs) ? std::strong_ordering::greater : std::strong_ordering::equal;
 }
 
 // With no launcher to see how a rank has ended, its next process may be a restart or the next job of a script. So
@@ -98,7 +104,7 @@ std::vector<Registry::Reply> Registry::take_announcement(const Request& request)
 void Registry::take_ended(const Request& request, Time now) {
   const bool is_of_this_launch =
       own_name_.matches(request.name) ||
-      (naming_ == Naming::by_command && own_name_.root == request.name.root && is_in_step(request));
+      (naming_ == Naming::by_command && own_name_.root == request.name.root && std::is_eq(compare_launch(request)));
   if (started() ? request.job != job_ : request.job != 0 || !is_of_this_launch) return;
   for (const Member& member : request.members) {
     if (member.fits(size())) ended_.try_emplace(member.rank, End{now, request.name.command});
@@ -148,7 +154,8 @@ std::vector<Registry::Reply> Registry::take_arrivals(const Request& request, Tim
   const bool hopeless = request.kind == Kind::give_up || (request.kind == Kind::repeat && awaits_ended_rank(now));
   if (hopeless && must_wait.contains(Reason::admitted) && waiting()) return abandon();
   for (auto& [reason, members] : must_wait) {
-    if (request.reply_to != Address{}) replies.push_back({request.reply_to, Notice{reason, std::move(members)}});
+    if (request.reply_to != Address{})
+      replies.push_back({request.reply_to, Notice{reason, std::move(members), open_launch()}});
   }
   return replies;
 }
@@ -181,9 +188,9 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
   }
   // Nor do different commands make one job if one machine has gone on to a later launch than the other.
   const bool is_listed = rank_addresses_[member.rank] == member.rank_address;
-  if (!is_listed && !own_name_.matches(request.name.at_any_root()) && !is_in_step(request)) {
-    if (own_name_.attempts.precede(request.name.attempts)) return Reason::other_job;
-    return refuse(member.rank_address, overtaken());
+  if (!is_listed && !own_name_.matches(request.name.at_any_root())) {
+    if (std::is_gt(compare_launch(request))) return Reason::other_job;
+    if (std::is_lt(compare_launch(request))) return refuse(member.rank_address, overtaken());
   }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;

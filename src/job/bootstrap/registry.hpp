@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <map>
 #include <set>
 #include <vector>
@@ -54,8 +55,10 @@ class Registry {
   bool is_for_our_job(const Request& request, const JobName& name) const;
   /// Whether these members have the commands that their ranks began the job with.
   bool has_its_commands(const Request& request) const;
-  /// Whether the request may be of the same launch as the server, by its place in its machine's succession.
-  bool is_in_step(const Request& request) const;
+  /// The launch that ranks are collected for: the server's own or, if the job of that has finished, the next.
+  Attempts open_launch() const { return finished() ? Attempts{own_name_.attempts.last() + 1} : own_name_.attempts; }
+  /// Whether the request's launch comes before that one, with it or after it, by their machines' successions.
+  std::strong_ordering compare_launch(const Request& request) const;
   bool may_be_next_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
   AddressTable table(bool pass_on) const;

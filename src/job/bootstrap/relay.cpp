@@ -33,8 +33,9 @@ std::optional<Request> Relay::next() {
   return std::nullopt;
 }
 
-void Relay::tell(const Member& member, Notice::Reason reason) {
-  if (!mailbox_.owes_too_much()) mailbox_.answer(member.rank_address.joining(), Notice{reason, {member}});
+void Relay::tell(const Member& member, const Notice& notice) {
+  if (!mailbox_.owes_too_much())
+    mailbox_.answer(member.rank_address.joining(), Notice{notice.reason, {member}, notice.attempts});
 }
 
 }  // namespace sennit::bootstrap

@@ -19,7 +19,7 @@ class Relay {
   /// The next request that a rank has sent here, if there is one. Does not block.
   std::optional<Request> next();
   /// Passes the bootstrap server's notice on to a rank.
-  void tell(const Member& member, Notice::Reason reason);
+  void tell(const Member& member, const Notice& notice);
 
  private:
   Mailbox mailbox_;

@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <bit>
 #include <ctime>
 #include <filesystem>
 #include <sstream>
@@ -18,6 +20,14 @@ namespace sennit::bootstrap {
 namespace {
 
 struct LastLaunch {
+  Attempts next(std::uint64_t next_command) const {
+    if (has_started != 0) return {.first = attempts.last() + 1};
+    if (next_command == command && attempts.repeats < UINT16_MAX)
+      return {attempts.first, static_cast<std::uint16_t>(attempts.repeats + 1), attempts.failures};
+    const int failures = std::min(attempts.failures + attempts.repeats + 1, UINT8_MAX);
+    return {.first = attempts.last() + 1, .failures = static_cast<std::uint8_t>(failures)};
+  }
+
   std::uint64_t command = 0;
   Attempts attempts;
   std::uint64_t has_started = 0;
@@ -72,10 +82,7 @@ Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank f
   if (fstat(file.get(), &status) != 0) return {};
   const bool is_recent = std::chrono::seconds(std::time(nullptr) - status.st_mtime) < kMemory;
   if (LastLaunch last; is_recent && pread(file.get(), &last, sizeof last, 0) == sizeof last) {
-    const bool has_failed = last.has_started == 0;
-    succession.attempts_ = {.first = last.attempts.last() + 1, .follows_failure = has_failed};
-    if (has_failed && last.command == name.command && last.attempts.repeats < UINT16_MAX)
-      succession.attempts_ = {last.attempts.first, static_cast<std::uint16_t>(last.attempts.repeats + 1), 1};
+    succession.attempts_ = last.next(name.command);
   }
   const LastLaunch own{name.command, succession.attempts_};
   return pwrite(file.get(), &own, sizeof own, 0) == sizeof own ? succession : Succession{};
@@ -83,13 +90,21 @@ Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank f
 
 Succession Succession::from_text(const std::string& text) {
   Succession succession;
-  auto& [first, repeats, follows_failure] = succession.attempts_;
-  if (!(std::istringstream(text) >> succession.place_ >> first >> repeats >> follows_failure)) return {};
+  std::uint64_t attempts = 0;
+  if (!(std::istringstream(text) >> succession.place_ >> attempts)) return {};
+  succession.attempts_ = std::bit_cast<Attempts>(attempts);
   return succession;
 }
 
 std::string Succession::to_text() const {
-  return fmt::format("{} {} {} {}", place_, attempts_.first, attempts_.repeats, attempts_.follows_failure);
+  return fmt::format("{} {}", place_, std::bit_cast<std::uint64_t>(attempts_));
+}
+
+void Succession::note_admission(const JobName& name) const {
+  if (!is_counted()) return;
+  // Only the first part is written, since another rank of this machine may have noted the start already.
+  const LastLaunch own{name.command, name.attempts};
+  if (pwrite(open_own(place_, 0).get(), &own, offsetof(LastLaunch, has_started), 0) < 0) return;
 }
 
 void Succession::note_start(std::uint32_t number) const {

@@ -3,8 +3,8 @@
 // The machines of a job may run different commands, so commands alone cannot tell a late rank of a script's failed job
 // from a rank of its next one. But every machine goes through the script in order. So after a failure, different
 // commands are of one job only if they have the same place in their machines' successions, where a command that is
-// repeated takes up several. A job that starts gives all its machines the count of the root's. It does not reset them,
-// since a machine may miss the start: its ranks can die after they were admitted.
+// repeated takes up several. A machine that is admitted to a job takes the count of the root's. A start does not reset
+// the counts, since a machine may miss it: its ranks can die after they were admitted.
 //
 // The count is in a small file in /tmp. Where that cannot be written, every launch is the first.
 #pragma once
@@ -27,6 +27,8 @@ class Succession {
 
   bool is_counted() const { return place_ != 0; }
   const Attempts& attempts() const { return attempts_; }
+  /// Call when the launch has been admitted, with its own command and the server's attempts.
+  void note_admission(const JobName& name) const;
   /// Call when the job has started, with the number that this launch is to have had.
   void note_start(std::uint32_t number) const;
   /// Whether any process has called that since this launch was counted.

@@ -29,9 +29,9 @@ void Ledger::learn(Marks open) {
   keep_locked();
 }
 
-Ledger::Marks Ledger::open() const {
+Ledger::Marks Ledger::open(const Hold* apart_from) const {
   const std::scoped_lock lock(mutex_);
-  return open_locked();
+  return open_locked(apart_from);
 }
 
 bool Ledger::misses_none() const {
@@ -39,9 +39,26 @@ bool Ledger::misses_none() const {
   return missed_ == 0;
 }
 
-Ledger::Marks Ledger::open_locked() const {
+std::uint64_t Ledger::turn() const {
+  const std::scoped_lock lock(mutex_);
+  return turn_;
+}
+
+unsigned Ledger::choose(Marks free, std::uint64_t from_turn) {
+  const std::scoped_lock lock(mutex_);
+  turn_ = from_turn;
+  for (unsigned tried = 0; tried < kSharedMark; ++tried) {
+    if (const auto mark = static_cast<unsigned>(turn_++ % kSharedMark); (free >> mark & 1) != 0) return mark;
+  }
+  return kSharedMark;
+}
+
+Ledger::Marks Ledger::open_locked(const Hold* apart_from) const {
   Marks open = missed_;
-  for (unsigned mark = 0; mark < holds_.size(); ++mark) open |= Marks{holds_[mark] != 0} << mark;
+  for (unsigned mark = 0; mark < holds_.size(); ++mark) {
+    const unsigned ignored = apart_from != nullptr && apart_from->mark == mark ? 1 : 0;
+    open |= Marks{holds_[mark] > ignored} << mark;
+  }
   return open;
 }
 

@@ -43,16 +43,23 @@ class Ledger {
   void keep() { learn(kAll); }
   /// Takes in that no other marks than these were open, at some time since this process came.
   void learn(Marks open);
-  Marks open() const;
+  /// The open marks, as they would be without the hold `apart_from`.
+  Marks open(const Hold* apart_from = nullptr) const;
   bool misses_none() const;
 
+  /// Marks are handed out in turn, so that two checkpoints which have yet to be saved do not count on the same.
+  std::uint64_t turn() const;
+  /// Gives the first free mark from this turn on, and moves the turn past it.
+  unsigned choose(Marks free, std::uint64_t from_turn);
+
  private:
-  Marks open_locked() const;
+  Marks open_locked(const Hold* apart_from = nullptr) const;
   void keep_locked();
 
   mutable std::mutex mutex_;  ///< Each checkpoint may have a thread of its own.
   Marks missed_;
   std::array<unsigned, kSharedMark + 1> holds_{};  ///< For each mark, how many stores hold it.
+  std::uint64_t turn_ = 0;
   std::function<void(Marks)> keep_;
   Marks kept_ = kAll;  ///< What `keep_` was last called with.
 };

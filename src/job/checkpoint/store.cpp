@@ -1,7 +1,5 @@
 #include "job/checkpoint/store.hpp"
 
-#include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -19,7 +17,8 @@ Vote Store::vote() const {
   return {.latest = name_of(committed_),
           .knows_history = knows_history_ || ledger_->misses_none(),
           .mark = committed_.number != 0 ? hold_->mark : 0,
-          .free_marks = ~ledger_->open()};
+          .free_marks = ~ledger_->open(hold_.get()),
+          .turn = ledger_->turn()};
 }
 
 bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const {
@@ -32,10 +31,12 @@ bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t m
          parts >= ranks && parts <= most_parts;
 }
 
-void Store::follow(const Vote& result) {
+void Store::follow(const Vote& result, std::uint32_t epoch) {
   const std::uint64_t latest = result.latest >> kPartsBits;
   knows_history_ = result.knows_history != 0;
-  free_mark_ = std::min<unsigned>(std::countr_zero(result.free_marks), Ledger::kSharedMark);
+  // Checkpoints may be saved on several threads at once. But their first calls in an epoch come one after the other.
+  if (latest == 0 && (std::exchange(chosen_in_, epoch) != epoch || (result.free_marks >> free_mark_ & 1) == 0))
+    free_mark_ = ledger_->choose(result.free_marks, result.turn);
   if (latest == 0) hold_.reset();
   if (latest != 0 && !hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, static_cast<unsigned>(result.mark));
   ledger_->learn(~result.free_marks);

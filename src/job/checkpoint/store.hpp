@@ -27,8 +27,9 @@ struct Vote {
   /// 1 if the rank would know of any save: its `Ledger` misses nothing, or it has voted with a rank that had this set.
   std::uint64_t knows_history = 0;
   std::uint64_t mark = 0;  ///< The checkpoint's mark in the `Ledger`, or 0 if the rank has committed no version.
-  /// The marks that the rank knows not to be open. Any rank's are true, so the largest will do.
+  /// The marks that the rank knows no other checkpoint to have open. Any rank's are true, so the largest will do.
   Ledger::Marks free_marks = 0;
+  std::uint64_t turn = 0;  ///< `Ledger::turn`.
 };
 
 class Store {
@@ -39,7 +40,7 @@ class Store {
   Vote vote() const;
   /// Whether true votes can have this result, in a job that has shrunk to `ranks` from `most_parts`.
   bool is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const;
-  void follow(const Vote& result);
+  void follow(const Vote& result, std::uint32_t epoch);
   /// Whether version 0 really means that nothing was saved, and not that all ranks which would know are gone. Valid
   /// after `follow`.
   bool knows_history() const { return knows_history_; }
@@ -56,8 +57,9 @@ class Store {
   Version committed_, candidate_;
   std::map<Part, Copy> spare_;  ///< Copies that are of no more use, kept for their memory.
   std::shared_ptr<Ledger> ledger_;
-  std::unique_ptr<Ledger::Hold> hold_;  ///< Set while there is a committed version or a candidate.
-  unsigned free_mark_ = 0;              ///< The mark for a first save, by the latest vote.
+  std::unique_ptr<Ledger::Hold> hold_;      ///< Set while there is a committed version or a candidate.
+  unsigned free_mark_ = 0;                  ///< The mark for a first save.
+  std::optional<std::uint32_t> chosen_in_;  ///< The epoch in which `free_mark_` was chosen.
   bool knows_history_ = false;
 };
 

@@ -69,6 +69,7 @@ struct Stream {
     entries.resize(count(entries.size()));
     for (auto& [slot, command] : entries) (*this)(slot, command);
     if (kReads) commands.from = {entries.begin(), entries.end()};
+    sound = sound && (commands.from.empty() || commands.from.rbegin()->first < slots);
   }
   void transfer(Change& change) {
     (*this)(change.phase, change.lost, change.admitted, change.checkpoints);
@@ -87,7 +88,8 @@ struct Stream {
             view.commands);
     view.former.resize(count(view.former.size()));
     for (Member& member : view.former) transfer(member);
-    sound = sound && view.phase <= Phase::finished && !view.members.empty();
+    sound = sound && view.phase <= Phase::finished && !view.members.empty() &&
+            view.former.size() <= most_replaced(slots) + view.vacant.size();
   }
 
   auto through(Plain auto value) { return transfer(value), value; }

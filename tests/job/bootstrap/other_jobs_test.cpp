@@ -109,6 +109,27 @@ TEST(OtherJobs, AMachineThatMissedTheStartOfAJobIsInStepForTheNext) {
                 3);
 }
 
+// The same, where the root has had jobs before, and the machine that misses the start was not in those.
+TEST(OtherJobs, ANewMachineThatMissedTheStartOfAJobIsInStepForTheNext) {
+  expect_all_ok(job_script(R"(
+    export SENNIT_INTERFACE=$host dir
+    launch() { timeout 60 sennit run -n 3 --nodes 3 --node-rank $1 --root $host:7000 -- sh -c "$2" $1; }
+    earlier='printf /tmp/sennit-launches-$(id -u)-%016x ${SENNIT_JOB_ATTEMPTS% *} >$dir/count.$0; exec joining_rank'
+    for job in 1 2; do
+      for node in 0 1 2; do launch $node "$earlier" >/dev/null & done
+      wait
+    done
+    rm $(<$dir/count.1) || exit
+    first='echo $$ >$dir/pid.$0; exec joining_rank'
+    (launch 0 "$first" 2>$dir/server; launch 0 joining_rank) & started
+    (launch 1 "$first" 2>$dir/waiter; launch 1 joining_rank) & started
+    until grep -qs 'so far for rank 2$' $dir/server; do sleep 0.1; done
+    until (($(od -An -tu4 -j8 -N4 $(<$dir/count.1)) != 0 || SECONDS > 30)); do sleep 0.1; done
+    kill -KILL $(<$dir/pid.1)
+    launch 2 "$first" 2>/dev/null; launch 2 joining_rank && wait_all)"),
+                3);
+}
+
 TEST(Restart, UnderHandSetVariablesMustSayThatItIsOneIfItsCommandIsAnother) {
   const ShellResult result = job_script(R"(
     export WORLD_SIZE=2 MASTER_ADDR=$host

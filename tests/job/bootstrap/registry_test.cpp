@@ -219,7 +219,7 @@ TEST_F(RegistryTest, TakesAnotherCommandOnlyFromTheSamePlaceInItsMachinesSuccess
     return second.handle({arrive, 0, {member(1)}, 0, name, member(1).rank_address.joining()}).at(0).answer;
   };
   EXPECT_THAT(std::get<Refusal>(answer_to({1, 3, {0, 0}})).text, HasSubstr("SENNIT_JOB_NAME"));
-  EXPECT_EQ(std::get<Notice>(answer_to({1, 3, {3, 0}})).reason, Reason::other_job);
+  EXPECT_EQ(std::get<Notice>(answer_to({1, 3, {3, 0, 3}})).reason, Reason::other_job);
   for (const JobName name : {JobName{1, 3, {0, 1, 1}}, {1, 3, {2, 3, 1}}, {1, 2, {0, 0}}, {1, 2, {7, 0}}})
     EXPECT_EQ(std::get<Notice>(answer_to(name)).reason, Reason::admitted);
 }
@@ -245,6 +245,29 @@ TEST_F(RegistryTest, CountsOfLaunchesMayDifferUnlessSomethingHasFailed) {
     request.kind = kind;
     EXPECT_EQ(std::get<Notice>(later.handle(request).at(0).answer).reason, Reason::admitted);
   }
+}
+
+TEST_F(RegistryTest, MachinesThatWereNotInOneJobCountFromTheirOwnLastStarts) {
+  // Each has had one command fail since its last start, and is at the next.
+  const Attempts much_used{51, 0, 1}, little_used{3, 0, 1};
+  for (const auto& [ours, theirs] : {std::pair(much_used, little_used), {little_used, much_used}}) {
+    const auto answer_to = [&, ours](const Attempts& attempts) {
+      const Request request{arrive, 0, {member(1)}, 0, {1, 3, attempts}, member(1).rank_address.joining()};
+      return Registry(kSize, {1, 2, ours}).handle(request).at(0).answer;
+    };
+    EXPECT_EQ(answer_to(theirs), Answer(Notice{Reason::admitted, {member(1)}, ours}));
+    EXPECT_TRUE(std::holds_alternative<Refusal>(answer_to({theirs.first - 1})));
+    EXPECT_EQ(std::get<Notice>(answer_to({theirs.first + 1, 0, 2})).reason, Reason::other_job);
+    EXPECT_NE(answer_to({theirs.first, 0, 1, 1}), answer_to(theirs));  // A restart may be of that earlier job.
+  }
+}
+
+TEST_F(RegistryTest, AServerThatOutlastsItsJobTakesTheNextLaunch) {
+  Registry outlasting(kSize, {1, 2, {1, 0, 1}});
+  outlasting.belong_to(job);
+  outlasting.handle({announce, 0, {}, job, kName});
+  const Request next{arrive, 0, {member(1)}, 0, {1, 3, {2}}, member(1).rank_address.joining()};
+  EXPECT_EQ(std::get<Notice>(outlasting.handle(next).at(0).answer).reason, Reason::admitted);
 }
 
 TEST_F(RegistryTest, ARestartInAJobOfMixedCommandsNeedsThatOfItsOwnRank) {

@@ -133,6 +133,32 @@ TEST(Procedure, ACheckpointThatNoReplacementHasMetIsLostThoughTheyHaveMetAllOthe
   }
 }
 
+TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissed) {
+  Processes processes;
+  SmallJob first = processes.make_checkpoint();
+  for (Store& store : first.stores) store.new_candidate(kRanks, 0);
+  for (const Rank rank : {0, 1}) processes.replace(rank, &first);
+  ASSERT_EQ(first.call<Restore>(), Errc::ok);
+  processes.replace(2, &first);
+  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
+}
+
+TEST(Procedure, AJobGoesOnWithANewCheckpointAfterOneWasLost) {
+  Processes processes;
+  SmallJob lost = processes.make_checkpoint();
+  ASSERT_EQ(lost.call<Save>(), Errc::ok);
+  for (Rank rank = 0; rank < kRanks; ++rank) processes.replace(rank, &lost);
+  ASSERT_EQ(lost.call<Restore>(), Errc::data_lost);
+  SmallJob fresh = processes.make_checkpoint();
+  ASSERT_EQ(fresh.call<Save>(), Errc::ok);
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    processes.replace(rank, &fresh);
+    fresh.steps = {};
+    ASSERT_EQ(fresh.call<Restore>(), Errc::ok);
+    EXPECT_EQ(fresh.steps, (std::array{1, 2, 3}));
+  }
+}
+
 TEST(Procedure, CheckpointsThatHaveBeenDestroyedAreNotMissed) {
   Processes processes;
   for (int i = 0; i < 100; ++i) ASSERT_EQ(processes.make_checkpoint().call<Save>(), Errc::ok);

@@ -56,6 +56,15 @@ TEST(Report, OneThatNamesASlotBeyondTheJobIsRefused) {
   report = fullest_report(3);
   report.candidates.back().slot = 3;
   EXPECT_FALSE(decode_report(encode(report), 3));
+  report = fullest_report(3);
+  report.view->commands.append(3, 9);
+  EXPECT_FALSE(decode_report(encode(report), 3));
+}
+
+TEST(Report, OneWithMoreFormerMembersThanAViewKeepsIsRefused) {
+  Report report = fullest_report(3);
+  report.view->former.emplace_back();
+  EXPECT_FALSE(decode_report(encode(report), 3));
 }
 
 TEST(Report, OneWhoseListsAreOutOfOrderIsRefused) {
