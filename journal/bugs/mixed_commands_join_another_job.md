@@ -18,4 +18,8 @@ The second is how ranks are given their roles or their numbers, and has always w
 The same holds wherever a failed launch leaves no count that the next one can see, as when each has a container of its own, or where an earlier failure on the other machine alone has evened the counts.
 `SENNIT_JOB_NAME` puts the difference into the variables, and so does a port for each job.
 
+**A rank that has loaded the library** before it fails could be counted as it exits. That was tried, by a `join` that gives up at once. It keeps A and B apart. But a user who mistypes one rank's arguments,
+and starts it again, has made the same history, and that job of mixed commands then failed. Every failing helper that inherits the rank's variables and loads the library would be counted too, on each launch.
+And an uncaught exception or a signal runs no exit handler. So it was not built in.
+
 **Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure, has the first history. With `NAMED=1` it passes.
