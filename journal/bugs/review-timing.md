@@ -7,6 +7,7 @@ It was made by a reviewer who had not written the code. It found no lost data an
 | | result |
 |---|---|
 | Three needless failures with hubs. | [stale_round_trip_starves_data](stale_round_trip_starves_data.md), fixed. |
+| A needless failure after a pause, a lull and a cut. | [own_pause_slows_hellos](own_pause_slows_hellos.md), fixed. |
 | Round trips of 0.1 to 6 s, with up to 30% loss, before and after the rules for lone answers and stuck data. | From 0.5 s on, heavy loss fails more sessions than it did. That is now [a recorded cost](rare_probes_delay_error.md). |
 | Links of 32 kbit/s to 10 Mbit/s, with queues of 20 ms to 4.5 s. | Nothing fails from 1 Mbit/s on. At 128 kbit/s a queue of 2.5 s now fails, where it took 4.5 s. And [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md), which is older, and open. |
 | Two outages of 4.8 s with a lull of 2 s, with and without a hub. | As before: at most one run of 300 fails, and only at 30% loss. |
@@ -26,7 +27,9 @@ By reading only: an exit with several libfabric endpoints counts each one's hand
 | promises: a replaced life does not judge the shared window | Needed. It leaves unjudged only the writes that were in flight at the replacement. |
 | promises: relayed copies are no repeated ciphertexts | Right. Only what has arrived at a host is spared there, so a repeat still counts at its origin. |
 | simulator: `P4-bounded` joins pauses that overlap | Right. `no-needless-failure` did not, and so demanded too little listening after two that made a long one. Now it does. |
+| chaos: `running_deadline` | Right. It adds only the listening that a long pause demands, and only for one that began within the deadline. |
+| simulator: a machine whose members have all exited passes no news on | Right. It applies only to the worst case, and such a machine does relay nothing. |
 | `liveness_test.cpp`, and the check of `held_answer_joins_two_outages` | Only additions. |
 
-One checker was loosened here. `no-needless-failure` demanded a second of listening after a pause of 8 µs (seed 1052006702), which no process can notice. A pause of under 0.35 s now only takes
-its own length off the listening: a timer must be 0.27 s late to show one, and retries come up to 0.08 s apart.
+One checker was loosened here, in two ways. `no-needless-failure` demanded a second of listening after the owner's latest pause, even if the outage had been too long before that began (seeds 1052006702 and 52237413).
+It now also judges the moment at which each pause begins. And a pause of under 0.35 s only takes its own length off the listening, since no process can notice it: a timer must be 0.27 s late, and retries come up to 0.08 s apart.

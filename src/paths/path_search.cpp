@@ -152,6 +152,8 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   Search* search = peers_.search(peer);
   if (search == nullptr || !not_before(sent, search->since)) return false;
   if (!path.relayed && !search->moved && path == peers_.path_to(peer)) {
+    // Only reliability's own probe renews the deadline, and its next may be far off if answers have seemed late.
+    if (search->hurried && !client_.spares(peer, now)) client_.probe(peer);
     end(peer, *search, now);
     return true;  // The peer may be answering on another path than the reverse of ours, so it is told this one.
   }

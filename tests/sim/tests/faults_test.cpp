@@ -45,7 +45,11 @@ TEST(Faults, SeedsThatFailedBeforeTheReleasePass) {
   }
 }
 
-TEST(Faults, APauseTooShortToNoticeDoesNotMakeAFailureNeedless) { expect_clean({.first_seed = 1052006702}); }
+TEST(Faults, ALaterPauseOfItsOwnDoesNotMakeAFailureNeedless) {
+  for (const std::uint64_t seed : {1052006702, 52237413}) expect_clean({.first_seed = seed});
+}
+
+TEST(Faults, APeerThatRespondsToATrialAfterOurPauseIsAskedAtOnce) { expect_clean({.first_seed = 52331628}); }
 
 TEST(Faults, TheSameSeedGivesTheSameTrace) {
   const SeedSweepResult alone = run_seed_sweep({.runs = 100, .jobs = 1, .most_violations = 100});

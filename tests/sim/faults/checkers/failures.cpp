@@ -89,17 +89,24 @@ class Failures final : public Checker {
     return awake;
   }
 
-  /// Whether an outage was too long by the clock, and was not over soon after `node` last woke.
+  /// Whether an outage had become too long by the clock at a moment when `node` had listened since it last woke.
   bool outlasts_own_pauses(Node node, Time begin, Time end) const {
-    Time stopped{}, woke{};  // Pauses that overlap are one.
+    const Duration harmless = proofs_may_be_old() ? kHarmlessInTurnAfterOldProof : kHarmlessInTurn;
+    Time stopped{}, woke{}, listens_from{};  // Pauses that overlap are one.
+    const auto is_too_long_at = [&](Time time) {
+      return time - begin > harmless && awake_between(node, listens_from, time) > kListening;
+    };
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind != Fault::Kind::pause || fault.node != node || fault.begin >= end) continue;
-      if (fault.begin > woke) stopped = fault.begin;
+      if (fault.begin > woke) {
+        if (is_too_long_at(fault.begin)) return true;
+        stopped = fault.begin;
+      }
       woke = std::max(woke, fault.end);
-      if (woke - stopped >= kUnnoticedPause && awake_between(node, woke, end) <= kListening) return false;
+      if (woke - stopped >= kUnnoticedPause) listens_from = woke;
       if (woke - stopped >= kBound) begin = std::max(begin, woke);
     }
-    return end - begin > (proofs_may_be_old() ? kHarmlessInTurnAfterOldProof : kHarmlessInTurn);
+    return is_too_long_at(end);
   }
 
   bool proofs_may_be_old() const {
