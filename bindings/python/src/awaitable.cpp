@@ -48,7 +48,7 @@ class AwaitedReceive final : public Awaitable {
     begin_wait();
     bool ended = false;
     try {
-      ended = poll(timeout) || is_too_late_to_give_up();
+      ended = owner().requests.wait(timeout, [this] { return look_unless_interrupted(); }) || is_too_late_to_give_up();
     } catch (const std::exception&) {
       end_wait();
       await_landing();
@@ -122,6 +122,11 @@ class AwaitedReceive final : public Awaitable {
     }
     owner().receives.stop_matching(*receive_);
     owner().requests.wait(kForever, [&] { return receive_->stage != Receive::Stage::landing; });
+    return look_unless_interrupted();
+  }
+  /// A signal's handler runs while the receive still leads. After the look, others may be shown later messages.
+  bool look_unless_interrupted() {
+    check_signals();
     return look();
   }
   bool is_posted() const {

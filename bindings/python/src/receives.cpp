@@ -58,6 +58,17 @@ bool has_lost_peer(const Receive& receive) {
   return receive.completion && is_peer_failure(receive.completion->status.code());
 }
 
+/// Whether it has ended without a message, and so that posting it again would tell all that is still true.
+bool has_ended_empty(const Receive& receive) {
+  return has_found_nothing(receive) || (has_lost_peer(receive) && receive.pattern.names_peer() &&
+                                        receive.kind != Kind::of_claimed && receive.counter.is_none());
+}
+
+/// Such a one never gives up a message for another, but it must stay behind those that are posted again.
+bool is_counted_and_posted(const Receive& receive) {
+  return !receive.counter.is_none() && receive.stage == Receive::Stage::posted && !receive.settled;
+}
+
 constexpr Pattern kMasked{.ignore = ~Tag{0}};
 
 Pattern key_of(const Pattern& pattern) {
@@ -77,6 +88,7 @@ void Receive::ended(EndpointHandle& owner) {
   if (has_lost_peer(*this) && pattern.names_peer())
     failure_is_current = owner.polled_peers.note_failure(pattern.source);
   owner.receives.wake_followers(*this);
+  if (dropped) owner.receives.drop(*this);
 }
 
 void Receives::enter(Receive& receive) {
@@ -142,6 +154,7 @@ void Receives::leave(Receive& receive) {
   vacate(receive);
   receive.room = {};
   receive.spare.reset();
+  receive.uncut.reset();
   receive.delay.reset();
   receive.checker.reset();
   receive.settled = false;
@@ -367,7 +380,7 @@ void Receives::give_up(Receive& receive) {
   owner_.requests.record_now();  // The program may write to the buffer next, so a whole message must leave it now.
 }
 
-// The counter of a counted receive tells the program of its message, so that receive goes on.
+// The counter of a counted receive tells the program of its message, so that receive goes on, and keeps its place.
 void Receives::drop(Receive& receive) noexcept {
   try {
     if (receive.counter.is_none()) give_up(receive);
@@ -375,6 +388,8 @@ void Receives::drop(Receive& receive) noexcept {
     owner_.endpoint().abort(Errc::out_of_resources);  // As in `put_back`.
   }
   if (receive.returning) return;
+  receive.dropped = !receive.counter.is_none() && (receive.stage == Stage::posted || receive.stage == Stage::landing);
+  if (receive.dropped) return;
   wake_followers(receive);
   remove_from_unseen(receive);
   vacate(receive);
@@ -409,7 +424,7 @@ std::vector<Receive*> Receives::affected_by(const Receive& given_up) const {
   for (const auto& [order, other] : unseen_) {
     const Pattern& wanted = other->pattern;
     const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(wanted); };
-    if (!other->may_start_over() || other->epoch != given_up.epoch) continue;
+    if (!(other->may_start_over() || is_counted_and_posted(*other)) || other->epoch != given_up.epoch) continue;
     if (!is_unclaiming(*other) && std::ranges::none_of(patterns, overlaps)) continue;
     patterns.insert(wanted);
     affected.push_back(other);
@@ -445,12 +460,17 @@ bool Receives::try_to_return(Receive& given_up) {
       for (Receive* other : affected) start_unclaiming(*other);
     }
     if (!unpost_all(affected)) return false;
-    if (has_something_to_return(given_up)) put_back(given_up);
-    for (Receive* other : affected) start_over(*other);
+    const auto uncut = std::make_shared<Uncut>();
+    for (const Receive* other : affected) {
+      if (!other->is_peek()) uncut->least_room = std::min(uncut->least_room, other->room.size());
+    }
+    if (has_something_to_return(given_up)) put_back(given_up, *uncut);
+    for (Receive* other : affected) start_over(*other, uncut);
     post_all(affected);
   }
   pass_failure_on(given_up);
-  if (has_message(given_up)) given_up.completion.reset();  // The program has had the library discard it.
+  // If it still has a message, the program has had the library discard that.
+  if (has_message(given_up) || has_ended_empty(given_up)) given_up.completion.reset();
   given_up.returning = false;
   leave(given_up);
   return true;
@@ -496,9 +516,14 @@ bool Receives::start_unclaiming(Receive& peek) {
   return false;
 }
 
-bool Receives::put_back(Receive& receive) {
-  const Status status =
-      owner_.endpoint().put_back(receive.completion.value(), message_of(receive), receive.pattern.ignore);
+bool Receives::put_back(Receive& receive, Uncut& uncut) {
+  Completion message = receive.completion.value();
+  ConstBytes bytes = message_of(receive);
+  if (receive.uncut && receive.uncut->messages.contains(message.claim)) {
+    std::tie(message, bytes) = receive.uncut->messages.at(message.claim);
+  }
+  if (bytes.size() > uncut.least_room) uncut.messages[message.claim] = {message, {bytes.begin(), bytes.end()}};
+  const Status status = owner_.endpoint().put_back(message, bytes, receive.pattern.ignore);
   // No message may vanish in silence. This is what the library does when a pass runs out of memory.
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
   if (!status.ok()) return false;
@@ -513,17 +538,19 @@ void Receives::pass_failure_on(const Receive& receive) {
   owner_.polled_peers.polled_in_vain(receive.poller(), receive.is_peek(), &receive.completion.value());
 }
 
-/// Makes an affected receive that has ended `unposted`, unless it has a result that cannot be had again.
-void Receives::start_over(Receive& receive) {
-  if (has_lost_peer(receive) && receive.pattern.names_peer()) {
+/// Makes an affected receive `unposted`, unless it has a result that cannot be had again.
+void Receives::start_over(Receive& receive, const std::shared_ptr<Uncut>& uncut) {
+  if (has_ended_empty(receive)) {
     pass_failure_on(receive);
     receive.completion.reset();
-  } else if (is_unclaiming(receive) || has_found_nothing(receive)) {
-    if (has_message(receive)) put_back(receive);
+  } else if (is_unclaiming(receive) || receive.kind == Kind::looking_peek) {
+    if (has_something_to_return(receive)) put_back(receive, *uncut);
     receive.completion.reset();
-  } else if (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive)) {
+  } else if (receive.completion &&
+             (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive, *uncut))) {
     return;
   }
+  receive.uncut = uncut;
   if (receive.is_peek()) receive.spare.reset();
   receive.stage = Stage::unposted;
 }

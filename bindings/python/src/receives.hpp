@@ -23,6 +23,13 @@
 
 namespace sennit::python {
 
+/// Copies of the messages that went back together, if a receive that moved up then could cut them short. That receive
+/// may be given up in turn, and must then give back all that it was offered.
+struct Uncut {
+  std::size_t least_room = SIZE_MAX;                                        ///< Of those receives.
+  std::map<Claim, std::pair<Completion, std::vector<std::byte>>> messages;  ///< Those that are longer, by their place.
+};
+
 struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   enum class Kind : std::uint8_t { plain, of_claimed, looking_peek, claiming_peek };
   enum class Stage : std::uint8_t {
@@ -37,9 +44,7 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   Poller poller() const { return {std::this_thread::get_id(), pattern, task}; }
   bool is_peek() const { return kind == Kind::looking_peek || kind == Kind::claiming_peek; }
   /// Whether nothing of its message can be known to the program before it is shown, so that it may swap it for another.
-  bool may_start_over() const {
-    return (kind == Kind::plain || kind == Kind::claiming_peek) && counter.is_none() && !returning && !settled;
-  }
+  bool may_start_over() const { return kind != Kind::of_claimed && counter.is_none() && !returning && !settled; }
 
   Kind kind = Kind::plain;
   Pattern pattern;
@@ -49,6 +54,7 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   std::uint64_t task = 0;  ///< See `Poller`.
 
   bool keep_posted = false;  ///< Whether it stays when a wait gives up.
+  bool dropped = false;      ///< Whether it goes on for its counter alone.
 
   std::optional<std::thread::id> waiter;  ///< The thread, or the task's thread, whose wait may give it up.
   std::uint64_t loop = 0;                 ///< Stands for the event loop that made the latest look, if one did.
@@ -71,6 +77,7 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   std::optional<std::uint64_t> shown_before_return;  ///< `Receives::shown_` when it was last given up too late.
   Bytes room;                                        ///< Where its message lands: `buffer` or `spare`.
   std::unique_ptr<std::byte[]> spare;
+  std::shared_ptr<const Uncut> uncut;      ///< Of the last time that it started over.
   std::weak_ptr<void> failure_is_current;  ///< See `PolledPeers::note_failure`.
   std::optional<Completion> result;        ///< What the program has been shown.
 };
@@ -128,9 +135,9 @@ class Receives {
   bool unpost_all(const std::vector<Receive*>& receives);
   void post_all(const std::vector<Receive*>& receives);
   bool start_unclaiming(Receive& peek);
-  bool put_back(Receive& receive);
+  bool put_back(Receive& receive, Uncut& uncut);
   void pass_failure_on(const Receive& receive);
-  void start_over(Receive& receive);
+  void start_over(Receive& receive, const std::shared_ptr<Uncut>& uncut);
 
   std::vector<Receive*> occupants_of(ConstBytes bytes) const;
   void vacate(Receive& receive);

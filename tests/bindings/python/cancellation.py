@@ -1,5 +1,6 @@
 """Giving up on a receive, at any moment, loses no message and keeps their order."""
 
+import _thread
 import asyncio
 import contextlib
 import ctypes
@@ -231,6 +232,35 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         counter.wait(2, 30)
         self.assertEqual((buffers, counter.value, counter.errors), ((b"first", b"later"), 2, 0))
         buffers[1].extend(b"The library has let go of it.")
+
+    def test_a_counted_receive_stays_behind_one_that_moves_up(self):
+        for is_dropped, has_matched in itertools.product((False, True), repeat=2):
+            counter, buffers = self.receiver.counter(), (bytearray(1), bytearray(1))
+            first, second = self.receiver.receive(ANY_PEER, 1, bytearray(1)), self.receiver.receive(ANY_PEER, 1, buffers[0])
+            counted = self.receiver.receive(ANY_PEER, 1, buffers[1], counter=counter)
+            if is_dropped:
+                del counted
+            self.send(b"1").wait(30)
+            if has_matched:
+                self.send(b"2").wait(30)
+            first.close()
+            if not has_matched:
+                self.send(b"2").wait(30)
+            second.wait(30)
+            counter.wait(1, 30)
+            self.assertEqual(buffers, (b"1", b"2"))
+
+    def test_and_behind_one_that_is_moved_out_of_a_shared_buffer(self):
+        counter, shared, last = self.receiver.counter(), bytearray(1), bytearray(1)
+        first, other = self.receiver.receive(ANY_PEER, 1, shared), self.receiver.receive(ANY_PEER, 2, shared)
+        self.receiver.receive(ANY_PEER, 1, last, counter=counter)
+        self.send(b"x", tag=2).wait(30)
+        other.wait(30)
+        self.send(b"1").wait(30)
+        self.send(b"2").wait(30)
+        first.wait(30)
+        counter.wait(1, 30)
+        self.assertEqual((shared, last), (b"1", b"2"))
 
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
@@ -490,6 +520,37 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             awaited.close()
             self.assertEqual((thread.submit(later.wait, 30).result().size, buffer), (1, b"1"))
 
+    async def test_nor_is_an_end_that_a_wait_had_found_before_it_gave_up(self):
+        source, buffer = self.sender.address, bytearray(1)
+        task = asyncio.ensure_future(self.receiver.receive(source, 1, bytearray(1)))
+        await asyncio.sleep(0)
+        self.send(b"1").wait(30)
+        with ThreadPoolExecutor(1) as thread:
+            later = thread.submit(self.receiver.receive, source, 1, buffer).result()
+            self.sender.close()
+            self.assertRaises(sennit.TimedOut, thread.submit(later.wait, 0.3).result)
+            task.cancel()
+            await asyncio.wait([task])
+            self.assertEqual((thread.submit(later.wait, 30).result().size, buffer), (1, b"1"))
+
+    async def test_nor_is_an_end_that_a_peek_finds(self):
+        def peek_until_found():
+            while (found := self.receiver.peek(source, 1).wait(30)) is None:
+                continue
+            return found
+
+        source = self.sender.address
+        task = asyncio.ensure_future(self.receiver.receive(source, 1, bytearray(1)))
+        await asyncio.sleep(0)
+        self.send(b"1").wait(30)
+        self.assertIsNone(self.receiver.peek(source, 1).wait(30))
+        found = asyncio.get_running_loop().run_in_executor(None, peek_until_found)
+        time.sleep(0.2)
+        self.sender.close()
+        time.sleep(0.3)
+        task.cancel()
+        self.assertEqual((await found).message_size, 1)
+
     async def test_but_a_blocked_loop_puts_the_news_off_for_no_longer_than_the_peer_timeout(self):
         self.receiver = self.enterContext(sennit.Endpoint(peer_timeout="2s"))
         source = self.sender.address
@@ -572,6 +633,56 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         first.close()
         self.assertEqual((second.wait(30).size, buffer), (1, b"1"))
         self.assertRaises(sennit.Truncated, self.take)
+
+    async def test_and_gives_the_whole_message_back_if_it_is_cancelled_too(self):
+        def receive_all(buffers):
+            return asyncio.gather(*(self.receiver.receive(ANY_PEER, 1, buffer) for buffer in buffers), return_exceptions=True)
+
+        messages = [b"the longest", b"shorter", b"end"]
+        for sent in (1, 2, 3):
+            gathered = receive_all([bytearray(len(message)) for message in messages])
+            await asyncio.sleep(0)
+            for message in messages[:sent]:
+                self.send(message).wait(30)
+            gathered.cancel()
+            with self.assertRaises(asyncio.CancelledError):
+                await gathered
+            buffers = [bytearray(len(message)) for message in messages[:sent]]
+            await asyncio.wait_for(receive_all(buffers), 30)
+            self.assertEqual(buffers, messages[:sent])
+
+    def test_a_claim_that_moves_up_gives_back_what_is_left_of_a_truncated_message(self):
+        first, short = self.receiver.receive(ANY_PEER, 1, bytearray(1)), self.receiver.receive(ANY_PEER, 1, bytearray(1))
+        self.send(b"1").wait(30)
+        self.assertRaises(sennit.Truncated, self.send(b"second").wait, 30)
+        short.close()
+        claim = self.receiver.peek(ANY_PEER, 1, claim=True)
+        first.close()
+        self.assertEqual(self.receiver.receive_claimed(claim.wait(30), bytearray(1)).wait(30).size, 1)
+        self.assertRaises(sennit.Truncated, self.receiver.receive(ANY_PEER, 1, bytearray(9)).wait, 30)
+
+    def test_no_thread_overtakes_a_wait_whose_signal_came_before_its_message(self):
+        def interrupt(*_):
+            time.sleep(0.3)
+            raise KeyboardInterrupt
+
+        def compete():
+            later = self.receiver.receive(ANY_PEER, 1, buffer)
+            time.sleep(0.02)
+            _thread.interrupt_main(signal.SIGUSR1)
+            self.send(b"1").wait(30)
+            self.send(b"2").wait(30)
+            later.wait(30)
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, interrupt))
+        first, buffer = self.receiver.receive(ANY_PEER, 1, bytearray(1)), bytearray(1)
+        self.assertFalse(first.done())
+        with ThreadPoolExecutor(1) as thread:
+            thread.submit(int).result()  # The signal must not come while the thread is being started.
+            with self.assertRaises(KeyboardInterrupt), contextlib.closing(first):
+                thread.submit(compete)
+                first.wait(30)
+        self.assertEqual(buffer, b"1")
 
     def test_a_write_is_taken_only_by_the_request_that_reports_it(self):
         with self.receiver.register(bytearray(1)) as region:

@@ -111,6 +111,11 @@ TEST(Python, CompetingThreadsAndTasksGetEachMessageOnceAndInOrder) {
   }
 }
 
+TEST(Python, WaitsThatAreSteppedAtRandomAgreeWithAModel) {
+  const ShellResult result = python("-n 1", "tests/bindings/python/receives_against_model.py 0 60");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Python, TheShortestPollGetsAMessageThatItsSenderIsHolding) {
   for (const std::string providers : {"shm", "udp"}) {
     for (const std::string way : {"wait 0", "wait 4", "wait_for 4", "done 4"}) {
