@@ -671,7 +671,7 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             time.sleep(0.02)
             _thread.interrupt_main(signal.SIGUSR1)
             self.send(b"1").wait(30)
-            self.send(b"2").wait(30)
+            self.send(b"2")
             later.wait(30)
 
         self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, interrupt))
