@@ -2,6 +2,7 @@
 
 #include <cxxabi.h>
 #include <dlfcn.h>
+#include <gnu/lib-names.h>
 #include <gnu/libc-version.h>
 #include <pthread.h>
 #include <unistd.h>
@@ -17,6 +18,7 @@
 
 #include "base/fork.hpp"
 #include "base/library_thread.hpp"
+#include "base/uncancelable.hpp"
 
 namespace sennit {
 
@@ -34,10 +36,16 @@ constexpr std::chrono::seconds kLongestWait{10};
 
 using Exit = void (*)(int);
 
+/// The one that follows `main`. The name may be bound to ours, or to another library's.
+Exit c_library_exit() {
+  static const auto found = reinterpret_cast<Exit>(dlsym(dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "exit"));
+  return found;
+}
+
 /// The `exit` that ours hides. If none follows ours in the loader's order, the C library's precedes it.
 Exit next_exit() {
   static const auto next = reinterpret_cast<Exit>(dlsym(RTLD_NEXT, "exit"));
-  return next != nullptr ? next : reinterpret_cast<Exit>(dlsym(RTLD_DEFAULT, "exit"));
+  return next != nullptr ? next : c_library_exit();
 }
 
 /// The process that last added an entry, or 0 while there is none.
@@ -99,7 +107,7 @@ std::optional<std::uintptr_t> stack_pointer_at_exit() {
     auto& [pointer, follows_exit] = *static_cast<Search*>(state);
     if (follows_exit) return pointer = _Unwind_GetCFA(frame), _URC_END_OF_STACK;
     const auto function = reinterpret_cast<Exit>(_Unwind_GetRegionStart(frame));
-    follows_exit = function == &std::exit || function == next_exit();
+    follows_exit = function == &std::exit || function == c_library_exit();
     return _URC_NO_REASON;
   };
   _Unwind_Backtrace(visit, &search);
@@ -131,7 +139,8 @@ struct ThreadWatch {
 };
 
 [[gnu::constructor]] void watch_for_end_of_main() {
-  next_exit();  // A signal handler must not be the first to look it up.
+  next_exit();  // A signal handler must not be the first to look them up.
+  c_library_exit();
   if (gettid() == getpid()) watch_this_thread_for_exit();
 }
 
@@ -181,6 +190,7 @@ void watch_all_threads_for_exit() {
 
 void run_while_exiting(const std::function<void()>& action) try {
   if (in_signal_handler()) return;
+  const Uncancelable uncancelable;
   const auto task = std::make_shared<std::packaged_task<void()>>(action);
   const std::future<void> done = task->get_future();
   std::jthread thread = start_library_thread("sennit-exit", [task] { (*task)(); });
@@ -212,7 +222,9 @@ void disown_if_exiting() {
 }  // namespace sennit
 
 // Nothing else of ours precedes the youngest handlers if a thread that has never used the library calls `exit`.
-extern "C" [[gnu::visibility("default")]] void exit(int status) noexcept {
+// It has another name here so as not to be `noexcept`: a handler may end its thread, which unwinds through it.
+[[gnu::visibility("default")]] void exit_after_first_step(int status) asm("exit");
+void exit_after_first_step(int status) {
   sennit::take_first_step();
   sennit::next_exit()(status);
   std::abort();

@@ -319,6 +319,7 @@ void Messenger::payload_lost(PeerIndex peer) {
 }
 
 bool Messenger::waiting_on(PeerIndex peer) const {
+  if (parts_->requests.is_stopped(peer)) return true;
   return parts_->peer_states.inspect(peer, [](const PeerState& peer_state) {
     return peer_state.keeps_for_peer() || peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
   });

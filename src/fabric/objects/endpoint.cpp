@@ -33,7 +33,7 @@ void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->
 
 [[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
-    if (options.buffered) messenger.set_poster(fabric::this_thread_as_poster());
+    if (options.buffered) messenger.set_poster(fabric::this_thread_as_poster(state_->options()));
     return messenger.send(peer, tag, data, options);
   });
 }
@@ -41,7 +41,7 @@ void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->
 [[gnu::flatten, gnu::hot]] Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data,
                                                    const SendOptions& options) {
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
-    messenger.set_poster(fabric::this_thread_as_poster());
+    messenger.set_poster(fabric::this_thread_as_poster(state_->options()));
     return messenger.send(peer, tag, data, options, messaging::Posting::inject);
   });
 }

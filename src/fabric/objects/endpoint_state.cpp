@@ -57,7 +57,7 @@ Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {
   if (health() != Errc::ok) return health();
   messaging::Messenger& messenger = stack_->messenger();
   messaging::FlushMark mark = messenger.flush_mark(this_thread_number());
-  mark.only_for_others = !this_thread_injects;
+  mark.only_for_others = !this_thread_injects(options());
   const auto flushed = [&] { return messenger.flushed(mark); };
   if (messenger.take_transmit_due()) progress().posted();
   while (on_wait && timeout > kOnWaitPeriod && !flushed()) {

@@ -24,6 +24,7 @@ class EndpointState : public InDomain {
   void count_remote_accesses(const Counter* reads, const Counter* writes);
   void count_late_failures(const Counter* counter);
   const Address& address() const { return port_.address(); }
+  const EndpointOptions& options() const { return port_.options(); }
   std::uint64_t incarnation() const {
     const auto locked = lock();
     return port_.incarnation();

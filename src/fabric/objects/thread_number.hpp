@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "messaging/transfer/inject_ledger.hpp"
+#include "sennit/endpoint.hpp"
 
 namespace sennit::fabric {
 
@@ -16,12 +17,16 @@ inline messaging::ThreadNumber this_thread_number() {
   return messaging::ThreadNumber{number};
 }
 
-/// Whether the calling thread has ever posted an inject or a buffered send.
-inline constinit thread_local bool this_thread_injects = false;
+/// Whether the calling thread has ever posted an inject or a buffered send on an endpoint of this kind. Those of the
+/// library's own count apart, since a collective injects there.
+inline bool& this_thread_injects(const EndpointOptions& kind) {
+  static constinit thread_local bool on_own = false, on_others = false;
+  return kind.buffers_outlast_exit ? on_own : on_others;
+}
 
 /// The calling thread's number, for a post that only `flush` will report on.
-inline messaging::ThreadNumber this_thread_as_poster() {
-  this_thread_injects = true;
+inline messaging::ThreadNumber this_thread_as_poster(const EndpointOptions& kind) {
+  this_thread_injects(kind) = true;
   return this_thread_number();
 }
 

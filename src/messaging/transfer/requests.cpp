@@ -52,6 +52,10 @@ inline std::size_t Requests::copy_cost(CopyQuota quota, const Request& request) 
 Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
   if (completions_.closing()) return Errc::closed;
   if (halted_ && draft.operation == Operation::send) return Errc::try_again;
+  if (!barred_.empty() && !draft.ping) [[unlikely]] {
+    if (draft.options.fence && barred_.contains(draft.peer)) stop_posts(peer_state);
+    if (is_stopped(draft.peer)) return Errc::canceled;
+  }
   std::size_t copy_size = 0;
   if (draft.copy) {
     for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
@@ -124,13 +128,12 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
 [[gnu::flatten]] void Requests::start_or_fence(PeerState& peer_state, Request& request) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
-  const bool must_wait = request.fence && (peer_state.requests.started != 0 || barred_.contains(peer_state.peer));
-  if (request.ping || (fenced.empty() && !must_wait)) return start(peer_state, request);
+  if (request.ping || (fenced.empty() && !(request.fence && peer_state.requests.started != 0)))
+    return start(peer_state, request);
   ++statistics_.posts_fenced;
   request.stage = Stage::fenced;
   fenced.push_back(request);
   await_all();
-  if (peer_state.requests.started == 0) lift_fence(peer_state);
 }
 
 bool Requests::has_room_to_buffer(PeerIndex peer, std::size_t size) const {
@@ -186,9 +189,18 @@ inline void Requests::start(PeerState& peer_state, Request& request) {
 
 void Requests::lift_fence(PeerState& peer_state) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
-  if (barred_.contains(peer_state.peer)) return peer_states_.abort(peer_state.peer, Errc::canceled);
+  if (barred_.contains(peer_state.peer)) [[unlikely]] {
+    // One that is closing takes no more injects, and its peer must not think that all has arrived.
+    if (completions_.closing()) return peer_states_.abort(peer_state.peer, Errc::canceled);
+    stop_posts(peer_state);
+    return (void)fail_all(peer_state, Errc::canceled);
+  }
   while (!fenced.empty() && (peer_state.requests.started == 0 || !fenced.front()->fence))
     start(peer_state, *fenced.pop_front());
+}
+
+void Requests::stop_posts(PeerState& peer_state) {
+  if (stopped_.insert(peer_state.peer).second) peer_states_.watch(peer_state);
 }
 
 void Requests::released(std::uint32_t id) {

@@ -119,11 +119,13 @@ class Requests {
     return end - std::exchange(request.moved, end);
   }
 
-  /// Call when an exit has stopped a write or atomic. A fence to that peer then ends the session, once all before it
-  /// has ended, since what is fenced may say that the data is there.
+  /// Call when an exit has stopped a write or atomic. A fence to that peer then fails, and so does all that follows it
+  /// in the session, since any of that may say that the data is there. The session goes on, for the peer's injects.
   void bar_fences(PeerIndex peer) { barred_.insert(peer); }
   /// Call when any session ends, whether or not there is a `PeerState`.
-  void unbar_fences(PeerIndex peer) { barred_.erase(peer); }
+  void unbar_fences(PeerIndex peer) { barred_.erase(peer), stopped_.erase(peer); }
+  /// Whether a fence has failed so. Posts are then refused until the session ends, so its end must be noticed.
+  bool is_stopped(PeerIndex peer) const { return stopped_.contains(peer); }
 
   /// Whether the quota of buffered sends has room now for `size` more bytes to this peer.
   bool has_room_to_buffer(PeerIndex peer, std::size_t size) const;
@@ -170,6 +172,7 @@ class Requests {
   void start(PeerState& peer_state, Request& request);
   void leave(PeerState& peer_state, Request& request);
   [[gnu::noinline]] void lift_fence(PeerState& peer_state);
+  void stop_posts(PeerState& peer_state);
   [[gnu::noinline]] void note_refusal(PeerState& peer_state, const Request& request);
   void complete(Request& request);
 
@@ -184,7 +187,8 @@ class Requests {
   std::array<Quota, kCopyQuotas> copies_;
   bool unlimited_copies_ = false;
   InjectLedger injects_;
-  std::set<PeerIndex> barred_;  ///< The peers for whose present session `bar_fences` has been called.
+  std::set<PeerIndex> barred_;   ///< The peers for whose present session `bar_fences` has been called.
+  std::set<PeerIndex> stopped_;  ///< Those of them to which a fence has failed since.
   ThreadNumber poster_{};
   std::uint64_t posted_bytes_ = 0;
   std::uint32_t posts_ = 0;
