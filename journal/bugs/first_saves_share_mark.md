@@ -11,4 +11,4 @@ A vote also leaves out the checkpoint's own mark now. A first save that was inte
 
 **Tests.** `tests/bugs/first_saves_share_mark`, `Procedure.AFirstSaveThatWasDroppedIsNotMissed`.
 
-**Cost.** A word more in the vote. Two first saves can still share a mark if they run at once, and the turn has gone round all 63 marks between their first calls.
+**Cost.** A word more in the vote. Two checkpoints can still come to share a mark, which [no longer hides a loss](shared_mark_hides_loss.md).

@@ -1,13 +1,23 @@
 #include "job/checkpoint/ledger.hpp"
 
+#include <algorithm>
 #include <utility>
 
-namespace sennit::checkpoint {
+#include "base/random.hpp"
 
-Ledger::Hold::Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark) : mark(its_mark), ledger_(std::move(ledger)) {
+namespace sennit::checkpoint {
+namespace {
+
+/// It is never 0, and is small enough that sums do not overflow.
+std::uint64_t hash_of(std::uint64_t serial) { return mix(~serial) >> 16 | 1; }
+
+}  // namespace
+
+Ledger::Hold::Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark, std::uint64_t its_serial)
+    : mark(its_mark), serial(its_serial), ledger_(std::move(ledger)) {
   const std::scoped_lock lock(ledger_->mutex_);
   ++ledger_->holds_.at(mark);
-  if (mark != kSharedMark) ledger_->missed_ &= ~(Marks{1} << mark);
+  ledger_->sums_[mark] += hash_of(serial);
   ledger_->keep_locked();
 }
 
@@ -15,6 +25,7 @@ Ledger::Hold::Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark) : mark(its
 Ledger::Hold::~Hold() {
   const std::scoped_lock lock(ledger_->mutex_);
   --ledger_->holds_[mark];
+  ledger_->sums_[mark] -= hash_of(serial);
 }
 
 void Ledger::keep_with(std::function<void(Marks)> keep) {
@@ -39,16 +50,31 @@ bool Ledger::misses_none() const {
   return missed_ == 0;
 }
 
+std::uint64_t Ledger::census(unsigned mark) const {
+  const std::scoped_lock lock(mutex_);
+  return (missed_ >> mark & 1) != 0 ? 0 : ~sums_.at(mark);
+}
+
+void Ledger::compare(unsigned mark, std::uint64_t census) {
+  const std::scoped_lock lock(mutex_);
+  if (census == ~sums_.at(mark)) missed_ &= ~(Marks{1} << mark);
+}
+
 std::uint64_t Ledger::turn() const {
   const std::scoped_lock lock(mutex_);
   return turn_;
 }
 
-unsigned Ledger::choose(Marks free, std::uint64_t from_turn) {
+void Ledger::catch_up(std::uint64_t turn) {
   const std::scoped_lock lock(mutex_);
-  turn_ = from_turn;
+  turn_ = std::max(turn_, turn);
+}
+
+unsigned Ledger::choose(Marks free, std::uint64_t from_turn) {
   for (unsigned tried = 0; tried < kSharedMark; ++tried) {
-    if (const auto mark = static_cast<unsigned>(turn_++ % kSharedMark); (free >> mark & 1) != 0) return mark;
+    const auto mark = static_cast<unsigned>(from_turn++ % kSharedMark);
+    catch_up(from_turn);
+    if ((free >> mark & 1) != 0) return mark;
   }
   return kSharedMark;
 }

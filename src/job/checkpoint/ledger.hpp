@@ -1,10 +1,13 @@
 // Which of a job's checkpoints have been saved, as far as one process knows. It tells a checkpoint that is new from one
 // whose keepers have all died, since every rank's `Store` is empty in both.
 //
-// At its first save a checkpoint gets a *mark*, a bit that no other has, and is *open* until a rank destroys it and
-// lives on. A process that comes to a running job is told the open marks, and has *missed* them until it meets their
+// At its first save a checkpoint gets a *mark*, one of 64 bits, and is *open* until a rank destroys it and lives on. A
+// process that comes to a running job is told the open marks, and has *missed* each until it has met all of that mark's
 // checkpoints in a save or a restore. One that misses none has a store for every checkpoint that was ever saved and is
 // still open. So a store of its that is empty belongs to a new one.
+//
+// Several checkpoints may have one mark. Each therefore has a *serial* number too, and a mark's *census* is a checksum
+// of those. A process has met them all once its census equals that of a rank which does not miss the mark.
 #pragma once
 
 #include <array>
@@ -19,17 +22,18 @@ class Ledger {
  public:
   using Marks = std::uint64_t;
   static constexpr Marks kAll = ~Marks{0};
-  /// The last mark, which checkpoints share when all others are taken. Meeting one of those says nothing of the rest.
+  /// The last mark, which checkpoints share when all others are taken.
   static constexpr unsigned kSharedMark = 63;
 
   /// Keeps a mark open while a store has its checkpoint.
   class Hold {
    public:
-    Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark);
+    Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark, std::uint64_t its_serial);
     Hold(const Hold&) = delete;
     ~Hold();
 
     const unsigned mark;
+    const std::uint64_t serial;
 
    private:
     const std::shared_ptr<Ledger> ledger_;
@@ -46,9 +50,14 @@ class Ledger {
   /// The open marks, as they would be without the hold `apart_from`.
   Marks open(const Hold* apart_from = nullptr) const;
   bool misses_none() const;
+  /// The mark's census, or 0 if the mark is missed. Of two, that of fewer checkpoints is the larger.
+  std::uint64_t census(unsigned mark) const;
+  /// Takes in the census of another rank.
+  void compare(unsigned mark, std::uint64_t census);
 
-  /// Marks are handed out in turn, so that two checkpoints which have yet to be saved do not count on the same.
+  /// Marks are handed out in turn, so that few are shared. The turn is past the serial of every checkpoint here.
   std::uint64_t turn() const;
+  void catch_up(std::uint64_t turn);
   /// Gives the first free mark from this turn on, and moves the turn past it.
   unsigned choose(Marks free, std::uint64_t from_turn);
 
@@ -58,7 +67,8 @@ class Ledger {
 
   mutable std::mutex mutex_;  ///< Each checkpoint may have a thread of its own.
   Marks missed_;
-  std::array<unsigned, kSharedMark + 1> holds_{};  ///< For each mark, how many stores hold it.
+  std::array<unsigned, kSharedMark + 1> holds_{};      ///< For each mark, how many stores hold it.
+  std::array<std::uint64_t, kSharedMark + 1> sums_{};  ///< For each mark, the sum of the hashes of their serials.
   std::uint64_t turn_ = 0;
   std::function<void(Marks)> keep_;
   Marks kept_ = kAll;  ///< What `keep_` was last called with.

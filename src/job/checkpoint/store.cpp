@@ -14,9 +14,12 @@ std::uint64_t name_of(const Version& version) { return version.number << kPartsB
 }  // namespace
 
 Vote Store::vote() const {
+  const bool has_version = committed_.number != 0;
   return {.latest = name_of(committed_),
           .knows_history = knows_history_ || ledger_->misses_none(),
-          .mark = committed_.number != 0 ? hold_->mark : 0,
+          .mark = has_version ? hold_->mark : 0,
+          .serial = has_version ? hold_->serial : 0,
+          .census = has_version ? ledger_->census(hold_->mark) : 0,
           .free_marks = ~ledger_->open(hold_.get()),
           .turn = ledger_->turn()};
 }
@@ -34,11 +37,18 @@ bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t m
 void Store::follow(const Vote& result, std::uint32_t epoch) {
   const std::uint64_t latest = result.latest >> kPartsBits;
   knows_history_ = result.knows_history != 0;
-  // Checkpoints may be saved on several threads at once. But their first calls in an epoch come one after the other.
-  if (latest == 0 && (std::exchange(chosen_in_, epoch) != epoch || (result.free_marks >> free_mark_ & 1) == 0))
-    free_mark_ = ledger_->choose(result.free_marks, result.turn);
-  if (latest == 0) hold_.reset();
-  if (latest != 0 && !hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, static_cast<unsigned>(result.mark));
+  ledger_->catch_up(result.turn);
+  if (latest == 0) {
+    hold_.reset();
+    // Checkpoints may be saved on several threads at once. But their first calls in an epoch come one after the other.
+    const bool is_first_call = std::exchange(chosen_in_, epoch) != epoch;
+    if (is_first_call) free_serial_ = result.turn;
+    if (is_first_call || (result.free_marks >> free_mark_ & 1) == 0)
+      free_mark_ = ledger_->choose(result.free_marks, result.turn);
+  } else {
+    if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, static_cast<unsigned>(result.mark), result.serial);
+    ledger_->compare(hold_->mark, result.census);
+  }
   ledger_->learn(~result.free_marks);
   if (latest != committed_.number) {
     const auto parts = static_cast<std::uint32_t>(result.latest % (1U << kPartsBits));
@@ -50,7 +60,7 @@ void Store::follow(const Vote& result, std::uint32_t epoch) {
 
 Version& Store::new_candidate(std::uint32_t parts, Part own) {
   SENNIT_ASSERT(own < parts && parts < 1U << kPartsBits);
-  if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, free_mark_);
+  if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, free_mark_, free_serial_);
   return candidate_ = {.number = committed_.number + 1, .parts = parts, .own = own};
 }
 

@@ -26,7 +26,8 @@ struct Vote {
   std::uint64_t latest = 0;
   /// 1 if the rank would know of any save: its `Ledger` misses nothing, or it has voted with a rank that had this set.
   std::uint64_t knows_history = 0;
-  std::uint64_t mark = 0;  ///< The checkpoint's mark in the `Ledger`, or 0 if the rank has committed no version.
+  /// The checkpoint's mark and serial in the `Ledger`, and that mark's census. All are 0 without a committed version.
+  std::uint64_t mark = 0, serial = 0, census = 0;
   /// The marks that the rank knows no other checkpoint to have open. Any rank's are true, so the largest will do.
   Ledger::Marks free_marks = 0;
   std::uint64_t turn = 0;  ///< `Ledger::turn`.
@@ -59,7 +60,8 @@ class Store {
   std::shared_ptr<Ledger> ledger_;
   std::unique_ptr<Ledger::Hold> hold_;      ///< Set while there is a committed version or a candidate.
   unsigned free_mark_ = 0;                  ///< The mark for a first save.
-  std::optional<std::uint32_t> chosen_in_;  ///< The epoch in which `free_mark_` was chosen.
+  std::uint64_t free_serial_ = 0;           ///< The serial for a first save.
+  std::optional<std::uint32_t> chosen_in_;  ///< The epoch in which those were chosen.
   bool knows_history_ = false;
 };
 

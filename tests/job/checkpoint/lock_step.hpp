@@ -30,14 +30,19 @@ class LockStep {
   /// Returns false if the ranks' calls do not fit together, which fails a real collective. Exceptions pass.
   bool run(const std::vector<std::unique_ptr<checkpoint::Procedure>>& procedures, const Liar& liar) {
     while (!std::ranges::all_of(procedures, &checkpoint::Procedure::done)) {
-      if (std::ranges::any_of(procedures, &checkpoint::Procedure::done)) return false;
-      for (auto& calls : calls_) calls.clear();
-      for (const auto& procedure : procedures) procedure->advance();
-      if (!std::ranges::all_of(calls_, [&](const auto& calls) { return calls.size() == calls_[0].size(); }))
-        return false;
-      for (std::size_t index = 0; index < calls_[0].size(); ++index) {
-        if (!carry_out(index, liar)) return false;
-      }
+      if (!step(procedures, liar)) return false;
+    }
+    return true;
+  }
+
+  /// Advances every rank once, and carries out the collectives that they start.
+  bool step(const std::vector<std::unique_ptr<checkpoint::Procedure>>& procedures, const Liar& liar) {
+    if (std::ranges::any_of(procedures, &checkpoint::Procedure::done)) return false;
+    for (auto& calls : calls_) calls.clear();
+    for (const auto& procedure : procedures) procedure->advance();
+    if (!std::ranges::all_of(calls_, [&](const auto& calls) { return calls.size() == calls_[0].size(); })) return false;
+    for (std::size_t index = 0; index < calls_[0].size(); ++index) {
+      if (!carry_out(index, liar)) return false;
     }
     return true;
   }

@@ -133,6 +133,43 @@ TEST(Procedure, ACheckpointThatNoReplacementHasMetIsLostThoughTheyHaveMetAllOthe
   }
 }
 
+TEST(Procedure, ReplacementsThatHaveMetMoreCheckpointsThanMarksMissNone) {
+  Processes processes;
+  std::deque<SmallJob> checkpoints;
+  while (checkpoints.size() < 70)
+    ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    processes.replace(rank);
+    for (SmallJob& each : checkpoints) {
+      each.stores[rank] = Store(processes.ledgers[rank]);
+      ASSERT_EQ(each.call<Restore>(), Errc::ok);
+    }
+  }
+  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
+}
+
+// One mark is left, and the second save runs from start to end while the first has only voted.
+TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatGotTheSameMark) {
+  Processes processes;
+  std::deque<SmallJob> others;
+  while (others.size() < 62) ASSERT_EQ(others.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
+  SmallJob met = processes.make_checkpoint(), lost = processes.make_checkpoint();
+  ASSERT_EQ(met.call<Restore>(), Errc::ok);
+  ASSERT_EQ(lost.call<Restore>(), Errc::ok);
+  bool has_voted = false;
+  const auto save_the_other = [&](Rank, Bytes) {
+    if (!std::exchange(has_voted, true)) lost.call<Save>();
+  };
+  ASSERT_EQ(met.call<Save>(save_the_other), Errc::ok);
+  ASSERT_EQ(lost.stores[0].committed().number, 1U);
+  others.clear();
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    processes.replace(rank, &met);
+    ASSERT_EQ(met.call<Restore>(), Errc::ok);
+  }
+  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::data_lost);
+}
+
 TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissed) {
   Processes processes;
   SmallJob first = processes.make_checkpoint();
