@@ -15,6 +15,7 @@ A reviewer who had not written the code read all of it after [the review of turn
 |---|---|---|
 | [python_cancelled_gather_cuts_message](python_cancelled_gather_cuts_message.md) | lost data | 1 |
 | [python_moved_claim_swallows_truncation](python_moved_claim_swallows_truncation.md) | lost data | 1 |
+| [python_interrupt_swallows_truncation](python_interrupt_swallows_truncation.md) | lost data | 1 |
 | [python_second_wait_shows_early_failure](python_second_wait_shows_early_failure.md) | wrong answer | 3, 5 |
 | [python_peek_shows_early_failure](python_peek_shows_early_failure.md) | wrong answer | 3 |
 | [python_counted_receive_overtakes](python_counted_receive_overtakes.md) | wrong answer | 4 |
@@ -27,9 +28,11 @@ The last two pages each name a case in which no order can be kept.
 - `tests/bindings/python/receives_against_model.py` steps up to 12 waits by hand, and checks 2, 3 and 6, and that no message vanishes. 3,600 seeds passed after the fixes. CI runs 60.
 - Three threads and eight tasks in two loops competed for 80,000 messages, over shared memory and UDP, with and without backpressure. They used timeouts, cancellations, `done`, claims, peeks, buffers that were too small,
   requests that only the collector freed, and hundreds of interrupts a second. Their senders were 600 processes, which closed or were killed, and restarted at the same address. Each confirmed message came once, and in order.
-- Those two programs and `cancellation.py` ran under AddressSanitizer and UBSan, with the sanitizer's library preloaded into Python.
+- The same ran with senders that were paused for up to 11 s.
+- One thread posted, closed and waited for receives of mixed sizes and masks. In 4,500 seeds each got what it would have, had the closed ones never been posted.
+- The first two programs and `cancellation.py` ran under AddressSanitizer and UBSan, with the sanitizer's library preloaded into Python.
 
-Paused senders and recoveries were not part of the random runs. Python has no multi-receive.
+Recoveries were not part of the random runs. Python has no multi-receive.
 
 ## Tests that had been changed
 

@@ -10,7 +10,7 @@ from typing import Any, Callable, Coroutine, Generator, TypeVar
 
 from . import _core
 from ._loop import change_in, running_task, seconds, soon, watching
-from .errors import error_for
+from .errors import Truncated, error_for
 
 T = TypeVar("T")
 
@@ -36,8 +36,8 @@ class Request(Coroutine[Any, Any, T]):
         try:
             if self._core.wait(seconds(timeout)):
                 return self._result()
-        except BaseException:
-            if unseen:
+        except BaseException as error:
+            if unseen and not isinstance(error, Truncated):
                 self._core.unsee()  # A signal's handler runs as the core's wait returns, so the result may be lost.
             raise
         raise error_for("timed_out", f"the operation has not ended after {timeout} s")
@@ -145,7 +145,7 @@ class Receive(Request[T]):
             finally:
                 core.end_wait()
         except BaseException as error:
-            if unseen and not isinstance(error, (asyncio.CancelledError, GeneratorExit)):
+            if unseen and not isinstance(error, (Truncated, asyncio.CancelledError, GeneratorExit)):
                 core.unsee()  # As in `wait`.
             while isinstance(error, asyncio.CancelledError) and core.is_landing():
                 with contextlib.suppress(asyncio.CancelledError):  # The caller will take the buffer to be its own again.

@@ -348,7 +348,10 @@ void Receives::show_failure(Receive& receive, Status status, const Address& addr
 
 void Receives::unsee(Receive& receive) {
   std::shared_ptr<Buffer> view = view_for(receive);
-  if (!receive.result || !receive.result->status.ok() || receive.epoch != owner_.requests.epoch()) return;
+  if (!receive.result || receive.result->status == Errc::canceled || !has_something_to_return(receive) ||
+      receive.epoch != owner_.requests.epoch()) {
+    return;
+  }
   receive.result.reset();
   receive.room = view ? view->bytes() : Bytes{};
   receive.buffer = std::move(view);

@@ -661,6 +661,17 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.receiver.receive_claimed(claim.wait(30), bytearray(1)).wait(30).size, 1)
         self.assertRaises(sennit.Truncated, self.receiver.receive(ANY_PEER, 1, bytearray(9)).wait, 30)
 
+    async def test_so_does_a_wait_that_is_interrupted_as_it_returns(self):
+        for awaited in (False, True):
+            short = self.receiver.receive(ANY_PEER, 1, bytearray(1))
+            self.assertRaises(sennit.Truncated, self.send(b"long").wait, 30)
+            with unittest.mock.patch.object(short, "_result", side_effect=KeyboardInterrupt), self.assertRaises(KeyboardInterrupt):
+                await short if awaited else short.wait(30)
+            again = self.receiver.receive(ANY_PEER, 1, bytearray(9))
+            with self.assertRaises(sennit.Truncated):
+                await asyncio.wait_for(again, 30) if awaited else again.wait(30)
+            self.assertIsNone(self.receiver.peek(ANY_PEER, 1).wait(30))
+
     def test_no_thread_overtakes_a_wait_whose_signal_came_before_its_message(self):
         def interrupt(*_):
             time.sleep(0.3)
