@@ -14,6 +14,8 @@ namespace sennit::plugin {
 namespace {
 
 constexpr Duration kTimeToCleanUp = std::chrono::seconds(1);
+// As for one endpoint, the rest of the promised 10 s is for taking everything apart.
+constexpr Duration kLongestClosing = std::chrono::milliseconds(9200);
 
 }  // namespace
 
@@ -77,8 +79,14 @@ void OpenEndpoints::finish_all() {
   for (const Entry& entry : entries_) {
     if (entry.opener == getpid()) entry.endpoint->disown_buffers();
   }
-  if (exits_well_) wait_for_receivers();
-  const Time deadline = std::chrono::steady_clock::now() + Endpoint::kLinger;
+  const Time began = std::chrono::steady_clock::now();
+  Time deadline = began + Endpoint::kLinger;
+  if (exits_well_) {
+    wait_for_receivers();
+    // The hand-overs of all endpoints are part of the 10 s, unless a live receiver has made them outlast those.
+    const Time now = std::chrono::steady_clock::now();
+    deadline = (now < deadline ? began : now) + kLongestClosing;
+  }
   for (const Entry& entry : entries_) {
     const Duration left = deadline - std::chrono::steady_clock::now();
     if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()), /*left_open=*/true);

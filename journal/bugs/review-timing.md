@@ -9,12 +9,12 @@ It was made by a reviewer who had not written the code. It found no lost data an
 | Three needless failures with hubs. | [stale_round_trip_starves_data](stale_round_trip_starves_data.md), fixed. |
 | A needless failure after a pause, a lull and a cut. | [own_pause_slows_hellos](own_pause_slows_hellos.md), fixed. |
 | Round trips of 0.1 to 6 s, with up to 30% loss, before and after the rules for lone answers and stuck data. | From 0.5 s on, heavy loss fails more sessions than it did. That is now [a recorded cost](rare_probes_delay_error.md). |
-| Links of 32 kbit/s to 10 Mbit/s, with queues of 20 ms to 4.5 s. | Nothing fails from 1 Mbit/s on. At 128 kbit/s a queue of 2.5 s now fails, where it took 4.5 s. And [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md), which is older, and open. |
+| Links of 32 kbit/s to 10 Mbit/s, with queues of 20 ms to 4.5 s. | Nothing fails from 1 Mbit/s on. At 128 kbit/s a queue of 2.5 s now fails, where it took 4.5 s. And [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md), which is older than those rules, and open. |
 | Two outages of 4.8 s with a lull of 2 s, with and without a hub. | As before: at most one run of 300 fails, and only at 30% loss. |
 | A hand-over of 8.7 to 10 s. | Closing began its time anew. [Fixed](close_overruns_its_ten_seconds.md). |
 | A hand-over that leaves no time for the FINs. | The inject is delivered. By reading, an adopted message outlasts its session whatever ends that, and all else has had the time of the hand-over to finish. |
 
-By reading only: an exit with several libfabric endpoints counts each one's hand-over for that one alone, so it can take up to twice as long.
+Found by reading, and since reproduced and fixed: [an exit with several libfabric endpoints](exit_with_two_endpoints_is_slow.md) could take twice as long.
 
 ## The judges
 
