@@ -33,3 +33,31 @@ Found by reading, and since reproduced and fixed: [an exit with several libfabri
 
 One checker was loosened here, in two ways. `no-needless-failure` demanded a second of listening after the owner's latest pause, even if the outage had been too long before that began (seeds 1052006702 and 52237413).
 It now also judges the moment at which each pause begins. And a pause of under 0.35 s only takes its own length off the listening, since no process can notice it: a timer must be 0.27 s late, and retries come up to 0.08 s apart.
+
+### A second reviewer's verdict on that loosening
+
+It stands. In each of the five seeds that it clears, the peer is paused for 10.4 to 12.2 s. The owner is paused for under 10 s at the same time, and gives the peer up 1.5 s after it wakes.
+The bound on errors demands that: so short a pause of its own adds at most 2 s of listening, and nothing to the deadline.
+
+| seed | silence until the error | the owner's later pause |
+|---|---|---|
+| 1052006702 | 10.6 s | 8 µs, within the listening |
+| 1000052044227 | 10.6 s | 0.9 ms, within the listening |
+| 1000052144157 | 10.0 s | under 1 µs, after the error |
+| 1000052274576 | 9.8 s | under 1 µs, after the error |
+| 52237413 | 10.2 s | 4.5 s, after the error |
+
+In the last three the complaint was about the peer's `session_reset`, which only reports that earlier verdict. Only the last seed needs the moment at which a pause begins to be judged.
+
+Bugs were planted, and each seed that the checker had flagged before both changes was replayed with the present one. It missed none of 194.
+
+| planted bug | seeds flagged before, and now |
+|---|---|
+| half the deadline | 123 |
+| a process's own pauses count against its peers | 50 |
+| it listens for 0.1 s after a short pause | 11 of 8,000 |
+| it listens for 1.2 s after a long one | 9 of 8,000 |
+| it listens for 2.5 s after a long one | 1 of 2,400 |
+
+Listening for 0.5 s after a short pause was flagged in none of 2,400 seeds even before the changes: the plans seldom put a peer's waking into that gap.
+By reading, one gap is new. If an outage was already too long before a pause began, too little listening after that pause goes unseen.
