@@ -10,3 +10,5 @@ The ranks of a job had different arguments. One crashed, and a rank of another j
 
 **Cost.** In a surviving job of mixed commands, the table and the view have 12 bytes for each run of ranks with one command. A restart with other arguments than its predecessor's must say that it is one, as in any other job:
 by `--join`, `SENNIT_JOB_RESTARTS` or a `SENNIT_JOB_NAME`.
+
+**A changed test.** The chaos worker of surviving jobs is such a program: each life gets another `--seed`. Its replacements were no longer taken, so they now set `SENNIT_JOB_RESTARTS`. Its faults, workload and verdicts are unchanged.
