@@ -9,4 +9,4 @@ and a new process may get an old one's port by chance.
 
 **Tests.** `Incarnations.AKeyThatTheSuccessorHasDrawnWorksAtOnce`, and `Incarnations.AWriterThatDrawsItsOwnKeys*` for the other direction.
 
-**Cost.** The plug-in's keys have 56 random bits, and not 64. A client with drawn keys is not protected from a peer that has another `mr_mode` and chooses a key with that top byte.
+**Cost.** The plug-in's keys have 56 random bits, and not 64. A client with drawn keys is [not protected](marked_chosen_key_reaches_successor.md) from a peer that has another `mr_mode` and chooses a key with that top byte.

@@ -8,7 +8,7 @@
 
 **Test.** `LossyHub.APauseOfUnderFiveSecondsFailsNoWaiter`. No waiter fails now in any of those runs.
 
-**Cost.** If a process's port is blocked and it is also paused, the error can come up to 2.8 s after it wakes, and not 1.5 s.
+**Cost.** If a process's port is blocked and it is also paused, the error can come up to 2.8 s after it wakes, and not 1.5 s. That was [mended later](port_check_error_is_late_after_pause.md).
 
 **What is left.** A question that is lost just before that port alone is cut off for 4.9 s looks like a longer cut, and the 10 s come first. Of 666 ports that were cut off so, none failed at 10 and 20% loss, and 1 at 30%.
 Without the closer look it was 2, 2 and 5.

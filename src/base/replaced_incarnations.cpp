@@ -27,6 +27,17 @@ Registry& open_registry(const ForksHeldOff& /*locked*/) {
   return *registry;
 }
 
+void for_each_listener(const auto& call) {
+  std::vector<Listening> listeners;
+  {
+    const ForksHeldOff locked;
+    listeners = open_registry(locked).listeners;
+  }
+  for (const auto& each : listeners) {
+    if (const auto listener = each.listener.lock()) call(*listener);
+  }
+}
+
 }  // namespace
 
 void listen_for_replacements(std::weak_ptr<ReplacementListener> listener) {
@@ -60,14 +71,13 @@ void withdraw_presumption(std::uint64_t incarnation) {
 }
 
 void end_sessions_with_replaced() {
-  std::vector<Listening> listeners;
-  {
-    const ForksHeldOff locked;
-    listeners = open_registry(locked).listeners;
-  }
-  for (const auto& each : listeners) {
-    if (const auto listener = each.listener.lock()) listener->incarnations_replaced();
-  }
+  for_each_listener([](ReplacementListener& listener) { listener.incarnations_replaced(); });
+}
+
+std::vector<Meeting> meetings_at(const Address& address) {
+  std::vector<Meeting> meetings;
+  for_each_listener([&](ReplacementListener& listener) { listener.report_meetings_at(address, meetings); });
+  return meetings;
 }
 
 bool is_replaced(std::uint64_t incarnation) {

@@ -8,14 +8,24 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
+
+#include "sennit/address.hpp"
 
 namespace sennit {
+
+/// Whom an endpoint last met at an address.
+struct Meeting {
+  std::uint64_t incarnation = 0;
+  bool is_successor = false;  ///< Whether another had been met there before.
+};
 
 class ReplacementListener {
  public:
   virtual ~ReplacementListener() = default;
   /// Must end every session with an incarnation for which `is_replaced` holds, before it returns.
   virtual void incarnations_replaced() = 0;
+  virtual void report_meetings_at(const Address& address, std::vector<Meeting>& meetings) = 0;
 };
 
 void listen_for_replacements(std::weak_ptr<ReplacementListener> listener);
@@ -26,6 +36,8 @@ void presume_replaced(std::uint64_t incarnation);
 void withdraw_presumption(std::uint64_t incarnation);
 /// Calls every listener. The caller must hold no domain's lock.
 void end_sessions_with_replaced();
+/// Asks every listener. The caller must hold no domain's lock.
+std::vector<Meeting> meetings_at(const Address& address);
 bool is_replaced(std::uint64_t incarnation);
 
 }  // namespace sennit

@@ -24,14 +24,18 @@ Time PortChecks::review(PeerIndex peer, const Facts& facts, Time now) {
   }
   Check& check = open_[peer];
   if (check.since != since) check = {.since = since, .asked = facts.asked};
-  // One that is singled out late, as after a pause of ours, still gets the time between the deadline and the bound.
-  if (check.counts_from == kNever && facts.proof > check.asked) check.counts_from = std::max(since, now - deadline_);
+  check.overtaken = facts.proof > check.asked;
   return kNever;
+}
+
+bool PortChecks::is_urgent(PeerIndex peer, Time now) const {
+  const auto found = open_.find(peer);
+  return found != open_.end() && now - found->second.since >= deadline_;
 }
 
 Time PortChecks::singled_out_since(PeerIndex peer) const {
   const auto found = open_.find(peer);
-  return found != open_.end() ? found->second.counts_from : kNever;
+  return found != open_.end() && found->second.overtaken ? found->second.since : kNever;
 }
 
 }  // namespace sennit

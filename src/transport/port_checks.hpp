@@ -4,7 +4,7 @@
 // time and yet outlast an outage. A hub can afford those while all is well, but not while it catches up after an outage
 // or an overload. So they are made only while the traffic with the peer's machine is *calm*: it has had no trouble for
 // a whole deadline. A peer is *singled out* if, in such a calm, a later question than ours has been answered and ours
-// has not. Only then is it asked quickly, and only then does its deadline count from our own proof.
+// has not. Only then does its deadline count from our own proof, and before the deadline only then is it asked quickly.
 //
 // Invariant: silence that the neighbours share never brings a deadline forward.
 #pragma once
@@ -39,6 +39,9 @@ class PortChecks {
   Time singled_out_since(PeerIndex peer) const;
   /// Whether a question that was asked in the present calm has yet to be answered.
   bool is_open(PeerIndex peer) const { return open_.contains(peer); }
+  /// Whether such a question is open beyond the deadline, as after a pause of ours. Its retries cannot wait until the
+  /// peer is singled out.
+  bool is_urgent(PeerIndex peer, Time now) const;
   void forget(PeerIndex peer) { open_.erase(peer); }
   void forget_machines() { calm_from_ = {}; }
 
@@ -47,7 +50,7 @@ class PortChecks {
   struct Check {
     Time since = kNever;  ///< Our last proof, or the start of the calm if that is later.
     Time asked;
-    Time counts_from = kNever;  ///< The start of the deadline, once a later question has been answered.
+    bool overtaken = false;
   };
 
   Duration deadline_;

@@ -279,6 +279,97 @@ TEST_P(Replaced, ASecondLifeStaysRefusedIfAnotherIncarnationIsNamedForItsAddress
   EXPECT_EQ(send_to(second_life, survivor), Errc::ok);
 }
 
+TEST_P(Replaced, ThePeerAtAnAddressThatHasChangedHandsBeforeStaysRefused) {
+  const Address address = old_incarnation.endpoint.address();
+  for (int i = 0; i < 4; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  old_incarnation.endpoint.close();
+  Node peer(settings, {address});
+  ASSERT_EQ(send_to(peer, survivor), Errc::ok);
+  survivor.peers.restarted(survivor.peers.insert(address), new_incarnation.endpoint.address()).check();
+  survivor.peers.insert(address);
+  EXPECT_FALSE(send_to(peer, survivor).ok());
+  EXPECT_EQ(send_to(peer, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, OneThatCrashedAtItsAddressIsRefusedElsewhereThoughANewcomerHasCalled) {
+  const Address address = old_incarnation.endpoint.address();
+  Node its_other_endpoint(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
+  survivor.peers.insert(address);
+  for (int i = 0; i < 4; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  old_incarnation.endpoint.abort();
+  Node newcomer(settings, {address});
+  ASSERT_EQ(send_to(newcomer, survivor), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  survivor.peers.insert(address);
+  EXPECT_EQ(send_to(its_other_endpoint, survivor), Errc::written_off);
+  EXPECT_TRUE(send_to(newcomer, survivor).ok() || send_to(newcomer, survivor).ok());
+}
+
+TEST_P(Replaced, OneThatOnlyAClosedEndpointHasMetIsRefused) {
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  survivor.endpoint = Endpoint(survivor.domain, survivor.peers, survivor.queue);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  EXPECT_EQ(send_to(old_incarnation, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, OneThatOnlyAnotherDomainHasMetIsRefused) {
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  for (Node* node : {&survivor, &other_domain}) node->endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, other_domain), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  EXPECT_EQ(send_to(old_incarnation, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, ANewcomerIsTakenBackThoughAnotherEndpointMetThePeer) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address);
+  Endpoint sibling(survivor.domain, survivor.peers, survivor.queue);
+  sibling.receive(kAnyPeer, kOld, {}).check();
+  old_incarnation.finish(old_incarnation.endpoint.send(old_incarnation.peers.insert(sibling.address()), kOld, {}));
+  old_incarnation.endpoint.close();
+  Node newcomer(settings, {address});
+  for (int i = 0; i < 3; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(newcomer, survivor), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  EXPECT_FALSE(send_to(newcomer, survivor).ok());
+  survivor.peers.insert(address);
+  EXPECT_TRUE(send_to(newcomer, survivor).ok() || send_to(newcomer, survivor).ok());
+}
+
+TEST_P(Replaced, ANewcomerInPlaceOfANamedSecondLifeIsTakenBackOnceItIsNamed) {
+  Node newcomer(settings);
+  const Address address = newcomer.endpoint.address();
+  survivor.peers.restarted(survivor.peers.insert(old_incarnation.endpoint.address()), address).check();
+  survivor.peers.insert(address, newcomer.endpoint.incarnation() + 1);
+  for (int i = 0; i < 3; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(newcomer, survivor), Errc::ok);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  survivor.peers.insert(address, newcomer.endpoint.incarnation() + 2);
+  EXPECT_FALSE(send_to(newcomer, survivor).ok());
+  survivor.peers.insert(address, newcomer.endpoint.incarnation());
+  EXPECT_TRUE(send_to(newcomer, survivor).ok() || send_to(newcomer, survivor).ok());
+}
+
+TEST_P(Replaced, AWriteForOneThatAnotherEndpointHasMetDoesNotLandInASuccessorThatChoseItsKey) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address);
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  survivor.next();
+  old_incarnation.endpoint.close();
+  Node successor(settings, {address});
+  std::uint64_t memory = 0;
+  const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
+  Endpoint writer(survivor.domain, survivor.peers, survivor.queue, {.reads_no_events = true});
+  EXPECT_EQ(survivor.outcome(writer.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
+  EXPECT_EQ(survivor.outcome(writer.write(kOther, region.remote(), bytes_of(kNew))), Errc::ok);
+}
+
 TEST_P(Replaced, AWriteForOneThatWasOnlyNamedDoesNotLandInASuccessorThatChoseItsKey) {
   const Address address = old_incarnation.endpoint.address();
   survivor.peers.insert(address, old_incarnation.endpoint.incarnation());

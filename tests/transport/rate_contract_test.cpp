@@ -47,6 +47,14 @@ TEST_F(Contract, AProcessAsksForItselfOnceAHubsSuccessorHasAnsweredItsNeighbour)
   EXPECT_GT(we.keepalive_due(peer, silent, now), now + 250ms);
 }
 
+TEST_F(Contract, AHubThatIsAskedLateIsRetriedAtOnceAndGetsNoLaterDeadline) {
+  const Time woke = start + 9s;
+  we.sent_probe(peer, true, woke);
+  EXPECT_LT(we.keepalive_due(peer, {start, woke - 100ms, {}, {}}, woke), woke + 100ms);
+  we.check_port(peer, {start, woke + 1400ms, {}, {}}, woke + 1400ms);
+  EXPECT_EQ(we.singled_out_since(peer), start);
+}
+
 TEST_F(Contract, APeerThatIsNoLongerAHubIsNoLongerSingledOut) {
   we.sent_probe(peer, true, start + 3500ms);
   we.check_port(peer, {start, start + 3600ms, {}, {}}, start + 3600ms);

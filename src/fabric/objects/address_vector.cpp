@@ -11,10 +11,20 @@
 
 namespace sennit::fabric {
 
+std::uint64_t AddressVectorState::find_met(PeerIndex index, const auto& wanted) const {
+  for (const Stack* stack : domain().inspector.stacks()) {
+    if (&stack->peers() != this || !stack->has_met(index)) continue;
+    for (const Acquaintance& met : stack->acquaintances_at(index)) {
+      if (met.incarnation != 0 && wanted(met)) return met.incarnation;
+    }
+  }
+  return 0;
+}
+
 Peer AddressVectorState::insert(const Address& address) {
   const PeerIndex index = table_.intern(address);
   if (const Peer known = number_of(index); known != kUnlistedPeer) return known;
-  readmit(index);
+  note_listed(index);
   if (index == PeerIndex{in_order_} && numbers_given_ == in_order_) {
     numbers_given_ = ++in_order_;
     return static_cast<Peer>(index);
@@ -33,7 +43,10 @@ Peer AddressVectorState::insert(const Address& address) {
 Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnation) {
   const PeerIndex index = table_.intern(address);
   const bool is_news = std::exchange(incarnations_[index], incarnation) != incarnation;
-  if (incarnation != 0) named_by_ = now();
+  if (incarnation != 0) {
+    named_by_ = now();
+    readmit(index);
+  }
   const Peer peer = insert(address);
   for (Stack* stack : domain().inspector.stacks()) {
     if (is_news && incarnation != 0 && &stack->peers() == this) stack->renamed(index);
@@ -53,10 +66,21 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   numbers_[*old_index] = {};
   number = peer;
   indexes_[peer].value = index;
-  readmit(index);
+  note_listed(index);
   return {};
 } catch (const std::exception&) {
   return Errc::out_of_resources;
+}
+
+void AddressVectorState::note_listed(PeerIndex index) {
+  readmit(index);
+  const std::uint64_t first = first_met_at(index);
+  if (first == 0) return;
+  const std::uint64_t present = find_met(index, [](const Acquaintance& met) { return met.in_session; });
+  if (present != first) first_met_[index] = present;
+  for (Stack* stack : domain().inspector.stacks()) {
+    if (&stack->peers() == this) stack->relisted(index);
+  }
 }
 
 void AddressVectorState::readmit(PeerIndex index) {
@@ -68,15 +92,21 @@ void AddressVectorState::readmit(PeerIndex index) {
   }
 }
 
-void AddressVectorState::note_met(PeerIndex index, std::uint64_t incarnation, bool is_successor) {
-  if (is_successor) changed_hands_.insert(index);
-  const auto announced = announced_.find(index);
-  if (announced != announced_.end() && announced->second == 0) announced->second = incarnation;
+std::uint64_t AddressVectorState::first_met_at(PeerIndex index) const {
+  const auto* kept = first_met_.find(index);
+  return kept != nullptr && *kept ? **kept : find_met(index, [](const Acquaintance&) { return true; });
 }
 
-bool AddressVectorState::was_announced(PeerIndex index, std::uint64_t incarnation) const {
-  const auto announced = announced_.find(index);
-  return announced != announced_.end() && announced->second == incarnation;
+void AddressVectorState::note_met(PeerIndex index, std::uint64_t incarnation) {
+  if (auto* kept = first_met_.find(index); kept != nullptr && *kept) {
+    if (**kept == 0) *kept = incarnation;
+  } else {
+    keep_first_met(index, find_met(index, [&](const Acquaintance& met) { return met.incarnation != incarnation; }));
+  }
+}
+
+void AddressVectorState::keep_first_met(PeerIndex index, std::uint64_t incarnation) {
+  if (incarnation != 0 && !first_met_[index]) first_met_[index] = incarnation;
 }
 
 bool AddressVectorState::is_named(std::uint64_t incarnation) const {
@@ -86,30 +116,27 @@ bool AddressVectorState::is_named(std::uint64_t incarnation) const {
   return found;
 }
 
-Replacements AddressVectorState::incarnations_at(PeerIndex index) const {
-  const std::uint64_t named = incarnation_of(index);
-  Replacements incarnations{.certain = {named}};
-  for (const Stack* stack : domain().inspector.stacks()) {
-    const std::optional<PeerIndex> there = stack->peers().table().find(table_.address_of(index));
-    if (!there) continue;
-    for (const Acquaintance& met : stack->acquaintances_at(*there)) {
-      // Another peer may have moved to the address since this one left it.
-      if (met.incarnation == 0 || (named != 0 && is_named(met.incarnation))) continue;
-      const bool may_be_stranger =
-          (named != 0 || stack->peers().changed_hands_.contains(*there)) && !was_announced(index, met.incarnation);
-      (may_be_stranger ? incarnations.presumed : incarnations.certain).push_back(met.incarnation);
-    }
+Replacements AddressVectorState::incarnations_at(PeerIndex index, std::vector<Meeting> meetings) const {
+  const std::uint64_t meant = meant_at(index);
+  Replacements incarnations{.certain = {meant}};
+  domain().add_meetings_at(table_.address_of(index), meetings);
+  for (const Meeting& met : meetings) {
+    // Another peer may have moved to the address since this one left it.
+    if (met.incarnation == meant || (incarnation_of(index) != 0 && is_named(met.incarnation))) continue;
+    const bool may_be_stranger = meant != 0 || met.is_successor;
+    (may_be_stranger ? incarnations.presumed : incarnations.certain).push_back(met.incarnation);
   }
   return incarnations;
 }
 
 Status AddressVectorState::restarted(Peer peer, const Address& address, bool keeps_adopted,
-                                     Replacements& replaced) try {
+                                     std::vector<Meeting> meetings, Replacements& replaced) try {
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
-  Replacements earlier = incarnations_at(*was_at);
+  Replacements earlier = incarnations_at(*was_at, std::move(meetings));
   if (const Status moved = replace(peer, address); !moved.ok()) return moved;
   if (std::uint64_t* named = incarnations_.find(table_.intern(address))) *named = 0;
+  first_met_[table_.intern(address)] = 0;
   restarts_.insert({*was_at, table_.intern(address)});
   const std::vector<Stack*>& stacks = domain().inspector.stacks();
   for (Stack* stack : stacks) {
@@ -120,18 +147,17 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
   progress().wait([&] { return std::ranges::none_of(stacks, &Stack::fencing); }, kForever);
   // A peer that has kept its address may not have restarted after all. Only an answer from there can tell.
   bool is_certain = table_.address_of(*was_at) != address;
-  std::uint64_t successor = 0;
-  for (const Stack* stack : stacks) {
+  for (Stack* stack : stacks) {
     if (&stack->peers() != this) continue;
+    stack->relisted(table_.intern(address));
     for (const Acquaintance& met : stack->acquaintances_at(table_.intern(address))) {
       if (!met.in_session) continue;
       is_certain = true;
-      successor = met.incarnation;
+      note_met(table_.intern(address), met.incarnation);
       std::erase(earlier.certain, met.incarnation);
       std::erase(earlier.presumed, met.incarnation);
     }
   }
-  if (!keeps_adopted) announced_[table_.intern(address)] = successor;
   if (!is_certain) return {};
   if (table_.address_of(*was_at) == address) {  // Whoever they were, they have left it.
     std::ranges::copy(std::exchange(earlier.presumed, {}), std::back_inserter(earlier.certain));
@@ -174,7 +200,6 @@ void AddressVectorState::release_number(Peer peer, PeerIndex index) {
     if (&stack->peers() == this) stack->renumbered(peer);
   }
   if (std::uint64_t* named = incarnations_.find(index)) *named = 0;
-  announced_.erase(index);
 }
 
 void AddressVectorState::set_relays(std::vector<Address> addresses) {
@@ -231,8 +256,16 @@ static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, cons
                               bool keeps_adopted) {
   if (state.inherited()) return Errc::closed;
   fabric::Replacements replaced;
+  std::vector<Meeting> meetings;
   std::unique_lock locked(state.progress());
-  const Status status = state.restarted(peer, address, keeps_adopted, replaced);
+  // Only another domain may have met the peer.
+  if (const std::optional<PeerIndex> index = state.index_of(peer); index && state.meant_at(*index) == 0) {
+    const Address was_at = state.table().address_of(*index);
+    locked.unlock();
+    if (!try_allocating([&] { meetings = meetings_at(was_at); })) return Errc::out_of_resources;
+    locked.lock();
+  }
+  const Status status = state.restarted(peer, address, keeps_adopted, std::move(meetings), replaced);
   locked.unlock();
   const auto enforce = [&] {
     note_replaced(replaced.certain);

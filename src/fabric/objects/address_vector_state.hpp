@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "base/replaced_incarnations.hpp"
 #include "fabric/objects/domain_state.hpp"
 #include "paths/directory.hpp"
 #include "transport/peer_table.hpp"
@@ -34,7 +35,9 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Peer insert(const Address& address, std::uint64_t incarnation);
   Status replace(Peer peer, const Address& address);
   /// The caller must note the `replaced` that are certain, and end the sessions with all of them.
-  Status restarted(Peer peer, const Address& address, bool keeps_adopted, Replacements& replaced);
+  /// `meetings` are those of other domains at the peer's old address.
+  Status restarted(Peer peer, const Address& address, bool keeps_adopted, std::vector<Meeting> meetings,
+                   Replacements& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
@@ -56,8 +59,17 @@ class AddressVectorState : public InDomain, public paths::Directory {
     const std::uint64_t* named = incarnations_.find(index);
     return named != nullptr ? *named : 0;
   }
-  /// Call when an endpoint opens a session. A successor is another incarnation than it has met there before.
-  void note_met(PeerIndex index, std::uint64_t incarnation, bool is_successor);
+  /// The first incarnation that an endpoint has met there since the address got its number, or since the peer was said
+  /// to have restarted. It is 0 until there is one.
+  std::uint64_t first_met_at(PeerIndex index) const;
+  /// The incarnation that the application means by the address, or 0 if any will do.
+  std::uint64_t meant_at(PeerIndex index) const {
+    return incarnation_of(index) != 0 ? incarnation_of(index) : first_met_at(index);
+  }
+  /// Call when an endpoint opens a session.
+  void note_met(PeerIndex index, std::uint64_t incarnation);
+  /// Call before an endpoint forgets an incarnation that it has met.
+  void keep_first_met(PeerIndex index, std::uint64_t incarnation);
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
 
@@ -79,13 +91,16 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void write_out_entries();
   /// Call when the number is about to stop standing for the address at `index`.
   void release_number(Peer peer, PeerIndex index);
-  /// Call when the address gets a number. Whoever was only presumed to be a replaced peer there is another one after
-  /// all, unless the application has named somebody else.
+  /// Call when the address gets a number.
+  void note_listed(PeerIndex index);
+  /// Whoever was only presumed to be a replaced peer at the address is another one after all, unless the application
+  /// has named somebody else.
   void readmit(PeerIndex index);
-  bool was_announced(PeerIndex index, std::uint64_t incarnation) const;
+  /// The first incarnation that one of this vector's endpoints has last met there and that is `wanted`, or 0.
+  std::uint64_t find_met(PeerIndex index, const auto& wanted) const;
   const std::vector<Address>& sorted_relays() const;
-  /// The incarnations that the peer at `index` is known by: the one that was given for it, and those last met there.
-  Replacements incarnations_at(PeerIndex index) const;
+  /// The incarnations that the peer at `index` is known by: the one that is meant, and those last met there.
+  Replacements incarnations_at(PeerIndex index, std::vector<Meeting> meetings) const;
   /// Whether an address vector of this domain gives the incarnation for any address.
   bool is_named(std::uint64_t incarnation) const;
 
@@ -96,11 +111,11 @@ class AddressVectorState : public InDomain, public paths::Directory {
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
   PerPeer<std::uint64_t> incarnations_;
+  /// Empty for as long as the endpoints themselves know, which they do while their first sessions last and agree. So an
+  /// ordinary peer takes no memory here.
+  PerPeer<std::optional<std::uint64_t>> first_met_;
   Time named_by_{};
   std::set<PeerIndex> restarts_;
-  std::set<PeerIndex> changed_hands_;
-  /// For each peer that was said to have restarted, the first incarnation met there since: 0 until there is one.
-  std::map<PeerIndex, std::uint64_t> announced_;
   std::multimap<PeerIndex, std::uint64_t> presumed_replaced_;  ///< By the address at which each was met.
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;

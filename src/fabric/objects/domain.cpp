@@ -22,6 +22,23 @@ void fabric::DomainState::incarnations_replaced() {
   progress.poll();
 }
 
+void fabric::DomainState::report_meetings_at(const Address& address, std::vector<Meeting>& meetings) {
+  if (progress.inherited()) return;
+  const std::scoped_lock locked(progress);
+  add_meetings_at(address, meetings);
+}
+
+void fabric::DomainState::add_meetings_at(const Address& address, std::vector<Meeting>& meetings) const {
+  for (const Stack* stack : inspector.stacks()) {
+    const std::optional<PeerIndex> there = stack->peers().table().find(address);
+    if (!there) continue;
+    const std::uint64_t first = stack->peers().first_met_at(*there);
+    for (const Acquaintance& met : stack->acquaintances_at(*there)) {
+      if (met.incarnation != 0) meetings.push_back({met.incarnation, first != 0 && first != met.incarnation});
+    }
+  }
+}
+
 Domain::Domain(Fabric& fabric) : state_(fabric::make_state<fabric::DomainState>(fabric::Access::state(fabric))) {
   fabric::setting_up([this] { listen_for_replacements(state_); });
 }

@@ -22,6 +22,9 @@ class DomainState final : public ReplacementListener {
   explicit DomainState(std::shared_ptr<FabricState> owner) : fabric(std::move(owner)) {}
 
   void incarnations_replaced() override;
+  void report_meetings_at(const Address& address, std::vector<Meeting>& meetings) override;
+  /// The same, for a caller that holds the lock.
+  void add_meetings_at(const Address& address, std::vector<Meeting>& meetings) const;
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;

@@ -10,12 +10,13 @@ constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route
 }  // namespace
 
 Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer,
-               OnOpened on_opened)
+               OnOpened on_opened, OnEnded on_ended)
     : client_(client),
       peers_(peers),
       observer_(observer),
       self_(self),
       on_opened_(std::move(on_opened)),
+      on_ended_(std::move(on_ended)),
       gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
 
 void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams) {
@@ -116,6 +117,7 @@ void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {
 }
 
 void Router::ended(PeerIndex peer, Route route, Errc reason) {
+  on_ended_(peer);
   Record& record = records_[peer];
   const bool our_doing = (record.dismissed & bit(route)) != 0;
   record.dismissed &= ~bit(route);

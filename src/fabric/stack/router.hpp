@@ -27,9 +27,11 @@ class Router final : public TransportNotes {
   enum class Met : std::uint8_t { first, same, successor };
   /// Called after the client has heard that a session has opened.
   using OnOpened = std::function<void(PeerIndex, Met)>;
+  /// Called when a transport ends a session or an attempt, while it still knows whom it had met.
+  using OnEnded = std::function<void(PeerIndex)>;
 
   Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer,
-         OnOpened on_opened);
+         OnOpened on_opened, OnEnded on_ended);
 
   /// The client that the transport of this route must call. It passes on only what concerns the peers that the route
   /// serves.
@@ -179,6 +181,7 @@ class Router final : public TransportNotes {
   TraceEventObserver& observer_;
   const Address self_;
   const OnOpened on_opened_;
+  const OnEnded on_ended_;
   PolledTransport* polled_shm_ = nullptr;
   PolledTransport* polled_datagrams_ = nullptr;
   shm::LocalTransport* locator_ = nullptr;

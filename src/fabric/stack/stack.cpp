@@ -44,8 +44,10 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
       observer_(port.settings(), port.address(), [this](PeerIndex peer) { return name_of(peer); }),
       reporter_(*peers_, bindings, Log(port.settings())),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
-      router_(messenger_, peers_->table(), port.address(), observer_,
-              [this](PeerIndex peer, Router::Met met) { session_opened(peer, met); }) {
+      router_(
+          messenger_, peers_->table(), port.address(), observer_,
+          [this](PeerIndex peer, Router::Met met) { session_opened(peer, met); },
+          [this](PeerIndex peer) { keep_acquaintance(peer); }) {
   messenger_.attach(router_);
   messenger_.apply(port.options());
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
@@ -198,22 +200,32 @@ std::array<Acquaintance, 2> Stack::acquaintances_at(PeerIndex peer) const {
 
 void Stack::session_opened(PeerIndex peer, Router::Met met) {
   for (const Acquaintance& each : acquaintances_at(peer)) {
-    if (each.in_session) peers_->note_met(peer, each.incarnation, met == Router::Met::successor);
+    if (each.in_session) peers_->note_met(peer, each.incarnation);
   }
   if (renamed_.erase(peer) != 0 || met == Router::Met::first) check_name(peer, met == Router::Met::successor);
+}
+
+void Stack::keep_acquaintance(PeerIndex peer) {
+  if (!router_.has_met(peer)) return;
+  for (const Acquaintance& each : acquaintances_at(peer)) peers_->keep_first_met(peer, each.incarnation);
 }
 
 void Stack::renamed(PeerIndex peer) {
   if (router_.has_met(peer) && !check_name(peer, false)) renamed_.insert(peer);
 }
 
+void Stack::relisted(PeerIndex peer) {
+  if (router_.has_met(peer) && std::ranges::none_of(acquaintances_at(peer), &Acquaintance::in_session))
+    renamed_.insert(peer);
+}
+
 bool Stack::check_name(PeerIndex peer, bool restart_was_reported) {
-  const std::uint64_t named = peers_->incarnation_of(peer);
+  const std::uint64_t meant = peers_->meant_at(peer);
   const std::array acquaintances = acquaintances_at(peer);
   const auto met = std::ranges::find_if(acquaintances, &Acquaintance::in_session);
-  if (named == 0 || met == acquaintances.end()) return false;
-  messenger_.named_incarnation_sought(peer, met->incarnation == named, restart_was_reported);
-  return met->incarnation == named;
+  if (meant == 0 || met == acquaintances.end()) return false;
+  messenger_.named_incarnation_sought(peer, met->incarnation == meant, restart_was_reported);
+  return met->incarnation == meant;
 }
 
 bool Stack::end_sessions_with_replaced() {
@@ -321,6 +333,9 @@ void Stack::stop(Status cause) {
   reporter_.resume();  // Nothing else would, once this stack has left the domain's list.
   log_state(name(cause.code()));
   const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
+  static_cast<void>(try_allocating([this] {
+    for (std::uint32_t index = 0; index < peers_->table().size(); ++index) keep_acquaintance(PeerIndex{index});
+  }));
   peers_->domain().inspector.remove(*this);
   count_drops();
   peers_->progress().recall_watchers();

@@ -39,8 +39,11 @@ class Stack {
   void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted);
   /// Whom each transport has last met at the peer's address.
   std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
+  bool has_met(PeerIndex peer) const { return router_.has_met(peer); }
   /// Call when the application has named another incarnation for the peer.
   void renamed(PeerIndex peer);
+  /// Call when the address has come to mean whoever is met there next, by this endpoint or by another.
+  void relisted(PeerIndex peer);
   /// Aborts the sessions with incarnations that have been replaced, and returns whether there were any.
   bool end_sessions_with_replaced();
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
@@ -80,7 +83,9 @@ class Stack {
  private:
   std::optional<PeerIndex> sender_of(const Completion& received);
   void session_opened(PeerIndex peer, Router::Met met);
-  /// Tells the messenger whether the open session, if any, is with the incarnation that was named. True if it is.
+  /// Call before this endpoint may forget whom it has met at the address.
+  void keep_acquaintance(PeerIndex peer);
+  /// Tells the messenger whether the open session, if any, is with the incarnation that is meant. True if it is.
   bool check_name(PeerIndex peer, bool restart_was_reported);
   void open_shm();
   void open_datagrams();
@@ -103,7 +108,7 @@ class Stack {
   messaging::Messenger messenger_;
   Router router_;
   std::map<Peer, Claim> renumbered_;
-  /// The peers that were given an incarnation after their first session, and have not been found to have it.
+  /// The peers for which another incarnation may be meant than was last met, and which have not been found to have it.
   std::set<PeerIndex> renamed_;
   std::optional<Registration> registration_;
   std::optional<MachineMemory> machine_memory_, path_notes_;
