@@ -10,7 +10,8 @@ although one rank had failed at a time and every checkpoint had been restored ea
 
 **Fix.** Nothing depends on a mark being unique now. Each checkpoint has a serial number as well, and a vote carries a checksum of the serials under its mark, from a rank that does not miss that mark.
 A replacement strikes the mark off when its own checksum is the same. The last mark is no special case in this.
+Every vote also carries the checksum of all marks, so that any call tells of a destroyed checkpoint whose mark is still in use.
 
-**Tests.** `Procedure.MeetingACheckpointSaysNothingOfAnotherThatGotTheSameMark`, `Procedure.ReplacementsThatHaveMetMoreCheckpointsThanMarksMissNone` and `CheckpointModel.*`, which found both.
+**Tests.** `Procedure.MeetingACheckpointSaysNothingOfAnotherThatGotTheSameMark`, `Procedure.ReplacementsThatHaveMetMoreCheckpointsThanMarksMissNone`, `Procedure.AnyCallTells*` and `CheckpointModel.*`, which found both faults.
 
-**Cost.** Two words more in the vote. The checksum has 47 bits.
+**Cost.** Three words more in the vote. The checksum has 47 bits.

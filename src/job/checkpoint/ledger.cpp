@@ -50,14 +50,14 @@ bool Ledger::misses_none() const {
   return missed_ == 0;
 }
 
-std::uint64_t Ledger::census(unsigned mark) const {
+std::uint64_t Ledger::census(Marks marks) const {
   const std::scoped_lock lock(mutex_);
-  return (missed_ >> mark & 1) != 0 ? 0 : ~sums_.at(mark);
+  return (missed_ & marks) != 0 ? 0 : census_locked(marks);
 }
 
-void Ledger::compare(unsigned mark, std::uint64_t census) {
+void Ledger::compare(Marks marks, std::uint64_t census) {
   const std::scoped_lock lock(mutex_);
-  if (census == ~sums_.at(mark)) missed_ &= ~(Marks{1} << mark);
+  if (census == census_locked(marks)) missed_ &= ~marks;
 }
 
 std::uint64_t Ledger::turn() const {
@@ -86,6 +86,12 @@ Ledger::Marks Ledger::open_locked(const Hold* apart_from) const {
     open |= Marks{holds_[mark] > ignored} << mark;
   }
   return open;
+}
+
+std::uint64_t Ledger::census_locked(Marks marks) const {
+  std::uint64_t sum = 0;
+  for (unsigned mark = 0; mark < sums_.size(); ++mark) sum += (marks >> mark & 1) * sums_[mark];
+  return ~sum;
 }
 
 void Ledger::keep_locked() {

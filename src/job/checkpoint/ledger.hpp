@@ -32,6 +32,8 @@ class Ledger {
     Hold(const Hold&) = delete;
     ~Hold();
 
+    Marks bit() const { return Marks{1} << mark; }
+
     const unsigned mark;
     const std::uint64_t serial;
 
@@ -50,10 +52,10 @@ class Ledger {
   /// The open marks, as they would be without the hold `apart_from`.
   Marks open(const Hold* apart_from = nullptr) const;
   bool misses_none() const;
-  /// The mark's census, or 0 if the mark is missed. Of two, that of fewer checkpoints is the larger.
-  std::uint64_t census(unsigned mark) const;
+  /// The census of these marks, or 0 if one is missed. Of two, that of fewer checkpoints is the larger.
+  std::uint64_t census(Marks marks) const;
   /// Takes in the census of another rank.
-  void compare(unsigned mark, std::uint64_t census);
+  void compare(Marks marks, std::uint64_t census);
 
   /// Marks are handed out in turn, so that few are shared. The turn is past the serial of every checkpoint here.
   std::uint64_t turn() const;
@@ -63,6 +65,7 @@ class Ledger {
 
  private:
   Marks open_locked(const Hold* apart_from = nullptr) const;
+  std::uint64_t census_locked(Marks marks) const;
   void keep_locked();
 
   mutable std::mutex mutex_;  ///< Each checkpoint may have a thread of its own.

@@ -19,8 +19,9 @@ Vote Store::vote() const {
           .knows_history = knows_history_ || ledger_->misses_none(),
           .mark = has_version ? hold_->mark : 0,
           .serial = has_version ? hold_->serial : 0,
-          .census = has_version ? ledger_->census(hold_->mark) : 0,
+          .census = has_version ? ledger_->census(hold_->bit()) : 0,
           .free_marks = ~ledger_->open(hold_.get()),
+          .full_census = ledger_->census(Ledger::kAll),
           .turn = ledger_->turn()};
 }
 
@@ -47,8 +48,9 @@ void Store::follow(const Vote& result, std::uint32_t epoch) {
       free_mark_ = ledger_->choose(result.free_marks, result.turn);
   } else {
     if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, static_cast<unsigned>(result.mark), result.serial);
-    ledger_->compare(hold_->mark, result.census);
+    ledger_->compare(hold_->bit(), result.census);
   }
+  ledger_->compare(Ledger::kAll, result.full_census);
   ledger_->learn(~result.free_marks);
   if (latest != committed_.number) {
     const auto parts = static_cast<std::uint32_t>(result.latest % (1U << kPartsBits));

@@ -30,7 +30,8 @@ struct Vote {
   std::uint64_t mark = 0, serial = 0, census = 0;
   /// The marks that the rank knows no other checkpoint to have open. Any rank's are true, so the largest will do.
   Ledger::Marks free_marks = 0;
-  std::uint64_t turn = 0;  ///< `Ledger::turn`.
+  std::uint64_t full_census = 0;  ///< Of all marks. It tells of a destroyed checkpoint whose mark another keeps open.
+  std::uint64_t turn = 0;         ///< `Ledger::turn`.
 };
 
 class Store {

@@ -148,6 +148,23 @@ TEST(Procedure, ReplacementsThatHaveMetMoreCheckpointsThanMarksMissNone) {
   EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
 }
 
+TEST(Procedure, AnyCallTellsReplacementsThatACheckpointWithASharedMarkWasDestroyed) {
+  Processes processes;
+  std::deque<SmallJob> checkpoints;
+  while (checkpoints.size() < 65)
+    ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    if (rank == kRanks - 1) checkpoints.pop_back();
+    ASSERT_EQ(checkpoints.front().call<Save>(), Errc::ok);
+    processes.replace(rank);
+    for (SmallJob& each : std::views::take(checkpoints, 64)) {
+      each.stores[rank] = Store(processes.ledgers[rank]);
+      ASSERT_EQ(each.call<Restore>(), Errc::ok);
+    }
+  }
+  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
+}
+
 // One mark is left, and the second save runs from start to end while the first has only voted.
 TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatGotTheSameMark) {
   Processes processes;
