@@ -3,6 +3,9 @@
 **Open.** This is what [the fix for a blocked port](hub_error_is_late.md) leaves. If the hub or the process's machine is overloaded, or answers are late, or the neighbours' proofs stop for 2.8 s, those proofs count for two gaps as before.
 The error then comes at that time, or 9.75 s into the next calm. A hub of 8,000 that also waits for its peers is never calm from about 100 µs a packet.
 
+Smaller jobs have had it since [a slow root is spared](slow_root_is_given_up.md), because a process that is far behind becomes a hub: `sennit sim hub --waiters 200 --core-wait-ms 400 --fault ports --fault-ms 60000` reports neither of its two blocked ports in time.
+That was kept, since without the wider gap a slow process with 100 peers is given up by all of them.
+
 **Cause.** Only a packet to and from that port can show that it works. In 10 s that is 16,000 packets for 8,000 peers, with no retry, and a hub that is overloaded does not have them to spare.
 And a process whose one question is lost just before its whole machine is cut off for 5 s sees exactly what it would see had its port been blocked first. At 1% loss some process of 8,000 is always in that position.
 

@@ -1,6 +1,6 @@
 # In an incast of 999 real senders, a root that is slow but running is given up
 
-**Open.** The causes below are cured, but the check lies at the new limit. It failed in every run after 8.5 s. It has since passed twice, but it can still fail, or crawl.
+**Open.** The causes below are cured, but the check lies at the new limit. It failed in every run after 8.5 s. It has since passed twice, but it can still fail, or outlast its 400 s.
 
 **How it showed.** 1,000 polling ranks share 8 cores, and 999 of them send to one, at 1% loss. After 8.5 s hundreds of sends failed with `peer_unreachable`.
 
@@ -19,7 +19,7 @@ In two typical seconds it read 2,048 packets, of which 1,599 were retries and 41
 
 **Fix.** A process whose packets keep waiting in its socket for over 50 ms is *behind* (`ReadLag`). It widens its gap in proportion, sends no copies, and ignores the trials of peers to which it still owes a packet.
 Every 2.8 s each machine that retries has one answer put ahead of all others, in turn. It says that it is behind in its ACK frames. One answer to a machine is enough for all of its processes to adopt that gap, to stop hurrying, and to guess no paths until half of the deadline has gone.
-Queues that are short beside its lag no longer hold its window down, and data that has waited in its socket for 0.5 s shrinks it. No deadline was changed.
+Queues that are short beside its lag no longer hold its window down, and a backlog of 0.5 s in its socket shrinks it. No deadline was changed.
 
 **Tests.** `tests/bugs/slow_root_is_given_up`, an expected failure. It needs 8 cores to itself to have a chance. `Incast.ARootThatSendsFourHundredPacketsASecondIsNotGivenUp` is its simulated twin, and `rate_contract_test.cpp` has the rules.
 
@@ -38,8 +38,12 @@ These are the real runs. Other work shared the cores in some of them.
 | as it is | about 5 | 8 failed after 20 s, and 40 after 100 s; in a run whose share was not recorded, 648 failed at the start |
 | as it is | 9 | nobody failed in 240 s, but only 6 sends had finished |
 | as it is, with the root stopped after 21 s | 9 | all 988 that were waiting failed, 4.8 to 7.6 s later |
+| with [its window mended](waits_for_core_empty_window.md) | about 9 | nobody failed in 200 s, and 176 sends had finished |
 
-No run of the last version has finished the gather. The crawl was not traced. A guess: once keepalives alone keep the root's lag over 0.5 s, its window stays at the minimum. The next thing to try is to shrink the window only for the lag that data causes.
+**The crawl** had two causes. [Single long waits for the core emptied the window](waits_for_core_empty_window.md), which is fixed, and the root now takes in 1.3 MB a second and not 0.4.
+The other remains. With 9 ms a second the root sends about 190 packets a second, and proofs of life to and from 125 machines need about as many. They go first, so only 5 to 15 grants leave in a second.
+Few sends finish early in any case, since all senders are served in turn. With more time the root is much better off than before these fixes: on 8 cores 400 ranks take 2.0 s (2.6 before), 512 take 11 s (6 sends had finished after 30 s), and 704 take 57 s (211 failed).
+The next thing to try is to ask a spared hub less often, which would cost it the tolerance of a 5 s outage.
 
 **A root with 3% of a core** had also been given up, late in a gather and with its socket drained, by a program that was not kept. The same gather with such a root (`nice -7` on 6 cores) takes 31 s and fails neither before nor after the fix.
 The simulator showed those signs at `--send-us 1000`, where 187 of 999 sends were lost in one seed of two, and it no longer does. The first and third causes need no backlog, but that they were that program's is not proved.
@@ -54,3 +58,6 @@ The simulator showed those signs at `--send-us 1000`, where 187 of 999 sends wer
 | All of the fix's first steps, but the gap not passed on among a machine's processes | 2,600 |
 | Putting first only one answer of each machine in every 1.4 s, and no other retry | more failures at 3,200 and 4,000 µs |
 | A window that grows without regard to the socket | none, but 150 at 3,200 µs, and a real run failed after 92 s |
+| Shrinking the window only after a wait of 1.4 s | none, but 42 to 87 at 3,200 µs |
+| Grants and the program's records sent ahead, like the answers to retries | up to 21, and far fewer large messages delivered |
+| Only the program's records sent ahead | none, but a real run was no faster |

@@ -69,6 +69,7 @@ class ReliableTransport final : public Transport {
       read_on(count, now);
     } else {
       liveness_.set_unread({});
+      if (count == 0 && ready_list_.empty()) liveness_.contract().note_caught_up();
       // All that came before this packet has been read, so no earlier timer has an answer among what is left.
       if (count != 0) timer_slack_ = std::min(waited(arrivals_[0], now), kTimerSlack);
     }

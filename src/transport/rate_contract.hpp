@@ -86,6 +86,12 @@ class RateContract {
   bool behind(Time now) const { return behind_by(now) + link_lag_.at(now) != Duration::zero(); }
   /// By how much this process has lately been behind with its reading, or zero.
   Duration behind_by(Time now) const { return read_lag_.at(now); }
+  /// Whether a packet that has just been read stood in a queue that is long enough to hold the keepalives up.
+  bool socket_is_bottleneck(Time arrived, Time now) const {
+    return behind_by(now) != Duration::zero() && read_lag_.backlog(arrived, now) > shortest_interval();
+  }
+  /// Call when nothing is left to read or to send.
+  void note_caught_up() { read_lag_.caught_up(); }
   /// Counts the machine's link as overloaded for the length of a deadline. Spending the budget of probes does so too.
   void note_overload(Time now);
   bool overloaded(Time now) const { return now < overloaded_until_; }

@@ -1,9 +1,9 @@
 // How long packets wait in this process's socket because it is short of processor time, or in the queue before its
 // link.
 //
-// One long wait shows only a pause. The process is *behind* if a packet that arrived after one late read is read late
-// too, and sooner after it than it had waited. The shorter of the two waits is then the lag. As in CoDel (RFC 8289), it
-// is a queue that stands, and not one that fills once, which shows overload.
+// One long wait shows only a pause, and so do several if the process keeps up in between. It is *behind* if a packet
+// that arrived just after one late read is read late too. The shorter of the two waits is then the lag. As in CoDel
+// (RFC 8289), it is a queue that stands, and not one that fills once, which shows overload.
 #pragma once
 
 #include <algorithm>
@@ -24,8 +24,10 @@ class ReadLag {
   bool read(Time arrived, Time now) {
     const Duration wait = now - arrived;
     if (wait <= kLate || arrived < last_late_read_) return false;
+    const bool stands = arrived - last_late_read_ < kLate;
     const Duration lag = std::min(wait, last_wait_);
-    const bool stands = arrived - last_late_read_ < lag;
+    backlog_ = stands && !caught_up_ ? lag : Duration::zero();
+    caught_up_ = false;
     last_late_read_ = now;
     last_wait_ = wait;
     if (stands && lag >= at(now)) {
@@ -36,11 +38,18 @@ class ReadLag {
   }
   /// The longest recent lag, or zero if the process keeps up.
   Duration at(Time now) const { return now < until_ ? lag_ : Duration::zero(); }
+  /// Call when nothing is left to read or to send.
+  void caught_up() { caught_up_ = true; }
+  /// How much of the wait of a packet that has just been read is due to a backlog. One long wait for a core is not, nor
+  /// are any number of them if the process gets through its work in each turn.
+  Duration backlog(Time arrived, Time now) const { return std::min(now - arrived, backlog_); }
 
  private:
   Duration memory_;
   Time last_late_read_{};
-  Duration last_wait_{};  ///< How long the packet that was read at `last_late_read_` had waited.
+  Duration last_wait_{};    ///< How long the packet that was read at `last_late_read_` had waited.
+  Duration backlog_{};      ///< The lag that it showed, or zero if the process had caught up before.
+  bool caught_up_ = false;  ///< Whether it has since.
   Duration lag_{};
   Time until_{};
 };

@@ -177,6 +177,27 @@ TEST_F(Contract, AProcessThatWasPausedOnceIsNotBehind) {
   EXPECT_FALSE(we.behind(start + 4002ms));
 }
 
+TEST_F(Contract, AProcessThatKeepsUpBetweenItsPausesIsNotBehind) {
+  for (Time paused = start; paused < start + 6s; paused += 2s) {
+    we.note_read(paused, paused + 1500ms);
+    EXPECT_FALSE(we.behind(paused + 1500ms));
+  }
+}
+
+TEST_F(Contract, OnlyABacklogMakesTheSocketABottleneck) {
+  Time now = start;
+  const auto is_bottleneck_after = [&](Duration wait) {
+    const Time arrived = now + 1ms;
+    now = arrived + wait;
+    we.note_read(arrived, now);
+    return we.socket_is_bottleneck(arrived, now);
+  };
+  for (const Duration wait : {300ms, 300ms, 700ms, 300ms, 700ms}) EXPECT_FALSE(is_bottleneck_after(wait));
+  EXPECT_TRUE(is_bottleneck_after(700ms));
+  we.note_caught_up();
+  EXPECT_FALSE(is_bottleneck_after(700ms));
+}
+
 TEST_F(Contract, AHubThatSaysItIsBehindIsSparedByTheWholeMachineForItsGap) {
   we.take_advertised(peer, 2s);
   const Time covered_until = we.vouching_ends(peer, start, start);

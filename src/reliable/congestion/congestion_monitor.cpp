@@ -11,7 +11,7 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
   if (queueing_delay.has_rtt() && !sample.local) contract_.note_queued(delay, arrived);
   // A process that is behind needs a window that covers its own wait for a core, and a queue that is short beside that
   // wait is no bottleneck. But its socket is one, once data there holds the keepalives up.
-  if (contract_.behind_by(now) != Duration::zero() && now - arrived > contract_.shortest_interval()) {
+  if (contract_.socket_is_bottleneck(arrived, now)) {
     sample.queueing_delay = now - arrived;
   } else if (queueing_delay.has_rtt()) {
     sample.queueing_delay = std::max(delay - contract_.behind_by(now) / kQueuesInLag, Duration::zero());

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kBetweenArrivals = 2ms;
 constexpr Duration kSettling = 10s, kMeasuring = 5s, kAftermath = 15s, kPromisedBound = 10s;
+constexpr Duration kEarlierPause = 1500ms, kBetweenPauses = 500ms;
 
 constexpr std::size_t kNarrowBytes = 400;
 constexpr Node kWaitersPerBlockedPort = 100;
@@ -74,6 +75,10 @@ Figures run_hub(const ScenarioOptions& scenario, const HubOptions& options) {
   figures.add("undisturbed_packets_per_second",
               (hub.packets_sent + hub.packets_received - before) / to_seconds(kMeasuring));
   cluster.take_traffic();
+  for (int i = 0; i < options.earlier_pauses; ++i) {
+    cluster[0].process().pause_until(cluster.now() + kEarlierPause);
+    cluster.run_for(kEarlierPause + kBetweenPauses);
+  }
   figures.expect("failures_before_the_fault", cluster.failures(), 0);
   strike(cluster, options);
   cluster.run_for(kPromisedBound);

@@ -24,6 +24,7 @@ struct HubOptions {
   /// The waiters wait in sends that the hub has not matched, so it must watch them too. Otherwise they wait in
   /// receives.
   bool sending = false;
+  int earlier_pauses = 0;  ///< How often the hub is paused just before the fault.
 };
 
 Figures run_hub(const ScenarioOptions& scenario, const HubOptions& options);

@@ -138,6 +138,30 @@ TEST(Incast, ARootThatSendsFourHundredPacketsASecondIsNotGivenUp) {
   EXPECT_TRUE(run_incast(scenario, {.message_bytes = 16 << 10, .first_contact = true}).all_right());
 }
 
+/// Every process waits for its core for up to `core_wait`, but then has all the time that it needs.
+ScenarioOptions long_waits_for_cores(Duration core_wait, std::uint64_t seed) {
+  ScenarioOptions scenario{.loss = 0.01, .socket_bytes = 8 << 20};
+  scenario.topology.nodes_per_host = 8;
+  scenario.topology.queue_bytes = 64 << 20;
+  scenario.core_wait = core_wait;
+  scenario.seed = seed;
+  return scenario;
+}
+
+TEST(Incast, LongWaitsForItsCoreDoNotEmptyTheRootsWindow) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed)
+    EXPECT_LT(run_incast(long_waits_for_cores(std::chrono::milliseconds(800), seed), {})["last_ms"], 30'000);
+}
+
+TEST(Incast, BrokenFlowsToARootThatIsBehindAreReplacedInTime) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    ScenarioOptions scenario = long_waits_for_cores(std::chrono::milliseconds(300), seed);
+    scenario.topology.path_faults.broken_flows = 0.25;
+    scenario.topology.path_faults.after = std::chrono::seconds(3);
+    EXPECT_TRUE(run_incast(scenario, {}).all_right());
+  }
+}
+
 TEST(Incast, TheWindowGrowsToCoverTheSendersWaitsForTheirCores) {
   EXPECT_LT(run_incast(crowded_cores(), {.senders = 2000, .message_bytes = 16 << 10})["last_ms"], 6000);
 }
@@ -183,6 +207,16 @@ TEST(LossyHub, APauseOfUnderFiveSecondsFailsNoWaiter) {
   scenario.topology.queue_bytes = 4 << 20;
   EXPECT_TRUE(
       run_hub(scenario, {.waiters = 3000, .fault = HubOptions::Fault::neighbours, .sending = true}).all_right());
+}
+
+TEST(SmallHub, RepeatedPausesDoNotPutOffTheErrorForABlockedPort) {
+  ScenarioOptions scenario;
+  scenario.topology.nodes_per_host = 8;
+  const Figures figures = run_hub(
+      scenario,
+      {.waiters = 200, .fault = HubOptions::Fault::ports, .length = std::chrono::seconds(60), .earlier_pauses = 3});
+  EXPECT_EQ(figures["waiters_failed_in_time"], 2);
+  EXPECT_TRUE(figures.all_right());
 }
 
 TEST(Flood, IsPushedBackAndThenArrivesInOrder) {
