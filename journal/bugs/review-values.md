@@ -42,7 +42,7 @@ By a reviewer who had written neither the code nor [the review before](review-se
 | `torch_takes_strangers_key`, as the review before changed it | Needed, and as strict: a rank that was altered to take the store's key failed it. That change has gone with the stores' names. |
 | The fuzzers' harness passes on `payload_lost`, and marks packets as filler | It only adds. The flag is the wire's, and 7 inputs of the corpus reach `RecordInput::payload_lost`. But CI did not read that corpus. |
 
-This review changed three tests itself, and nobody else has checked those yet.
+This review changed three tests itself, and [a later one](review-tests.md) has checked those.
 
 - `torch_takes_strangers_key`: the stranger leaves its mark in the victim's store, or the control would fail. The altered rank fails this version too.
 - `torch_rank_led_to_other_job` and `torch_unnamed_stores_mix`: the stranger is now a second user, and copies marks too. The trial with an altered name has gone with the names, and the honest job has moved to `torch_refuses_own_store`.
