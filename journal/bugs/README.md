@@ -5,7 +5,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 ## Reproduced in version 0.3
 
-Of these 103, 99 are fixed and 4 are open.
+Of these 103, 101 are fixed and 2 are open.
 
 | bug | kind | state | what happened |
 |---|---|---|---|
@@ -89,7 +89,7 @@ Of these 103, 99 are fixed and 4 are open.
 | [small_hello_renews_deadline](small_hello_renews_deadline.md) | another promise | fixed | A partition followed by a one-way black hole fails an operation only after 16 s |
 | [starved_session_gives_no_error](starved_session_gives_no_error.md) | another promise | fixed | A path that drops all data, and passes few probes, gives its error after 48 s |
 | [own_pause_delays_error](own_pause_delays_error.md) | another promise | fixed | A short pause of the waiting process puts its error off beyond 10 s |
-| [hub_error_is_late](hub_error_is_late.md) | another promise | **open** | At a hub, a process whose port is blocked gets its error after more than 10 s |
+| [hub_error_is_late](hub_error_is_late.md) | another promise | fixed | At a hub, a process whose port is blocked gets its error after more than 10 s |
 | [barrier_swallows_silence](barrier_swallows_silence.md) | another promise | fixed | A rank that falls silent straight after `Job::barrier` holds the others' next collective for 17 s |
 | [exit_after_barrier_fails_others](exit_after_barrier_fails_others.md) | another promise | fixed | `_exit` after `job.barrier()` can make another rank's barrier fail |
 | [only_watcher_takes_news_with_it](only_watcher_takes_news_with_it.md) | another promise | fixed | The news of a silent member is lost with the one rank that was to pass it on |
@@ -97,7 +97,7 @@ Of these 103, 99 are fixed and 4 are open.
 | [paused_head_holds_news_back](paused_head_holds_news_back.md) | another promise | fixed | A short pause of a machine's first rank keeps a failure from the machine's other ranks |
 | [spare_relays_collapse_gather](spare_relays_collapse_gather.md) | another promise | fixed | Spare relays make a gather of 8,000 collapse: 4 of 7,999 messages arrive |
 | [slow_root_is_given_up](slow_root_is_given_up.md) | another promise | **open** | In an incast of 999 real senders, a root that is slow but running is given up |
-| [overload_gives_up_live_peers](overload_gives_up_live_peers.md) | another promise | **open** | Machines that are slow for each packet give live peers up, with no fault injected |
+| [overload_gives_up_live_peers](overload_gives_up_live_peers.md) | another promise | fixed | Machines that are slow for each packet give live peers up, with no fault injected |
 | [dead_peers_starve_live_ones](dead_peers_starve_live_ones.md) | another promise | fixed | Beside thousands of dead peers, a cut of 4 s gets live peers given up |
 | [lapsed_session_stays_awake](lapsed_session_stays_awake.md) | another promise | fixed | The first send after a partition fails, because stale packets kept a dead session from becoming dormant |
 | [restart_into_black_hole](restart_into_black_hole.md) | another promise | fixed | A peer that has just started and exchanged a message is given up after 2.2 s of outage |
@@ -115,96 +115,213 @@ Of these 103, 99 are fixed and 4 are open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 71, 61 are fixed and 10 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 170, 155 are fixed and 15 are open.
 
 | bug | state |
 |---|---|
-| [first_adapter_dead_without_table](first_adapter_dead_without_table.md) | **open** |
-| [held_answer_joins_two_outages](held_answer_joins_two_outages.md) | **open** |
+| [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
+| [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
+| [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
+| [hub_trusts_any_answer](hub_trusts_any_answer.md) | **open** |
+| [marked_chosen_key_reaches_successor](marked_chosen_key_reaches_successor.md) | **open** |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
+| [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
 | [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | **open** |
-| [python_thread_overtakes_task](python_thread_overtakes_task.md) | **open** |
-| [rare_probes_delay_error](rare_probes_delay_error.md) | **open** |
-| [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | **open** |
-| [torch_unmet_worker_fails_recv](torch_unmet_worker_fails_recv.md) | **open** |
-| [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md) | **open** |
+| [python_counted_receive_passes_older](python_counted_receive_passes_older.md) | **open** |
+| [python_late_signal_reorders](python_late_signal_reorders.md) | **open** |
+| [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md) | **open** |
+| [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
+| [torch_stranger_serves_store](torch_stranger_serves_store.md) | **open** |
+| [torch_wrapped_file_stores_mix](torch_wrapped_file_stores_mix.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |
 | [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | fixed |
 | [bootstrap_server_aborts_without_memory](bootstrap_server_aborts_without_memory.md) | fixed |
+| [candidates_pile_up](candidates_pile_up.md) | fixed |
+| [child_hangs_in_exit_after_region](child_hangs_in_exit_after_region.md) | fixed |
 | [chosen_key_reaches_new_incarnation](chosen_key_reaches_new_incarnation.md) | fixed |
+| [chosen_key_reaches_unmet_successor](chosen_key_reaches_unmet_successor.md) | fixed |
 | [close_is_clean_for_lost_inject](close_is_clean_for_lost_inject.md) | fixed |
+| [close_overruns_its_ten_seconds](close_overruns_its_ten_seconds.md) | fixed |
 | [closed_peer_reported_unreachable](closed_peer_reported_unreachable.md) | fixed |
+| [collective_hides_loss_from_flusher](collective_hides_loss_from_flusher.md) | fixed |
+| [colliding_keys_hang_loading](colliding_keys_hang_loading.md) | fixed |
 | [dissector_misses_padded_hello](dissector_misses_padded_hello.md) | fixed |
+| [drawn_key_is_refused_after_restart](drawn_key_is_refused_after_restart.md) | fixed |
+| [early_name_reaches_successor](early_name_reaches_successor.md) | fixed |
+| [empty_restore_returns_too_early](empty_restore_returns_too_early.md) | fixed |
 | [end_report_keeps_memory_open](end_report_keeps_memory_open.md) | fixed |
 | [event_wait_outlives_epoch](event_wait_outlives_epoch.md) | fixed |
+| [exit_aborts_when_its_thread_ends](exit_aborts_when_its_thread_ends.md) | fixed |
 | [exit_feeds_collective_freed_memory](exit_feeds_collective_freed_memory.md) | fixed |
+| [exit_handler_waits_for_ever](exit_handler_waits_for_ever.md) | fixed |
 | [exit_handlers_free_served_memory](exit_handlers_free_served_memory.md) | fixed |
 | [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md) | fixed |
 | [exit_loses_inject_behind_send](exit_loses_inject_behind_send.md) | fixed |
+| [exit_loses_inject_behind_write](exit_loses_inject_behind_write.md) | fixed |
+| [exit_with_two_endpoints_is_slow](exit_with_two_endpoints_is_slow.md) | fixed |
+| [expiring_attempt_resets_new_peer](expiring_attempt_resets_new_peer.md) | fixed |
 | [failed_rank_leaves_receive_waiting](failed_rank_leaves_receive_waiting.md) | fixed |
 | [failed_read_is_counted](failed_read_is_counted.md) | fixed |
 | [failed_root_tells_no_latecomer](failed_root_tells_no_latecomer.md) | fixed |
 | [fast_clock_admits_old_packet](fast_clock_admits_old_packet.md) | fixed |
+| [fence_loses_exiting_peers_inject](fence_loses_exiting_peers_inject.md) | fixed |
 | [finish_lost_with_head_and_second](finish_lost_with_head_and_second.md) | fixed |
+| [first_adapter_dead_without_table](first_adapter_dead_without_table.md) | fixed |
+| [first_saves_share_mark](first_saves_share_mark.md) | fixed |
+| [flow_takes_port_of_restart](flow_takes_port_of_restart.md) | fixed |
+| [forged_shape_kills_rank](forged_shape_kills_rank.md) | fixed |
 | [forged_value_reads_memory](forged_value_reads_memory.md) | fixed |
+| [former_hub_is_asked_without_end](former_hub_is_asked_without_end.md) | fixed |
+| [fuzzers_skip_their_corpus](fuzzers_skip_their_corpus.md) | fixed |
+| [held_answer_joins_two_outages](held_answer_joins_two_outages.md) | fixed |
+| [hook_on_exit_serves_dead_stack](hook_on_exit_serves_dead_stack.md) | fixed |
+| [late_rank_joins_next_job](late_rank_joins_next_job.md) | fixed |
+| [lease_blocks_trace](lease_blocks_trace.md) | fixed |
 | [library_serves_while_plugin_lingers](library_serves_while_plugin_lingers.md) | fixed |
+| [life_met_elsewhere_is_not_refused](life_met_elsewhere_is_not_refused.md) | fixed |
+| [long_pause_listens_too_briefly](long_pause_listens_too_briefly.md) | fixed |
+| [long_timeout_sends_no_keepalive](long_timeout_sends_no_keepalive.md) | fixed |
 | [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md) | fixed |
+| [lost_checkpoint_taken_for_new](lost_checkpoint_taken_for_new.md) | fixed |
+| [mixed_job_takes_any_restart](mixed_job_takes_any_restart.md) | fixed |
+| [mpi_local_copy_drops_tail](mpi_local_copy_drops_tail.md) | fixed |
 | [mpi_mrecv_drops_data](mpi_mrecv_drops_data.md) | fixed |
+| [mpi_recv_waits_for_finalized_rank](mpi_recv_waits_for_finalized_rank.md) | fixed |
 | [mpi_sends_from_wrong_offset](mpi_sends_from_wrong_offset.md) | fixed |
+| [mpirun_sends_launchers_key](mpirun_sends_launchers_key.md) | fixed |
 | [newcomer_starves_in_flood](newcomer_starves_in_flood.md) | fixed |
+| [newcomer_stays_refused](newcomer_stays_refused.md) | fixed |
 | [newcomer_waits_for_dead_job](newcomer_waits_for_dead_job.md) | fixed |
 | [next_job_joins_after_abrupt_exit](next_job_joins_after_abrupt_exit.md) | fixed |
 | [next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) | fixed |
 | [notice_lost_with_its_carrier](notice_lost_with_its_carrier.md) | fixed |
 | [old_trial_bounces](old_trial_bounces.md) | fixed |
+| [open_mpi_5_has_no_windows](open_mpi_5_has_no_windows.md) | fixed |
+| [open_mpi_5_keeps_faults](open_mpi_5_keeps_faults.md) | fixed |
+| [own_pause_slows_hellos](own_pause_slows_hellos.md) | fixed |
+| [padding_request_floods](padding_request_floods.md) | fixed |
 | [paused_contact_point_blocks_replacement](paused_contact_point_blocks_replacement.md) | fixed |
 | [paused_head_is_only_watcher](paused_head_is_only_watcher.md) | fixed |
 | [paused_rank_finds_server_gone](paused_rank_finds_server_gone.md) | fixed |
 | [pauses_in_turn_block_recovery](pauses_in_turn_block_recovery.md) | fixed |
+| [peer_at_reused_address_gets_back_in](peer_at_reused_address_gets_back_in.md) | fixed |
+| [port_check_error_is_late_after_pause](port_check_error_is_late_after_pause.md) | fixed |
+| [port_check_gives_up_paused_waiter](port_check_gives_up_paused_waiter.md) | fixed |
+| [port_checks_overload_slow_hub](port_checks_overload_slow_hub.md) | fixed |
+| [python_blocking_coroutine_keeps_timers](python_blocking_coroutine_keeps_timers.md) | fixed |
+| [python_cancelled_gather_cuts_message](python_cancelled_gather_cuts_message.md) | fixed |
+| [python_counted_receive_overtakes](python_counted_receive_overtakes.md) | fixed |
 | [python_dropped_buffer_corrupts_message](python_dropped_buffer_corrupts_message.md) | fixed |
+| [python_failure_overtakes_last_message](python_failure_overtakes_last_message.md) | fixed |
+| [python_gather_believes_length](python_gather_believes_length.md) | fixed |
+| [python_gather_stalls_behind_large_message](python_gather_stalls_behind_large_message.md) | fixed |
+| [python_interrupt_swallows_truncation](python_interrupt_swallows_truncation.md) | fixed |
+| [python_moved_claim_loses_message](python_moved_claim_loses_message.md) | fixed |
+| [python_moved_claim_swallows_truncation](python_moved_claim_swallows_truncation.md) | fixed |
+| [python_pause_fails_waiting_turn](python_pause_fails_waiting_turn.md) | fixed |
+| [python_peek_shows_early_failure](python_peek_shows_early_failure.md) | fixed |
 | [python_polling_tasks_told_in_turn](python_polling_tasks_told_in_turn.md) | fixed |
 | [python_refused_collective_revokes](python_refused_collective_revokes.md) | fixed |
+| [python_second_wait_shows_early_failure](python_second_wait_shows_early_failure.md) | fixed |
 | [python_shared_buffer_overwritten](python_shared_buffer_overwritten.md) | fixed |
 | [python_short_polls_starve](python_short_polls_starve.md) | fixed |
+| [python_signal_lets_thread_overtake](python_signal_lets_thread_overtake.md) | fixed |
+| [python_stale_failure_blames_live_peer](python_stale_failure_blames_live_peer.md) | fixed |
+| [python_tasks_pass_message_around](python_tasks_pass_message_around.md) | fixed |
 | [python_tasks_see_messages_reordered](python_tasks_see_messages_reordered.md) | fixed |
+| [python_thread_overtakes_task](python_thread_overtakes_task.md) | fixed |
+| [python_truncated_receive_stays_behind](python_truncated_receive_stays_behind.md) | fixed |
 | [python_truncation_swallowed](python_truncation_swallowed.md) | fixed |
 | [rank_outwaits_dead_root](rank_outwaits_dead_root.md) | fixed |
 | [ranks_act_while_guard_searches](ranks_act_while_guard_searches.md) | fixed |
 | [ranks_encrypt_with_sent_key](ranks_encrypt_with_sent_key.md) | fixed |
+| [rare_probes_delay_error](rare_probes_delay_error.md) | fixed |
+| [rejection_outgrows_packet](rejection_outgrows_packet.md) | fixed |
 | [relaunch_comes_too_late](relaunch_comes_too_late.md) | fixed |
+| [repeated_pauses_make_hub](repeated_pauses_make_hub.md) | fixed |
 | [replacement_admitted_twice](replacement_admitted_twice.md) | fixed |
+| [replacement_serves_earlier_loss](replacement_serves_earlier_loss.md) | fixed |
+| [restart_outwaits_its_server](restart_outwaits_its_server.md) | fixed |
 | [restart_takes_anothers_address](restart_takes_anothers_address.md) | fixed |
+| [restarted_bans_newcomer](restarted_bans_newcomer.md) | fixed |
+| [second_endpoint_writes_to_successor](second_endpoint_writes_to_successor.md) | fixed |
 | [second_insert_drops_injects](second_insert_drops_injects.md) | fixed |
+| [second_life_gets_back_in](second_life_gets_back_in.md) | fixed |
+| [shared_mark_hides_loss](shared_mark_hides_loss.md) | fixed |
+| [shared_numbers_collide](shared_numbers_collide.md) | fixed |
+| [slow_exit_loses_parked_message](slow_exit_loses_parked_message.md) | fixed |
+| [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | fixed |
+| [slow_exit_takes_flag_without_data](slow_exit_takes_flag_without_data.md) | fixed |
+| [slow_loading_is_refused](slow_loading_is_refused.md) | fixed |
+| [spared_root_delays_path_search](spared_root_delays_path_search.md) | fixed |
 | [sparse_reads_hold_the_lock](sparse_reads_hold_the_lock.md) | fixed |
+| [stale_challenges_are_answered](stale_challenges_are_answered.md) | fixed |
 | [stale_frame_renews_deadline](stale_frame_renews_deadline.md) | fixed |
+| [stale_probes_keep_session_awake](stale_probes_keep_session_awake.md) | fixed |
+| [stale_round_trip_starves_data](stale_round_trip_starves_data.md) | fixed |
+| [stat_opens_any_file](stat_opens_any_file.md) | fixed |
 | [stat_reads_unbounded_report](stat_reads_unbounded_report.md) | fixed |
 | [static_mpi_goes_on](static_mpi_goes_on.md) | fixed |
+| [static_mpich_goes_on](static_mpich_goes_on.md) | fixed |
+| [static_open_mpi_keeps_faults](static_open_mpi_keeps_faults.md) | fixed |
 | [stranded_minority_strands_majority](stranded_minority_strands_majority.md) | fixed |
+| [stranger_stops_count_of_launches](stranger_stops_count_of_launches.md) | fixed |
+| [stray_outlives_killed_launcher](stray_outlives_killed_launcher.md) | fixed |
 | [survive_loses_state_to_late_object](survive_loses_state_to_late_object.md) | fixed |
 | [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
+| [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md) | fixed |
+| [table_has_commands_without_monitors](table_has_commands_without_monitors.md) | fixed |
+| [torch_crashed_rank_passes_for_finished](torch_crashed_rank_passes_for_finished.md) | fixed |
 | [torch_finished_lone_worker_fails_recv](torch_finished_lone_worker_fails_recv.md) | fixed |
+| [torch_inquiries_put_error_off](torch_inquiries_put_error_off.md) | fixed |
+| [torch_rank_led_to_other_job](torch_rank_led_to_other_job.md) | fixed |
+| [torch_refuses_own_store](torch_refuses_own_store.md) | fixed |
+| [torch_unmet_worker_fails_recv](torch_unmet_worker_fails_recv.md) | fixed |
+| [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md) | fixed |
 | [torch_wrapped_backward_shows](torch_wrapped_backward_shows.md) | fixed |
 | [trailing_packet_overruns_ring](trailing_packet_overruns_ring.md) | fixed |
 | [unannounced_life_still_writes](unannounced_life_still_writes.md) | fixed |
+| [unrelated_counts_refuse_job](unrelated_counts_refuse_job.md) | fixed |
+| [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md) | fixed |
+| [waits_for_core_empty_window](waits_for_core_empty_window.md) | fixed |
 | [witness_fills_neighbour_table](witness_fills_neighbour_table.md) | fixed |
+| [worker_takes_coordinators_failure](worker_takes_coordinators_failure.md) | fixed |
 | [written_off_rank_still_writes](written_off_rank_still_writes.md) | fixed |
 | [yielding_poller_silences_domain](yielding_poller_silences_domain.md) | fixed |
 
 ## Reviews, and what was only suspected
 
 - [promise-check.md](promise-check.md)
+- [review-bindings.md](review-bindings.md)
 - [review-bootstrap.md](review-bootstrap.md)
 - [review-collectives.md](review-collectives.md)
 - [review-core.md](review-core.md)
+- [review-exits.md](review-exits.md)
+- [review-guard.md](review-guard.md)
+- [review-handshake.md](review-handshake.md)
+- [review-jobs.md](review-jobs.md)
+- [review-launches.md](review-launches.md)
+- [review-lives.md](review-lives.md)
+- [review-marks.md](review-marks.md)
 - [review-membership.md](review-membership.md)
 - [review-mpi.md](review-mpi.md)
+- [review-overload.md](review-overload.md)
+- [review-ports.md](review-ports.md)
 - [review-python.md](review-python.md)
+- [review-receives.md](review-receives.md)
 - [review-second.md](review-second.md)
 - [review-security.md](review-security.md)
+- [review-security-2.md](review-security-2.md)
+- [review-suspension.md](review-suspension.md)
+- [review-tests.md](review-tests.md)
+- [review-timing.md](review-timing.md)
+- [review-turns.md](review-turns.md)
+- [review-values.md](review-values.md)
 - [suspected-bootstrap.md](suspected-bootstrap.md)
 - [suspected-membership.md](suspected-membership.md)
 - [suspected-messaging.md](suspected-messaging.md)
 - [suspected-plugin.md](suspected-plugin.md)
 - [suspected-python.md](suspected-python.md)
+- [suspected-timing.md](suspected-timing.md)
 - [suspected-torch.md](suspected-torch.md)

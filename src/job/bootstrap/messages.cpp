@@ -84,9 +84,13 @@ bool take_commands(ConstBytes& in, membership::Commands& commands) {
   return count == 0;
 }
 
+bool lists_monitors(const AddressTable& address_table) {
+  return std::ranges::any_of(address_table.rank_addresses,
+                             [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
+}
+
 void put_body(Message& out, const AddressTable& address_table) {
-  const bool has_monitors = std::ranges::any_of(
-      address_table.rank_addresses, [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
+  const bool has_monitors = lists_monitors(address_table);
   put(out, address_table.epoch, address_table.job, address_table.name,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   put_replaced(out, address_table.replaced);
@@ -141,6 +145,7 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
       address_table.rank_addresses.push_back(rank_address);
     }
   }
+  if (!address_table.commands.from.empty() && !lists_monitors(address_table)) return std::nullopt;
   return address_table;
 }
 
