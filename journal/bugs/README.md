@@ -115,7 +115,7 @@ Of these 103, 101 are fixed and 2 are open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 170, 155 are fixed and 15 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 171, 155 are fixed and 16 are open.
 
 | bug | state |
 |---|---|
@@ -128,6 +128,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
 | [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | **open** |
+| [outage_fails_very_slow_root](outage_fails_very_slow_root.md) | **open** |
 | [python_counted_receive_passes_older](python_counted_receive_passes_older.md) | **open** |
 | [python_late_signal_reorders](python_late_signal_reorders.md) | **open** |
 | [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md) | **open** |
