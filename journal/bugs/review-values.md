@@ -8,7 +8,7 @@ By a reviewer who had written neither the code nor [the review before](review-se
 |---|---|---|
 | [torch_refuses_own_store](torch_refuses_own_store.md) | Honest torch jobs no longer started. | fixed |
 | [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md) | It was open. The same design settles it. | fixed |
-| [torch_stranger_serves_store](torch_stranger_serves_store.md) | That design's price: a stranger's forwarder is taken, like an honest one. | **open** |
+| [torch_stranger_serves_store](torch_stranger_serves_store.md) | That design's price: a stranger's forwarder is taken, like an honest one. | fixed later |
 | [torch_crashed_rank_passes_for_finished](torch_crashed_rank_passes_for_finished.md) | A receive waits for its timeout after a rank's exception. | fixed |
 | [torch_inquiries_put_error_off](torch_inquiries_put_error_off.md) | An error comes after more than 10 s. | fixed |
 | [slow_loading_is_refused](slow_loading_is_refused.md) | An honest value is refused, by the clock. | fixed |

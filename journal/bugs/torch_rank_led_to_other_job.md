@@ -5,7 +5,7 @@ Two torch jobs of one user were starting, with the key file. A stranger copied r
 **Cause.** The nonce that keeps the jobs apart came from the store, and so did the address. Nothing that the rank knew by itself went into the key.
 
 **Fix.** Rank 0 leaves a mark in its store, under a random name that it tells the others only through the job. A store does not list its keys, so a stranger cannot copy that, and a rank that does not find it leaves (`_same_store.py`).
-A `FileStore` can be read whole. So there the mark is also a file beside the store's, and its owner counts.
+A `FileStore` can be read whole, and so [needs more](torch_wrapped_file_stores_mix.md).
 
 **Test.** `tests/bugs/torch_rank_led_to_other_job`: another port, another machine, and another file, from which a second user copies all that it finds.
 
@@ -15,4 +15,4 @@ A `FileStore` can be read whole. So there the mark is also a file beside the sto
 
 **Rejected.** A challenge under a known key of the store: the stranger can pass on every word. The command line: the ranks of a job may have different ones.
 
-**What is left** is [torch_stranger_serves_store](torch_stranger_serves_store.md).
+**The mark alone was not enough:** see [torch_stranger_serves_store](torch_stranger_serves_store.md).

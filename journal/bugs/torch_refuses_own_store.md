@@ -5,8 +5,8 @@ through a forwarded port or a service's address, or had its file mounted at anot
 
 **Cause.** The first fix of [torch_rank_led_to_other_job](torch_rank_led_to_other_job.md) compared the ranks' names for the store.
 
-**Fix.** Names are no longer compared. The ranks look for a mark in the store itself.
+**Fix.** Names are no longer compared. The ranks looked for a mark in the store itself, and now [compare what the names lead to](torch_stranger_serves_store.md).
 
 **Test.** `tests/bugs/torch_refuses_own_store`.
 
-**Cost.** Comparing names also turned away [a stranger's forwarder](torch_stranger_serves_store.md), which nothing tells from an honest one.
+**What is refused again** is the forwarded port, since nothing tells it from a stranger's. In the check, that one job now has a `SENNIT_JOB_NAME`. The other four are unchanged, and 18 have been added.

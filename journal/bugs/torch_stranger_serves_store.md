@@ -1,12 +1,22 @@
 # What happened
 
-**Open.** Another user takes the port of torch job A's store before A's rank 0 does, and forwards it to the store of job B, which has the same key and is just starting. A's rank 0 fails, and another rank of A joins B.
+Another user took the port of torch job A's store before A's rank 0 did, and forwarded it to the store of job B, which had the same key and was just starting. A's rank 0 failed, and another rank of A joined B.
 
-**Cause.** All that the rank knows of its job is an address for the store, and the key.
+**Found by** [a reviewer](review-values.md).
 
-**Why it cannot be told apart.** Take an honest job B, whose rank 1 reaches the store through a forwarded port, as behind a container's or a cluster service's address. The library runs in the same two processes as in the attack, with the same
-arguments and variables, and they get the same bytes. So they join in both cases or in neither. The honest job has always worked.
+**Cause.** The ranks took a mark in the store for proof that they were of one job, and a forwarder passes a mark on like anything else.
 
-**Attempts.** Comparing the ranks' names for the store stopped this, and so [refused such jobs](torch_refuses_own_store.md), and others. A `SENNIT_KEY` for each job puts the difference into the variables.
+**Fix.** The ranks compare, through the job, where their stores really are (`_same_store.py`). For a `TCPStore` that is the peer of the rank's connection: a port, and either the rank's own machine or an address.
+A rank on the store's machine knows all of its addresses, and vouches for the ranks that use any of them. If no rank vouches for all, all leave, with an error that asks for a `SENNIT_JOB_NAME`. That name then stands for the place.
 
-**Test.** `tests/bugs/torch_stranger_serves_store`, an expected failure.
+**Tests.** `tests/bugs/torch_stranger_serves_store`, which now also demands that error. `tests/bugs/torch_refuses_own_store` has the honest jobs. These were also run by hand, without a name: torchrun standalone, and with the static and the
+c10d rendezvous on two machines, with restarts and over a second adapter; `torch.multiprocessing.spawn` with `env://`, `tcp://` and `file://`; and torchrun and `file://` as a user other than root. Each made a subgroup.
+
+**Cost.** [Some honest jobs need a name](../../docs/pytorch.md#which-jobs-need-a-name) that ran without one on 0.3. For a forwarded port there is no other way: the honest job and the attack run the same two processes, with the same
+arguments and variables, and they get the same bytes. Each default group takes one more collective, and a look at the process's descriptors and the machine's TCP sockets.
+
+**A failed attempt** compared the ranks' names for the store, and [refused ordinary jobs](torch_refuses_own_store.md).
+
+**Rejected.** `TORCHELASTIC_RUN_ID` as a name: scripts often fix it. A common parent process: one driver may start several jobs. `SENNIT_KEY` as a name: a user may have one for all jobs.
+
+**What it assumes.** An address that is not a rank's own machine's means the same machine to all ranks of both jobs. Two container networks that are numbered alike break that, if their ranks can reach each other by other addresses.

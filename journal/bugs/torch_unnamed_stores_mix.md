@@ -5,6 +5,6 @@ and for stores that are neither a `TCPStore` nor a `FileStore`.
 
 **Cause.** The stores were told apart by their places, and torch's interface says nothing of where a store is.
 
-**Fix.** They are told apart by a mark that a stranger cannot copy, which needs only `add`. [A wrapped `FileStore`](torch_wrapped_file_stores_mix.md) is still open.
+**Fix.** At first a mark, which a stranger could still copy from [a wrapped `FileStore`](torch_wrapped_file_stores_mix.md). That page has the present design.
 
 **Test.** `tests/bugs/torch_unnamed_stores_mix`. **Cost.** See the other page.

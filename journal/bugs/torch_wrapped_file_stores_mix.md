@@ -1,11 +1,15 @@
 # What happened
 
-**Open.** Two starting torch jobs had one key, and each a `FileStore` inside a store class of the program's own. Another user who could read and write both files led a rank of one job into the other.
-It is what remains of [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md), whose check wraps only a `TCPStore`.
+Two starting torch jobs had one key, and each a `FileStore` inside a store class of the program's own. Another user who could read and write both files led a rank of one job into the other.
+It was what remained of [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md).
 
-**Cause.** Rank 0's mark is a key with a random name. A `FileStore` can be read whole, so there the mark is also a file beside it. But the path is found only through `PrefixStore`s, so behind any other wrapper the key is the only mark, and the stranger copies it.
-By reading, the same holds if rank 0 cannot write to the store's folder, or if the store's file is mounted by itself.
+**Found by** [a reviewer of the tests](review-tests.md).
 
-**Attempts.** None yet. Give each job its own `SENNIT_KEY`, or keep other users from the store's file.
+**Cause.** A store of an unknown kind was trusted not to show its keys. So was a `FileStore` that rank 0 could make no file beside.
 
-**Test.** `tests/bugs/torch_wrapped_file_stores_mix`, an expected failure.
+**Fix.** [The ranks compare where their stores are](torch_stranger_serves_store.md), and trust no store that they cannot find. They look for it in the attributes of a wrapper. A `FileStore` counts only if no stranger may write
+to its file, and each rank reads rank 0's mark from that very file (`_store_file.py`). The file beside the store's has gone.
+
+**Test.** `tests/bugs/torch_wrapped_file_stores_mix`.
+
+**Cost.** A job needs a `SENNIT_JOB_NAME` if its store is of an unknown kind, or if other users may write to its file.

@@ -1,18 +1,18 @@
-"""Checks that the ranks of a job have all met in one store.
+"""Checks that the ranks of a job were all given one store.
 
-Whoever can reach the stores of two jobs with one key can copy rank 0's entry from one to the other. The stores' addresses
-cannot show that, since honest ranks may know one store by different ones. So rank 0 leaves a mark that a stranger cannot
-copy, and names it only through the job. It is a key with a random name, as a store does not list its keys. But a `FileStore`
-can be read whole, so there it is also a file beside the store's, whose owner a stranger cannot forge.
+Whoever can reach the stores of two jobs with one key can copy rank 0's entry from one to the other, and whoever takes a store's
+port can pass on every word. So the ranks compare, through the job, what each knows without the store's help: where its store
+really is. Jobs may also share a store under different prefixes, which torch does not show. So rank 0 leaves a mark there, a key
+with a random name, and nobody else may be able to copy that. Where none of this can be shown, the user must name the job.
 """
 
 from __future__ import annotations
 
-import contextlib
+import gc
+import hashlib
 import os
 import secrets
 from datetime import timedelta
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -20,8 +20,10 @@ import torch.distributed as dist
 
 from ..errors import error_for
 from ..job import Job
+from . import _store_file, _store_server
 
-_NO_FILE = -1  # In place of the file's owner.
+_NAME_VARIABLE = "SENNIT_JOB_NAME"
+_NOWHERE = 0  # In place of the hash of a place.
 
 
 def host_of(store: Any) -> str:
@@ -29,59 +31,58 @@ def host_of(store: Any) -> str:
 
 
 def require_same_store(job: Job, store: dist.Store, timeout: timedelta) -> None:
-    path = _path_of(store)
-    mark = np.array([secrets.randbits(63), _NO_FILE], np.int64)  # Its number, and its file's owner as rank 0 sees it.
-    with contextlib.ExitStack() as cleanup:
-        if job.rank == 0:
-            store.add(f"sennit/marks/{mark[0]}", 1)
-            if path is not None:
-                with contextlib.suppress(OSError):  # The store's file may be all that can be written there.
-                    (file := _beside(path, mark[0])).touch(0o600, exist_ok=False)
-                    cleanup.callback(file.unlink, missing_ok=True)
-                    mark[1] = file.lstat().st_uid
-        job.world.async_broadcast(mark, 0).wait(timeout.total_seconds())
-        number, owner = mark.tolist()
-        has_file = path is None or owner == _NO_FILE or _owner_of(_beside(path, number)) in (owner, os.geteuid())
-        if not has_file or store.add(f"sennit/marks/{number}", 0) == 0:
-            raise error_for("protocol_error", "the entry in torch's store has led to a job that has another store")
-        job.world.async_barrier().wait(timeout.total_seconds())
-
-
-def _beside(path: Path, number: int) -> Path:
-    return path.with_name(f"{path.name}.sennit-{number:x}")
-
-
-def _owner_of(path: Path) -> int | None:
+    if job.size == 1:
+        return
+    world, seconds = job.world, timeout.total_seconds()
+    number = np.array([secrets.randbits(63)], np.int64)
+    store.add(own_mark := f"sennit/marks/{number[0]}", 1)
+    world.async_broadcast(number, 0).wait(seconds)
     try:
-        return path.lstat().st_uid
-    except OSError:
-        return None
+        place, vouched_for = _locate(store, own_mark, f"sennit/marks/{number[0]}")
+        own, doubt = _hash(place), "the ranks' stores are not seen to be in one place"
+    except (LookupError, OSError) as error:
+        own, vouched_for, doubt = _NOWHERE, set(), str(error)
+    places = world.async_all_gather(np.array([own], np.int64)).wait(seconds)
+    vouches = set(places.ravel().tolist()) <= set(map(_hash, vouched_for))
+    if not world.async_all_reduce(np.array([vouches], np.int64)).wait(seconds)[0]:
+        raise error_for("protocol_error", f"torch's store may have led to a job that has another store, since {doubt}. "
+                        f"Set {_NAME_VARIABLE} to a text that all ranks of this job have, and no other job")
 
 
-def _path_of(store: Any) -> Path | None:
-    """That of a `FileStore`, unless its file is mounted by itself, and so has nothing beside it."""
-    inner: Any = _innermost(store)
-    if not isinstance(inner, dist.FileStore):
-        return None
-    path = Path(getattr(inner, "path"))
-    while path.is_symlink() and _owner_of(path) in (0, os.geteuid()):  # A stranger's link may lead to another job's store.
-        path = path.parent / path.readlink()
-    with contextlib.suppress(OSError):
-        if _mount_of(path) != _mount_of(path.parent.resolve()):
-            return None
-    return path
+def _locate(store: Any, own_mark: str, first_mark: str) -> tuple[str, set[str]]:
+    """Where this rank's store is, and all places that it knows to be the same. Raises `LookupError` with a reason for doubt."""
+    name, inner = os.environ.get(_NAME_VARIABLE), _innermost(store)
+    if not name and isinstance(inner, dist.FileStore):
+        place = _store_file.locate(getattr(inner, "path"), own_mark, first_mark)
+    elif store.add(first_mark, 0) == 0:
+        raise LookupError("rank 0's mark is not in this one")
+    elif name:
+        place = f"job {name}"
+    elif isinstance(inner, dist.TCPStore):
+        # torch itself adds one prefix, which is the same for all jobs.
+        has_no_prefix = type(getattr(store, "underlying_store", None)) is dist.TCPStore
+        return _store_server.locate(inner.host, inner.port, may_be_shared=not has_no_prefix)
+    elif isinstance(inner, dist.HashStore):
+        place = f"process {os.getpid()} of {_store_server.this_machine()}"
+    else:
+        raise LookupError("a store of this kind does not show where it is")
+    return place, {place}
 
 
-def _mount_of(path: Path) -> list[str]:
-    """`os.path.ismount` misses a file that is mounted from the same file system."""
-    descriptor = os.open(path, os.O_PATH | os.O_NOFOLLOW)
-    try:
-        return [line for line in Path(f"/proc/self/fdinfo/{descriptor}").read_text().splitlines() if line.startswith("mnt_id")]
-    finally:
-        os.close(descriptor)
+def _hash(place: str) -> int:
+    return int.from_bytes(hashlib.sha256(os.fsencode(place)).digest()[:8], "little", signed=True)
 
 
 def _innermost(store: Any) -> Any:
-    while isinstance(store, dist.PrefixStore):
-        store = store.underlying_store
-    return store
+    """The one store of torch's own kinds that lies behind prefixes and the program's wrappers, or else `None`."""
+    found, parts, seen = [], [store], {}
+    while parts:
+        if id(part := parts.pop()) not in seen:
+            seen[id(part)] = part
+            if isinstance(part, (dist.TCPStore, dist.FileStore, dist.HashStore)):
+                found.append(part)
+            elif isinstance(part, dist.PrefixStore):
+                parts.append(getattr(part, "underlying_store"))
+            elif isinstance(part, (dist.Store, dict, list, tuple)):
+                parts += gc.get_referents(part)
+    return found[0] if len(found) == 1 else None
