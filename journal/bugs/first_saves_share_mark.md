@@ -12,3 +12,5 @@ A vote also leaves out the checkpoint's own mark now. A first save that was inte
 **Tests.** `tests/bugs/first_saves_share_mark`, `Procedure.AFirstSaveThatWasDroppedIsNotMissed`.
 
 **Cost.** A word more in the vote. Two checkpoints can still come to share a mark, which [no longer hides a loss](shared_mark_hides_loss.md).
+
+Marks have since given way to [the epoch in which each checkpoint was last met](shared_mark_calls_checkpoint_lost.md). The tests are kept.

@@ -6,8 +6,8 @@ The job can go on: a save into any checkpoint works, and that one is then restor
 **Cause.** Checkpoints have no names. The job [knows that one is missing](unused_checkpoint_lost_without_founders.md), but not which.
 
 **Why it cannot be told.** The replacements make X, are told `data_lost`, and save into X or destroy it. Then they make Y, and restore it. Either X was the lost one and Y is new, or X was new and Y is the lost one:
-a result from an early phase, which is needed only at the end. The calls are the same, and neither checkpoint has left anything but its mark. Nor does the order of making them help, since a replacement skips the phases that are over.
+a result from an early phase, which is needed only at the end. The calls are the same, and neither checkpoint has left anything but the knowledge that one is missed. Nor does the order of making them help, since a replacement skips the phases that are over.
 
-**Rejected.** Striking a mark off once a loss has been reported is right in the first history, and in the second returns false for data that was saved. That is [the worse error](lost_checkpoint_taken_for_new.md).
+**Rejected.** Forgetting that one is missed once a loss has been reported is right in the first history, and in the second returns false for data that was saved. That is [the worse error](lost_checkpoint_taken_for_new.md).
 
 **Tests.** `tests/bugs/new_checkpoint_taken_for_lost` is an expected failure. `Procedure.AJobGoesOnWithANewCheckpointAfterOneWasLost` shows what works.

@@ -12,6 +12,8 @@ although one rank had failed at a time and every checkpoint had been restored ea
 A replacement strikes the mark off when its own checksum is the same. The last mark is no special case in this.
 Every vote also carries the checksum of all marks, so that any call tells of a destroyed checkpoint whose mark is still in use.
 
-**Tests.** `Procedure.MeetingACheckpointSaysNothingOfAnotherThatGotTheSameMark`, `Procedure.ReplacementsThatHaveMetMoreCheckpointsThanMarksMissNone`, `Procedure.AnyCallTells*` and `CheckpointModel.*`, which found both faults.
+**Tests.** `Procedure.MeetingACheckpointSaysNothingOfAnotherThatWasFirstSavedBesideIt`, `Procedure.ReplacementsThatHaveMetManyCheckpointsMissNone`, `Procedure.AnyCallTells*` and `CheckpointModel.*`, which found both faults.
 
 **Cost.** Three words more in the vote. The checksum has 47 bits.
+
+Marks have since given way to [the epoch in which each checkpoint was last met](shared_mark_calls_checkpoint_lost.md). The tests are kept.

@@ -17,3 +17,5 @@ by the present ranks: [the same calls are made](new_checkpoint_taken_for_lost.md
 The answer is also `data_lost` if every rank of a job without `survive` has restarted without its record, as behind a wrapper that closes descriptors.
 
 **Rejected.** Passing the marks on in the barrier that begins an epoch needs no change to the membership, but leaves a replacement without them if that barrier fails. Counting saves cannot tell two checkpoints apart.
+
+Marks have since given way to [the epoch in which each checkpoint was last met](shared_mark_calls_checkpoint_lost.md). The tests are kept.

@@ -23,8 +23,7 @@ struct Interrupted {};
 class Job {
  public:
   explicit Job(Input& input) : input_(input), first_size_(1 + input.below(5)), copies_(input.below(3)) {
-    while (ranks_.size() < first_size_)
-      ranks_.push_back({Address::ipv4(input.below(3), 1), std::make_shared<Ledger>(0)});
+    while (ranks_.size() < first_size_) ranks_.push_back({Address::ipv4(input.below(3), 1), test::newcomer(0)});
   }
 
   void act() {
@@ -33,9 +32,10 @@ class Job {
     if (ranks_.size() == 1) return;
     const auto lost = ranks_.begin() + input_.below(ranks_.size());
     ++epoch_;
-    Ledger::Marks open = Ledger::kAll;
-    for (const Process& survivor : ranks_) open &= &survivor == &*lost ? Ledger::kAll : survivor.ledger->open();
-    *lost = {lost->address, std::make_shared<Ledger>(open)};
+    Ledger::Epoch told = 0;
+    for (const Process& survivor : ranks_)
+      told = std::max(told, &survivor == &*lost ? 0 : survivor.ledger->met_since());
+    *lost = {lost->address, test::newcomer(epoch_, told)};
     if (deed == 5) ranks_.erase(lost);
   }
 

@@ -133,7 +133,7 @@ void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wa
   if (size > 1) joining.emplace(domain, Address{address.ip});
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
   if (options.survive) return survival.emplace(*this).join(wait);
-  size > 1 ? register_rank(wait) : ledger->learn(0);
+  size > 1 ? register_rank(wait) : ledger->enter(0);
   adopt_address_table();
   at_exit.emplace(AtExit::Actions{.close = [this] { close_at_exit(); }});
 }
@@ -162,11 +162,12 @@ void Job::State::register_rank(const JoinWait& wait) {
     refuse_if_held(domain, self(), address_table.rank_addresses[rank], wait);
     address_table = Registration(*this, self(), {.rejoins = &address_table}).run(wait);
   } else {
-    ledger->learn(0);
+    ledger->learn(checkpoint::Ledger::kNoneOpen);
   }
+  ledger->enter(address_table.epoch);
   joining.reset();
-  ledger->keep_with([this, job = address_table.job](checkpoint::Ledger::Marks open) {
-    record.write({root, {.job = job}, incarnation, open});
+  ledger->keep_with([this, job = address_table.job](checkpoint::Ledger::Epoch met_since) {
+    record.write({root, {.job = job}, incarnation, met_since});
   });
   if (launch.naming == Naming::by_hand && !server)
     report_end_at_exit(fabric.settings(), root, self(), address_table.job);

@@ -17,7 +17,7 @@ class RankRecord {
   struct Contents {
     Address root;
     Rejoined referral;  ///< It has members only in a job that survives failures.
-    /// In any other job: the process that wrote this, and the marks of the checkpoints that were open in its `Ledger`.
+    /// In any other job: the process that wrote this, and the `met_since` of its `checkpoint::Ledger`.
     std::uint64_t incarnation = 0, checkpoints = 0;
   };
 

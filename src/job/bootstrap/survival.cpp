@@ -228,6 +228,7 @@ std::shared_ptr<const View> Survival::last_running_view() {
 void Survival::enter_epoch(std::shared_ptr<const View> view) {
   // The epoch's key shuts the lost out of the job's endpoints, but the program may have others.
   note_replaced(incarnations_lost(*view));
+  job_.ledger->enter(view->epoch);
   job_.ledger->learn(view->checkpoints);
   if (job_.collectives) job_.collectives->close();
   if (view->epoch != 0) endpoints_.enter(view->epoch);
@@ -336,8 +337,8 @@ void Survival::remind() {
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
   const Time began = now();
   const auto wish_for = [this](Wish wish) {
-    const checkpoint::Ledger::Marks open = job_.ledger->open();
-    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch, open); });
+    const checkpoint::Ledger::Epoch met_since = job_.ledger->met_since();
+    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch, met_since); });
   };
   const auto over = [this](const Membership& membership) {
     return membership.standing() != Standing::member || membership.finished() ||

@@ -1,80 +1,65 @@
-// Which of a job's checkpoints have been saved, as far as one process knows. It tells a checkpoint that is new from one
-// whose keepers have all died, since every rank's `Store` is empty in both.
+// Whether a process knows of every checkpoint that has been saved. That tells a checkpoint that is new from one whose
+// keepers have all died, since every rank's `Store` is empty in both.
 //
-// At its first save a checkpoint gets a *mark*, one of 64 bits, and is *open* until a rank destroys it and lives on. A
-// process that comes to a running job is told the open marks, and has *missed* each until it has met all of that mark's
-// checkpoints in a save or a restore. One that misses none has a store for every checkpoint that was ever saved and is
-// still open. So a store of its that is empty belongs to a new one.
-//
-// Several checkpoints may have one mark. Each therefore has a *serial* number too, and a mark's *census* is a checksum
-// of those. A process has met them all once its census equals that of a rank which does not miss the mark.
+// A checkpoint is *open* from its first save until a rank destroys it and lives on. It is *met* in an epoch once all
+// that epoch's ranks have heard its version in a save or a restore. A process that comes to a running job may *miss*
+// some. It misses none once it learns, from one that misses none, that every open checkpoint has been met since it
+// came. Then it has a store for each, and so a store of its that is empty belongs to a new one.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 
 namespace sennit::checkpoint {
 
 class Ledger {
  public:
-  using Marks = std::uint64_t;
-  static constexpr Marks kAll = ~Marks{0};
-  /// The last mark, which checkpoints share when all others are taken.
-  static constexpr unsigned kSharedMark = 63;
+  using Epoch = std::uint64_t;
+  /// What `met_since` gives if no checkpoint is open.
+  static constexpr Epoch kNoneOpen = UINT64_MAX;
 
-  /// Keeps a mark open while a store has its checkpoint.
+  /// Keeps a checkpoint open while a store has it.
   class Hold {
    public:
-    Hold(std::shared_ptr<Ledger> ledger, unsigned its_mark, std::uint64_t its_serial);
+    Hold(std::shared_ptr<Ledger> ledger, Epoch met_in);
     Hold(const Hold&) = delete;
     ~Hold();
 
-    Marks bit() const { return Marks{1} << mark; }
-
-    const unsigned mark;
-    const std::uint64_t serial;
+    /// The latest epoch in which the checkpoint is known to have been met.
+    Epoch met_in() const { return *entry_; }
+    void note_met_in(Epoch epoch);
 
    private:
     const std::shared_ptr<Ledger> ledger_;
+    std::multiset<Epoch>::iterator entry_;
   };
 
-  explicit Ledger(Marks missed = kAll) : missed_(missed) {}
-
-  /// Has `keep` called with the open marks whenever a save or a restore has changed them.
-  void keep_with(std::function<void(Marks)> keep);
-  /// Does so now, for a process that has outlived the checkpoints which it has destroyed.
-  void keep() { learn(kAll); }
-  /// Takes in that no other marks than these were open, at some time since this process came.
-  void learn(Marks open);
-  /// The open marks, as they would be without the hold `apart_from`.
-  Marks open(const Hold* apart_from = nullptr) const;
+  /// Takes in that this process is a rank in that epoch. One that is a rank in epoch 0 misses none.
+  void enter(Epoch epoch);
+  /// Takes in the `met_since` of another process, from some time since this one came.
+  void learn(Epoch met_since);
   bool misses_none() const;
-  /// The census of these marks, or 0 if one is missed. Of two, that of fewer checkpoints is the larger.
-  std::uint64_t census(Marks marks) const;
-  /// Takes in the census of another rank.
-  void compare(Marks marks, std::uint64_t census);
+  /// Every open checkpoint but `apart_from` has been met in this epoch or later. It is 0 if one may be missed.
+  Epoch met_since(const Hold* apart_from = nullptr) const;
 
-  /// Marks are handed out in turn, so that few are shared. The turn is past the serial of every checkpoint here.
-  std::uint64_t turn() const;
-  void catch_up(std::uint64_t turn);
-  /// Gives the first free mark from this turn on, and moves the turn past it.
-  unsigned choose(Marks free, std::uint64_t from_turn);
+  /// Has `keep` called with `met_since` whenever a save or a restore has changed that.
+  void keep_with(std::function<void(Epoch)> keep);
+  /// Does so now, for a process that has outlived the checkpoints which it has destroyed.
+  void keep() { learn(0); }
 
  private:
-  Marks open_locked(const Hold* apart_from = nullptr) const;
-  std::uint64_t census_locked(Marks marks) const;
+  Epoch met_since_locked(const Hold* apart_from = nullptr) const;
   void keep_locked();
 
-  mutable std::mutex mutex_;  ///< Each checkpoint may have a thread of its own.
-  Marks missed_;
-  std::array<unsigned, kSharedMark + 1> holds_{};      ///< For each mark, how many stores hold it.
-  std::array<std::uint64_t, kSharedMark + 1> sums_{};  ///< For each mark, the sum of the hashes of their serials.
-  std::uint64_t turn_ = 0;
-  std::function<void(Marks)> keep_;
-  Marks kept_ = kAll;  ///< What `keep_` was last called with.
+  mutable std::mutex mutex_;    ///< Each checkpoint may have a thread of its own.
+  Epoch came_in_ = kNoneOpen;   ///< The first epoch that this process has entered.
+  Epoch learned_ = 0;           ///< The highest value that `learn` has been given.
+  std::multiset<Epoch> holds_;  ///< The `met_in` of each hold.
+  std::function<void(Epoch)> keep_;
+  Epoch kept_ = 0;  ///< What `keep_` was last called with.
 };
 
 }  // namespace sennit::checkpoint

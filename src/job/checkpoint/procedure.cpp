@@ -40,8 +40,9 @@ bool Procedure::end_opening() {
   require_of_peers(
       std::ranges::equal(std::bit_cast<Fields>(opening_), std::bit_cast<Fields>(own_opening_), std::greater_equal()) &&
       opening_.size_bytes <= kMostCopyBytes && opening_.has_a_bad_list <= seat_.placement.size() &&
+      opening_.vote.met_in <= seat_.epoch &&
       store_.is_possible(opening_.vote, seat_.placement.size(), seat_.first_size));
-  store_.follow(opening_.vote, seat_.epoch);
+  store_.follow(opening_.vote);
   if (opening_.saves != 0 && opening_.restores != 0) {
     refuse(Errc::invalid_argument,
            "some ranks save the checkpoint while others restore it: after a recovery, every rank calls `restore`");

@@ -44,6 +44,7 @@ void Restore::count_holdings() {
 }
 
 void Restore::gather_holdings() {
+  store_.note_met_in(seat_.epoch);
   const std::vector<std::size_t> counts(counts_.begin(), counts_.end());
   std::size_t total = 0;
   require_of_peers(counts[seat_.rank] == own_words_.size() && std::ranges::max(counts) <= store_.committed().parts);

@@ -14,19 +14,13 @@ std::uint64_t name_of(const Version& version) { return version.number << kPartsB
 }  // namespace
 
 Vote Store::vote() const {
-  const bool has_version = committed_.number != 0;
   return {.latest = name_of(committed_),
           .knows_history = knows_history_ || ledger_->misses_none(),
-          .mark = has_version ? hold_->mark : 0,
-          .serial = has_version ? hold_->serial : 0,
-          .census = has_version ? ledger_->census(hold_->bit()) : 0,
-          .free_marks = ~ledger_->open(hold_.get()),
-          .full_census = ledger_->census(Ledger::kAll),
-          .turn = ledger_->turn()};
+          .met_in = hold_ ? hold_->met_in() : 0,
+          .others_met_since = ledger_->met_since(hold_.get())};
 }
 
 bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const {
-  if (result.mark > Ledger::kSharedMark) return false;
   if (result.latest == name_of(committed_) || (candidate_.number != 0 && result.latest == name_of(candidate_)))
     return true;
   // Only a rank that has no version can be without the latest.
@@ -35,23 +29,15 @@ bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t m
          parts >= ranks && parts <= most_parts;
 }
 
-void Store::follow(const Vote& result, std::uint32_t epoch) {
+void Store::follow(const Vote& result) {
   const std::uint64_t latest = result.latest >> kPartsBits;
   knows_history_ = result.knows_history != 0;
-  ledger_->catch_up(result.turn);
   if (latest == 0) {
     hold_.reset();
-    // Checkpoints may be saved on several threads at once. But their first calls in an epoch come one after the other.
-    const bool is_first_call = std::exchange(chosen_in_, epoch) != epoch;
-    if (is_first_call) free_serial_ = result.turn;
-    if (is_first_call || (result.free_marks >> free_mark_ & 1) == 0)
-      free_mark_ = ledger_->choose(result.free_marks, result.turn);
-  } else {
-    if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, static_cast<unsigned>(result.mark), result.serial);
-    ledger_->compare(hold_->bit(), result.census);
+  } else if (!hold_) {
+    hold_ = std::make_unique<Ledger::Hold>(ledger_, result.met_in);
   }
-  ledger_->compare(Ledger::kAll, result.full_census);
-  ledger_->learn(~result.free_marks);
+  ledger_->learn(result.others_met_since);
   if (latest != committed_.number) {
     const auto parts = static_cast<std::uint32_t>(result.latest % (1U << kPartsBits));
     if (candidate_.number != latest) candidate_ = {.number = latest, .parts = parts};
@@ -60,9 +46,14 @@ void Store::follow(const Vote& result, std::uint32_t epoch) {
   candidate_ = {};
 }
 
-Version& Store::new_candidate(std::uint32_t parts, Part own) {
+void Store::note_met_in(std::uint32_t epoch) {
+  if (hold_) hold_->note_met_in(epoch);
+}
+
+Version& Store::new_candidate(std::uint32_t parts, Part own, std::uint32_t epoch) {
   SENNIT_ASSERT(own < parts && parts < 1U << kPartsBits);
-  if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, free_mark_, free_serial_);
+  // A first version counts as met at once, since none is committed unless every rank has it.
+  if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, epoch);
   return candidate_ = {.number = committed_.number + 1, .parts = parts, .own = own};
 }
 

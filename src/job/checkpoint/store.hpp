@@ -26,12 +26,9 @@ struct Vote {
   std::uint64_t latest = 0;
   /// 1 if the rank would know of any save: its `Ledger` misses nothing, or it has voted with a rank that had this set.
   std::uint64_t knows_history = 0;
-  /// The checkpoint's mark and serial in the `Ledger`, and that mark's census. All are 0 without a committed version.
-  std::uint64_t mark = 0, serial = 0, census = 0;
-  /// The marks that the rank knows no other checkpoint to have open. Any rank's are true, so the largest will do.
-  Ledger::Marks free_marks = 0;
-  std::uint64_t full_census = 0;  ///< Of all marks. It tells of a destroyed checkpoint whose mark another keeps open.
-  std::uint64_t turn = 0;         ///< `Ledger::turn`.
+  Ledger::Epoch met_in = 0;  ///< The checkpoint's `Ledger::Hold::met_in`, or 0 without a hold.
+  /// The `Ledger::met_since` of the other checkpoints. Any rank's is true, so the largest is too.
+  Ledger::Epoch others_met_since = 0;
 };
 
 class Store {
@@ -42,7 +39,9 @@ class Store {
   Vote vote() const;
   /// Whether true votes can have this result, in a job that has shrunk to `ranks` from `most_parts`.
   bool is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const;
-  void follow(const Vote& result, std::uint32_t epoch);
+  void follow(const Vote& result);
+  /// Call once every rank is known to have followed a vote in this epoch.
+  void note_met_in(std::uint32_t epoch);
   /// Whether version 0 really means that nothing was saved, and not that all ranks which would know are gone. Valid
   /// after `follow`.
   bool knows_history() const { return knows_history_; }
@@ -50,7 +49,7 @@ class Store {
   Version& committed() { return committed_; }
   const Version& committed() const { return committed_; }
   /// Starts the version after the committed one, with no copies yet.
-  Version& new_candidate(std::uint32_t parts, Part own);
+  Version& new_candidate(std::uint32_t parts, Part own, std::uint32_t epoch);
   void commit();
   /// Memory for a copy of the candidate. It is taken from the version before last, if that had this part.
   Copy allocate(Part part, std::size_t size_bytes);
@@ -59,10 +58,7 @@ class Store {
   Version committed_, candidate_;
   std::map<Part, Copy> spare_;  ///< Copies that are of no more use, kept for their memory.
   std::shared_ptr<Ledger> ledger_;
-  std::unique_ptr<Ledger::Hold> hold_;      ///< Set while there is a committed version or a candidate.
-  unsigned free_mark_ = 0;                  ///< The mark for a first save.
-  std::uint64_t free_serial_ = 0;           ///< The serial for a first save.
-  std::optional<std::uint32_t> chosen_in_;  ///< The epoch in which those were chosen.
+  std::unique_ptr<Ledger::Hold> hold_;  ///< Set while there is a committed version or a candidate.
   bool knows_history_ = false;
 };
 

@@ -45,7 +45,7 @@ void Tally::merge(const Tally& other) {
   waiting |= other.waiting;
   may_shrink |= other.may_shrink;
   wants_replacements = wants_replacements || other.wants_replacements;
-  checkpoints &= other.checkpoints;
+  checkpoints = std::max(checkpoints, other.checkpoints);
 }
 
 void Tally::vote(Slot self, Wish wish, Phase phase, std::uint64_t own_checkpoints) {
@@ -55,7 +55,7 @@ void Tally::vote(Slot self, Wish wish, Phase phase, std::uint64_t own_checkpoint
   waiting |= SlotSet::of(self);
   if (wish != Wish::replace_all) may_shrink |= SlotSet::of(self);
   wants_replacements = wants_replacements || wish != Wish::shrink;
-  checkpoints &= own_checkpoints;
+  checkpoints = std::max(checkpoints, own_checkpoints);
 }
 
 std::optional<Change> Tally::lead(Slot self, const Situation& situation) {

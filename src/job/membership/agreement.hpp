@@ -32,8 +32,6 @@ enum class Wish : std::uint8_t {
 
 inline bool is_ready(Wish wish) { return wish >= Wish::replace_all; }
 
-inline constexpr std::uint64_t kAnyCheckpoints = UINT64_MAX;
-
 struct Ballot {
   std::uint32_t round = 0;  ///< The ballot's round, counting from 1. It is 0 if there is no ballot.
   Slot leader = 0;
@@ -55,7 +53,7 @@ struct Situation {
 struct Tally {
   void merge(const Tally& other);
   /// Adds this member's own vote: it promises and accepts what it may, and states its wish and its open checkpoints.
-  void vote(Slot self, Wish wish, Phase phase, std::uint64_t own_checkpoints = kAnyCheckpoints);
+  void vote(Slot self, Wish wish, Phase phase, std::uint64_t own_checkpoints = 0);
   /// Takes the leader's next step: opens a ballot, proposes or decides. Returns the change once it is decided.
   std::optional<Change> lead(Slot self, const Situation& situation);
   /// For the leader: whether there will never be a quorum, and the rest may not go on without one.
@@ -71,7 +69,7 @@ struct Tally {
   SlotSet waiting;     ///< The members that wish to finish, in a running view, or to go on, in a halted one.
   SlotSet may_shrink;  ///< The members in `waiting` that would go on with slots left vacant.
   bool wants_replacements = false;
-  std::uint64_t checkpoints = kAnyCheckpoints;  ///< The marks that are open at all the members in `waiting`.
+  std::uint64_t checkpoints = 0;  ///< The highest that a member in `waiting` has given `Membership::set_wish`.
 };
 
 bool is_quorum(const View& view, const SlotSet& slots);

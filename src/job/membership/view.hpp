@@ -96,7 +96,7 @@ struct View {
   /// The members that have been lost and not admitted again, oldest first. The last are those of the `vacant` slots. Of
   /// the others there are at most `most_replaced`. They may still be running.
   std::vector<Member> former;
-  std::uint64_t checkpoints = 0;  ///< The marks of the checkpoints that were open as the epoch began: see ledger.hpp.
+  std::uint64_t checkpoints = 0;  ///< The members' highest `checkpoint::Ledger::met_since` as the epoch began.
   Commands commands;
 
   bool operator==(const View&) const = default;

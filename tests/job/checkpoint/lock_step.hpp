@@ -9,6 +9,14 @@
 
 namespace sennit::test {
 
+/// The ledger of a process that comes to a job in this epoch, and is told this `met_since`.
+inline std::shared_ptr<checkpoint::Ledger> newcomer(std::uint32_t epoch, checkpoint::Ledger::Epoch told = 0) {
+  auto ledger = std::make_shared<checkpoint::Ledger>();
+  ledger->enter(epoch);
+  ledger->learn(told);
+  return ledger;
+}
+
 class LockStep {
  public:
   /// Is given each result of a collective, before the rank sees it.
@@ -47,6 +55,15 @@ class LockStep {
     return true;
   }
 
+  static void keep_larger(Bytes result, ConstBytes other, std::size_t width) {
+    for (std::size_t at = 0; at < result.size(); at += width) {
+      std::uint64_t ours = 0, theirs = 0;
+      std::memcpy(&ours, &result[at], width);
+      std::memcpy(&theirs, &other[at], width);
+      if (theirs > ours) std::memcpy(&result[at], &theirs, width);
+    }
+  }
+
  private:
   using Kind = Collective::Kind;
   struct Call {
@@ -83,15 +100,6 @@ class LockStep {
       }
     }
     return std::ranges::all_of(calls_, [&](const auto& calls) { return calls[index].sends.empty(); });
-  }
-
-  static void keep_larger(Bytes result, ConstBytes other, std::size_t width) {
-    for (std::size_t at = 0; at < result.size(); at += width) {
-      std::uint64_t ours = 0, theirs = 0;
-      std::memcpy(&ours, &result[at], width);
-      std::memcpy(&theirs, &other[at], width);
-      if (theirs > ours) std::memcpy(&result[at], &theirs, width);
-    }
   }
 
   static bool deliver(ConstBytes from, Bytes to, checkpoint::Rank rank, const Liar& liar) {

@@ -63,9 +63,9 @@ class Model {
   bool one_in(unsigned count) { return random_() % count == 0; }
   Subject& any_subject() { return *std::next(subjects_.begin(), std::ptrdiff_t(random_() % subjects_.size())); }
 
-  void start_process(Rank rank, Ledger::Marks missed) {
-    ledgers_[rank] = std::make_shared<Ledger>(missed);
-    ledgers_[rank]->keep_with([this, rank](Ledger::Marks open) { records_[rank] = open; });
+  void start_process(Rank rank, Ledger::Epoch told) {
+    ledgers_[rank] = test::newcomer(epoch_, told);
+    ledgers_[rank]->keep_with([this, rank](Ledger::Epoch met_since) { records_[rank] = met_since; });
   }
 
   void act() {
@@ -182,16 +182,17 @@ class Model {
     Ranks failed = Ranks().set(random_() % kRanks);
     if (!is_careful_ && one_in(4)) failed = random_();
     if (survives_ && failed.all()) failed.reset(0);
-    Ledger::Marks agreed = Ledger::kAll;
+    ++epoch_;
+    Ledger::Epoch agreed = 0;
     for (Rank rank = 0; rank < kRanks; ++rank) {
-      if (!failed[rank]) agreed &= ledgers_[rank]->open();
+      if (!failed[rank]) agreed = std::max(agreed, ledgers_[rank]->met_since());
     }
     for (Rank rank = 0; rank < kRanks; ++rank) {
       if (failed[rank]) {
         for (Subject& subject : subjects_) subject.stores[rank].reset();
         start_process(rank, survives_ ? agreed : records_[rank]);
       } else {
-        ledgers_[rank]->learn(survives_ ? agreed : Ledger::kAll);
+        ledgers_[rank]->learn(survives_ ? agreed : 0);
       }
     }
     for (Subject& subject : subjects_) {
@@ -200,7 +201,6 @@ class Model {
     }
     for (Ranks& replaced : untold_) has_lost_one_ |= (replaced |= failed).all();
     has_lost_one_ |= failed.all();
-    ++epoch_;
   }
 
   std::mt19937 random_;
@@ -209,7 +209,7 @@ class Model {
   const bool lingers_ = one_in(2);     ///< Whether the ranks destroy a checkpoint at different times.
   const unsigned calls_per_life_ = std::array{3, 10, 100}[random_() % 3];
   const std::size_t population_ = std::array{2, 5, 20, 61, 62, 63, 64, 70}[random_() % 8];
-  std::array<Ledger::Marks, kRanks> records_{};
+  std::array<Ledger::Epoch, kRanks> records_{};
   std::array<std::shared_ptr<Ledger>, kRanks> ledgers_;
   std::list<Subject> subjects_;
   std::vector<const Subject*> skipped_;

@@ -12,10 +12,11 @@ namespace sennit::checkpoint {
 namespace {
 
 using test::LockStep;
+using test::newcomer;
 
 constexpr Rank kRanks = 3;
 
-std::shared_ptr<Ledger> founder() { return std::make_shared<Ledger>(0); }
+std::shared_ptr<Ledger> founder() { return newcomer(0); }
 
 struct SmallJob {
   /// Returns the code of the first error or refusal. Calls that do not fit together count as a protocol error.
@@ -26,7 +27,7 @@ struct SmallJob {
     std::deque<Seat> seats;
     std::vector<std::unique_ptr<Procedure>> procedures;
     for (Rank rank = 0; rank < kRanks; ++rank) {
-      const Seat& seat = seats.emplace_back(epoch, rank, Placement(addresses, 1), kRanks);
+      const Seat& seat = seats.emplace_back(*epoch, rank, Placement(addresses, 1), kRanks);
       procedures.push_back(
           std::make_unique<Kind>(stores[rank], seat, collectives.starter(rank), NamedBuffers{{"step", steps[rank]}}));
     }
@@ -37,7 +38,7 @@ struct SmallJob {
     return error.code();
   }
 
-  std::uint32_t epoch = 0;
+  std::shared_ptr<std::uint32_t> epoch = std::make_shared<std::uint32_t>(0);
   std::array<Store, kRanks> stores{Store(founder()), Store(founder()), Store(founder())};
   std::array<int, kRanks> steps{1, 2, 3};
 };
@@ -58,8 +59,8 @@ TEST(Procedure, NoAbsurdWordFromAPeerDoesMoreThanFailASaveOrARestore) {
       left = word;
       const LockStep::Liar liar = overwrite_word(left, absurd);
       Errc code = job.call<Save>(liar);
-      job.epoch = 1;
-      job.stores[0] = Store(std::make_shared<Ledger>());
+      *job.epoch = 1;
+      job.stores[0] = Store(newcomer(1));
       if (code == Errc::ok) code = job.call<Restore>(liar);
       EXPECT_TRUE(code == Errc::ok || code == Errc::protocol_error || code == Errc::data_lost) << word;
     }
@@ -76,8 +77,8 @@ TEST(Procedure, AVoteForAVersionThatCannotExistCostsNoCopy) {
 }
 
 TEST(Procedure, FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved) {
-  SmallJob job{.epoch = 2,
-               .stores = {Store(founder()), Store(std::make_shared<Ledger>()), Store(std::make_shared<Ledger>())}};
+  SmallJob job{.stores = {Store(founder()), Store(newcomer(1)), Store(newcomer(2))}};
+  *job.epoch = 2;
   EXPECT_EQ(job.call<Restore>(), Errc::ok);
 }
 
@@ -92,15 +93,35 @@ TEST(Procedure, ARestoreOfNothingReturnsOnlyOnceAllRanksHaveHeardTheVote) {
   EXPECT_EQ(started, (std::vector{Collective::Kind::all_reduce, Collective::Kind::barrier}));
 }
 
+// Otherwise a replacement that has not heard it could be told that it misses no checkpoint.
+TEST(Procedure, ASaveWithoutARestoreMeetsItsCheckpointOnlyOnceAllRanksHaveHeardTheVote) {
+  const std::shared_ptr<Ledger> ledger = founder();
+  Store store(ledger);
+  store.new_candidate(1, 0, 0);
+  store.commit();
+  const Seat seat(1, 0, Placement(std::vector{Address::ipv4(1, 1)}, 0), 1);
+  for (const int barriers : {1, 0}) {
+    std::vector<Collective::Kind> started;
+    Save save(store, seat, [&](const Collective& collective) { started.push_back(collective.kind); }, {});
+    while (!save.has_snapshot()) {
+      EXPECT_EQ(ledger->met_since(), barriers == 1 ? 0U : 1U);
+      save.advance();
+    }
+    EXPECT_EQ(std::ranges::count(started, Collective::Kind::barrier), barriers);
+    EXPECT_EQ(ledger->met_since(), 1U);
+  }
+}
+
 struct Processes {
-  SmallJob make_checkpoint() const { return {.stores = {Store(ledgers[0]), Store(ledgers[1]), Store(ledgers[2])}}; }
+  SmallJob make_checkpoint() const { return {epoch, {Store(ledgers[0]), Store(ledgers[1]), Store(ledgers[2])}}; }
   /// As a recovery does, with the checkpoint that the replacement makes at its start, if any.
   void replace(Rank rank, SmallJob* checkpoint = nullptr) {
-    ledgers[rank] =
-        std::make_shared<Ledger>(ledgers[(rank + 1) % kRanks]->open() & ledgers[(rank + 2) % kRanks]->open());
+    ledgers[rank] = newcomer(
+        ++*epoch, std::max(ledgers[(rank + 1) % kRanks]->met_since(), ledgers[(rank + 2) % kRanks]->met_since()));
     if (checkpoint != nullptr) checkpoint->stores[rank] = Store(ledgers[rank]);
   }
 
+  std::shared_ptr<std::uint32_t> epoch = std::make_shared<std::uint32_t>(0);
   std::array<std::shared_ptr<Ledger>, kRanks> ledgers{founder(), founder(), founder()};
 };
 
@@ -115,7 +136,6 @@ TEST(Procedure, ReplacementsTellANewCheckpointFromOneThatTheyHaveRestored) {
   EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
 }
 
-// With more checkpoints than marks, the last ones share a mark.
 TEST(Procedure, ACheckpointThatNoReplacementHasMetIsLostThoughTheyHaveMetAllOthers) {
   for (const std::size_t count : {1, 2, 64, 70}) {
     Processes processes;
@@ -133,7 +153,7 @@ TEST(Procedure, ACheckpointThatNoReplacementHasMetIsLostThoughTheyHaveMetAllOthe
   }
 }
 
-TEST(Procedure, ReplacementsThatHaveMetMoreCheckpointsThanMarksMissNone) {
+TEST(Procedure, ReplacementsThatHaveMetManyCheckpointsMissNone) {
   Processes processes;
   std::deque<SmallJob> checkpoints;
   while (checkpoints.size() < 70)
@@ -148,7 +168,7 @@ TEST(Procedure, ReplacementsThatHaveMetMoreCheckpointsThanMarksMissNone) {
   EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
 }
 
-TEST(Procedure, AnyCallTellsReplacementsThatACheckpointWithASharedMarkWasDestroyed) {
+TEST(Procedure, AnyCallTellsReplacementsThatOneOfManyCheckpointsWasDestroyed) {
   Processes processes;
   std::deque<SmallJob> checkpoints;
   while (checkpoints.size() < 65)
@@ -165,8 +185,8 @@ TEST(Procedure, AnyCallTellsReplacementsThatACheckpointWithASharedMarkWasDestroy
   EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
 }
 
-// One mark is left, and the second save runs from start to end while the first has only voted.
-TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatGotTheSameMark) {
+// The second save runs from start to end while the first has only voted.
+TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatWasFirstSavedBesideIt) {
   Processes processes;
   std::deque<SmallJob> others;
   while (others.size() < 62) ASSERT_EQ(others.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
@@ -190,10 +210,28 @@ TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatGotTheSameMark) {
 TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissed) {
   Processes processes;
   SmallJob first = processes.make_checkpoint();
-  for (Store& store : first.stores) store.new_candidate(kRanks, 0);
+  for (Store& store : first.stores) store.new_candidate(kRanks, 0, 0);
   for (const Rank rank : {0, 1}) processes.replace(rank, &first);
   ASSERT_EQ(first.call<Restore>(), Errc::ok);
   processes.replace(2, &first);
+  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
+}
+
+// The one rank that missed none fails right after this restore.
+TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissedAmongManyCheckpoints) {
+  Processes processes;
+  std::deque<SmallJob> checkpoints;
+  while (checkpoints.size() < 64)
+    ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
+  ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Restore>(), Errc::ok);
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    for (Store& store : checkpoints.back().stores) store.new_candidate(kRanks, 0, *processes.epoch);
+    processes.replace(rank);
+    for (SmallJob& each : checkpoints) {
+      each.stores[rank] = Store(processes.ledgers[rank]);
+      ASSERT_EQ(each.call<Restore>(), Errc::ok);
+    }
+  }
   EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
 }
 

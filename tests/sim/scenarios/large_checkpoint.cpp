@@ -33,7 +33,7 @@ struct SimulatedRank {
   Member& member;
   ProcessChannel channel;
   Seat seat;
-  Store store{std::make_shared<Ledger>(0)};
+  Store store{std::make_shared<Ledger>()};
   std::vector<std::uint32_t> data;
   std::unique_ptr<Procedure> procedure;
   std::optional<collectives::Engine> engine;

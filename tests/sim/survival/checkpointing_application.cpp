@@ -32,6 +32,7 @@ void CheckpointingApplication::begin_epoch(const membership::View& view, std::ui
 
   std::vector<Address> addresses;
   for (const membership::Member& member : view.members) addresses.push_back(member.monitor);
+  ledger_->enter(view.epoch);
   ledger_->learn(view.checkpoints);
   seat_.emplace(view.epoch, rank, Placement(addresses, job_.copies), program_.slots);
   start_ = std::move(start);
