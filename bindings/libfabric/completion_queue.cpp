@@ -5,6 +5,7 @@
 #include "bindings/libfabric/address_vector.hpp"
 #include "bindings/libfabric/entry.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/probed_peers.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/waiting.hpp"
 
@@ -47,6 +48,13 @@ bool is_receivers_affair(const Completion& completion) {
 /// An answer that the client asked for. It needs no description, and a probing loop should not pay for one.
 bool is_routine(const Completion& failure) {
   return failure.status == Errc::no_message || failure.status == Errc::canceled;
+}
+
+/// Whether MPI might go on as if the operation had succeeded. It drops the status of sends that it has called complete,
+/// and of the requests behind its one-sided, persistent and non-blocking calls. Only MPI_Recv is sure to return it.
+bool mpi_may_ignore(const Completion& failure) {
+  if (failure.operation == Operation::receive && is_of_blocking_call(failure.context)) return false;
+  return failure.operation == Operation::send || is_peer_failure(failure.status.code());
 }
 
 template <class Entry>
@@ -202,6 +210,10 @@ ssize_t CompletionQueue::deliver_held(std::span<Entry> entries, fi_addr_t* sourc
 void CompletionQueue::hold(std::span<const Completion> polled) {
   const std::lock_guard lock(mutex_);
   for (const Completion& completion : polled) {
+    if ((completion.label & label::kWatching) != 0) {
+      ProbedPeers::note_failure(completion);
+      continue;
+    }
     if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
     if (!is_receivers_affair(completion) || !is_anonymous(completion, domain_->serves_mpi()))
       held_.push_back(completion);
@@ -213,7 +225,7 @@ void CompletionQueue::tell_of(const Completion& failure) const {
   const std::string text = failure.describe();
   log(FI_LOG_WARN, text);
   if (is_receivers_affair(failure) || failure.status == Errc::truncated) return;
-  if (domain_->serves_mpi() && failure.operation == Operation::send) end_mpi_job(text);
+  if (domain_->serves_mpi() && mpi_may_ignore(failure)) end_mpi_job(text);
   // Few clients expect an inject to fail, or look for that as they close. MPI shows no more than a number.
   if (is_inject(failure) || domain_->serves_mpi()) show_once(text);
 }

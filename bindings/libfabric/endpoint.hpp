@@ -7,6 +7,7 @@
 #include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/label.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/probed_peers.hpp"
 #include "sennit/endpoint.hpp"
 
 namespace sennit::plugin {
@@ -84,6 +85,11 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     return directed_receives_ && address != FI_ADDR_UNSPEC ? to_peer(address) : kAnyPeer;
   }
 
+  /// Call before a peek at what this source has sent.
+  void note_peek(Peer from) {
+    if (serves_mpi() && from != kAnyPeer) probed_.note_peek(native(), from, label_);
+  }
+
  private:
   static constexpr std::uint64_t kStrongerThanInject =
       FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE | FI_COMMIT_COMPLETE;
@@ -121,6 +127,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   Side transmit_, receive_;
   Use<Counter> sends_, receives_, reads_, writes_, remote_reads_, remote_writes_;
   std::uint64_t caps_;
+  ProbedPeers probed_;
   sennit::Endpoint native_;
   std::uint32_t label_;
   std::size_t multi_min_free_;

@@ -99,7 +99,9 @@ ssize_t peek(Endpoint& endpoint, const fi_msg_tagged& message, std::uint64_t fla
   }
   options.quiet = false;      // The entry is the answer.
   options.counter = nullptr;  // Nothing was received.
-  return posted(endpoint.native().peek(endpoint.source(message.addr), message.tag, action, options));
+  const Peer from = endpoint.source(message.addr);
+  endpoint.note_peek(from);
+  return posted(endpoint.native().peek(from, message.tag, action, options));
 }
 
 ssize_t receive_described_tagged(Endpoint& endpoint, const fi_msg_tagged* message, std::uint64_t flags) {

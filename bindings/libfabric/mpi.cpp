@@ -145,6 +145,14 @@ bool is_of_blocking_call(const void* context) {
   return start <= frame && frame < at && at < start + stack.size;
 }
 
+bool is_called_by_blocking_probe() {
+  return std::ranges::any_of(callers(), [](void* code) {
+    Dl_info found{};
+    const std::string_view name = dladdr(code, &found) != 0 && found.dli_sname != nullptr ? found.dli_sname : "";
+    return name.ends_with("MPI_Probe") || name.ends_with("MPI_Mprobe");
+  });
+}
+
 // The program's own scope comes first, since it may have copied a variable. Components are not in that scope.
 void* find_in_mpi(const char* symbol) {
   if (void* const found = dlsym(RTLD_DEFAULT, symbol)) return found;

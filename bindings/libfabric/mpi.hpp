@@ -21,6 +21,9 @@ bool open_mpi_is_client();
 /// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
 bool is_of_blocking_call(const void* context);
 
+/// Whether MPI_Probe or MPI_Mprobe is among the callers of this function. It takes some microseconds to find out.
+bool is_called_by_blocking_probe();
+
 /// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
 void* find_in_mpi(const char* symbol);
 

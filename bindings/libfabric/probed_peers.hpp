@@ -1,0 +1,43 @@
+// The library watches a peer only while an operation waits for it. MPI_Probe peeks again and again, and has none
+// between its peeks. So a peer that it names gets a *watch*, which is a receive that no message matches. MPI_Iprobe
+// gets none: it waits for nothing, and a right program may call it for a process that has long since finalized.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <unordered_map>
+
+#include "sennit/endpoint.hpp"
+
+namespace sennit::plugin {
+
+class ProbedPeers {
+ public:
+  ProbedPeers();
+
+  /// Call before each peek that names the peer. It ends the job if the watch has failed, since MPI would only peek
+  /// again. `label` is the endpoint's.
+  void note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t label);
+  /// Takes a completion that has `label::kWatching`.
+  static void note_failure(const Completion& failure);
+
+ private:
+  /// How often a thread that peeks looks whether it is in a blocking probe. The deadline of 10 s has room for this.
+  static constexpr Duration kLookPeriod = std::chrono::milliseconds(100);
+  /// For how long after the last such look a peer still counts as probed. A later failure of it concerns nobody.
+  static constexpr Duration kInterest = std::chrono::seconds(10);
+
+  struct Watch {
+    Time probed_at;
+    bool posted = false;
+    std::atomic<Errc> failure = Errc::ok;
+  };
+
+  static void end_if_lapsed(sennit::Endpoint& endpoint, Watch& watch, Time now);
+
+  const Tag unmatched_tag_;
+  std::mutex mutex_;
+  std::unordered_map<std::uint32_t, Watch> watches_;  ///< By peer. Each is its receive's context, so none is erased.
+};
+
+}  // namespace sennit::plugin
