@@ -101,7 +101,7 @@ class SENNIT_API Job {
 
   /// Asks the bootstrap server which ranks have restarted and rejoined since the last call, and returns them. From then
   /// on nothing from their old incarnations is delivered, and what is posted reaches the new ones, wherever they are.
-  /// Collectives start afresh with the next one, which is the restarted rank's
+  /// Every group that had such a rank fails. The world starts afresh with its next call, which is the restarted rank's
   /// first. A rank that restarts on the same machine gets its old address, so messages reach it even without this.
   /// Throws `Error` if the bootstrap server is gone; nothing else needs it once the job has started.
   /// Throws `Errc::written_off` if another process has taken this rank.

@@ -1,5 +1,6 @@
 #include "observe/endpoint_observer.hpp"
 
+#include <atomic>
 #include <limits>
 
 namespace sennit::observe {
@@ -11,6 +12,20 @@ void count_up(Count& count) {
 }
 
 }  // namespace
+
+// A bad setting shows at a job's start. What befalls the file later must not fail the endpoints of a recovery.
+EndpointObserver::EndpointObserver(const Settings& settings, const Address& self, Trace::PeerNamer name_peer) {
+  if (settings.trace.empty()) return;
+  static std::atomic<std::size_t> hash_of_opened_path;
+  const std::size_t hash = std::hash<std::string>{}(settings.trace);
+  try {
+    trace_.emplace(settings.trace, self, std::move(name_peer));
+    hash_of_opened_path = hash;
+  } catch (const Error& error) {
+    if (hash_of_opened_path != hash) throw;
+    report_incomplete_trace(error);
+  }
+}
 
 void EndpointObserver::noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept try {
   if (trace_) trace_->noticed(event, peer, detail);

@@ -20,9 +20,8 @@ struct History {
 /// settings ask for one.
 class EndpointObserver final : public TraceEventObserver {
  public:
-  EndpointObserver(const Settings& settings, const Address& self, Trace::PeerNamer name_peer) {
-    if (!settings.trace.empty()) trace_.emplace(settings.trace, self, std::move(name_peer));
-  }
+  /// Throws `Error` if the trace cannot be opened, unless this process has opened it before.
+  EndpointObserver(const Settings& settings, const Address& self, Trace::PeerNamer name_peer);
 
   void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept override;
 

@@ -7,13 +7,16 @@
 
 #include "base/clock.hpp"
 #include "base/naming.hpp"
+#include "base/without_write_signals.hpp"
 
 namespace sennit::observe {
 namespace {
 
 constexpr std::string_view kOpening = R"({"traceEvents":[)";
 constexpr std::string_view kClosing = "\n],\"otherData\":{\"writer\":\"sennit\"}}\n";
+constexpr std::string_view kHeading = R"({"ph":"M","name":"process_name",)";
 constexpr std::size_t kWriteBytes = 64 << 10;
+constexpr off_t kMostLineBytes = 4096;
 
 constexpr const char* kEventNames[] = {"gap",           "retransmission", "probe",         "cwnd reduction",
                                        "MTU reduction", "session opened", "session ended", "rerouted",
@@ -24,28 +27,54 @@ class Appender {
  public:
   explicit Appender(int file) : file_(file) {
     while (flock(file_, LOCK_EX) != 0 && errno == EINTR) continue;
-    const off_t size = lseek(file_, 0, SEEK_END);
-    at_ = size > 0 ? size - std::ssize(kClosing) : 0;
   }
   Appender(const Appender&) = delete;
   ~Appender() { flock(file_, LOCK_UN); }
 
-  bool holds_trace() const { return at_ == 0 || (has(kOpening, 0) && has(kClosing, at_)); }
+  bool holds_trace() const {
+    const std::string beginning = fmt::format("{}\n{}", kOpening, kHeading);
+    return beginning.starts_with(read(0, std::ssize(beginning)));
+  }
 
-  /// Appends the events, and closes the list so that the file is valid JSON again. Call it only once.
+  /// Appends the events, and closes the list so that the file is valid JSON again, even if they do not fit.
   void add(std::string_view events) const {
-    const std::string text = fmt::format("{}\n{}{}", at_ == 0 ? kOpening : ",", events, kClosing);
-    if (pwrite(file_, text.data(), text.size(), at_) != std::ssize(text)) throw_system_error("write the trace");
+    const WithoutWriteSignals without_signals;
+    const off_t at = end_of_events();
+    if (write_last(fmt::format("{}\n{}{}", at == 0 ? kOpening : ",", events, kClosing), at)) return;
+    const int error = errno;
+    write_last(at == 0 ? "" : kClosing, at);
+    errno = error;
+    throw_system_error("write the trace");
   }
 
  private:
-  bool has(std::string_view text, off_t at) const {
-    std::string found(text.size(), ' ');
-    return pread(file_, found.data(), found.size(), at) == std::ssize(text) && found == text;
+  /// A writer that was killed has left part of an event in place of the closing text. Each event is a line.
+  off_t end_of_events() const {
+    const off_t size = lseek(file_, 0, SEEK_END), from = std::max<off_t>(size - kMostLineBytes, 0);
+    const std::string tail = read(from, size - from);
+    if (tail.ends_with(kClosing)) return size - std::ssize(kClosing);
+    const std::size_t last_comma = tail.rfind(",\n");
+    return last_comma != std::string::npos ? from + static_cast<off_t>(last_comma) : from;
+  }
+
+  std::string read(off_t at, off_t most_bytes) const {
+    std::string text(std::max<off_t>(most_bytes, 0), ' ');
+    text.resize(std::max<ssize_t>(pread(file_, text.data(), text.size(), at), 0));
+    return text;
+  }
+
+  /// Makes this text the end of the file. Sets `errno` if it cannot.
+  bool write_last(std::string_view text, off_t at) const {
+    while (!text.empty()) {
+      const ssize_t written = pwrite(file_, text.data(), text.size(), at);
+      if (written <= 0) return false;
+      text.remove_prefix(written);
+      at += written;
+    }
+    return ftruncate(file_, at) == 0 || errno == EINVAL;  // Such as /dev/null.
   }
 
   int file_;
-  off_t at_;
 };
 
 // Whoever can open the file can hold its lock, and so keep an endpoint from closing. Its owner can hold a lease,
@@ -67,6 +96,11 @@ std::string detail_of(TraceEvent event, std::uint64_t detail) {
 }
 
 }  // namespace
+
+void report_incomplete_trace(const std::exception& error) noexcept {
+  const WithoutWriteSignals without_signals;
+  std::fprintf(stderr, "sennit: the trace is incomplete: %s\n", error.what());
+}
 
 Trace::Trace(const std::string& path, const Address& self, PeerNamer name_peer)
     : file_(open_private(path)),
@@ -136,8 +170,8 @@ std::string Trace::timestamp(Time time) const {
 }
 
 std::string Trace::heading() const {
-  return fmt::format(R"({{"ph":"M","name":"process_name",{},"args":{{"name":"{}","entries_left_out":{}}}}})", place_,
-                     title_, added_ - ring_.size());
+  return fmt::format(R"({}{},"args":{{"name":"{}","entries_left_out":{}}}}})", kHeading, place_, title_,
+                     added_ - ring_.size());
 }
 
 std::string Trace::events_of(const Entry& entry, std::uint64_t id) const {
@@ -166,7 +200,7 @@ void Trace::write() const noexcept try {
   }
   Appender(file_.get()).add(events);
 } catch (const std::exception& error) {
-  std::fprintf(stderr, "sennit: the trace is incomplete: %s\n", error.what());
+  report_incomplete_trace(error);
 }
 
 }  // namespace sennit::observe

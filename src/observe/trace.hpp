@@ -14,6 +14,9 @@ namespace sennit::observe {
 /// Whether a session that ends for this reason has failed, and was not closed by either side.
 inline bool is_failure(Errc reason) { return reason != Errc::closed && reason != Errc::peer_closed; }
 
+/// Says on standard error why, since nobody else is left to tell.
+void report_incomplete_trace(const std::exception& error) noexcept;
+
 /// One endpoint's latest operations and events, in a ring, and in the end in a file that Perfetto opens. Many
 /// endpoints and processes may share the file: each adds its part under a lock, and leaves valid JSON.
 class Trace final : public TraceEventObserver, public OperationObserver {
@@ -29,7 +32,7 @@ class Trace final : public TraceEventObserver, public OperationObserver {
   void began(OperationSlot operation) noexcept override;
   void ended(OperationSlot operation, const Completion& completion, PeerIndex peer) noexcept override;
 
-  /// Adds the ring to the file. A failure is reported on standard error: nobody else is left to tell.
+  /// Adds the ring to the file. A failure goes to `report_incomplete_trace`.
   void write() const noexcept;
 
  private:

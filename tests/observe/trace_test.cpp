@@ -79,6 +79,24 @@ TEST_F(Trace, HasEachOperationOnceAndKeepsOnlyTheLatest) {
   EXPECT_EQ(many["send"] + many["receive"] + many["session ended"], observe::Trace::kMostEntries);
 }
 
+TEST_F(Trace, MendsWhatAKilledWriterLeft) {
+  Settings settings = private_settings("udp");
+  settings.trace = path_;
+  for (int i = 0; i < 2; ++i) const Node node(settings);
+  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 50);
+  std::optional<Node>(std::in_place, settings).reset();
+  EXPECT_TRUE(nlohmann::json::accept(std::ifstream(path_)));
+}
+
+TEST_F(Trace, AFileThatGoesBadFailsNoLaterEndpoint) {
+  Settings settings = private_settings("udp");
+  settings.trace = path_;
+  const Node first(settings);
+  std::filesystem::remove(path_);
+  std::ofstream(path_) << "a week's results";
+  EXPECT_NO_THROW(const Node second(settings));
+}
+
 TEST_F(Trace, LeavesOtherFilesAlone) {
   std::ofstream(path_) << "a week's results";
   Settings settings = private_settings("udp");

@@ -344,17 +344,21 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   for (const Member& member : rejoined.members)
     job.control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
   std::vector<int> ranks;
+  std::vector<Address> old_members;
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
     job.peers.restarted(Peer(member.rank), member.rank_address.address).check();
     job.peers.insert(member.rank_address.address, member.rank_address.incarnation);
     // The server's list is bounded.
     if (rank_address.incarnation != member.rank_address.incarnation) note_replaced({&rank_address.incarnation, 1});
+    old_members.push_back(rank_address.control());
     rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }
   if (ranks.empty()) return ranks;
   job.abort_world(*job.world, ranks.back());
+  // This rank makes no more calls in those groups, and may have been the only one to wait for the restarted rank.
+  for (const Address& member : old_members) job.collectives->fail_groups_of_restarted(member);
   auto world = std::make_shared<const Group>(job.world_of(rejoined.epoch));
   job.restarts = rejoined.epoch;  // Only now, so that a call which has thrown can be repeated.
   job.collectives->set_successor(*job.world, std::move(world));

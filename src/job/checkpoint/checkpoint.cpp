@@ -107,7 +107,7 @@ struct Checkpoint::State {
   std::uint64_t end_save(const OnWait& on_wait) {
     owner.check();
     if (epoch && epoch->seat.epoch != job.epoch()) {
-      epoch->give_up();  // After `Job::refresh`, other ranks may still be waiting in the old epoch's group.
+      epoch->give_up();  // Its group has failed with its epoch, unless another thread's `refresh` overtook the split.
       epoch.reset();
     }
     if (!epoch || !epoch->save) return 0;

@@ -73,6 +73,20 @@ void Engine::fail(Communicator& group, const Failure& failure) {
   tidy();
 }
 
+void Engine::fail_groups_of_restarted(const Address& member) {
+  for (auto& [context, group] : groups_) {
+    for (Rank rank = 0; rank < group.layout().size() && !group.failure(); ++rank) {
+      if (group.layout().address_of(rank) != member) continue;
+      group.fail({.sequence = group.oldest_sequence(),
+                  .culprit = rank,
+                  .reporter = group.rank(),
+                  .code = Errc::peer_restarted,
+                  .cause = Failure::Cause::peer});
+    }
+  }
+  tidy();
+}
+
 void Engine::fail_all() {
   for (auto& [context, group] : groups_) group.fail(missed_notices(group));
 }

@@ -36,6 +36,8 @@ class Engine {
   /// Aborts each group in which an unfinished call has an array in this range.
   void abort_calls_in(AddressRange range);
   void fail(Communicator& group, const Failure& failure);
+  /// Fails every group that has this member, from the oldest call that this rank has not finished.
+  void fail_groups_of_restarted(const Address& member);
   /// Takes the completion of a transfer that was posted on the channel.
   void completed(const Completion& completion);
   /// Takes a deferred computation that has been run, and what it threw.

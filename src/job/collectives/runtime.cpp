@@ -207,6 +207,12 @@ void Runtime::fail(Communicator& group, const Failure& failure) {
   wake_waiters();
 }
 
+void Runtime::fail_groups_of_restarted(const Address& member) {
+  const Lock lock = enter();
+  engine_.fail_groups_of_restarted(member);
+  wake_waiters();
+}
+
 std::pair<std::optional<Failure>, std::exception_ptr> Runtime::failure_of(const Communicator& group) {
   const Lock lock = enter();
   return {group.failure(), group.exception()};

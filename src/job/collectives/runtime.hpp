@@ -59,6 +59,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void flush(const OnWait& on_wait);
   void abort(Communicator& group);
   void fail(Communicator& group, const Failure& failure);
+  void fail_groups_of_restarted(const Address& member);
   /// Fails every group, by closing the endpoint. It is for a rank that lacks the memory to fail just one.
   void break_down();
   /// Why the group has failed, and what this rank threw if that is the cause.
