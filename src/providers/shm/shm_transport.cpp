@@ -32,8 +32,9 @@ constexpr std::size_t kHighFanIn = 32;  // Sessions. See journal/scale.md.
 Incarnation draw_incarnation() { return Incarnation{unguessable_number() | 1}; }
 
 /// Binds the socket whose name shows that the endpoint is local, and which never takes a datagram. Empty if the name is
-/// taken.
+/// taken, or if this process cannot tell its own user from others: it will choose the network, so its peers must too.
 FileDescriptor make_marker(const SocketName& name) {
+  if (!names_one_user(geteuid())) return {};
   FileDescriptor socket = open_local_socket(SOCK_DGRAM);
   if (!socket) throw_system_error("open a unix socket");
   shutdown(socket.get(), SHUT_RD);

@@ -1,0 +1,63 @@
+// One endpoint that obeys lines on its standard input, and answers each with one line.
+#include <sys/mman.h>
+#include <chrono>
+#include <cstring>
+#include <iostream>
+#include <sennit/sennit.hpp>
+#include <sstream>
+using namespace sennit;
+using namespace std::chrono_literals;
+
+static std::byte* map(std::size_t size) {
+  return static_cast<std::byte*>(
+      mmap(nullptr, size + 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+}
+
+int main(int, char** argv) {
+  Fabric fabric;
+  Domain domain(fabric);
+  AddressVector peers(domain);
+  CompletionQueue queue(domain);
+  Endpoint endpoint(domain, peers, queue, {.address = Address::parse(argv[1])});
+  auto* words = reinterpret_cast<std::uint64_t*>(map(1 << 24));
+  MemoryRegion region(domain, {words, 1 << 24});
+  std::cout << std::uint64_t(region.key()) << ' ' << endpoint.incarnation() << std::endl;
+  for (std::string line; std::getline(std::cin, line); std::cout << std::endl) {
+    std::istringstream in(line);
+    std::string what, text;
+    in >> what;
+    if (what == "insert" || what == "restarted") in >> text;
+    std::uint64_t a = 0, b = 0, c = 0, d = 0, e = 0;
+    in >> a >> b >> c >> d >> e;
+    const Peer peer = a == 99 ? kAnyPeer : Peer(a);
+    const auto holding = [](std::uint64_t value, std::size_t size) {
+      return ConstIoVec(std::memcpy(map(size), &value, 8), size);
+    };
+    const auto say = [](Status status) { std::cout << name(status.code()); };
+    if (what == "insert")
+      std::cout << unsigned(a ? peers.insert(*Address::parse(text), a) : peers.insert(*Address::parse(text)));
+    if (what == "restarted") say(peers.restarted(peer, *Address::parse(text)));
+    if (what == "send") say(endpoint.send(peer, b, holding(c, d ? d : 8)));  // peer tag value size
+    if (what == "inject") say(endpoint.inject(peer, b, holding(c, d ? d : 8)));
+    if (what == "receive") say(endpoint.receive(peer, b, {map(c ? c : 8), c ? c : 8}));  // peer tag size
+    if (what == "write")
+      say(endpoint.write(peer, {RegionKey{b}, 8 * c}, holding(d, e ? e : 8)));  // peer key word value size
+    if (what == "add")
+      say(endpoint.fetch_add<std::uint64_t>(peer, {RegionKey{b}, 8 * c}, d, *reinterpret_cast<std::uint64_t*>(map(8))));
+    if (what == "word") std::cout << words[a];
+    if (what == "flush") say(endpoint.flush(a * 1ms));
+    if (what == "give_up") endpoint.give_up(peer);
+    if (what == "route") std::cout << endpoint.route(peer).value_or("none");
+    if (what == "close") std::cout << endpoint.close(a * 1ms).clean();
+    if (what == "events")
+      while (const auto event = endpoint.next_event())
+        std::cout << name(event->reason) << '/' << int(event->kind) << ' ';
+    if (what == "next") {  // milliseconds
+      const auto done = queue.next(a * 1ms);
+      if (!done)
+        std::cout << "none";
+      else if (say(done->status); done->status.ok() && done->operation == Operation::receive)
+        std::cout << ' ' << *reinterpret_cast<std::uint64_t*>(done->buffer);
+    }
+  }
+}
