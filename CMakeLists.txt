@@ -1,10 +1,14 @@
 cmake_minimum_required(VERSION 3.25)
 project(Sennit VERSION 0.4.0 LANGUAGES C CXX DESCRIPTION "Reliable messages, remote memory and atomics for clusters")
 
+# It gains what it lists, and no speed. It is off because it needs more packages and a far longer build, which was not
+# timed. Turn it on to change the library, as ./test does. See journal/layout.md.
 option(SENNIT_TESTS "A developer's build: the tests, the simulator, the fault lab, the benchmarks and the examples" OFF)
 option(SENNIT_LTO "Optimise the library as a whole, which makes it faster and its links slow" ON)
 set(SENNIT_PLUGIN AUTO CACHE STRING "Build the libfabric provider: ON, OFF, or AUTO, if libfabric is there")
 set(SENNIT_PYTHON AUTO CACHE STRING "Build the Python package: ON, OFF, or AUTO, if its dependencies are there")
+# They find bad accesses and races, and turn on the library's assertions. They are off because they slow everything
+# down, by a factor that was not recorded. Turn them on to hunt a bug, as .ci/run does. They have no journal entry.
 set(SENNIT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 include(packaging/cmake/Toolchain.cmake)

@@ -26,6 +26,9 @@ struct EndpointOptions {
   std::optional<Address> address{};
   /// Whether every peer's address was bound before it was inserted. If so, operations fail once its machine proves that
   /// nothing listens there. Otherwise a peer that was never met has the peer timeout in which to start.
+  /// It reports a peer that died before the first contact at once, and not after the timeout; that gain was not
+  /// measured apart. It is off because it would fail a peer that is merely late. Turn it on if addresses are traded
+  /// only once they are bound, as `Job` does. See journal/crashes.md.
   bool peers_have_started = false;
   /// The endpoint's epoch. Endpoints of different epochs are silent to each other. See `successor`.
   std::uint32_t epoch = 0;
@@ -36,18 +39,33 @@ struct EndpointOptions {
   /// Whether the queues are as deep as they can be, whatever `Settings::send_queue` and `receive_queue` say. It is for
   /// a caller that would only queue what is refused, behind operations that may be waiting for it. No send or receive
   /// then gets `try_again` for the number that are pending. Beyond `Limits::queue_depth` it gets `out_of_resources`.
+  /// It ends the deadlock of such a caller; no gain in speed was measured. It is off because nothing else then bounds
+  /// the memory of pending operations. The plug-in turns it on for tagged endpoints. See
+  /// journal/bugs/unmatched_sends_stop_atomics.md.
   bool deepest_queues = false;
   /// Whether injects and sends with `copy` may take any amount of memory, and so never get `try_again` for the lack of
   /// it. Nothing then holds back a program that injects faster than its peer receives.
+  /// That is why it is off. It ends the deadlock of a caller that retries an inject before it posts its receives; no
+  /// gain in speed was measured. Turn it on only for such a caller, as MPICH is. See
+  /// journal/bugs/mpich_isends_hang_at_two_mib.md.
   bool unlimited_copies = false;
   /// Whether every send is refused, with `try_again`, once one has failed with its session for any reason but
   /// `peer_closed`. It is for a caller that ends when it reads that failure, and must send nothing past the gap.
+  /// It keeps a later message from matching in place of a lost one; no gain in speed was measured. It is off because
+  /// other programs go on after a failure. The plug-in turns it on for MPI. See
+  /// journal/bugs/mpi_goes_on_after_lost_messages.md.
   bool halts_at_lost_message = false;
   /// Whether the caller never reads `next_event`. If a peer then restarts and no operation has failed to say so, the
   /// first reads, writes or atomics for its new incarnation fail, since that may have chosen the old keys again.
+  /// It keeps an access out of the wrong life's memory; no gain in speed was measured. It is off because a program that
+  /// reads events knows of the restart, and would get a needless failure. The plug-in turns it on, since libfabric has
+  /// no such events. See journal/bugs/chosen_key_reaches_new_incarnation.md.
   bool reads_no_events = false;
   /// Whether no exit handler or static destructor frees the buffers of its operations. Those of any other endpoint are
   /// disowned once these have run: see `Endpoint::disown_buffers`.
+  /// It lets the endpoint go on working throughout an exit; no gain in speed was measured. It is off because peers
+  /// could otherwise reach memory that has been freed. Turn it on only if you own every buffer and free none at exit,
+  /// as the job's own mailbox does. See journal/bugs/exit_handlers_free_served_memory.md.
   bool buffers_outlast_exit = false;
 };
 

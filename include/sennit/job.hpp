@@ -33,6 +33,9 @@ struct JoinOptions {
   Duration timeout = std::chrono::minutes(2);
   OnWait on_wait{};
   /// Whether the job goes on when ranks fail: see `Job::recover`. Every rank gives the same.
+  /// A killed process then costs 0.08 s and a silent machine 10.6 s, and not the job (journal/costs-of-0.4.md). It is
+  /// off because the program must be written to recover, and because it takes two threads and up to 100 keepalives a
+  /// second at 1,000 machines. Turn it on for a long job that can restore its state. See journal/recovery.md.
   bool survive = false;
   std::optional<ManualLaunch> manual{};  ///< If set, the launcher's variables are not read.
 };

@@ -25,6 +25,9 @@ struct RegionOptions {
   /// space. An access to a page that is unmapped or protected fails with `out_of_bounds`, perhaps after the bytes
   /// before it have been moved. Each access costs a system call. A page must stay mapped while an
   /// access to it is pending at its initiator.
+  /// It makes a bad address an error and not a crash; no gain in speed was measured. It is off for that system call.
+  /// Turn it on to register memory that is not all mapped, as MPICH's dynamic windows and OpenSHMEM do. See "The whole
+  /// address space" in journal/libfabric.md.
   bool sparse = false;
 };
 

@@ -42,11 +42,18 @@ struct BasicSendOptions {
   bool quiet = false;                   ///< Puts no completion in the queue on success. A failure always gets one.
   CopyFlag copy{};     ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
   bool fence = false;  ///< This and later operations to the peer start once all earlier ones to it have completed.
-  bool more = false;   ///< More posts follow at once: this one may wait for them, to share a packet.
+  /// More posts follow at once: this one may wait for them, to share a packet.
+  /// It took a stream of 8-byte messages from 1.94 to 3.71 million a second. It is off because only the caller knows
+  /// what follows, and a last post that says it is held up. Turn it on for all but the last post of a run. See
+  /// journal/first-version.md and journal/two-hosts.md.
+  bool more = false;
   /// Lets a send of at most `Limits::buffered_bytes` succeed as soon as it is copied, as MPI's ordinary send may.
   /// **This gives up the promise that success means delivery.** If it fails later, it gets a second completion, without
   /// its context; `flush` waits for it as for an inject. If it is longer, has `fence`, or finds no room for the copy,
   /// it is an ordinary send. `counter` counts it once; see `Endpoint::count_late_failures`.
+  /// It took an iteration of an MPI solver from 163 to 146 µs, and from 273 to 220 under loss
+  /// (journal/costs-of-0.4.md). It is off for the promise. Turn it on where a later failure will do. See
+  /// journal/ack-policy.md.
   bool buffered = false;
 };
 
@@ -71,6 +78,9 @@ struct ReceiveOptions {
   bool untagged = false;  ///< Matches untagged sends only. The tag and `ignore` are not looked at.
   bool quiet = false;
   /// Whether it stays posted when the peer that it names closes in good order, as one of MPI's must.
+  /// The receive can then still be cancelled; no gain in speed was measured. It is off because one that is not
+  /// cancelled waits for ever. Turn it on only where MPI's rules demand it. See
+  /// journal/bugs/mpi_finalize_aborts_listening_rank.md.
   bool outlasts_closing = false;
   /// Makes an untagged receive a multi-receive: its one buffer takes message after message, each with a completion,
   /// until fewer than this many bytes are left. The last completion has `buffer_released` set.

@@ -22,12 +22,19 @@ enum class LogLevel : std::uint8_t {
 /// Everything that can be tuned. Each field is also a variable: `unexpected_bytes` is `SENNIT_UNEXPECTED_BYTES`.
 struct SENNIT_API Settings {
   /// The providers that may be used, with commas: `shm`, and at most one datagram provider.
+  /// `direct` is off because it only emulates a user-space adapter, over a kernel socket and with a thread of its own,
+  /// and showed no steady gain over `udp`. Name it to try a program against small rings and mandatory registration. See
+  /// journal/direct-adapter.md.
   std::string providers = "shm,udp";
   /// The network interface: a name, address or subnet, or several with commas. If empty, the one that routes outwards.
   std::string interface;
   std::uint16_t port = 0;  ///< The UDP port to bind, or 0 for any free one.
   std::string key;         ///< The job's secret. If empty, the launcher's is used, or else the user's key file.
-  bool encrypt = false;    ///< Whether every packet is encrypted with AES-GCM. Both ends must agree.
+  /// Whether every packet is encrypted with AES-GCM. Both ends must agree.
+  /// It gains secrecy and integrity against those who can read or alter packets. It is off for its cost: the night took
+  /// 1.2 to 1.7 times as long (docs/performance.md), and a packet costs five times as much without ipsec-mb. Turn it on
+  /// wherever you do not trust the network. See journal/encryption.md.
+  bool encrypt = false;
   /// The silence after which a peer is given up. The default outlasts a pause of 5 s, and reports a death within 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
 
@@ -47,15 +54,26 @@ struct SENNIT_API Settings {
   bool offload = true;                  ///< Use segmentation and receive offload where the kernel has them.
   bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< How many descriptors each ring of the `direct` adapter holds.
-  double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.
+  /// Percent of outgoing packets dropped on purpose, for trials.
+  /// It shows how a program fares under loss, and gains no speed. It is off because it only does harm. Turn it on for a
+  /// trial on a network that loses nothing. It has no journal entry, and no gain was measured.
+  double inject_loss = 0;
   LogLevel log = LogLevel::warn;
-  std::string trace;  ///< A file to which each endpoint adds a trace for Perfetto as it closes.
+  /// A file to which each endpoint adds a trace for Perfetto as it closes.
+  /// It shows what each operation did and when, and feeds `sennit explain`. Its cost in time could not be measured:
+  /// 15.5 s against 15.6. It is off because it writes about 30 KB for each rank and step of the night. Set it to find
+  /// out why a job is slow. See journal/explaining.md.
+  std::string trace;
 
   /// How many source ports to try when a path goes quiet. With 1, only the endpoint's own is used.
   std::size_t flows = 16;
   bool detours = true;  ///< Reach a peer by way of another machine of the job if need be, and serve others so.
   std::size_t relay_rate = 500'000;  ///< The most packets a second that an endpoint forwards for others.
-  bool path_events = false;          ///< Report each change of a peer's path as a `PeerEvent`.
+  /// Report each change of a peer's path as a `PeerEvent`.
+  /// It tells a program of a broken path while nothing fails; no gain in speed was measured. It is off because a
+  /// program may take every event for a failure. Turn it on to log or act on detours. journal/paths.md has the
+  /// mechanism; the switch has no entry of its own.
+  bool path_events = false;
 
   /// The defaults, changed by `SENNIT_*` variables. Throws `Error` on a bad name or value, and suggests a name.
   static Settings from_environment();

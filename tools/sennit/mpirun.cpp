@@ -202,6 +202,9 @@ bool relay(const FileDescriptor& errors) {
 }
 
 int run(std::vector<std::string> arguments) {
+  // `--buffered-sends` took an iteration of an MPI solver from 163 to 146 µs, and from 273 to 220 under loss
+  // (journal/costs-of-0.4.md). It is off because a send then succeeds before it is delivered. Give it for that speed,
+  // or to an unsafe program that counts on buffering. See journal/bugs/mpirun_confirms_unreceived_sends.md.
   if (const bool buffered = arguments.front() == "--buffered-sends";
       buffered || arguments.front() == "--confirmed-sends") {
     setenv("FI_SENNIT_COMPLETION", buffered ? "inject" : "delivery", 1);

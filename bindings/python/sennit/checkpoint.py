@@ -56,6 +56,9 @@ class Checkpoint:
     others run code in it. See sennit/checkpoint.hpp for the rules.
     """
 
+    # `allow_pickle` takes instances of any class, and encodes long lists in C; that gain in speed was not measured. It
+    # is off because loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key
+    # may run code in this process. See journal/bugs/suspected-torch.md.
     def __init__(self, job: Job, copies: int = 1, *, allow_pickle: bool = False):
         self._job, self._allow_pickle = job, allow_pickle
         self._core = _core.Checkpoint(job._core, copies)

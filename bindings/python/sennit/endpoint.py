@@ -77,6 +77,9 @@ class Endpoint:
         """Blocks until all that was injected is delivered."""
         self._core.flush(seconds(timeout))
 
+    # `keep_posted` lets a send match between two waits; no gain in speed was measured. It is off because a receive that
+    # was given up would then swallow a message. Turn it on if you will wait again, and meanwhile do something that the
+    # sender's send holds up, such as a barrier. See journal/python.md.
     def receive(self, source: Peer, tag: int, buffer: Buffer, ignore: int = 0, *, counter: Counter | None = None,
                 keep_posted: bool = False) -> Request[Completion]:
         """`source` may be ANY_PEER. Tag bits that are set in `ignore` need not match.

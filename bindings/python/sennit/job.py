@@ -87,6 +87,9 @@ class Job(Endpoint):
         self._core.barrier()
 
     @guarded
+    # `allow_pickle` takes instances of any class; no gain in speed was measured. It is off because loading a pickle
+    # runs whatever its sender chose. Turn it on only if every holder of the job's key may run code in this process. See
+    # journal/bugs/suspected-torch.md.
     def all_gather(self, value: T, *, allow_pickle: bool = False) -> list[T]:
         """Every rank's value, in rank order. For set-up: it blocks. The values must be plain data, unless every rank gives
         `allow_pickle`, and so lets the others run code in it."""

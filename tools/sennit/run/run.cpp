@@ -25,6 +25,9 @@ struct RunOptions {
   int node_rank = 0;
   std::string root;
   std::string join;
+  /// It keeps each rank on one CPU, for steadier timings; its gain was not measured, and it has no journal entry. It is
+  /// off because the library's threads then share that CPU with the program. Turn it on for a benchmark with a CPU for
+  /// each rank.
   bool pin = false;
   std::vector<std::string> providers;
   FailurePolicy policy;

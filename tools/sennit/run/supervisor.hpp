@@ -10,8 +10,15 @@
 namespace sennit::tool {
 
 struct FailurePolicy {
-  int restarts = 0;         ///< For each rank.
-  bool keep_going = false;  ///< Never end the others because one has failed.
+  /// For each rank.
+  /// With `survive`, a killed process then costs 0.08 s and not the job (journal/costs-of-0.4.md). It is off because a
+  /// program that does not expect a restart would only fail again. Turn it on for one that calls `recover` or
+  /// `refresh`. See journal/recovery.md.
+  int restarts = 0;
+  /// Never end the others because one has failed.
+  /// It lets a job shrink and go on; no gain in speed was measured. It is off because other jobs would hold their
+  /// machines for nothing. Turn it on for one that can do without a rank. See journal/recovery.md.
+  bool keep_going = false;
   /// What the others get after a failure: more than the 10 s in which the library tells them of it.
   double grace_seconds = 15;
 };

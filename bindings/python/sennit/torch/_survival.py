@@ -63,6 +63,9 @@ class _Sharing:
         return leader
 
 
+# `allow_pickle` copies a state that holds instances of any class; no gain in speed was measured. It is off because
+# loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key may run code in this
+# process. See journal/bugs/suspected-torch.md.
 def survive(train: Callable[[State], T], state: State, *, wait_for_replacements: float | None = None,
             timeout: timedelta = dist.default_pg_timeout, allow_pickle: bool = False) -> T:
     """Makes the default process group, and returns `train(state)` once every rank's call has returned.
