@@ -5,6 +5,7 @@
 #include "bindings/libfabric/address_vector.hpp"
 #include "bindings/libfabric/entry.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/probed_peers.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/waiting.hpp"
@@ -93,7 +94,11 @@ fi_ops_cq* CompletionQueue::table_for(fi_cq_format format) {
 }
 
 CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, void* context)
-    : Object(context), domain_(domain), native_(domain.native()), client_reads_until_empty_(open_mpi_is_client()) {
+    : Object(context),
+      domain_(domain),
+      native_(domain.native()),
+      client_reads_until_empty_(open_mpi_is_client()),
+      is_of_open_mpi_4_(calling_open_mpi("mtl") == 4) {
   ops = table_for(attributes.format);
   check_wait_object(attributes.wait_obj);
   require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
@@ -135,6 +140,7 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
 
 template <class Entry>
 ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
+  if (is_of_open_mpi_4_) OpenMpiPolls::note();
   if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
   auto* const out = static_cast<Entry*>(entries);
   if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);

@@ -13,6 +13,7 @@
 #include "bindings/libfabric/errors.hpp"
 #include "bindings/libfabric/imports.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/provider.hpp"
 
 namespace sennit::plugin {
@@ -51,7 +52,9 @@ struct Calls {
   SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
   SENNIT_CALL(mca_base_var_find_by_name, int(const char*, int*));
   SENNIT_CALL(mca_base_var_get_value, int(int, const void*, void*, void*));
+  SENNIT_CALL(opal_progress, void());
 #undef SENNIT_CALL
+  const bool* has_threads = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
   const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
   Datatype packed = static_cast<Datatype>(find_in_mpi("ompi_mpi_packed"));
   const std::size_t* object_class = static_cast<const std::size_t*>(find_in_mpi("opal_object_t_class"));
@@ -88,11 +91,33 @@ int refuse_call(const char* reason) {
   return kNotSupported;
 }
 
+/// MPI_Start. The thread that polls calls a persistent send complete before it has made the request ready to start
+/// again. A start in between makes a new request, and takes the size in bytes for the count of elements.
+struct Start {
+  static int repaired(std::size_t count, void* requests) {
+    OpenMpiPolls::await_callbacks(mpi().opal_progress);
+    return original(count, requests);
+  }
+  /// MPI_Start goes by a pointer in the request, and not by the table.
+  static void install_in(void** request) {
+    constexpr std::size_t kSlots = 20;  // `ompi_request_t`.
+    if (original == nullptr) return;
+    std::replace(request, request + kSlots, reinterpret_cast<void*>(original), reinterpret_cast<void*>(&repaired));
+  }
+  static inline decltype(&repaired) original;  ///< Null if the repair is not needed.
+};
+
 /// Makes the request of a persistent send. osc/pt2pt sends all its data by those.
 struct SendInit {
-  // Before 4.1.6 one run of bytes is sent from the buffer's address, wherever the datatype puts it.
   static int repaired(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
-                      void* request) {
+                      void*** request) {
+    const int error = make(buffer, count, type, to, tag, mode, group, request);
+    if (error == 0) Start::install_in(*request);
+    return error;
+  }
+  // Before 4.1.6 one run of bytes is sent from the buffer's address, wherever the datatype puts it.
+  static int make(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
+                  void*** request) {
     if (mode == kBufferedMode)
       return refuse_call("in this Open MPI, MPI_Bsend_init would send its first data at every start. Use MPI_Ibsend.");
     const Layout layout(type);
@@ -230,9 +255,12 @@ void install_for(const char* name, std::span<void*> table) {
 }
 
 void repair_pml_cm(void** table, int version) {
-  constexpr std::size_t kSendInitSlot = 9, kImrecvSlot = 17, kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
-  if (version == 5) ++table;  // It has `pml_revoke_comm` ahead of them.
+  constexpr std::size_t kSendInitSlot = 9, kStartSlot = 14, kImrecvSlot = 17,
+                        kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
+  if (version == 5) ++table;              // It has `pml_revoke_comm` ahead of them.
   install<SendInit>(table[kSendInitSlot]);
+  if (version == 4 && *mpi().has_threads)
+    Start::original = reinterpret_cast<decltype(Start::original)>(table[kStartSlot]);
   install<StartMatchedReceive>(table[kImrecvSlot]);
   install<MatchedReceive>(table[kMrecvSlot]);
 }
