@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "bindings/libfabric/drawn_key.hpp"
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/offer.hpp"
 
@@ -116,9 +115,8 @@ ssize_t post(Endpoint& endpoint, Family family, const Request& request, SendOpti
     atomic.result_pieces = result_pieces;
   }
   options.copy = false;  // Operands are always copied.
-  return post_access(endpoint, request.key, [&] {
-    return endpoint.native().atomic(to_peer(request.peer), {RegionKey{request.key}, request.offset}, atomic, options);
-  });
+  return posted(
+      endpoint.native().atomic(to_peer(request.peer), {RegionKey{request.key}, request.offset}, atomic, options));
 }
 
 ssize_t post_with_default_flags(Endpoint& endpoint, Family family, const Request& request, void* context) {

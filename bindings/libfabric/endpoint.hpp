@@ -26,7 +26,6 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   static constexpr Duration kLinger = std::chrono::seconds(10);
 
   bool serves_mpi() const { return domain_->serves_mpi(); }
-  bool draws_keys() const { return domain_->provider_keys(); }
   /// Begins to close, and waits until its injects are safe. MPI may also finalize with a send whose request it freed.
   bool hand_over(Duration timeout) { return native_.hand_over(serves_mpi() ? Sends::all : Sends::copied, timeout); }
   /// Lets what was sent arrive, for at most `linger`. Only the first call does anything. A rank that has `left_open`

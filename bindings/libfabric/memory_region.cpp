@@ -1,6 +1,5 @@
 #include "bindings/libfabric/memory_region.hpp"
 
-#include "bindings/libfabric/drawn_key.hpp"
 #include "bindings/libfabric/io_vector.hpp"
 
 namespace sennit::plugin {
@@ -22,7 +21,7 @@ sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attribu
   }
   // The requested key means nothing without remote access, and clients then pass the same one for every region.
   const bool is_chosen = !domain.provider_keys() && options.rights != Rights::none;
-  options.key = is_chosen ? RegionKey{attributes.requested_key} : draw_key();
+  if (is_chosen) options.key = RegionKey{attributes.requested_key};
   try {
     return {domain.native(), memory.list(), options};
   } catch (const Error& error) {

@@ -1,6 +1,5 @@
 #include "bindings/libfabric/remote_memory.hpp"
 
-#include "bindings/libfabric/drawn_key.hpp"
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/io_vector.hpp"
 #include "bindings/libfabric/offer.hpp"
@@ -28,13 +27,11 @@ Place place_of(const fi_msg_rma& message, std::size_t size) {
 
 ssize_t post_read(Endpoint& endpoint, const Place& from, const IoVec& buffer, void* context, std::uint64_t flags) {
   const SendOptions options = endpoint.send_options(kRead, context, flags & ~(FI_INJECT | FI_REMOTE_CQ_DATA));
-  return post_access(endpoint, from.key,
-                     [&] { return endpoint.native().read(to_peer(from.peer), from.remote(), buffer, options); });
+  return posted(endpoint.native().read(to_peer(from.peer), from.remote(), buffer, options));
 }
 
 ssize_t post_write(Endpoint& endpoint, const Place& to, const ConstIoVec& data, const SendOptions& options) {
-  return post_access(endpoint, to.key,
-                     [&] { return endpoint.native().write(to_peer(to.peer), to.remote(), data, options); });
+  return posted(endpoint.native().write(to_peer(to.peer), to.remote(), data, options));
 }
 
 ssize_t read_plain(Endpoint& endpoint, void* start, std::size_t size, void* /*descriptor*/, fi_addr_t from,

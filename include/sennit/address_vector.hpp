@@ -40,10 +40,11 @@ class SENNIT_API AddressVector {
   /// The old incarnation may still be running. If this process has met it or was given it by `insert`, all of its
   /// endpoints refuse it for good, and its operations fail with `written_off`. So use `replace` for a peer that has
   /// only moved. If yet another incarnation has been met at the old address, that may be a later life or a stranger. It
-  /// is refused too, but only until that address is given a number again.
+  /// is refused too, but only until that address is given a number again. If the address is the old one and nobody
+  /// answers there, all this begins when another incarnation is met there.
   Status restarted(Peer peer, const Address& address);
   /// As `restarted` at the peer's present address, for a caller that cannot tell. Messages that were adopted when the
-  /// peer closed stay.
+  /// peer closed stay, and so does the incarnation that was named.
   Status may_have_restarted(Peer peer);
   /// Frees the peer's number. Operations that are pending go on, and complete with `kUnlistedPeer` as their peer.
   Status remove(Peer peer);

@@ -61,6 +61,9 @@ struct EndpointOptions {
   /// reads events knows of the restart, and would get a needless failure. The plug-in turns it on, since libfabric has
   /// no such events. See journal/bugs/chosen_key_reaches_new_incarnation.md.
   bool reads_no_events = false;
+  /// Whether no region of the domain will ever have a key that the caller has chosen. Peers are told, and those with
+  /// `reads_no_events` then need not refuse an access for fear that its key is an earlier incarnation's.
+  bool draws_keys = false;
   /// Whether no exit handler or static destructor frees the buffers of its operations. Those of any other endpoint are
   /// disowned once these have run: see `Endpoint::disown_buffers`.
   /// It lets the endpoint go on working throughout an exit; no gain in speed was measured. It is off because peers

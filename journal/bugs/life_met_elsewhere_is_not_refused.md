@@ -10,4 +10,4 @@
 
 **Cost.** In that case `restarted` takes the lock of each domain in turn.
 
-**What is left.** Nobody remembers a life that only a closed endpoint of another address vector has met.
+A life that only a closed endpoint of another address vector had met was [left for later](forgotten_life_is_not_refused.md).

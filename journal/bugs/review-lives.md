@@ -9,7 +9,7 @@ A reviewer who had not written the code tried to break the fixes of [the review 
 | [peer_at_reused_address_gets_back_in](peer_at_reused_address_gets_back_in.md) | wrong answer | fixed |
 | [life_met_elsewhere_is_not_refused](life_met_elsewhere_is_not_refused.md) | wrong answer | fixed |
 | [second_endpoint_writes_to_successor](second_endpoint_writes_to_successor.md) | wrong answer | fixed |
-| [marked_chosen_key_reaches_successor](marked_chosen_key_reaches_successor.md) | wrong answer | open |
+| [marked_chosen_key_reaches_successor](marked_chosen_key_reaches_successor.md) | wrong answer | fixed later |
 | [newcomer_stays_refused](newcomer_stays_refused.md) | needless failure | fixed |
 | [port_check_error_is_late_after_pause](port_check_error_is_late_after_pause.md) | late error | fixed |
 
@@ -22,7 +22,7 @@ It has no pauses or crashes, since it cannot predict when those are noticed. Nor
 
 ## Keys
 
-SECURITY.md is right that drawn keys have 56 random bits. The plug-in always offers keys of 8 bytes. A chosen key of 32 bits never has the mark, and a drawn one that a client cuts to 32 bits matches no region, as before.
+Drawn keys then had 56 random bits. The plug-in always offers keys of 8 bytes. A chosen key of 32 bits never has the mark, and a drawn one that a client cuts to 32 bits matches no region, as before.
 
 Five of MPICH's tests of remote memory pass over each route. Mercury was not run.
 
@@ -33,3 +33,5 @@ Five of MPICH's tests of remote memory pass over each route. Mercury was not run
 - Where a name is out of date and the old session ended unseen, one restart can fail two accesses.
 
 The first two are from reading. No existing test was changed.
+All three have since been reproduced and fixed: see [restart_in_place_lists_nobody](restart_in_place_lists_nobody.md), [forgotten_life_is_not_refused](forgotten_life_is_not_refused.md)
+and [waiting_access_reaches_successor](waiting_access_reaches_successor.md).

@@ -1,6 +1,7 @@
 #include "base/replaced_incarnations.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct Listening {
 
 struct Registry {
   std::set<std::uint64_t> replaced, presumed;
+  std::multimap<Address, Meeting> meetings;  ///< Those of closed endpoints.
   std::vector<Listening> listeners;
 };
 
@@ -38,6 +40,17 @@ void for_each_listener(const auto& call) {
   }
 }
 
+/// Returns false if there was nothing to add.
+bool add_to_list(std::span<const std::uint64_t> incarnations) {
+  if (std::ranges::all_of(incarnations, [](std::uint64_t each) { return each == 0; })) return false;
+  const ForksHeldOff locked;
+  Registry& known = open_registry(locked);
+  for (const std::uint64_t incarnation : incarnations) {
+    if (incarnation != 0) known.replaced.insert(incarnation);
+  }
+  return true;
+}
+
 }  // namespace
 
 void listen_for_replacements(std::weak_ptr<ReplacementListener> listener) {
@@ -49,15 +62,13 @@ void listen_for_replacements(std::weak_ptr<ReplacementListener> listener) {
 }
 
 void note_replaced(std::span<const std::uint64_t> incarnations) {
-  if (std::ranges::all_of(incarnations, [](std::uint64_t each) { return each == 0; })) return;
-  {
-    const ForksHeldOff locked;
-    Registry& known = open_registry(locked);
-    for (const std::uint64_t incarnation : incarnations) {
-      if (incarnation != 0) known.replaced.insert(incarnation);
-    }
-  }
-  end_sessions_with_replaced();
+  if (add_to_list(incarnations)) end_sessions_with_replaced();
+}
+
+bool note_replaced_unannounced(std::span<const std::uint64_t> incarnations) {
+  if (!add_to_list(incarnations)) return false;
+  ++unannounced_replacements;
+  return true;
 }
 
 void presume_replaced(std::uint64_t incarnation) {
@@ -74,9 +85,21 @@ void end_sessions_with_replaced() {
   for_each_listener([](ReplacementListener& listener) { listener.incarnations_replaced(); });
 }
 
+void remember_meeting(const Address& address, const Meeting& meeting) {
+  const ForksHeldOff locked;
+  auto& meetings = open_registry(locked).meetings;
+  const auto [first, end] = meetings.equal_range(address);
+  if (std::none_of(first, end, [&](const auto& each) { return each.second.incarnation == meeting.incarnation; }))
+    meetings.emplace_hint(end, address, meeting);
+}
+
+// The listeners come first, since an endpoint may close meanwhile.
 std::vector<Meeting> meetings_at(const Address& address) {
   std::vector<Meeting> meetings;
   for_each_listener([&](ReplacementListener& listener) { listener.report_meetings_at(address, meetings); });
+  const ForksHeldOff locked;
+  for (auto [each, end] = open_registry(locked).meetings.equal_range(address); each != end; ++each)
+    meetings.push_back(each->second);
   return meetings;
 }
 

@@ -5,6 +5,7 @@
 // address beside it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -18,6 +19,7 @@ namespace sennit {
 struct Meeting {
   std::uint64_t incarnation = 0;
   bool is_successor = false;  ///< Whether another had been met there before.
+  bool is_named = false;      ///< Whether its own address vector gives this incarnation for the address.
 };
 
 class ReplacementListener {
@@ -31,12 +33,19 @@ class ReplacementListener {
 void listen_for_replacements(std::weak_ptr<ReplacementListener> listener);
 /// Adds to the list, where 0 stands for none, and calls every listener. The caller must hold no domain's lock.
 void note_replaced(std::span<const std::uint64_t> incarnations);
+/// Adds to the list under a domain's lock. It calls no listener, and raises `unannounced_replacements` instead.
+/// Returns false if there was nothing to add.
+bool note_replaced_unannounced(std::span<const std::uint64_t> incarnations);
+/// A domain that finds this changed must end its sessions with replaced incarnations before it takes anything more in.
+inline constinit std::atomic<std::uint32_t> unannounced_replacements = 0;
 /// Lists an incarnation until `withdraw_presumption`. Both may be called under a domain's lock, and call no listener.
 void presume_replaced(std::uint64_t incarnation);
 void withdraw_presumption(std::uint64_t incarnation);
 /// Calls every listener. The caller must hold no domain's lock.
 void end_sessions_with_replaced();
-/// Asks every listener. The caller must hold no domain's lock.
+/// Call for each peer of an endpoint that closes, since no listener can report those afterwards.
+void remember_meeting(const Address& address, const Meeting& meeting);
+/// Those that are remembered, and those that the listeners report. The caller must hold no domain's lock.
 std::vector<Meeting> meetings_at(const Address& address);
 bool is_replaced(std::uint64_t incarnation);
 

@@ -1,5 +1,6 @@
 #include "messaging/messenger.hpp"
 
+#include <map>
 #include <set>
 
 #include "messaging/mechanisms.hpp"
@@ -51,17 +52,28 @@ struct Messenger::Parts : Mechanisms {
     return lost_injects;
   }
 
+  /// Whether a read, write or atomic is pending for the peer, and nothing has been sent to it yet.
+  bool has_unsent_accesses(PeerIndex peer) {
+    PeerState* peer_state = peer_states.find(peer);
+    if (peer_state == nullptr || !Requests::all_unsent(*peer_state)) return false;
+    std::uint32_t accesses = peer_state->requests.pending[1];
+    for (const Request* each = peer_state->requests[Stage::rma].front(); each != nullptr; each = each->hook.next)
+      accesses -= each->ping ? 1 : 0;
+    return accesses != 0;
+  }
+
   /// Fails what is pending for a peer whose new incarnation has just answered, if any of it names a region. Otherwise
   /// a caller that reads no events is told by its next access.
   void fail_accesses_to_old_incarnation(PeerIndex peer) {
-    PeerState* peer_state = peer_states.find(peer);
-    if (peer_state == nullptr || peer_state->requests.pending[1] == 0 || !Requests::all_unsent(*peer_state)) {
+    if (!has_unsent_accesses(peer)) {
       if (reads_no_events) restarted_unseen.insert(peer);
       return;
     }
     restarted_unseen.erase(peer);
-    requests.fail_all(*peer_state, Errc::peer_restarted);
-    peer_states.tidy(*peer_state);
+    PeerState& peer_state = *peer_states.find(peer);
+    const bool was_pinged = requests.fail_all(peer_state, Errc::peer_restarted) != 0;
+    peer_states.tidy(peer_state);
+    if (was_pinged) (void)initiator.ping(peer);
   }
 
   /// Whether an access must be refused, since nothing has told the caller of the peer's restart. The refusal does.
@@ -77,6 +89,10 @@ struct Messenger::Parts : Mechanisms {
   std::set<PeerIndex> ended_unseen;
   /// With `reads_no_events`, the peers at which a new incarnation has been met without anything failing.
   std::set<PeerIndex> restarted_unseen;
+  /// For accesses that wait for a session, the incarnation that was meant when they were posted, if that has changed.
+  std::map<PeerIndex, std::uint64_t> pinned_accesses;
+  /// From `session_opened` to `incarnation_met`: the peer, if its restart has been dealt with and must fail no more.
+  std::optional<PeerIndex> just_restarted;
   /// The peers whose last ping was for a restart that the application only suspected.
   std::set<PeerIndex> only_suspected;
   /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
@@ -147,13 +163,11 @@ void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_succes
   parts_->matcher.returned().fence(peer);
 }
 
-void Messenger::restart_suspected(PeerIndex peer) {
-  parts_->forget_unseen(peer);
-  parts_->only_suspected.insert(peer);
-}
+void Messenger::restart_suspected(PeerIndex peer) { parts_->only_suspected.insert(peer); }
 
 void Messenger::told_of_restart(PeerIndex peer, bool of_this_session_too) {
-  parts_->forget_unseen(peer);
+  // Accesses that wait for a session were posted before the caller knew, and must still fail if it is with another.
+  if (!parts_->has_unsent_accesses(peer)) parts_->forget_unseen(peer);
   parts_->only_suspected.erase(peer);
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr) return;
@@ -162,10 +176,23 @@ void Messenger::told_of_restart(PeerIndex peer, bool of_this_session_too) {
   parts_->peer_states.tidy(*peer_state);
 }
 
-void Messenger::named_incarnation_sought(PeerIndex peer, bool found, bool restart_was_reported) {
-  if (found) return parts_->forget_unseen(peer);
-  // A ping is the application's own question about a restart.
-  if (!parts_->requests.is_pinging(peer)) parts_->fail_accesses_to_old_incarnation(peer);
+void Messenger::pin_accesses(PeerIndex peer, std::uint64_t incarnation) {
+  if (incarnation != 0 && parts_->has_unsent_accesses(peer)) parts_->pinned_accesses.try_emplace(peer, incarnation);
+}
+
+void Messenger::incarnation_met(PeerIndex peer, const Acquaintance& met) {
+  parts_->just_restarted.reset();
+  const auto pinned = parts_->pinned_accesses.extract(peer);
+  if (pinned && pinned.mapped() != met.incarnation && parts_->has_unsent_accesses(peer))
+    parts_->fail_accesses_to_old_incarnation(peer);
+  if (met.draws_keys) parts_->restarted_unseen.erase(peer);
+}
+
+void Messenger::named_incarnation_sought(PeerIndex peer, std::uint64_t named, const Acquaintance& met,
+                                         bool restart_was_reported) {
+  if (met.incarnation == named) return parts_->forget_unseen(peer);
+  if (parts_->just_restarted != peer) parts_->fail_accesses_to_old_incarnation(peer);
+  if (met.draws_keys) parts_->restarted_unseen.erase(peer);
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
   if (!restart_was_reported) parts_->sink.peer_changed(event, peer);
 }
@@ -346,9 +373,10 @@ bool Messenger::session_lapsed(PeerIndex peer, bool was_awaited) {
 }
 
 void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
+  parts_->just_restarted.reset();
   const bool was_unseen = parts_->ended_unseen.erase(peer) != 0;
   if (!new_incarnation) return;
-  if (was_unseen) parts_->fail_accesses_to_old_incarnation(peer);
+  if (was_unseen) parts_->fail_accesses_to_old_incarnation(parts_->just_restarted.emplace(peer));
   parts_->matcher.returned().note_restart(peer);
   if (parts_->requests.is_pinging(peer)) parts_->matcher.returned().fence(peer);
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
@@ -371,6 +399,7 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
   const bool needs_nothing = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
                              reason == Errc::peer_restarted;
   if (parts_->completions.closing() && !needs_nothing) ++parts_->lost_while_closing;
+  parts_->pinned_accesses.erase(peer);
   parts_->responder.forget_lost_bytes(peer);
   parts_->requests.unbar_fences(peer);
   if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);

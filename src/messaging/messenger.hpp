@@ -73,7 +73,12 @@ class Messenger final : public TransportClient {
   void restart_suspected(PeerIndex peer);
   /// Call once a session has shown whether the incarnation that the application named is the one that is there. If it
   /// is not, that is a restart, though the old one was never met.
-  void named_incarnation_sought(PeerIndex peer, bool found, bool restart_was_reported);
+  void named_incarnation_sought(PeerIndex peer, std::uint64_t named, const Acquaintance& met,
+                                bool restart_was_reported);
+  /// Makes the reads, writes and atomics that wait for a session fail unless it is with this incarnation. 0 means any.
+  void pin_accesses(PeerIndex peer, std::uint64_t incarnation);
+  /// Call after `session_opened`, and after any `named_incarnation_sought` for that session.
+  void incarnation_met(PeerIndex peer, const Acquaintance& met);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

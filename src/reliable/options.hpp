@@ -30,6 +30,9 @@ struct Options {
   std::function<Time()> named_by = [] { return Time{}; };
   /// Returns whether an incarnation has been replaced. It is then refused, and told so.
   std::function<bool(std::uint64_t)> is_replaced = [](std::uint64_t) { return false; };
+  /// Returns for how long the machine has been suspended since `born`. The clock has stood still meanwhile.
+  std::function<Duration()> time_suspended = [] { return Duration::zero(); };
+  bool draws_keys = false;  ///< As in `EndpointOptions`.
   /// Whether every peer is known to have been running, so that a vacant address means an exit and not a late start.
   bool peers_have_started = false;
   /// The number of the job's epoch, which each recovery raises. `job_key` must be the key of that epoch.

@@ -62,7 +62,7 @@ class ReliableTransport final : public Transport {
 
   [[gnu::flatten]] bool receive(Time now) override {
     tx_scheduler_.caller_polls(now);
-    const std::size_t count = provider_.receive(arrivals_);
+    const std::size_t count = read_arrivals(now);
     more_may_have_arrived_ = count != 0;
     timer_slack_ = count != 0 ? kTimerSlack : Duration::zero();
     if (count > 1 || (count == 1 && !take_predicted(arrivals_[0], now))) {
@@ -114,7 +114,8 @@ class ReliableTransport final : public Transport {
 
   Acquaintance acquaintance_at(PeerIndex peer) const override {
     const Session* session = sessions_.find(peer);
-    return session != nullptr ? Acquaintance{session->peer_incarnation, session->usable()} : Acquaintance{};
+    if (session == nullptr) return {};
+    return {session->peer_incarnation, session->usable(), session->peer_draws_keys != 0};
   }
   std::uint64_t incarnation() const override { return sessions_.incarnation(); }
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const override {
@@ -203,14 +204,22 @@ class ReliableTransport final : public Transport {
   static Duration waited(const Arrival& arrival, Time now) { return now - std::min(arrival.at.value_or(now), now); }
 
   bool take_predicted(const Arrival& arrival, Time now) {
+    // The short path knows a packet to be young by a clock that a suspension stops.
+    if (sessions_.age_clock().woke_within(sessions_.age_limit(), now)) return false;
     return waited(arrival, now) <= kFarBehind && short_path_.receive(arrival, now);
+  }
+
+  std::size_t read_arrivals(Time now) {
+    const std::size_t count = provider_.receive(arrivals_);
+    if (count != 0) sessions_.look_for_suspension(now);
+    return count;
   }
 
   /// Takes in the `count` arrivals that have been read, and reads more while that is worth it.
   [[gnu::noinline, gnu::flatten]] void read_on(std::size_t count, Time now) {
     const std::uint64_t most_packets = statistics_.packets_received + kPacketsWhenFarBehind;
     const std::uint64_t enough_bytes = statistics_.bytes_received + kBytesWorthAnswering;
-    for (; count != 0; count = provider_.receive(arrivals_)) {
+    for (; count != 0; count = read_arrivals(now)) {
       for (const Arrival& arrival : std::span(arrivals_).first(count)) {
         if (!take_predicted(arrival, now)) demultiplexer_.take(arrival, now);
       }

@@ -15,6 +15,7 @@ constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kNothingTaken = 0x20;
 constexpr unsigned kPadded = 0x40;
 constexpr unsigned kIntroduction = 0x80;
+constexpr unsigned kDrawsKeys = 1;  // Beside the size of packets.
 
 bool is_padded(ConstBytes packet) { return packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope; }
 
@@ -40,7 +41,7 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put<kTimestampBytes>(hello.echo_timestamp)
       .put(hello.from)
       .put(hello.to)
-      .put<2>(hello.packet_bytes)
+      .put<2>((hello.packet_bytes & ~kDrawsKeys) | (hello.draws_keys ? kDrawsKeys : 0))
       .put<kEpochBytes>(hello.epoch);
   std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
   add_checksum(packet);
@@ -71,7 +72,9 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.echo_timestamp = reader.get<kTimestampBytes>();
   hello.from = reader.get_address();
   hello.to = reader.get_address();
-  hello.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
+  const auto size_and_flag = reader.get<2>();
+  hello.packet_bytes = static_cast<std::uint16_t>(size_and_flag & ~kDrawsKeys);
+  hello.draws_keys = (size_and_flag & kDrawsKeys) != 0;
   hello.epoch = static_cast<std::uint32_t>(reader.get<kEpochBytes>());
   return hello;
 }

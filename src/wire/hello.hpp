@@ -27,7 +27,7 @@ struct Hello {
   Timestamp echo_timestamp = 0;
   Address from;
   Address to;
-  std::uint16_t packet_bytes = 0;  ///< The size of the largest packet that the sender can take.
+  std::uint16_t packet_bytes = 0;  ///< The largest packet that the sender can take. It travels as an even number.
   std::uint32_t epoch = 0;         ///< The job's epoch, which each recovery raises. Each epoch has a key of its own.
   bool encrypted = false;
   /// Whether the sender has never taken in a session packet of the incarnation that it is answering.
@@ -35,6 +35,7 @@ struct Hello {
   /// Whether this opens a first session without a round trip (0-RTT): the sender has worked `echo` out for itself.
   bool introduction = false;
   bool padded = false;
+  bool draws_keys = false;  ///< As in the sender's `EndpointOptions`.
   /// Whether this opens nothing, but tells the receiver, whose nonce it echoes, that its incarnation has been replaced.
   bool dismissal = false;
 

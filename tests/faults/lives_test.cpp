@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <map>
 #include <random>
 #include <set>
 
@@ -39,6 +40,8 @@ struct Place {
   std::set<Life*> ever_met{};
   std::array<Life*, 4> last_met{};   ///< By each endpoint.
   std::array<Life*, 2> warned_of{};  ///< The occupant that made an access of each of the vector's endpoints fail.
+  /// What becomes of each life that was said to restart here while nobody answered, once another is met.
+  std::map<Life*, Life::Standing> announced{};
 
   Life* meant() const { return named != nullptr ? named : first_met; }
   bool is_reachable() const { return occupant != nullptr && occupant->standing == rightful; }
@@ -132,16 +135,25 @@ class Model {
     for (Life* life : from.ever_met) {
       if (life == meant || life == to.occupant || life->standing == replaced) continue;
       const bool is_newcomer = life == from.occupant && meant != nullptr && life->standing != unknowable;
-      const bool is_known = std::ranges::count(std::span(from.last_met).first(3), life) != 0;  // To the domain.
+      const bool is_known = std::ranges::count(from.last_met, life) != 0;
       if (!is_newcomer || is_known) life->standing = is_newcomer ? suspected : unknowable;
     }
-    if (meant != nullptr && meant != to.occupant && (moves || to.is_in_session())) meant->standing = replaced;
+    if (from.ever_met.contains(to.occupant) && !moves) from.announced.emplace(to.occupant, unknowable);
+    if (meant != nullptr) from.announced[meant] = replaced;
+    if (moves || to.is_in_session()) confirm_restart(from, {to.occupant});
     from.peer.reset();
     from.named = nullptr;
     list(to, peer, nullptr);
   }
 
+  static void confirm_restart(Place& place, const std::set<Life*>& spared) {
+    for (const auto& [life, standing] : std::exchange(place.announced, {})) {
+      if (!spared.contains(life) && life->standing != replaced) life->standing = standing;
+    }
+  }
+
   void meet(Place& place, int endpoint) {
+    if (endpoint < 2) confirm_restart(place, {place.occupant, place.named});
     place.ever_met.insert(place.last_met[endpoint] = place.occupant);
     if (endpoint < 2 && place.first_met == nullptr) place.first_met = place.occupant;
   }
@@ -170,6 +182,7 @@ class Model {
     if (!place.peer || !place.is_reachable()) return;
     tell(place, "written by endpoint " + std::to_string(from));
     Life& life = *place.occupant;
+    if (place.named != nullptr) place.ever_met.insert(place.named);  // An introduction opens a session with it.
     const auto attempt = [&] {
       Status status =
           endpoints_[from]->write(*place.peer, life.region.remote(), bytes_of(++writes_), {.context = this});
@@ -187,8 +200,9 @@ class Model {
       const bool knows_no_other =
           place.last_met[from] == nullptr && (place.meant() == nullptr || place.meant() == &life);
       EXPECT_FALSE(knows_no_other) << "a write has failed needlessly";
-      // One failure may tell of an earlier restart, and one of a name that is out of date.
-      EXPECT_TRUE(attempt().ok() || attempt().ok() || attempt().ok());
+      // The first failure may have told of an earlier restart.
+      const bool has_met_another = place.last_met[from] != nullptr && place.last_met[from] != &life;
+      EXPECT_TRUE(attempt().ok() || (has_met_another && attempt().ok()));
     }
     meet(place, from);
   }

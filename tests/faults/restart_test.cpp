@@ -393,6 +393,172 @@ TEST_P(Replaced, ASuccessorOfOneThatWasOnlyNamedIsReportedWhenItSpeaksFirst) {
   EXPECT_TRUE(event && event->kind == PeerEvent::Kind::restarted);
 }
 
+TEST_P(Replaced, OneThatHadLeftItsAddressIsRefusedElsewhereOnceItsSuccessorIsMet) {
+  for (const bool was_met : {false, true}) {
+    Node told(settings), bystander(settings), first_life(settings);
+    Node its_other_endpoint(settings, {.incarnation = first_life.endpoint.incarnation()});
+    const Address address = first_life.endpoint.address();
+    told.peers.insert(address, was_met ? 0 : first_life.endpoint.incarnation());
+    for (int i = 0; i < 4; ++i) told.endpoint.receive(kAnyPeer, kOld, {}).check();
+    for (int i = 0; i < 2; ++i) bystander.endpoint.receive(kAnyPeer, kOld, {}).check();
+    ASSERT_EQ(send_to(was_met ? first_life : other_domain, told), Errc::ok);
+    first_life.endpoint.close();
+    ASSERT_EQ(send_to(other_domain, told), Errc::ok);  // A round trip, after which the session has ended.
+    told.peers.restarted(kOther, address).check();
+    ASSERT_EQ(send_to(its_other_endpoint, bystander), Errc::ok);  // It may not have restarted after all.
+
+    Node second_life(settings, {address});
+    ASSERT_EQ(send_to(second_life, told), Errc::ok);
+    EXPECT_FALSE(send_to(its_other_endpoint, bystander).ok()) << was_met;
+    EXPECT_EQ(send_to(its_other_endpoint, told), Errc::written_off) << was_met;
+  }
+}
+
+TEST_P(Replaced, OneThatHasNotRestartedAfterAllIsNeverRefused) {
+  const Address address = old_incarnation.endpoint.address();
+  Node its_other_endpoint(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
+  survivor.peers.restarted(survivor.peers.insert(address, old_incarnation.endpoint.incarnation()), address).check();
+  for (int i = 0; i < 3; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  EXPECT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  old_incarnation.endpoint.close();
+  Node newcomer(settings, {address});
+  EXPECT_EQ(send_to(newcomer, survivor), Errc::ok);
+  EXPECT_EQ(send_to(its_other_endpoint, survivor), Errc::ok);
+}
+
+TEST_P(Replaced, OneThatWasSaidToRestartInPlaceAndThenElsewhereIsRefused) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.restarted(survivor.peers.insert(address, old_incarnation.endpoint.incarnation()), address).check();
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  EXPECT_EQ(send_to(old_incarnation, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, OneThatWasSaidToRestartInPlaceIsRefusedOnceItsSuccessorIsMetAtAnotherAddress) {
+  for (const bool speaks_first : {false, true}) {
+    Node told(settings), first_life(settings), second_life(settings);
+    const Address address = first_life.endpoint.address();
+    told.peers.restarted(told.peers.insert(address, first_life.endpoint.incarnation()), address).check();
+    for (int i = 0; i < 2; ++i) told.endpoint.receive(kAnyPeer, kOld, {}).check();
+    if (!speaks_first) told.peers.replace(kOther, second_life.endpoint.address()).check();
+    ASSERT_EQ(send_to(second_life, told), Errc::ok);
+    if (speaks_first) told.peers.replace(kOther, second_life.endpoint.address()).check();
+    EXPECT_EQ(send_to(first_life, told), Errc::written_off) << speaks_first;
+  }
+}
+
+TEST_P(Replaced, OneThatWasOnlySuspectedAndHasMovedIsNotRefused) {
+  const Address address = old_incarnation.endpoint.address();
+  Node moved(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
+  survivor.peers.may_have_restarted(survivor.peers.insert(address, old_incarnation.endpoint.incarnation())).check();
+  survivor.peers.replace(kOther, moved.endpoint.address()).check();
+  old_incarnation.endpoint.close();
+  Node newcomer(settings, {address});
+  for (int i = 0; i < 2; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  EXPECT_EQ(send_to(newcomer, survivor), Errc::ok);
+  EXPECT_EQ(send_to(moved, survivor), Errc::ok);
+}
+
+TEST_P(Replaced, OneThatWasKnownOnlyBeforeItMovedIsRefused) {
+  Node moved(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  for (int i = 0; i < 2; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  for (const Node* via : {&other_domain, &moved}) survivor.peers.replace(kOther, via->endpoint.address()).check();
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  EXPECT_EQ(send_to(moved, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, OneWhoseNumberWentToAnotherPeerIsNotRefused) {
+  for (const bool is_listed_again : {false, true}) {
+    Node told(settings), first(settings), second(settings), third(settings);
+    told.peers.insert(first.endpoint.address(), first.endpoint.incarnation());
+    for (int i = 0; i < 2; ++i) told.endpoint.receive(kAnyPeer, kOld, {}).check();
+    told.peers.replace(kOther, second.endpoint.address()).check();
+    if (is_listed_again) {
+      told.peers.insert(first.endpoint.address());
+    } else {
+      ASSERT_EQ(send_to(second, told), Errc::ok);
+    }
+    told.peers.restarted(kOther, third.endpoint.address()).check();
+    EXPECT_EQ(send_to(first, told), Errc::ok) << is_listed_again;
+  }
+}
+
+TEST_P(Replaced, OneThatOnlyADomainWhichHasGoneHasMetIsRefused) {
+  {
+    Node gone(settings);
+    gone.endpoint.receive(kAnyPeer, kOld, {}).check();
+    ASSERT_EQ(send_to(old_incarnation, gone), Errc::ok);
+  }
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  EXPECT_EQ(send_to(old_incarnation, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, ASecondLifeThatOnlyAnotherDomainHasMetIsRefusedUnlessThatHasNamedIt) {
+  for (const bool is_named : {false, true}) {
+    Node told(settings), first_life(settings), third_life(settings);
+    const Address address = first_life.endpoint.address();
+    told.peers.insert(address, first_life.endpoint.incarnation());
+    first_life.endpoint.close();
+    Node second_life(settings, {address});
+    if (is_named) other_domain.peers.insert(address, second_life.endpoint.incarnation());
+    for (Node* node : {&told, &other_domain}) node->endpoint.receive(kAnyPeer, kOld, {}).check();
+    ASSERT_EQ(send_to(second_life, other_domain), Errc::ok);
+    told.peers.restarted(kOther, third_life.endpoint.address()).check();
+    EXPECT_EQ(send_to(second_life, told), is_named ? Errc::ok : Errc::written_off);
+  }
+}
+
+TEST_P(Replaced, AWriteThatWaitsForASessionKeepsItsMeaningWhateverBecomesOfTheName) {
+  using Change = std::function<void(AddressVector&, const Endpoint&)>;
+  const std::vector<Change> changes{
+      [](auto& peers, auto& successor) { peers.restarted(kOther, successor.address()).check(); },
+      [](auto& peers, auto&) { peers.may_have_restarted(kOther).check(); },
+      [](auto& peers, auto& successor) { peers.insert(successor.address(), successor.incarnation()); },
+      [](auto& peers, auto&) { peers.remove(kOther).check(); },
+      [this](auto& peers, auto&) { peers.replace(kOther, new_incarnation.endpoint.address()).check(); }};
+  for (const bool was_met : {false, true}) {
+    for (const Change& change : changes) {
+      SCOPED_TRACE(testing::Message() << "met " << was_met << ", change " << &change - changes.data());
+      Node writer(settings, {.reads_no_events = true}), first_life(settings);
+      const Address address = first_life.endpoint.address();
+      writer.peers.insert(address, first_life.endpoint.incarnation());
+      for (int i = 0; i < 2; ++i) writer.endpoint.receive(kAnyPeer, kOld, {}).check();
+      ASSERT_EQ(send_to(was_met ? first_life : other_domain, writer), Errc::ok);
+      first_life.endpoint.close();
+      ASSERT_EQ(send_to(other_domain, writer), Errc::ok);  // A round trip, after which the session has ended.
+      writer.finish(2);
+
+      Node successor(settings, {address});
+      std::uint64_t memory = 0;
+      const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
+      writer.endpoint.write(kOther, region.remote(), bytes_of(kNew), {.more = true}).check();
+      change(writer.peers, successor.endpoint);
+      EXPECT_EQ(writer.next().status, Errc::peer_restarted);
+    }
+  }
+}
+
+TEST_P(Replaced, OneRestartFailsOneAccessThoughTheNameIsOutOfDateToo) {
+  const Address address = old_incarnation.endpoint.address();
+  Node writer(settings, {.reads_no_events = true});
+  writer.peers.insert(address);
+  for (int i = 0; i < 2; ++i) writer.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, writer), Errc::ok);
+  old_incarnation.endpoint.close();
+  ASSERT_EQ(send_to(other_domain, writer), Errc::ok);
+  writer.finish(2);
+  writer.peers.insert(address, old_incarnation.endpoint.incarnation());
+  Node successor(settings, {address});
+  std::uint64_t memory = 0;
+  const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
+  EXPECT_EQ(writer.outcome(writer.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
+  EXPECT_EQ(writer.outcome(writer.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::ok);
+}
+
 TEST_P(Replaced, ThreadsMaySaySoAtOnceWhileDomainsComeAndGo) {
   const auto replace_peers = [this] {
     for (int round = 0; round < 5; ++round) {

@@ -20,8 +20,13 @@ struct OldPackets : ::testing::TestWithParam<bool> {
     learner.named = other.incarnation;
     wire.now = learner.named_by = kStart + kTimeout - 10us;
   }
+  void suspend(Side& side, Duration span) {
+    wire.now += span;
+    side.suspended += span;
+  }
   /// `a` sends 100 bytes and dies. Its packets reach `b` after `delay`. Returns how many bytes `b` then takes.
-  std::uint64_t taken_after(Duration delay) {
+  /// `b` may be suspended for part of that time.
+  std::uint64_t taken_after(Duration delay, Duration suspended = {}) {
     const std::uint64_t before = b.received;
     std::deque<Packet> held;
     wire.state = [&](const Side& from, Packet& packet) {
@@ -32,7 +37,8 @@ struct OldPackets : ::testing::TestWithParam<bool> {
     wire.run(a, b, 10us);
     wire.state = [](const Side&, Packet&) { return std::nullopt; };
     Side nobody = side(1, "nobody");
-    wire.run(nobody, b, delay);
+    suspend(b, suspended);
+    wire.run(nobody, b, delay - suspended);
     b.incoming = held;
     wire.run(nobody, b, 1ms);
     return b.received - before;
@@ -53,6 +59,46 @@ TEST_P(OldPackets, APacketOfAnIdleSessionIsRefusedAfterThePeerTimeout) {
   ASSERT_TRUE(deliver(a, b, 10));
   wire.run(a, b, 1s);
   EXPECT_EQ(taken_after(kTimeout + 10ms), 0U);
+}
+
+TEST_P(OldPackets, TheTimeForWhichTheReceiverWasSuspendedCounts) {
+  ASSERT_TRUE(deliver(a, b, 10));
+  wire.run(a, b, 1s);
+  EXPECT_EQ(taken_after(kTimeout + 10ms, 5s), 0U);
+}
+
+TEST_P(OldPackets, ItCountsInABusySessionToo) {
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(deliver(a, b, 10) && deliver(b, a, 10));
+  EXPECT_EQ(taken_after(1min, 1min), 0U);
+}
+
+TEST_P(OldPackets, ItCountsForAnIntroductionToo) {
+  a.named = b.incarnation;
+  EXPECT_EQ(taken_after(1min, 1min), 0U);
+}
+
+TEST_P(OldPackets, ItCountsForAConfirmationToo) {
+  a.send_to(b, 1);
+  wire.run(a, b, 35us);  // The answer to the first hello is on its way.
+  EXPECT_EQ(taken_after(1min, 1min), 0U);
+  EXPECT_EQ(b.statistics.sessions_opened, 0U);
+}
+
+TEST_P(OldPackets, AShortSuspensionLosesNothing) {
+  ASSERT_TRUE(deliver(a, b, 10));
+  wire.run(a, b, 1s);
+  EXPECT_EQ(taken_after(kTimeout - 10ms, 5s), 100U);
+}
+
+TEST_P(OldPackets, SessionsOpenAndGoOnAfterASuspensionOrAfterTheTimeIsSet) {
+  for (int round = 0; round < 6; ++round) {
+    Side& sleeper = round % 2 == 0 ? a : b;
+    suspend(sleeper, 1h);
+    if (round % 3 == 0) sleeper.set_forward += 1h;
+    EXPECT_TRUE(deliver(a, b, 100'000) && deliver(b, a, 100'000)) << round;
+    wire.run(a, b, 1s);
+  }
+  EXPECT_TRUE(a.endings.empty() && b.endings.empty());
 }
 
 TEST_P(OldPackets, TheFirstPacketAfterDaysOfSilenceIsSentAgainAtOnce) {

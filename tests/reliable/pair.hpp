@@ -37,6 +37,7 @@ class Side final : public test::Mailbox, public TransportClient {
                                 .named_incarnation = [this](PeerIndex) { return named; },
                                 .named_by = [this] { return named_by; },
                                 .is_replaced = [this](std::uint64_t other) { return other == replaced; },
+                                .time_suspended = [this] { return suspended + set_forward; },
                                 .first_offset = (std::uint64_t{1} << 48) - 5000,
                                 .phantom_peers = phantom_peers});
   }
@@ -89,6 +90,8 @@ class Side final : public test::Mailbox, public TransportClient {
   std::uint64_t named = 0;  ///< The incarnation that it takes its peer to have, if any.
   Time named_by = kStart;
   std::uint64_t replaced = 0;  ///< An incarnation that it knows to have been replaced, if any.
+  Duration suspended{};        ///< For how long its clock has stood still. It is behind the wire's by that much.
+  Duration set_forward{};      ///< How far its wall clock has been set forward, which looks the same to it.
   PeerTable peers;
   Statistics statistics;
   std::unique_ptr<Transport> transport;
@@ -128,7 +131,7 @@ class Wire : public test::VirtualNetwork<std::pair<Address, Packet>> {
     const auto work = [&] {
       step(a, b);
       step(b, a);
-      return std::min(a.transport->next_deadline(), b.transport->next_deadline());
+      return std::min(deadline_of(a), deadline_of(b));
     };
     return run_until(done, most, work, [&](auto& flight) {
       (flight.first == a.address() ? a : b).incoming.push_back(std::move(flight.second));
@@ -136,11 +139,15 @@ class Wire : public test::VirtualNetwork<std::pair<Address, Packet>> {
   }
 
  private:
+  static Time deadline_of(const Side& side) {
+    return std::min(side.transport->next_deadline(), kNever - side.suspended) + side.suspended;
+  }
+
   void step(Side& side, const Side& other) {
     side.source = other.address();
-    while (side.transport->receive(now)) {
+    while (side.transport->receive(now - side.suspended)) {
     }
-    while (side.transport->transmit(now, Moment::waiting)) {
+    while (side.transport->transmit(now - side.suspended, Moment::waiting)) {
     }
     for (Packet& packet : std::exchange(side.outgoing, {})) {
       const auto delay = state(side, packet);

@@ -18,6 +18,7 @@ local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "ackn
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "
   .. "packet_bytes:2 epoch:4"
+local HELLO_SIZE_AT = 83 -- of packet_bytes, whose lowest bit is a flag
 local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
 local PADDED_STEPS = { [1] = true, [2] = true, [6] = true } -- challenge, response and search
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
@@ -100,6 +101,7 @@ declare(ProtoField.uint64, "id", base.HEX)
 declare(ProtoField.uint8, "kind", base.DEC, KINDS, 0x0f)
 declare(ProtoField.uint8, "envelope.purpose", base.DEC, PURPOSES, 0xf0)
 declare(ProtoField.uint8, "control.ask", base.DEC, ASKS, 0x07)
+declare(ProtoField.bool, "hello.draws_keys", 8, nil, 0x01)
 declare(ProtoField.uint8, "record.header_size")
 declare(ProtoField.uint24, "record.payload_size")
 for _, path in ipairs({ "hello.signature", "stream", "sealed", "record.inline", "notice.result" }) do
@@ -271,6 +273,7 @@ end
 local function add_hello(tree, packet)
   if packet:len() ~= HELLO_BYTES and packet:len() ~= PADDED_BYTES and packet:len() ~= PADDED_BYTES - ENVELOPE_BYTES then return false end
   add_flags(tree, hello_flags, packet(PREFIX_BYTES - 1, 1))
+  tree:add(fields["hello.draws_keys"], packet(HELLO_SIZE_AT, 1))
   return tree:add(fields["hello.signature"], packet((add_fields(tree, hello_steps, packet, PREFIX_BYTES)), SIGNATURE_BYTES))
 end
 

@@ -21,6 +21,10 @@ std::uint64_t AddressVectorState::find_met(PeerIndex index, const auto& wanted) 
   return 0;
 }
 
+std::uint64_t AddressVectorState::present_at(PeerIndex index) const {
+  return find_met(index, [](const Acquaintance& met) { return met.in_session; });
+}
+
 Peer AddressVectorState::insert(const Address& address) {
   const PeerIndex index = table_.intern(address);
   if (const Peer known = number_of(index); known != kUnlistedPeer) return known;
@@ -42,7 +46,9 @@ Peer AddressVectorState::insert(const Address& address) {
 
 Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnation) {
   const PeerIndex index = table_.intern(address);
-  const bool is_news = std::exchange(incarnations_[index], incarnation) != incarnation;
+  const bool is_news = incarnations_[index] != incarnation;
+  if (is_news) pin_accesses(index);
+  incarnations_[index] = incarnation;
   if (incarnation != 0) {
     named_by_ = now();
     readmit(index);
@@ -55,6 +61,25 @@ Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnatio
 }
 
 Status AddressVectorState::replace(Peer peer, const Address& address) try {
+  const std::optional<PeerIndex> was_at = index_of(peer);
+  if (!was_at) return Errc::unknown_peer;
+  Origin origin{*was_at, incarnations_at(*was_at, {}).certain};
+  std::erase(origin.incarnations, 0);
+  const Status moved = renumber(peer, address);
+  const PeerIndex now_at = *index_of(peer);
+  if (now_at == *was_at) return moved;
+  if (!origin.incarnations.empty()) origins_.insert_or_assign(peer, std::move(origin));
+  if (auto announced = unconfirmed_.extract(*was_at)) {
+    unconfirmed_[now_at] = {.certain = std::move(announced.mapped().certain)};
+    if (const std::uint64_t present = present_at(now_at)) confirm_restart(now_at, present);
+    progress().posted();
+  }
+  return moved;
+} catch (const std::bad_alloc&) {
+  return Errc::out_of_resources;
+}
+
+Status AddressVectorState::renumber(Peer peer, const Address& address) try {
   const std::optional<PeerIndex> old_index = index_of(peer);
   if (!old_index) return Errc::unknown_peer;
   const PeerIndex index = table_.intern(address);
@@ -72,11 +97,17 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   return Errc::out_of_resources;
 }
 
+void AddressVectorState::pin_accesses(PeerIndex index) {
+  for (Stack* stack : domain().inspector.stacks()) {
+    if (&stack->peers() == this) stack->pin_accesses(index);
+  }
+}
+
 void AddressVectorState::note_listed(PeerIndex index) {
   readmit(index);
   const std::uint64_t first = first_met_at(index);
   if (first == 0) return;
-  const std::uint64_t present = find_met(index, [](const Acquaintance& met) { return met.in_session; });
+  const std::uint64_t present = present_at(index);
   if (present != first) first_met_[index] = present;
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() == this) stack->relisted(index);
@@ -103,6 +134,16 @@ void AddressVectorState::note_met(PeerIndex index, std::uint64_t incarnation) {
   } else {
     keep_first_met(index, find_met(index, [&](const Acquaintance& met) { return met.incarnation != incarnation; }));
   }
+  confirm_restart(index, incarnation);
+}
+
+void AddressVectorState::confirm_restart(PeerIndex index, std::uint64_t present) {
+  auto announced = unconfirmed_.extract(index);
+  if (!announced) return;
+  std::vector<std::uint64_t>& replaced = announced.mapped().certain;
+  std::ranges::copy(announced.mapped().presumed, std::back_inserter(replaced));
+  std::erase_if(replaced, [&](std::uint64_t each) { return each == present || each == incarnation_of(index); });
+  if (note_replaced_unannounced(replaced)) domain().abort_sessions_with_replaced();
 }
 
 void AddressVectorState::keep_first_met(PeerIndex index, std::uint64_t incarnation) {
@@ -119,13 +160,35 @@ bool AddressVectorState::is_named(std::uint64_t incarnation) const {
 Replacements AddressVectorState::incarnations_at(PeerIndex index, std::vector<Meeting> meetings) const {
   const std::uint64_t meant = meant_at(index);
   Replacements incarnations{.certain = {meant}};
-  domain().add_meetings_at(table_.address_of(index), meetings);
+  if (const auto announced = unconfirmed_.find(index); announced != unconfirmed_.end()) {
+    incarnations = announced->second;
+    incarnations.certain.push_back(meant);
+  }
+  for (const Stack* stack : domain().inspector.stacks()) {
+    if (&stack->peers() == this) stack->add_meetings_at(index, meetings);
+  }
   for (const Meeting& met : meetings) {
     // Another peer may have moved to the address since this one left it.
-    if (met.incarnation == meant || (incarnation_of(index) != 0 && is_named(met.incarnation))) continue;
+    if (met.incarnation == meant || (incarnation_of(index) != 0 && (met.is_named || is_named(met.incarnation))))
+      continue;
     const bool may_be_stranger = meant != 0 || met.is_successor;
     (may_be_stranger ? incarnations.presumed : incarnations.certain).push_back(met.incarnation);
   }
+  for (std::vector<std::uint64_t>* list : {&incarnations.certain, &incarnations.presumed}) {
+    std::ranges::sort(*list);
+    list->erase(std::ranges::unique(*list).begin(), list->end());
+  }
+  return incarnations;
+}
+
+std::vector<std::uint64_t> AddressVectorState::incarnations_before_move(Peer peer) const {
+  const auto origin = origins_.find(peer);
+  if (origin == origins_.end() || meant_at(*index_of(peer)) != 0) return {};
+  auto [was_at, incarnations] = origin->second;
+  const bool is_anothers = number_of(was_at) != kUnlistedPeer && number_of(was_at) != peer;
+  std::erase_if(incarnations, [&](std::uint64_t each) {
+    return is_named(each) || (is_anothers && (meant_at(was_at) == 0 || meant_at(was_at) == each));
+  });
   return incarnations;
 }
 
@@ -134,8 +197,10 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
   Replacements earlier = incarnations_at(*was_at, std::move(meetings));
-  if (const Status moved = replace(peer, address); !moved.ok()) return moved;
-  if (std::uint64_t* named = incarnations_.find(table_.intern(address))) *named = 0;
+  std::ranges::copy(incarnations_before_move(peer), std::back_inserter(earlier.certain));
+  if (const Status moved = renumber(peer, address); !moved.ok()) return moved;
+  pin_accesses(table_.intern(address));
+  if (std::uint64_t* named = incarnations_.find(table_.intern(address)); named != nullptr && !keeps_adopted) *named = 0;
   first_met_[table_.intern(address)] = 0;
   restarts_.insert({*was_at, table_.intern(address)});
   const std::vector<Stack*>& stacks = domain().inspector.stacks();
@@ -158,7 +223,12 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
       std::erase(earlier.presumed, met.incarnation);
     }
   }
-  if (!is_certain) return {};
+  if (!is_certain) {
+    if (!keeps_adopted) unconfirmed_[*was_at] = std::move(earlier);
+    return {};
+  }
+  unconfirmed_.erase(*was_at);
+  origins_.erase(peer);
   if (table_.address_of(*was_at) == address) {  // Whoever they were, they have left it.
     std::ranges::copy(std::exchange(earlier.presumed, {}), std::back_inserter(earlier.certain));
   } else if (number_of(*was_at) != kUnlistedPeer) {  // Another thread has listed it meanwhile.
@@ -180,6 +250,7 @@ Status AddressVectorState::remove(Peer peer) try {
   write_out_entries();
   release_number(peer, *index);
   free_numbers_.push(peer);
+  origins_.erase(peer);
   numbers_[*index] = {};
   indexes_[peer] = {};
   return {};
@@ -196,6 +267,7 @@ void AddressVectorState::write_out_entries() {
 }
 
 void AddressVectorState::release_number(Peer peer, PeerIndex index) {
+  pin_accesses(index);
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() == this) stack->renumbered(peer);
   }
@@ -258,8 +330,7 @@ static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, cons
   fabric::Replacements replaced;
   std::vector<Meeting> meetings;
   std::unique_lock locked(state.progress());
-  // Only another domain may have met the peer.
-  if (const std::optional<PeerIndex> index = state.index_of(peer); index && state.meant_at(*index) == 0) {
+  if (const std::optional<PeerIndex> index = state.index_of(peer)) {
     const Address was_at = state.table().address_of(*index);
     locked.unlock();
     if (!try_allocating([&] { meetings = meetings_at(was_at); })) return Errc::out_of_resources;

@@ -35,7 +35,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Peer insert(const Address& address, std::uint64_t incarnation);
   Status replace(Peer peer, const Address& address);
   /// The caller must note the `replaced` that are certain, and end the sessions with all of them.
-  /// `meetings` are those of other domains at the peer's old address.
+  /// `meetings` are the process's at the peer's old address.
   Status restarted(Peer peer, const Address& address, bool keeps_adopted, std::vector<Meeting> meetings,
                    Replacements& replaced);
   Status remove(Peer peer);
@@ -87,6 +87,16 @@ class AddressVectorState : public InDomain, public paths::Directory {
     Id value{static_cast<std::uint32_t>(kUnlistedPeer)};
   };
 
+  /// What a number stood for before `replace` pointed it elsewhere.
+  struct Origin {
+    PeerIndex index;
+    std::vector<std::uint64_t> incarnations;
+  };
+
+  /// Points a number at another address, as `replace` does, but keeps no memory of the old one.
+  Status renumber(Peer peer, const Address& address);
+  /// Call before the address may come to mean another incarnation.
+  void pin_accesses(PeerIndex index);
   /// Gives the peers below `in_order_` entries in both arrays, so that any of them can be changed.
   void write_out_entries();
   /// Call when the number is about to stop standing for the address at `index`.
@@ -98,9 +108,15 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void readmit(PeerIndex index);
   /// The first incarnation that one of this vector's endpoints has last met there and that is `wanted`, or 0.
   std::uint64_t find_met(PeerIndex index, const auto& wanted) const;
+  /// The incarnation with which one of them has a session there, or 0.
+  std::uint64_t present_at(PeerIndex index) const;
+  /// Refuses the incarnations that were said to have restarted, now that `present` has been met at the peer's address.
+  void confirm_restart(PeerIndex index, std::uint64_t present);
   const std::vector<Address>& sorted_relays() const;
   /// The incarnations that the peer at `index` is known by: the one that is meant, and those last met there.
   Replacements incarnations_at(PeerIndex index, std::vector<Meeting> meetings) const;
+  /// Those that a peer was known by before it moved, unless it is now known by another, or they are another peer's.
+  std::vector<std::uint64_t> incarnations_before_move(Peer peer) const;
   /// Whether an address vector of this domain gives the incarnation for any address.
   bool is_named(std::uint64_t incarnation) const;
 
@@ -117,6 +133,10 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Time named_by_{};
   std::set<PeerIndex> restarts_;
   std::multimap<PeerIndex, std::uint64_t> presumed_replaced_;  ///< By the address at which each was met.
+  /// The incarnations that were said to have restarted at their address while nobody answered there. The next session
+  /// there shows which of them have been replaced.
+  std::map<PeerIndex, Replacements> unconfirmed_;
+  std::map<Peer, Origin> origins_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
   /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.

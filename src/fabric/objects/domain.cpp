@@ -12,12 +12,16 @@ void fabric::DomainState::disown(AddressRange gone) {
   progress.reconsider_hold();
 }
 
+bool fabric::DomainState::abort_sessions_with_replaced() {
+  bool any = false;
+  for (Stack* stack : inspector.stacks()) any |= stack->end_sessions_with_replaced();
+  return any;
+}
+
 void fabric::DomainState::incarnations_replaced() {
   if (progress.inherited()) return;
   const std::scoped_lock locked(progress);
-  bool any = false;
-  for (Stack* stack : inspector.stacks()) any |= stack->end_sessions_with_replaced();
-  if (!any) return;
+  if (!abort_sessions_with_replaced()) return;
   progress.posted();
   progress.poll();
 }
@@ -25,17 +29,9 @@ void fabric::DomainState::incarnations_replaced() {
 void fabric::DomainState::report_meetings_at(const Address& address, std::vector<Meeting>& meetings) {
   if (progress.inherited()) return;
   const std::scoped_lock locked(progress);
-  add_meetings_at(address, meetings);
-}
-
-void fabric::DomainState::add_meetings_at(const Address& address, std::vector<Meeting>& meetings) const {
   for (const Stack* stack : inspector.stacks()) {
-    const std::optional<PeerIndex> there = stack->peers().table().find(address);
-    if (!there) continue;
-    const std::uint64_t first = stack->peers().first_met_at(*there);
-    for (const Acquaintance& met : stack->acquaintances_at(*there)) {
-      if (met.incarnation != 0) meetings.push_back({met.incarnation, first != 0 && first != met.incarnation});
-    }
+    if (const std::optional<PeerIndex> there = stack->peers().table().find(address))
+      stack->add_meetings_at(*there, meetings);
   }
 }
 

@@ -23,8 +23,8 @@ class DomainState final : public ReplacementListener {
 
   void incarnations_replaced() override;
   void report_meetings_at(const Address& address, std::vector<Meeting>& meetings) override;
-  /// The same, for a caller that holds the lock.
-  void add_meetings_at(const Address& address, std::vector<Meeting>& meetings) const;
+  /// Aborts the sessions with incarnations that have been replaced, and returns whether there were any. Needs the lock.
+  bool abort_sessions_with_replaced();
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;
@@ -33,7 +33,8 @@ class DomainState final : public ReplacementListener {
   Status remote_failure;                              ///< The latest argument of `Domain::fail_remote_counters`.
   Inspector inspector;
   ExitGuard exit_guard{*this};
-  Progress progress{inspector.side_task(), std::bind_front(&ExitGuard::held_until, &exit_guard)};
+  Progress progress{inspector.side_task(), std::bind_front(&ExitGuard::held_until, &exit_guard),
+                    [this] { abort_sessions_with_replaced(); }};
 
  private:
   void disown(AddressRange gone);

@@ -6,6 +6,7 @@
 #include "base/at_exit.hpp"
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
+#include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
@@ -36,7 +37,8 @@ Time note_call_at_exit(Time now) {
 
 }  // namespace
 
-Progress::Progress(SideTask side_task, ExitHold exit_hold) : exit_hold_(std::move(exit_hold)) {
+Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements)
+    : exit_hold_(std::move(exit_hold)), on_replacements_(std::move(on_replacements)) {
   leader_event_.descriptor();  // Made now, since waiting must not fail.
   progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
 }
@@ -127,6 +129,10 @@ inline Time Progress::held_until(Time now) const {
                                                                           bool idle) {
   if (now < held_until(now)) [[unlikely]] {
     return {false, predicate.met()};
+  }
+  if (const std::uint32_t replacements = unannounced_replacements; replacements != replacements_seen_) [[unlikely]] {
+    replacements_seen_ = replacements;
+    on_replacements_();
   }
   polled_since_sleep_ = true;
   const bool traffic = poller_.receive(now, idle);

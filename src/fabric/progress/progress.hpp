@@ -54,7 +54,8 @@ class Progress {
   /// `leader_asleep` says that another thread is waiting in the library.
   using ExitHold = std::function<Time(Time now, bool leader_asleep)>;
 
-  Progress(SideTask side_task, ExitHold exit_hold);
+  /// `on_replacements` is called before a pass if `unannounced_replacements` has changed.
+  Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements);
   ~Progress();
 
   /// Takes the domain's lock. Throws `Error` in a forked child, where it may be held by a thread that does not exist.
@@ -148,6 +149,8 @@ class Progress {
   std::atomic<int> yielding_ = 0;
   bool stopping_ = false;
   const ExitHold exit_hold_;
+  const std::function<void()> on_replacements_;
+  std::uint32_t replacements_seen_ = 0;  ///< The value of `unannounced_replacements` at the last pass.
   std::optional<ProgressThread> progress_thread_;
 };
 

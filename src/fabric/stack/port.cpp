@@ -50,6 +50,7 @@ Port::Port(const FabricState& fabric, const Port& predecessor, std::uint32_t epo
       key_(key_of(fabric, epoch_)),
       incarnation_(predecessor.incarnation_),
       born_(predecessor.born_),
+      suspensions_(predecessor.suspensions_),
       settings_(predecessor.settings_),
       interfaces_(predecessor.interfaces_),
       address_(predecessor.address_) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/wall_clock.hpp"
 #include "fabric/stack/sockets.hpp"
 #include "sennit/endpoint.hpp"
 
@@ -30,6 +31,8 @@ class Port {
   void give_up_incarnation();
   /// When the first endpoint at this address took the incarnation.
   Time born() const { return born_; }
+  /// For how long the machine has been suspended since then, at the most.
+  Duration time_suspended() { return suspensions_.total(); }
   /// The key that signs this endpoint's packets: the job's, or one derived from it for the endpoint's epoch.
   const Secret& key() const { return key_; }
   bool binds_kernel_port() const { return selection_.binds_kernel_port(); }
@@ -56,6 +59,7 @@ class Port {
   const Secret key_;
   std::uint64_t incarnation_;
   Time born_;
+  SuspensionMeter suspensions_;
   Settings settings_;
   std::vector<std::string> interfaces_;
   std::unique_ptr<Sockets> sockets_;

@@ -90,7 +90,7 @@ std::string Stack::name_of(PeerIndex peer) const {
 void Stack::open_shm() {
   if (const shm::Listener* listener = port_.listener()) {
     shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                               port_.key(), port_.epoch(), port_.incarnation());
+                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys);
     return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   }
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
@@ -116,6 +116,8 @@ void Stack::open_datagrams() {
                                   .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer); },
                                   .named_by = [this] { return peers_->named_by(); },
                                   .is_replaced = is_replaced,
+                                  .time_suspended = [this] { return port_.time_suspended(); },
+                                  .draws_keys = port_.options().draws_keys,
                                   .peers_have_started = port_.peers_have_started(),
                                   .epoch = port_.epoch(),
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },
@@ -198,11 +200,38 @@ std::array<Acquaintance, 2> Stack::acquaintances_at(PeerIndex peer) const {
           datagrams_ ? datagrams_->acquaintance_at(peer) : Acquaintance{}};
 }
 
-void Stack::session_opened(PeerIndex peer, Router::Met met) {
-  for (const Acquaintance& each : acquaintances_at(peer)) {
-    if (each.in_session) peers_->note_met(peer, each.incarnation);
+std::optional<Acquaintance> Stack::present_at(PeerIndex peer) const {
+  const std::array acquaintances = acquaintances_at(peer);
+  const auto met = std::ranges::find_if(acquaintances, &Acquaintance::in_session);
+  return met != acquaintances.end() ? std::optional(*met) : std::nullopt;
+}
+
+void Stack::add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) const {
+  const std::uint64_t first = peers_->first_met_at(peer), named = peers_->incarnation_of(peer);
+  if (first != 0) meetings.push_back({first, false, first == named});
+  for (const Acquaintance& met : acquaintances_at(peer)) {
+    if (met.incarnation != 0 && met.incarnation != first)
+      meetings.push_back({met.incarnation, first != 0, met.incarnation == named});
   }
+}
+
+void Stack::bequeath_acquaintances() {
+  std::vector<Meeting> meetings;
+  for (std::uint32_t index = 0; index < peers_->table().size(); ++index) {
+    const PeerIndex peer{index};
+    if (!router_.has_met(peer)) continue;
+    keep_acquaintance(peer);
+    meetings.clear();
+    add_meetings_at(peer, meetings);
+    for (const Meeting& meeting : meetings) remember_meeting(peers_->table().address_of(peer), meeting);
+  }
+}
+
+void Stack::session_opened(PeerIndex peer, Router::Met met) {
+  const std::optional<Acquaintance> present = present_at(peer);
+  if (present) peers_->note_met(peer, present->incarnation);
   if (renamed_.erase(peer) != 0 || met == Router::Met::first) check_name(peer, met == Router::Met::successor);
+  if (present) messenger_.incarnation_met(peer, *present);
 }
 
 void Stack::keep_acquaintance(PeerIndex peer) {
@@ -210,21 +239,25 @@ void Stack::keep_acquaintance(PeerIndex peer) {
   for (const Acquaintance& each : acquaintances_at(peer)) peers_->keep_first_met(peer, each.incarnation);
 }
 
+void Stack::pin_accesses(PeerIndex peer) {
+  const bool name_is_unchecked = !router_.has_met(peer) || renamed_.contains(peer);
+  if (router_.in_contact(peer) && name_is_unchecked && !present_at(peer))
+    messenger_.pin_accesses(peer, peers_->meant_at(peer));
+}
+
 void Stack::renamed(PeerIndex peer) {
   if (router_.has_met(peer) && !check_name(peer, false)) renamed_.insert(peer);
 }
 
 void Stack::relisted(PeerIndex peer) {
-  if (router_.has_met(peer) && std::ranges::none_of(acquaintances_at(peer), &Acquaintance::in_session))
-    renamed_.insert(peer);
+  if (router_.has_met(peer) && !present_at(peer)) renamed_.insert(peer);
 }
 
 bool Stack::check_name(PeerIndex peer, bool restart_was_reported) {
   const std::uint64_t meant = peers_->meant_at(peer);
-  const std::array acquaintances = acquaintances_at(peer);
-  const auto met = std::ranges::find_if(acquaintances, &Acquaintance::in_session);
-  if (meant == 0 || met == acquaintances.end()) return false;
-  messenger_.named_incarnation_sought(peer, met->incarnation == meant, restart_was_reported);
+  const std::optional<Acquaintance> met = present_at(peer);
+  if (meant == 0 || !met) return false;
+  messenger_.named_incarnation_sought(peer, meant, *met, restart_was_reported);
   return met->incarnation == meant;
 }
 
@@ -333,9 +366,7 @@ void Stack::stop(Status cause) {
   reporter_.resume();  // Nothing else would, once this stack has left the domain's list.
   log_state(name(cause.code()));
   const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
-  static_cast<void>(try_allocating([this] {
-    for (std::uint32_t index = 0; index < peers_->table().size(); ++index) keep_acquaintance(PeerIndex{index});
-  }));
+  static_cast<void>(try_allocating([this] { bequeath_acquaintances(); }));
   peers_->domain().inspector.remove(*this);
   count_drops();
   peers_->progress().recall_watchers();

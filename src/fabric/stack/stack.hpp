@@ -39,7 +39,11 @@ class Stack {
   void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted);
   /// Whom each transport has last met at the peer's address.
   std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
+  /// Adds those, and the first that the address vector has met there.
+  void add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) const;
   bool has_met(PeerIndex peer) const { return router_.has_met(peer); }
+  /// Call before the address may come to mean another incarnation. The accesses that wait keep their meaning.
+  void pin_accesses(PeerIndex peer);
   /// Call when the application has named another incarnation for the peer.
   void renamed(PeerIndex peer);
   /// Call when the address has come to mean whoever is met there next, by this endpoint or by another.
@@ -85,6 +89,10 @@ class Stack {
   void session_opened(PeerIndex peer, Router::Met met);
   /// Call before this endpoint may forget whom it has met at the address.
   void keep_acquaintance(PeerIndex peer);
+  /// Leaves whom it has met with the address vector and the process, since the transports are about to go.
+  void bequeath_acquaintances();
+  /// The peer of the open session, if there is one.
+  std::optional<Acquaintance> present_at(PeerIndex peer) const;
   /// Tells the messenger whether the open session, if any, is with the incarnation that is meant. True if it is.
   bool check_name(PeerIndex peer, bool restart_was_reported);
   void open_shm();

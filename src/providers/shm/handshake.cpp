@@ -22,6 +22,7 @@ HandshakeResult HandshakeResult::to_self(const Identity& self) {
   result.address = self.address;
   result.incarnation = self.incarnation;
   result.endpoint_incarnation = self.endpoint_incarnation;
+  result.draws_keys = self.draws_keys;
   result.doorbell_token = shm::doorbell_token(self.key, self.incarnation);
   FileDescriptor file;
   result.session_memory = Segment::create(sizeof(SessionMemory), Access::read_write, file);
@@ -77,6 +78,7 @@ Handshake::Step Handshake::advance() {
   result_.address = message.from;
   result_.incarnation = message.incarnation;
   result_.endpoint_incarnation = message.endpoint_incarnation;
+  result_.draws_keys = message.draws_keys != 0;
   if (message.kind == Kind::dismissal) return Step::dismissed;
   return is_replaced(message.endpoint_incarnation) ? dismiss() : answer(message, files);
 }
@@ -145,7 +147,8 @@ Handshake::Step Handshake::send_message(Kind kind, std::initializer_list<int> fi
                   .epoch = static_cast<std::uint16_t>(self_.epoch),
                   .user = user_,
                   .incarnation = self_.incarnation,
-                  .endpoint_incarnation = self_.endpoint_incarnation};
+                  .endpoint_incarnation = self_.endpoint_incarnation,
+                  .draws_keys = self_.draws_keys};
   std::copy_n(Secret::generate().bytes().begin(), message.nonce.size(), message.nonce.begin());
   if (files.size() != 0 && self_.may_attach) message.incarnation_address = self_.page.address();
   message.signature = signature_of(message);

@@ -31,6 +31,7 @@ struct Identity {
   Address address;
   Incarnation incarnation;             ///< The transport's own, which is new in each epoch.
   std::uint64_t endpoint_incarnation;  ///< As in `Endpoint::incarnation`.
+  bool draws_keys;                     ///< As in `EndpointOptions`.
   Secret key;
   std::uint32_t epoch;  ///< The job's epoch, to which `key` belongs.
   bool may_attach;
@@ -63,6 +64,7 @@ struct HandshakeResult {
   Address address;
   Incarnation incarnation{};
   std::uint64_t endpoint_incarnation = 0;
+  bool draws_keys = false;
   DoorbellToken doorbell_token{};
   /// The mappings of the session's own memory, of the peer's doorbell bitmap, and of the peer's bounce pool.
   Segment session_memory, bitmap, bounce_pool;
@@ -121,7 +123,8 @@ class Handshake {
         /// that has proved itself.
         0;
     std::uint64_t endpoint_incarnation = 0;
-    std::array<std::byte, 24> nonce{};
+    std::uint8_t draws_keys = 0;
+    std::array<std::byte, 23> nonce{};
     Digest signature{};
   };
 

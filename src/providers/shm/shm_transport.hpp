@@ -38,7 +38,8 @@ class LocalTransport : public Transport {
 /// statistics must outlive it. Throws `Error`.
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
-                                               std::uint32_t epoch = 0, std::uint64_t endpoint_incarnation = 0);
+                                               std::uint32_t epoch = 0, std::uint64_t endpoint_incarnation = 0,
+                                               bool draws_keys = false);
 
 /// Why shared memory cannot work on this machine, or nothing if it can.
 std::optional<std::string> obstacle();

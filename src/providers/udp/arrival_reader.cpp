@@ -42,7 +42,7 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   // Setting the time moves the coarse wall clock at once, so while that stands still there is nothing new to learn.
   if (const Duration tick = coarse_wall_time(); tick != wall_tick_) {
     wall_tick_ = tick;
-    clock_.observe_offset(wall_clock_offset(), now());
+    clock_.observe_offset(wall_clock_offset());
   }
   const auto count = static_cast<std::size_t>(filled);
   for (std::size_t i = 0; i < count; ++i) describe(i, arrivals[i]);
@@ -73,11 +73,7 @@ void ArrivalReader::describe(std::size_t index, Arrival& arrival) {
     const auto note = load<cmsghdr>(&storage.control[at]);
     const std::byte* data = &storage.control[at + CMSG_LEN(0)];
     if (note.cmsg_level == SOL_SOCKET && note.cmsg_type == SCM_TIMESTAMPNS) {
-      const Duration stamp = to_duration(load<timespec>(data));
-      arrival.at = clock_.convert(stamp);
-      if (clock_.may_have_slept(stamp)) [[unlikely]] {
-        arrival.bytes = arrival.bytes.first(0);
-      }
+      arrival.at = clock_.convert(to_duration(load<timespec>(data)));
     } else if (note.cmsg_level == IPPROTO_IP && note.cmsg_type == IP_TOS) {
       arrival.ecn_marked = IPTOS_ECN(load<std::uint8_t>(data)) == IPTOS_ECN_CE;
     } else if (note.cmsg_level == SOL_UDP && note.cmsg_type == UDP_GRO) {

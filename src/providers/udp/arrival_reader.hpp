@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "base/socket_address.hpp"
+#include "base/wall_clock.hpp"
 #include "providers/udp/arrival_clock.hpp"
 #include "providers/udp/socket.hpp"
 

@@ -31,14 +31,16 @@ void PacketInput::Run::take(Bytes packet) {
 bool PacketInput::Run::is_recent(const wire::SessionPacket& packet) {
   const wire::Header& header = packet.header;
   const Duration limit = rx_.sessions_.age_limit();
+  const AgeClock& clock = rx_.sessions_.age_clock();
+  const Time present = clock.present(now_);
   if (header.has_ack && packet.ack.echo) {
-    const Time answered = wire::time_of(*packet.ack.echo) + packet.ack.ack_delay.value_or(Duration::zero());
-    peer_clock_.sent_after(header.timestamp, answered, now_, limit);
+    const Time asked = clock.earliest(wire::time_of(*packet.ack.echo));
+    peer_clock_.sent_after(header.timestamp, asked + packet.ack.ack_delay.value_or(Duration::zero()), present, limit);
   }
   // Until it has heard from us, the peer sends nothing without a hello.
   if (active_.confirmation.introduces() && !header.has_hello)
-    peer_clock_.sent_after(header.timestamp, active_.confirmation.introduced_at(), now_, limit);
-  return peer_clock_.admits(header.timestamp, now_, limit);
+    peer_clock_.sent_after(header.timestamp, clock.earliest(active_.confirmation.introduced_at()), present, limit);
+  return peer_clock_.admits(header.timestamp, present, limit);
 }
 
 // The packet may only seem old, because a clock has stood still. So the peer is probed: if it lives, its answer sets

@@ -19,6 +19,27 @@ namespace sennit::reliable {
 /// Two clocks that NTP slews apart as fast as it can differ by one part in so many.
 inline constexpr int kPartsPerDrift = 1000;
 
+/// Our own clock, with the time added for which it stood still while the machine was suspended. Ages are told by this.
+class AgeClock {
+ public:
+  /// Call after packets have been read, before their ages are judged.
+  void observe(Duration suspended, Time now) {
+    if (suspended == suspended_) return;
+    suspended_ = suspended;
+    woke_by_ = wire::time_of(wire::timestamp_of(now));
+  }
+  /// Whether a suspension has been noticed less than `span` ago.
+  bool woke_within(Duration span, Time now) const { return suspended_ != Duration::zero() && now - woke_by_ < span; }
+
+  Time present(Time now) const { return now + suspended_; }
+  /// The least that this clock can have shown at an earlier time.
+  Time earliest(Time then) const { return then >= woke_by_ ? then + suspended_ : then; }
+
+ private:
+  Duration suspended_{};
+  Time woke_by_{};
+};
+
 class PeerClock {
  public:
   bool is_known() const { return offset_ != kUnknown; }

@@ -98,21 +98,26 @@ Time Sessions::challenged_at(const wire::Hello& hello, Time now) const {
   return wire::time_of(wire::widen_own_timestamp(hello.echo_timestamp, wire::timestamp_of(now)));
 }
 
+// The two clocks agreed at our birth, and an introduction counts from there by the peer's.
+Time Sessions::earliest_sent(const wire::Hello& hello, Time now) const {
+  return hello.introduction ? challenged_at(hello, now) : age_clock_.earliest(challenged_at(hello, now));
+}
+
 void Sessions::read_clock(PeerIndex peer, const wire::Hello& hello, Time now) {
-  const Time challenged = challenged_at(hello, now);
-  if (challenged <= now) clocks_[peer].sent_after(hello.timestamp, challenged, now, age_limit());
+  const Time sent = earliest_sent(hello, now), present = age_clock_.present(now);
+  if (sent <= present) clocks_[peer].sent_after(hello.timestamp, sent, present, age_limit());
 }
 
 bool Sessions::is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const {
-  const Time challenged = challenged_at(hello, now);
-  if (challenged > now || now - challenged >= age_limit()) return false;
+  const Duration age = age_clock_.present(now) - earliest_sent(hello, now);
+  if (age < Duration::zero() || age >= age_limit()) return false;
   if (hello.introduction) {
     // It answers no challenge. So it is taken only while nothing here speaks of another incarnation at its address.
     const std::uint64_t named = options_.named_incarnation(peer);
     return !session.needs_challenge && (named == 0 || named == hello.incarnation);
   }
   const Time* voided_until = voided_until_.find(peer);
-  return voided_until == nullptr || challenged >= *voided_until;
+  return voided_until == nullptr || challenged_at(hello, now) >= *voided_until;
 }
 
 Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
@@ -166,6 +171,7 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .received = options_.first_offset,
              .active = session.active,
              .epoch = session.epoch + 1U,
+             .peer_draws_keys = hello.draws_keys,
              .needs_challenge = true,
              .took_packet = session.took_packet && session.peer_incarnation == hello.incarnation,
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
@@ -224,7 +230,8 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .epoch = options_.epoch,
           .encrypted = options_.settings.encrypt,
           .nothing_taken = !session.took_packet,
-          .introduction = introduces};
+          .introduction = introduces,
+          .draws_keys = options_.draws_keys};
 }
 
 std::vector<std::byte> Sessions::sealed_confirmation(const ActiveSession& active, Time now) {

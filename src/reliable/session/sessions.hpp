@@ -55,7 +55,8 @@ struct Session {
   ActiveSession* active = nullptr;
   QueueingDelay queueing_delay;
   /// How often a session with this peer, or an attempt at one, has opened or ended. Our next nonce depends on it.
-  std::uint32_t epoch : 29 = 0;
+  std::uint32_t epoch : 28 = 0;
+  std::uint32_t peer_draws_keys : 1 = false;
   /// Whether, in the present attempt, we have answered a small hello by asking for a padded one.
   std::uint32_t asked_for_padding : 1 = false;
   /// Whether a session with this peer now needs the full handshake, and no introduction (0-RTT) is made or accepted.
@@ -113,6 +114,10 @@ class Sessions {
   PeerClock& clock_of(PeerIndex peer) { return clocks_[peer]; }
   /// Learns the peer's clock from a hello of the present session.
   void read_clock(PeerIndex peer, const wire::Hello& hello, Time now);
+  /// The clock whose times a `PeerClock` must be given.
+  const AgeClock& age_clock() const { return age_clock_; }
+  /// Call after packets have been read, before they are taken in.
+  void look_for_suspension(Time now) { age_clock_.observe(options_.time_suspended(), now); }
   /// The age from which a packet is refused.
   Duration age_limit() const { return options_.settings.peer_timeout; }
   /// Whether the session is open, and with an incarnation that has since been replaced.
@@ -157,6 +162,8 @@ class Sessions {
   /// The secret from which the endpoint with this incarnation and address derives all of its nonces.
   std::uint64_t seed_of(std::uint64_t incarnation, const Address& address) const;
   std::uint64_t nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const;
+  /// As `challenged_at`, by the `AgeClock`.
+  Time earliest_sent(const wire::Hello& hello, Time now) const;
   bool is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const;
   std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const;
   std::uint64_t next_nonce(PeerIndex peer, const Session& session) const;
@@ -170,6 +177,7 @@ class Sessions {
   SipHash mask_hash_;
   std::uint64_t seed_;
   PerPeer<Session> sessions_;
+  AgeClock age_clock_;
   PerPeer<PeerClock> clocks_;
   /// For each peer, the time before which our challenges are void. Set when the application reports that it has
   /// restarted.

@@ -9,23 +9,14 @@ using namespace std::chrono_literals;
 
 TEST(ArrivalClock, WithholdsStampsFromWhenTheClockIsSetUntilTheSocketHasBeenEmpty) {
   ArrivalClock clock(1000s);
-  clock.observe_offset(1000s, Time(5s));
+  clock.observe_offset(1000s);
   EXPECT_EQ(clock.convert(1005s), Time(5s));
-  clock.observe_offset(400s, Time(7s));
+  clock.observe_offset(400s);
   EXPECT_EQ(clock.convert(1006s), std::nullopt);
-  clock.observe_offset(400s, Time(7s));
+  clock.observe_offset(400s);
   EXPECT_EQ(clock.convert(1007s), std::nullopt);
   clock.socket_was_empty();
   EXPECT_EQ(clock.convert(408s), Time(8s));
-}
-
-TEST(ArrivalClock, TellsWhichPacketsMayHaveWaitedThroughASuspension) {
-  ArrivalClock clock(1000s);
-  clock.observe_offset(1060s, Time(6s));
-  EXPECT_TRUE(clock.may_have_slept(1005s));
-  EXPECT_FALSE(clock.may_have_slept(1065s));
-  clock.observe_offset(400s, Time(7s));
-  EXPECT_FALSE(clock.may_have_slept(407s));
 }
 
 }  // namespace

@@ -415,6 +415,49 @@ TEST_P(Incarnations, AWriterThatDrawsItsOwnKeysIsStillKeptFromAChosenOne) {
   successor.expect_only_second_write_to_land(client, peer);
 }
 
+TEST_P(Incarnations, AWriterThatChoosesItsOwnKeysMayUseADrawnOneAtOnce) {
+  const Client server;
+  const sockaddr_in name = Client().name();
+  const fi_addr_t peer = server.insert(name);
+  const Client successor({.mr_mode = FI_MR_PROV_KEY, .port = ntohs(name.sin_port)});
+  must(fi_recv(server.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+  send_and_wait(successor, successor.insert(server.name()));
+  server.next();
+  char memory = 0;
+  const auto region = successor.expose(&memory, 1, 0);
+  must(fi_write(server.ep(), "x", 1, nullptr, peer, 0, fi_mr_key(region.get()), nullptr));
+  server.next();
+}
+
+TEST_P(Incarnations, EveryBitOfADrawnKeyIsRandom) {
+  const Client client({.mr_mode = FI_MR_PROV_KEY});
+  std::uint64_t ones = 0, zeros = 0;
+  for (int i = 0; i < 64; ++i) {
+    const std::uint64_t key = fi_mr_key(client.expose(&i, sizeof(i), 0).get());
+    ones |= key;
+    zeros |= ~key;
+  }
+  EXPECT_EQ(ones & zeros, UINT64_MAX);
+}
+
+TEST_P(Incarnations, LookingAnOldNameUpAgainLetsNoWriteLandInTheSuccessor) {
+  for (const bool writes_first : {false, true}) {
+    const Client client;
+    const sockaddr_in name = Client().name();
+    const fi_addr_t peer = client.insert(name);
+    const Successor successor(name);
+    if (writes_first) {
+      must(fi_write(client.ep(), "x", 1, nullptr, peer, 0, Successor::kKey, nullptr));
+      client.insert(name);
+      EXPECT_NO_THROW(client.next_failure());
+    } else {
+      successor.greet(client);
+      client.insert(name);
+      successor.expect_only_second_write_to_land(client, peer);
+    }
+  }
+}
+
 TEST_P(Incarnations, AnIpv6NameTellsAnIncarnationFromItsSuccessor) {
   const auto name_of = [](const Client& client) {
     sockaddr_in6 name{};
