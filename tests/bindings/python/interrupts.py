@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 import threading
+import time
 import unittest
 from pathlib import Path
 
@@ -23,6 +24,15 @@ def stop(pid):
     os.kill(pid, signal.SIGSTOP)
     while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pid}/task").glob("*/stat")):
         os.sched_yield()
+
+
+def await_signal():
+    """Tells rank 0 that it may send SIGUSR1. The handler takes no lock, since it might have interrupted the holder."""
+    came = []
+    signal.signal(signal.SIGUSR1, lambda *_: came.append(True))
+    job.inject(0, 1, b"")
+    while not came:
+        time.sleep(0.01)
 
 
 def interrupt(call):
@@ -237,11 +247,7 @@ def return_of_a_child():
         fork_in(job.recover)
         os.kill(pids[1], signal.SIGUSR1)
     else:
-        signal.signal(signal.SIGUSR1, lambda *_: go_on.set())
-        go_on = threading.Event()
-        job.inject(0, 1, b"")
-        while not go_on.wait(0.1):
-            pass
+        await_signal()
     job.recover()
     job.finish()
 
@@ -254,8 +260,6 @@ def refused_amid_recover():
             recovering.join()
         return let_recover_return
 
-    go_on = threading.Event()
-    signal.signal(signal.SIGUSR1, lambda *_: go_on.set())
     pids = job.all_gather(os.getpid())
     if job.rank == 0:
         job.receive(1, 1, bytearray()).wait()
@@ -267,9 +271,7 @@ def refused_amid_recover():
         expect_raises(sennit.PeerFailed, job.world.async_barrier)
         sys.settrace(None)
     else:
-        job.inject(0, 1, b"")
-        while not go_on.wait(0.1):
-            pass
+        await_signal()
         job.recover()
     job.barrier()
     job.finish()
