@@ -6,6 +6,6 @@ Of two receives with one pattern, the later one had a `counter`, and got the old
 
 **Fix.** A counted receive that has not matched is posted again with the others. A dropped one keeps its place until it ends.
 
-One that has matched cannot move up: the counter has told the program of its message, which would be had twice if it went back. That is [an open bug](python_counted_receive_passes_older.md).
+One that had matched did not move up until [a later fix](python_counted_receive_passes_older.md).
 
 **Tests.** `test_a_counted_receive_stays_behind_one_that_moves_up` and the next in `tests/bindings/python/cancellation.py`. **Cost.** An entry in two tables for each dropped receive that is still posted.

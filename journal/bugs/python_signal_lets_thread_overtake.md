@@ -6,7 +6,6 @@ Ctrl-C came during a `wait`, and then two messages. Another thread was shown the
 
 **Fix.** Handlers run before each look, while the receive still leads.
 
-A signal can still come in the microseconds between the look and the return to Python. The message then goes back, as before, and another thread may have been shown a later one by then.
-No order can be kept there: by the time that Python raises, the wait has ended with its message, just as if the signal had come in the caller's next line. That is [an open bug](python_late_signal_reorders.md).
+A signal could still come in the microseconds between the look and the return to Python. [A later fix](python_late_signal_reorders.md) closed that window, and replaced this one.
 
 **Test.** `test_no_thread_overtakes_a_wait_whose_signal_came_before_its_message` in `tests/bindings/python/cancellation.py`. **Cost.** One test of a flag for each look.

@@ -21,7 +21,7 @@ A reviewer who had not written the code read all of it after [the review of turn
 | [python_counted_receive_overtakes](python_counted_receive_overtakes.md) | wrong answer | 4 |
 | [python_signal_lets_thread_overtake](python_signal_lets_thread_overtake.md) | wrong answer | 2 |
 
-The last two pages each name a case in which no order can be kept.
+The last two each left a case, and those have been fixed since.
 
 ## Tried, with nothing more found
 

@@ -7,8 +7,8 @@ By a reviewer who had written neither the tests nor the fixes. Where it says tha
 | bug | | |
 |---|---|---|
 | [torch_wrapped_file_stores_mix](torch_wrapped_file_stores_mix.md) | The new check of `torch_unnamed_stores_mix` wraps only a `TCPStore`. With a `FileStore`, the attack works. | fixed later |
-| [python_counted_receive_passes_older](python_counted_receive_passes_older.md) | api.md had made an exception of it. | **open** |
-| [python_late_signal_reorders](python_late_signal_reorders.md) | Only the journal told of it. | **open** |
+| [python_counted_receive_passes_older](python_counted_receive_passes_older.md) | api.md had made an exception of it. | fixed later |
+| [python_late_signal_reorders](python_late_signal_reorders.md) | Only the journal told of it. | fixed later |
 
 ## The chaos worker's replacements
 

@@ -28,18 +28,12 @@ class Request(Coroutine[Any, Any, T]):
 
     def done(self) -> bool:
         """Whether it has ended. Does not block, and withdraws nothing."""
-        return self._core.done()
+        return self._core.done
 
     def wait(self, timeout: float | None = None) -> T:
         """Blocks without the GIL. After `TimedOut` or Ctrl-C it can be waited for again."""
-        unseen = self._core.completion is None
-        try:
-            if self._core.wait(seconds(timeout)):
-                return self._result()
-        except BaseException as error:
-            if unseen and not isinstance(error, Truncated):
-                self._core.unsee()  # A signal's handler runs as the core's wait returns, so the result may be lost.
-            raise
+        if self._core.wait(seconds(timeout)):
+            return self._result()
         raise error_for("timed_out", f"the operation has not ended after {timeout} s")
 
     def cancel(self) -> bool:
@@ -118,12 +112,28 @@ def _expect_wait(task: asyncio.Task[Any], request: _core.Request) -> None:
 
 
 class Receive(Request[T]):
-    """A request that takes something that has arrived, and so must leave it for the next if its waiter gives up."""
+    """A request that takes something that has arrived, and so must leave it for the next if its waiter gives up.
+
+    A signal's handler may raise at any call, so no call comes after the step that makes the result the program's.
+    """
 
     def __init__(self, endpoint: _core.Endpoint, core: _core.Request):
         super().__init__(endpoint, core)
         if (task := running_task()) is not None:
             _expect_wait(task, core)
+
+    def wait(self, timeout: float | None = None) -> T:
+        has_result = False
+        try:
+            self._core.begin_wait()
+            result = super().wait(timeout)
+            has_result = True
+            return result
+        except Truncated:
+            has_result = True
+            raise
+        finally:
+            self._core.wait_has_result = has_result
 
     def close(self) -> None:
         """Withdraws it, unless the program has had its result."""
@@ -132,27 +142,34 @@ class Receive(Request[T]):
 
     async def _wait_in_loop(self, thrown: BaseException | None = None) -> T:
         core = self._core
-        unseen = core.completion is None
         try:
             try:
                 core.begin_wait()
-                return await super()._wait_in_loop(thrown)
+                result = await super()._wait_in_loop(thrown)
             except asyncio.CancelledError:
                 if (answers := core.ask_holders()) is not None:
                     with contextlib.suppress(asyncio.TimeoutError):
                         await asyncio.wait_for(Request(self._endpoint, answers)._end(), _core.LONGEST_WAIT_FOR_HOLDERS)
                 raise
-            finally:
-                core.end_wait()
-        except BaseException as error:
-            if unseen and not isinstance(error, (Truncated, asyncio.CancelledError, GeneratorExit)):
-                core.unsee()  # As in `wait`.
-            while isinstance(error, asyncio.CancelledError) and core.is_landing():
+        except Truncated:
+            core.wait_has_result = True
+            raise
+        except GeneratorExit:
+            core.end_wait()
+            raise
+        except asyncio.CancelledError:
+            core.end_wait()
+            while core.is_landing():
                 with contextlib.suppress(asyncio.CancelledError):  # The caller will take the buffer to be its own again.
                     await self._until(lambda: not core.is_landing())
             # Were this task to post again at once, it would follow the one that has its message now, which may be about
             # to be cancelled too. Tasks with short timeouts would hand a message round for ever, and none see it.
             deadline = time.monotonic() + _core.LONGEST_WAIT_FOR_HOLDERS
-            while isinstance(error, asyncio.CancelledError) and core.is_passed_around() and time.monotonic() < deadline:
+            while core.is_passed_around() and time.monotonic() < deadline:
                 await asyncio.sleep(0)
             raise
+        except BaseException:
+            core.wait_has_result = False
+            raise
+        core.wait_has_result = True
+        return result

@@ -33,8 +33,10 @@ class AwaitedReceive final : public Awaitable {
 
   bool look() override { return look_in_loop(0); }
   const std::optional<Completion>& result() const override { return receive_->result; }
-  void unsee() override {
-    if (waiters_ == 0 && !receive_->keep_posted && !owner().inherited()) owner().receives.unsee(*receive_);
+  void accept() override {
+    if (owner().inherited()) return;
+    owner().receives.accept(*receive_);
+    owner().requests.release_garbage();
   }
   bool cancel() override {
     owner().queue();
@@ -45,35 +47,29 @@ class AwaitedReceive final : public Awaitable {
   Requests::Topic topic() const override { return static_cast<PendingOperation*>(receive_.get()); }
 
   bool wait(Duration timeout) override {
-    begin_wait();
-    bool ended = false;
-    try {
-      ended = owner().requests.wait(timeout, [this] { return look_unless_interrupted(); }) || is_too_late_to_give_up();
-    } catch (const std::exception&) {
-      end_wait();
-      await_landing();
-      throw;
-    }
-    end_wait();
-    await_landing();
-    return ended;
+    if (owner().requests.wait(timeout, [this] { return look(); })) return true;
+    if (receive_->waits != 1 || receive_->keep_posted || receive_->returning) return false;
+    if (is_too_late_to_give_up()) return true;
+    if (receive_->waits == 1) give_up();
+    return false;
   }
   bool done() override {
-    // A dropped receive with a counter goes on.
-    if (!receive_->keep_posted && receive_->counter.is_none()) receive_->checker = std::this_thread::get_id();
+    if (!receive_->keep_posted) receive_->checker = std::this_thread::get_id();
     return Awaitable::done();
   }
   void begin_wait() override {
-    ++waiters_;
+    ++receive_->waits;
     if (!receive_->keep_posted) receive_->waiter = std::this_thread::get_id();
   }
   void end_wait() override {
-    if (--waiters_ != 0 || receive_->keep_posted || owner().inherited()) return;
+    if (--receive_->waits != 0 || owner().inherited()) return;
+    owner().receives.retract(*receive_);
+    if (receive_->keep_posted) return;
     receive_->waiter.reset();
     give_up();
   }
   void stop_expecting_wait() override {
-    if (waiters_ != 0 || owner().inherited()) return;
+    if (receive_->waits != 0 || owner().inherited()) return;
     receive_->waiter.reset();
     owner().receives.wake_followers(*receive_);
   }
@@ -91,7 +87,7 @@ class AwaitedReceive final : public Awaitable {
   }
   bool is_delayed() const override { return receive_->delay.has_value(); }
   std::unique_ptr<Awaitable> ask_holders() override {
-    if (waiters_ != 1 || receive_->keep_posted || owner().inherited() || !is_posted()) return nullptr;
+    if (receive_->waits != 1 || receive_->keep_posted || owner().inherited() || !is_posted()) return nullptr;
     Requests& requests = owner().requests;
     const auto [source, tag, ignore] = receive_->pattern;
     const auto peek = std::make_shared<PendingOperation>();
@@ -109,24 +105,18 @@ class AwaitedReceive final : public Awaitable {
   }
   bool is_passed_around() const override { return owner().receives.is_passed_around(*receive_); }
   void close() override {
-    if (waiters_ == 0) give_up();
+    if (receive_->waits == 0) give_up();
     await_landing();
   }
 
  private:
   /// For a wait that has timed out. If the receive has matched, this waits for the rest of its message, and shows it.
   bool is_too_late_to_give_up() {
-    if (waiters_ != 1 || receive_->keep_posted || receive_->returning) return false;
     if (const std::unique_ptr<Awaitable> answers = ask_holders()) {
       owner().requests.wait(kLongestWaitForHolders, [&] { return answers->look() || !is_posted(); });
     }
     owner().receives.stop_matching(*receive_);
     owner().requests.wait(kForever, [&] { return receive_->stage != Receive::Stage::landing; });
-    return look_unless_interrupted();
-  }
-  /// A signal's handler runs while the receive still leads. After the look, others may be shown later messages.
-  bool look_unless_interrupted() {
-    check_signals();
     return look();
   }
   bool is_posted() const {
@@ -137,13 +127,8 @@ class AwaitedReceive final : public Awaitable {
     owner().receives.give_up(*receive_);
     owner().requests.release_garbage();
   }
-  /// No signal ends this: the caller will take the buffer to be its own again.
-  void await_landing() {
-    while (is_landing()) owner().requests.take_or_follow(kSignalCheckPeriod);
-  }
 
   std::shared_ptr<Receive> receive_;
-  int waiters_ = 0;
 };
 
 class AwaitedWrite final : public Awaitable {
@@ -156,19 +141,31 @@ class AwaitedWrite final : public Awaitable {
     if (epoch_ != owner().requests.epoch()) {
       fail(owner().requests.revocation());
     } else if (!writes.empty()) {
+      if (is_delayed()) return false;
       result_ = writes.front();
       writes.pop_front();
+      owner().requests.write_offer = offer_ = std::make_shared<Requests::WriteOffer>();
     } else if (const Status health = owner().health(); !health.ok()) {
       fail(health == Errc::closed ? Errc::canceled : health);
     }
     return result_.has_value();
   }
   const std::optional<Completion>& result() const override { return result_; }
-  void unsee() override {
-    if (!result_ || !result_->status.ok() || epoch_ != owner().requests.epoch() || owner().inherited()) return;
-    owner().requests.writes().push_front(*result_);
-    result_.reset();
-    owner().requests.wake(topic());
+  void accept() override {
+    if (std::exchange(offer_, nullptr) && !owner().inherited() && !owner().requests.writes().empty()) {
+      owner().requests.wake(topic());
+    }
+  }
+  void begin_wait() override { ++waits_; }
+  void end_wait() override {
+    if (--waits_ != 0 || !offer_ || epoch_ != owner().requests.epoch()) return;
+    owner().requests.writes().push_front(std::exchange(result_, std::nullopt).value());
+    accept();
+  }
+  bool is_delayed() const override {
+    const auto offer = owner().requests.write_offer.lock();
+    return offer && offer->thread != std::this_thread::get_id() &&
+           std::chrono::steady_clock::now() - offer->since < owner().settings().peer_timeout;
   }
   bool cancel() override {
     if (result_) return false;
@@ -183,12 +180,31 @@ class AwaitedWrite final : public Awaitable {
 
   std::uint32_t epoch_ = owner().requests.epoch();
   std::optional<Completion> result_;
+  std::shared_ptr<Requests::WriteOffer> offer_;  ///< Set until `result_` is accepted.
+  int waits_ = 0;
 };
+
+/// Ends a wait that will give its result to the program, or else one that may block until it has given up.
+void finish_wait(Awaitable& awaited, bool has_result) {
+  if (has_result) awaited.accept();
+  awaited.end_wait();
+  awaited.await_landing();
+}
 
 }  // namespace
 
 bool Awaitable::poll(Duration timeout) {
   return owner_.requests.wait(timeout, [this] { return look(); });
+}
+
+bool Awaitable::done() {
+  if (!poll(Duration::zero())) return false;
+  accept();
+  return true;
+}
+
+void Awaitable::await_landing() {
+  while (is_landing()) owner_.requests.take_or_follow(kSignalCheckPeriod);
 }
 
 std::unique_ptr<Awaitable> await_operation(EndpointHandle& owner, Requests::Handle operation) {
@@ -225,9 +241,10 @@ void define_requests(py::module_& module) {
       .def("look", &Awaitable::look_in_loop)
       .def("is_delayed", &Awaitable::is_delayed)
       .def("ask_holders", &Awaitable::ask_holders)
-      .def("done", &Awaitable::done)
+      // Python runs a signal's handler after a call, but not after an attribute has been read or set.
+      .def_property_readonly("done", &Awaitable::done)
+      .def_property("wait_has_result", nullptr, &finish_wait)
       .def("wait", [](Awaitable& self, double timeout) { return self.wait(timeout_from_seconds(timeout)); })
-      .def("unsee", &Awaitable::unsee)
       .def("cancel", &Awaitable::cancel)
       .def("close", &Awaitable::close)
       .def("begin_wait", &Awaitable::begin_wait)

@@ -12,27 +12,27 @@ class Awaitable {
   Awaitable(const Awaitable&) = delete;
   virtual ~Awaitable() = default;
 
-  /// Whether it has ended. If so, `result` is the program's from now on.
+  /// Whether it has ended. If so, `result` is the program's from now on, or inside a wait from `accept` on.
   virtual bool look() = 0;
   virtual const std::optional<Completion>& result() const = 0;
-  /// Undoes the look that gave the result.
-  virtual void unsee() {}
+  virtual void accept() {}
   virtual bool cancel() { return false; }
   virtual Requests::Topic topic() const = 0;
 
-  /// Looks until it has ended, and gives up after the timeout or an exception. Returns whether it has ended.
+  /// Looks until it has ended, and gives up after the timeout. Returns whether it has ended.
   virtual bool wait(Duration timeout) { return poll(timeout); }
   /// The same, and never gives up.
   bool poll(Duration timeout);
   /// Whether it has ended. It does not block, and never gives up.
-  virtual bool done() { return poll(Duration::zero()); }
-  /// These surround a wait in an event loop, which must then go on for as long as `is_landing`.
+  virtual bool done();
+  /// These surround a wait. The last one to end gives up, unless a result has been accepted. The caller must then go on
+  /// for as long as `is_landing`.
   virtual void begin_wait() {}
   virtual void end_wait() {}
   /// A receive that a task has posted counts as awaited until this call, since it may have been handed to a new task,
   /// and that be cancelled before its first step.
   virtual void stop_expecting_wait() {}
-  /// Readies it for the first look of such a wait, which may be the only one.
+  /// Readies it for the first look of a wait in an event loop, which may be the only one.
   virtual void resume() {}
   /// As `look`, in such a wait. `loop` is a number that stands for the event loop.
   virtual bool look_in_loop(std::uint64_t /*loop*/) { return look(); }
@@ -44,6 +44,8 @@ class Awaitable {
   virtual std::unique_ptr<Awaitable> ask_holders() { return nullptr; }
   /// Whether a message is still landing in the buffer of a receive that was given up.
   virtual bool is_landing() const { return false; }
+  /// No signal ends this: the caller will take the buffer to be its own again.
+  void await_landing();
   /// See `Receives::is_passed_around`.
   virtual bool is_passed_around() const { return false; }
   /// Gives up at once, unless somebody is waiting for it.

@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "counters.hpp"
 #include "process_bound.hpp"
 #include "receives.hpp"
 #include "sennit/sennit.hpp"
@@ -116,8 +117,6 @@ class EndpointHandle {
   std::optional<ProcessBound<Alone>> alone_;
   bool survives_ = false;
 };
-
-using CounterHandle = ProcessBound<Counter>;
 
 /// The environment's settings, changed by these.
 Settings settings_from(const SettingTexts& texts);

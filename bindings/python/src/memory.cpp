@@ -1,6 +1,5 @@
 // Memory regions and counters.
 #include "bindings.hpp"
-#include "interruptible.hpp"
 
 namespace sennit::python {
 namespace {
@@ -24,25 +23,12 @@ std::unique_ptr<Region> open_region(EndpointHandle& owner, py::handle memory, bo
   return opened;
 }
 
-/// `errors_before` is the count at the start of a wait that this call continues.
-void wait_for(CounterHandle& self, std::uint64_t threshold, double timeout,
-              std::optional<std::uint64_t> errors_before) {
-  Status status;
-  interruptibly(timeout_from_seconds(timeout), [&](Duration slice) {
-    const GilReleased released;
-    const auto [errors, last_failure] = self->failures();
-    if (!errors_before) errors_before = errors;
-    const bool failed = errors > *errors_before;
-    status = self->wait(threshold, failed ? Duration::zero() : slice);
-    if (failed && status == Errc::timed_out) status = last_failure;  // Another waiter has seen it first.
-    return status != Errc::timed_out;
-  });
-  status.check();
+bool wait_for(CounterHandle& self, EndpointHandle& owner, std::uint64_t threshold, double timeout,
+              std::uint64_t errors_before, std::uint64_t task, std::uint64_t loop) {
+  return self.wait(owner, threshold, timeout_from_seconds(timeout), errors_before, {task, loop});
 }
 
 }  // namespace
-
-Counter* counter_from(py::handle counter) { return counter.is_none() ? nullptr : &*counter.cast<CounterHandle&>(); }
 
 void define_memory(py::module_& module) {
   module.def("start_of", [](py::handle memory) {
@@ -62,15 +48,12 @@ void define_memory(py::module_& module) {
       });
   py::class_<CounterHandle>(module, "Counter")
       .def(py::init([](EndpointHandle& owner) { return std::make_unique<CounterHandle>(owner.domain()); }))
-      .def(
-          "value", [](CounterHandle& self) { return self->value(); }, WithoutGil())
-      .def(
-          "errors", [](CounterHandle& self) { return self->errors(); }, WithoutGil())
-      .def(
-          "peek_errors", [](CounterHandle& self) { return self->failures().first; }, WithoutGil())
-      .def("add", [](CounterHandle& self, std::uint64_t count) { self->add(count); })
+      .def("value", &CounterHandle::value)
+      .def("errors", &CounterHandle::errors)
+      .def("errors_seen", &CounterHandle::errors_seen)
+      .def("add", [](CounterHandle& self, std::uint64_t count) { self.in_library().add(count); })
       .def("wait", &wait_for)
-      .def("descriptor", [](CounterHandle& self) { return self->descriptor(); });
+      .def("descriptor", [](CounterHandle& self) { return self.in_library().descriptor(); });
 }
 
 }  // namespace sennit::python

@@ -39,7 +39,8 @@ std::shared_ptr<Receive> make_receive(Receive::Kind kind, Pattern pattern, py::o
   receive->pattern = pattern;
   receive->task = task;
   receive->memory = std::move(memory);
-  counter_from(counter);  // Throws unless it is a counter or `None`.
+  counter_from(counter);  // Throws unless it is a counter of this process, or `None`.
+  receive->counted_by = counter_handle_from(counter);
   receive->counter = std::move(counter);
   return receive;
 }
@@ -70,6 +71,7 @@ auto receive_claimed(Self& self, const Completion& claimed, py::object buffer) {
 }
 
 auto discard(Self& self, const Completion& claimed) {
+  self.receives.note_discarded([&](const Completion& message) { return message.claim == claimed.claim; });
   return start(self, {}, Buffer::read, py::none(), [&](void* context, Bytes, Counter*) {
     return self.endpoint().discard(claimed.claim, {.context = context});
   });

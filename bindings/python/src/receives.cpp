@@ -21,8 +21,7 @@ bool has_message(const Receive& receive) {
 
 /// The program must hear of a truncation, since the message may have been put back before, and its send have succeeded.
 bool has_something_to_return(const Receive& receive) {
-  return has_message(receive) ||
-         (receive.completion && receive.completion->status == Errc::truncated && receive.counter.is_none());
+  return has_message(receive) || (receive.completion && receive.completion->status == Errc::truncated);
 }
 
 /// Whether it has ended with a message of the same sender.
@@ -41,9 +40,31 @@ bool leads(const Receive& other, const Receive& receive) {
   const auto is_another = [&](std::thread::id thread) {
     return thread != std::this_thread::get_id() || other.task != receive.task;
   };
-  return is_under_way(other) || (other.waiter && (receive.loop != 0 || is_another(*other.waiter))) ||
+  const bool lets_it_run = receive.loop == Receive::kGlance ? other.waits != 0 : receive.loop != 0;
+  return is_under_way(other) || (other.waiter && (lets_it_run || is_another(*other.waiter))) ||
          (other.checker && is_another(*other.checker));
 }
+
+/// Whether somebody else is to be shown a counted receive's result, or may give it back. That one would lose a message
+/// which only the counter had shown. A poller of the reader's own thread is not between its `done` and its `close`.
+bool is_reserved(const Receive& receive, const CounterReader& reader) {
+  const std::thread::id own = std::this_thread::get_id();
+  if (receive.checker.value_or(own) != own) return true;
+  return receive.waiter &&
+         (receive.waiter != own || receive.task != reader.task || (receive.waits != 0 && reader.loop != 0));
+}
+
+/// A counter's look is not that of the loop in which the receive may be awaited.
+class LookedAtIn {
+ public:
+  LookedAtIn(Receive& receive, std::uint64_t loop) : receive_(receive), own_(std::exchange(receive.loop, loop)) {}
+  LookedAtIn(const LookedAtIn&) = delete;
+  ~LookedAtIn() { receive_.loop = own_; }
+
+ private:
+  Receive& receive_;
+  std::uint64_t own_;
+};
 
 void follow(Receive& receive, Receive& leader) {
   leader.followers.emplace(receive.order, static_cast<PendingOperation*>(&receive));
@@ -60,13 +81,8 @@ bool has_lost_peer(const Receive& receive) {
 
 /// Whether it has ended without a message, and so that posting it again would tell all that is still true.
 bool has_ended_empty(const Receive& receive) {
-  return has_found_nothing(receive) || (has_lost_peer(receive) && receive.pattern.names_peer() &&
-                                        receive.kind != Kind::of_claimed && receive.counter.is_none());
-}
-
-/// Such a one never gives up a message for another, but it must stay behind those that are posted again.
-bool is_counted_and_posted(const Receive& receive) {
-  return !receive.counter.is_none() && receive.stage == Receive::Stage::posted && !receive.settled;
+  return has_found_nothing(receive) ||
+         (has_lost_peer(receive) && receive.pattern.names_peer() && receive.kind != Kind::of_claimed);
 }
 
 constexpr Pattern kMasked{.ignore = ~Tag{0}};
@@ -88,7 +104,7 @@ void Receive::ended(EndpointHandle& owner) {
   if (has_lost_peer(*this) && pattern.names_peer())
     failure_is_current = owner.polled_peers.note_failure(pattern.source);
   owner.receives.wake_followers(*this);
-  if (dropped) owner.receives.drop(*this);
+  if (counted_by != nullptr) counted_by->note_end(*this);
 }
 
 void Receives::enter(Receive& receive) {
@@ -101,13 +117,14 @@ void Receives::enter(Receive& receive) {
     receive.kind = Kind::plain;
   }
   receive.room = view ? view->bytes() : Bytes{};
-  if (!receive.room.empty() && receive.counter.is_none()) {
+  if (!receive.room.empty()) {
     if (occupants_of(receive.room).empty()) {
       occupants_.emplace(receive.room.data(), &receive);
     } else {
       use_spare(receive, receive.room.size());
     }
   }
+  if (receive.counted_by != nullptr) receive.counted_by->expect_receives();
   receive.buffer = std::move(view);
   receive.order = ++entered_;
   receive.stage = Stage::unposted;
@@ -146,6 +163,8 @@ void Receives::remove_from_unseen(const Receive& receive) {
   if (unseen_.erase(receive.order) == 0) return;
   const auto entry = unseen_patterns_.find(key_of(receive.pattern));
   if (--entry->second == 0) unseen_patterns_.erase(entry);
+  if (receive.counted_by != nullptr) receive.counted_by->forget(receive);
+  if (auto dropped = dropped_.extract(receive.order)) owner_.requests.let_go(std::move(dropped.mapped()));
 }
 
 /// Takes a receive that the library does not have out of all tables. It is withdrawn, unless it keeps a completion.
@@ -154,7 +173,6 @@ void Receives::leave(Receive& receive) {
   vacate(receive);
   receive.room = {};
   receive.spare.reset();
-  receive.uncut.reset();
   receive.delay.reset();
   receive.checker.reset();
   receive.settled = false;
@@ -186,12 +204,52 @@ bool Receives::look(Receive& receive, std::uint64_t loop) {
     show_failure(receive, failure->status, failure->address);
   } else if (receive.stage == Stage::ended && copy_from_spare(receive)) {
     if (found_nothing && of_this_epoch) polled_peers.polled_in_vain(receive.poller(), true);
-    show(receive, receive.completion.value());
+    offer(receive, receive.completion.value());
+    if (receive.waits == 0 || !has_something_to_return(receive)) accept(receive);
   }
   if (receive.result && of_this_epoch && is_peer_failure(receive.result->status.code())) {
     polled_peers.told(receive.poller());
   }
   return receive.result.has_value();
+}
+
+bool Receives::may_count(Receive& receive, const CounterReader& reader) {
+  const auto has_ended = [&] {
+    return receive.stage == Stage::ended && unseen_.contains(receive.order) && !receive.returning;
+  };
+  if (!has_ended()) return false;
+  const LookedAtIn looked_at(receive, reader.loop);
+  if (is_reserved(receive, reader)) {
+    follow(receive, receive);
+    if (reader.loop != Receive::kGlance) note_delay(receive, receive);
+    return false;
+  }
+  if (receive.offered || receive.epoch != owner_.requests.epoch()) return true;
+  return !is_withheld(receive) && has_turn(receive) && (!has_lost_peer(receive) || failure_has_turn(receive)) &&
+         has_ended();
+}
+
+void Receives::count(Receive& receive, const CounterReader& reader) {
+  if (!may_count(receive, reader) || !copy_from_spare(receive)) return;
+  offer(receive, receive.completion.value());
+  accept(receive);
+  owner_.requests.wake(&receive);
+}
+
+void Receives::count_dropped() {
+  if (dropped_.size() < count_dropped_at_ || owner_.recovering || owner_.inherited()) return;
+  owner_.requests.record_now();
+  for (const auto& [order, receive] : std::map(dropped_)) {
+    const auto is_first = [&] {
+      const auto is_there = [](const Receive* other) { return other->stage != Stage::posted; };
+      return has_lost_peer(*receive) ? chain_before(*receive, receive->pattern.source, is_there).empty()
+                                     : predecessors_of(*receive).empty();
+    };
+    if (receive->stage != Stage::ended || !dropped_.contains(order)) continue;
+    if (receive->epoch != owner_.requests.epoch() || is_first()) count(*receive, {.loop = Receive::kGlance});
+  }
+  count_dropped_at_ = 2 * dropped_.size() + 1;
+  owner_.requests.release_garbage();
 }
 
 /// Returns false if the receive has a leader. Otherwise it settles those that it passes.
@@ -205,7 +263,7 @@ bool Receives::has_turn(Receive& receive) {
   const auto first = std::ranges::find_if(predecessors, [&](const Receive* other) { return leads(*other, receive); });
   if (first != predecessors.end()) {
     follow(receive, **first);
-    note_delay(receive, **first);
+    if (receive.loop != Receive::kGlance) note_delay(receive, **first);
     return false;
   }
   if (is_withheld(receive)) return false;
@@ -327,35 +385,38 @@ void Receives::note_delay(Receive& receive, const Receive& leader) {
 }
 
 void Receives::wake_followers(Receive& leader) {
-  for (const auto& [order, follower] : std::exchange(leader.followers, {})) owner_.requests.wake(follower);
+  for (const auto& [order, follower] : std::exchange(leader.followers, {})) {
+    owner_.requests.wake(follower);
+    const auto entry = unseen_.find(order);
+    if (entry != unseen_.end() && entry->second->counted_by != nullptr) entry->second->counted_by->wake();
+  }
 }
 
-void Receives::show(Receive& receive, Completion completion) {
+void Receives::offer(Receive& receive, Completion completion) {
   receive.result = completion;
+  receive.offered = true;
+}
+
+void Receives::accept(Receive& receive) {
+  if (!std::exchange(receive.offered, false)) return;
   ++shown_;
+  if (!receive.is_peek()) uncut_.erase(receive.result.value().claim);
+  if (receive.counted_by != nullptr) receive.counted_by->count(receive.result.value().status);
   if (!receive.returning) leave(receive);
 }
 
-void Receives::show_failure(Receive& receive, Status status, const Address& address) {
-  if (Counter* counter = counter_from(receive.counter)) counter->add(0, 1);
-  show(receive, {.tag = receive.pattern.tag,
-                 .peer = receive.pattern.source,
-                 .address = address,
-                 .status = status,
-                 .operation = receive.is_peek() ? Operation::peek : Operation::receive});
-  owner_.requests.wake(&receive);
+void Receives::retract(Receive& receive) {
+  if (std::exchange(receive.offered, false)) receive.result.reset();
 }
 
-void Receives::unsee(Receive& receive) {
-  std::shared_ptr<Buffer> view = view_for(receive);
-  if (!receive.result || receive.result->status == Errc::canceled || !has_something_to_return(receive) ||
-      receive.epoch != owner_.requests.epoch()) {
-    return;
-  }
-  receive.result.reset();
-  receive.room = view ? view->bytes() : Bytes{};
-  receive.buffer = std::move(view);
-  give_up(receive);
+void Receives::show_failure(Receive& receive, Status status, const Address& address) {
+  offer(receive, {.tag = receive.pattern.tag,
+                  .peer = receive.pattern.source,
+                  .address = address,
+                  .status = status,
+                  .operation = receive.is_peek() ? Operation::peek : Operation::receive});
+  accept(receive);
+  owner_.requests.wake(&receive);
 }
 
 bool Receives::cancel(Receive& receive) {
@@ -385,14 +446,21 @@ void Receives::give_up(Receive& receive) {
 
 // The counter of a counted receive tells the program of its message, so that receive goes on, and keeps its place.
 void Receives::drop(Receive& receive) noexcept {
+  retract(receive);
   try {
-    if (receive.counter.is_none()) give_up(receive);
+    if (receive.counted_by == nullptr) {
+      give_up(receive);
+    } else if (unseen_.contains(receive.order) && !receive.returning) {
+      receive.waits = 0;
+      receive.waiter = receive.checker = std::nullopt;
+      dropped_.emplace(receive.order, receive.shared_from_this());
+      wake_followers(receive);
+      return;
+    }
   } catch (const std::exception&) {
     owner_.endpoint().abort(Errc::out_of_resources);  // As in `put_back`.
   }
   if (receive.returning) return;
-  receive.dropped = !receive.counter.is_none() && (receive.stage == Stage::posted || receive.stage == Stage::landing);
-  if (receive.dropped) return;
   wake_followers(receive);
   remove_from_unseen(receive);
   vacate(receive);
@@ -427,7 +495,7 @@ std::vector<Receive*> Receives::affected_by(const Receive& given_up) const {
   for (const auto& [order, other] : unseen_) {
     const Pattern& wanted = other->pattern;
     const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(wanted); };
-    if (!(other->may_start_over() || is_counted_and_posted(*other)) || other->epoch != given_up.epoch) continue;
+    if (!other->may_start_over() || other->epoch != given_up.epoch) continue;
     if (!is_unclaiming(*other) && std::ranges::none_of(patterns, overlaps)) continue;
     patterns.insert(wanted);
     affected.push_back(other);
@@ -463,12 +531,8 @@ bool Receives::try_to_return(Receive& given_up) {
       for (Receive* other : affected) start_unclaiming(*other);
     }
     if (!unpost_all(affected)) return false;
-    const auto uncut = std::make_shared<Uncut>();
-    for (const Receive* other : affected) {
-      if (!other->is_peek()) uncut->least_room = std::min(uncut->least_room, other->room.size());
-    }
-    if (has_something_to_return(given_up)) put_back(given_up, *uncut);
-    for (Receive* other : affected) start_over(*other, uncut);
+    if (has_something_to_return(given_up)) put_back(given_up);
+    for (Receive* other : affected) start_over(*other);
     post_all(affected);
   }
   pass_failure_on(given_up);
@@ -498,7 +562,11 @@ bool Receives::unpost_all(const std::vector<Receive*>& receives) {
 
 void Receives::post_all(const std::vector<Receive*>& receives) {
   for (Receive* receive : receives) {
-    if (receive->stage == Stage::unposted && !post(*receive).ok()) owner_.requests.wake(receive);
+    if (receive->stage != Stage::unposted) continue;
+    const Status status = post(*receive);
+    if (status.ok()) continue;
+    if (receive->counted_by != nullptr) show_failure(*receive, status, {});  // Its request may get no further look.
+    owner_.requests.wake(receive);
   }
 }
 
@@ -519,20 +587,24 @@ bool Receives::start_unclaiming(Receive& peek) {
   return false;
 }
 
-bool Receives::put_back(Receive& receive, Uncut& uncut) {
-  Completion message = receive.completion.value();
-  ConstBytes bytes = message_of(receive);
-  if (receive.uncut && receive.uncut->messages.contains(message.claim)) {
-    std::tie(message, bytes) = receive.uncut->messages.at(message.claim);
-  }
-  if (bytes.size() > uncut.least_room) uncut.messages[message.claim] = {message, {bytes.begin(), bytes.end()}};
+bool Receives::put_back(Receive& receive) {
+  const Completion received = receive.completion.value();
+  const ConstBytes in_room = message_of(receive);
+  if (!uncut_.contains(received.claim)) uncut_[received.claim] = {received, {in_room.begin(), in_room.end()}};
+  const auto& [message, bytes] = uncut_.at(received.claim);
   const Status status = owner_.endpoint().put_back(message, bytes, receive.pattern.ignore);
   // No message may vanish in silence. This is what the library does when a pass runs out of memory.
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
-  if (!status.ok()) return false;
-  if (Counter* counter = counter_from(receive.counter)) counter->add(~std::uint64_t{0});  // It takes its count back.
+  if (!status.ok()) {
+    uncut_.erase(received.claim);
+    return false;
+  }
   receive.completion.reset();
   return true;
+}
+
+void Receives::note_discarded(const std::function<bool(const Completion&)>& is_discarded) {
+  std::erase_if(uncut_, [&](const auto& each) { return is_discarded(each.second.first); });
 }
 
 /// Keeps a failure that the receive will not show for the next poll, unless the peer has come back since.
@@ -542,18 +614,17 @@ void Receives::pass_failure_on(const Receive& receive) {
 }
 
 /// Makes an affected receive `unposted`, unless it has a result that cannot be had again.
-void Receives::start_over(Receive& receive, const std::shared_ptr<Uncut>& uncut) {
+void Receives::start_over(Receive& receive) {
   if (has_ended_empty(receive)) {
     pass_failure_on(receive);
     receive.completion.reset();
   } else if (is_unclaiming(receive) || receive.kind == Kind::looking_peek) {
-    if (has_something_to_return(receive)) put_back(receive, *uncut);
+    if (has_something_to_return(receive)) put_back(receive);
     receive.completion.reset();
-  } else if (receive.completion &&
-             (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive, *uncut))) {
+  } else if (receive.completion && (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive))) {
     return;
   }
-  receive.uncut = uncut;
+  if (receive.counted_by != nullptr) receive.counted_by->forget(receive);
   if (receive.is_peek()) receive.spare.reset();
   receive.stage = Stage::unposted;
 }

@@ -1,8 +1,9 @@
 // Receives and peeks, which must not swallow a message when the program gives up on them.
 //
-// A result is the program's once `look` has shown it. Until then `give_up` *withdraws* the receive: the library forgets
-// it or, if it has matched, takes its message back (`Endpoint::put_back`). Nothing here keeps or matches a message for
-// another receive. Two rules hide that the withdrawn receive was ever posted:
+// A result is the program's once `look` or its counter has shown it. Inside a wait `look` only *offers* a message,
+// since a signal's handler may still raise, and the wait's last step accepts it. Until then `give_up` *withdraws* the
+// receive: the library forgets it or, if it has matched, takes its message back (`Endpoint::put_back`). Nothing here
+// keeps or matches a message for another receive. Two rules hide that the withdrawn receive was ever posted:
 //
 // - Other receives that could have had its message show nothing until that is back. Then they give back what they have
 //   matched, and are posted again, in their order.
@@ -14,7 +15,7 @@
 // earlier one that nobody waits for is passed, since nobody may ever look at it, and is *settled*: it keeps its
 // message. A peer's failure waits for its turn too, since a program takes it for the end of that peer's messages.
 //
-// No method blocks or gives up the GIL, and only `enter` and `unsee` may run Python code, before they change anything.
+// No method blocks or gives up the GIL, and only `enter` may run Python code, before it changes anything.
 #pragma once
 
 #include <functional>
@@ -23,11 +24,12 @@
 
 namespace sennit::python {
 
-/// Copies of the messages that went back together, if a receive that moved up then could cut them short. That receive
-/// may be given up in turn, and must then give back all that it was offered.
-struct Uncut {
-  std::size_t least_room = SIZE_MAX;                                        ///< Of those receives.
-  std::map<Claim, std::pair<Completion, std::vector<std::byte>>> messages;  ///< Those that are longer, by their place.
+class CounterHandle;
+
+/// Who reads a counter or waits for it. The fields are as those of `Receive`.
+struct CounterReader {
+  std::uint64_t task = 0;
+  std::uint64_t loop = 0;
 };
 
 struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
@@ -40,22 +42,26 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
     ended,
   };
 
+  /// In place of a `loop`, for a look that nothing waits for, such as at a counter's value.
+  static constexpr std::uint64_t kGlance = ~std::uint64_t{0};
+
   void ended(EndpointHandle& owner) override;
   Poller poller() const { return {std::this_thread::get_id(), pattern, task}; }
   bool is_peek() const { return kind == Kind::looking_peek || kind == Kind::claiming_peek; }
   /// Whether nothing of its message can be known to the program before it is shown, so that it may swap it for another.
-  bool may_start_over() const { return kind != Kind::of_claimed && counter.is_none() && !returning && !settled; }
+  bool may_start_over() const { return kind != Kind::of_claimed && !returning && !settled && !offered; }
 
   Kind kind = Kind::plain;
   Pattern pattern;
-  std::optional<Completion> claimed;  ///< The peek whose message it receives.
-  py::object memory;                  ///< What `buffer` is a view of. It is null for a peek.
+  std::optional<Completion> claimed;    ///< The peek whose message it receives.
+  py::object memory;                    ///< What `buffer` is a view of. It is null for a peek.
+  CounterHandle* counted_by = nullptr;  ///< What `counter` holds.
   std::uint32_t epoch = 0;
   std::uint64_t task = 0;  ///< See `Poller`.
 
   bool keep_posted = false;  ///< Whether it stays when a wait gives up.
-  bool dropped = false;      ///< Whether it goes on for its counter alone.
 
+  int waits = 0;                          ///< How many are under way.
   std::optional<std::thread::id> waiter;  ///< The thread, or the task's thread, whose wait may give it up.
   std::uint64_t loop = 0;                 ///< Stands for the event loop that made the latest look, if one did.
   /// The later receives that have found it their leader, by their `order`, in which they are woken.
@@ -77,9 +83,9 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   std::optional<std::uint64_t> shown_before_return;  ///< `Receives::shown_` when it was last given up too late.
   Bytes room;                                        ///< Where its message lands: `buffer` or `spare`.
   std::unique_ptr<std::byte[]> spare;
-  std::shared_ptr<const Uncut> uncut;      ///< Of the last time that it started over.
   std::weak_ptr<void> failure_is_current;  ///< See `PolledPeers::note_failure`.
-  std::optional<Completion> result;        ///< What the program has been shown.
+  std::optional<Completion> result;        ///< What the program has been shown, or is being offered.
+  bool offered = false;
 };
 
 class Receives {
@@ -95,8 +101,18 @@ class Receives {
   void wake_followers(Receive& leader);
   /// Whether nothing has been shown since it gave a message back, and another task of this thread now has such a one.
   bool is_passed_around(const Receive& given_up) const;
-  /// Takes back a message that `look` has shown, but which an exception has kept from the program.
-  void unsee(Receive& receive);
+  /// Makes a message that has been offered the program's.
+  void accept(Receive& receive);
+  /// Takes an offer back, because an exception has kept it from the program.
+  void retract(Receive& receive);
+  /// Whether a counter may show its receive, which has ended, to this reader now. Throws as `look` does.
+  bool may_count(Receive& receive, const CounterReader& reader);
+  /// Shows it, if so.
+  void count(Receive& receive, const CounterReader& reader);
+  /// Now and then counts the dropped receives that pass no other, or a counter that is never read would keep them all.
+  void count_dropped();
+  /// Call when the program has had the library discard messages, some of which may have gone back.
+  void note_discarded(const std::function<bool(const Completion&)>& is_discarded);
   /// Gives it the result `canceled`, and returns true, unless it has matched.
   bool cancel(Receive& receive);
   /// The first step of `give_up`. Afterwards the receive is `landing` if it is too late for that.
@@ -115,7 +131,7 @@ class Receives {
   bool unpost(Receive& receive);
   void remove_from_unseen(const Receive& receive);
   void leave(Receive& receive);
-  void show(Receive& receive, Completion completion);
+  void offer(Receive& receive, Completion completion);
   void show_failure(Receive& receive, Status status, const Address& address);
 
   bool has_turn(Receive& receive);
@@ -135,9 +151,9 @@ class Receives {
   bool unpost_all(const std::vector<Receive*>& receives);
   void post_all(const std::vector<Receive*>& receives);
   bool start_unclaiming(Receive& peek);
-  bool put_back(Receive& receive, Uncut& uncut);
+  bool put_back(Receive& receive);
   void pass_failure_on(const Receive& receive);
-  void start_over(Receive& receive, const std::shared_ptr<Uncut>& uncut);
+  void start_over(Receive& receive);
 
   std::vector<Receive*> occupants_of(ConstBytes bytes) const;
   void vacate(Receive& receive);
@@ -151,6 +167,11 @@ class Receives {
   std::map<std::uint64_t, Receive*> unseen_;        ///< By `order`.
   std::map<Pattern, std::size_t> unseen_patterns_;  ///< How many of those have each. All with a mask count as one.
   std::vector<std::shared_ptr<Receive>> returning_;
+  std::map<std::uint64_t, std::shared_ptr<Receive>> dropped_;  ///< Those that go on for their counters alone.
+  std::size_t count_dropped_at_ = 1;  ///< The size of `dropped_` at which `count_dropped` next acts.
+  /// Copies of the messages that have gone back, by their places, until they are shown or discarded. A receive that
+  /// cuts one short may be given up in turn, and must then give back all of it.
+  std::map<Claim, std::pair<Completion, std::vector<std::byte>>> uncut_;
   /// The unseen receives that land in the program's own buffers, by where those start. None overlaps another.
   std::map<const std::byte*, Receive*> occupants_;
 };

@@ -5,6 +5,7 @@ namespace sennit::python {
 void PendingOperation::ended(EndpointHandle& owner) { owner.requests.let_go(std::move(buffer)); }
 
 void Requests::prepare_to_post() {
+  owner_.receives.count_dropped();
   if (pending_.size() >= collect_at_) collect();
   if (owner_.recovering) revocation_.check();
 }
@@ -141,6 +142,7 @@ void Requests::release_garbage() {
 void Requests::end_epoch() {
   while (!taking_ && !take(Duration::zero())) continue;
   owner_.polled_peers.forget_all();
+  owner_.receives.note_discarded([](const Completion&) { return true; });
   writes_.clear();
   ++epoch_;
   wake_all();

@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <thread>
 #include <unordered_map>
 #include <vector>
 
@@ -87,6 +88,13 @@ class Requests {
 
   /// The completions of remote writes with immediate data that no `next_write` has given to the program yet.
   std::deque<Completion>& writes() { return writes_; }
+  /// A wait has taken a write, and gives it back if it is interrupted. So other threads take none meanwhile, for up to
+  /// the peer timeout.
+  struct WriteOffer {
+    std::thread::id thread = std::this_thread::get_id();
+    Time since = std::chrono::steady_clock::now();
+  };
+  std::weak_ptr<WriteOffer> write_offer;
 
   /// How often `end_epoch` has been called. A request of an earlier epoch never touches the endpoint.
   std::uint32_t epoch() const { return epoch_; }

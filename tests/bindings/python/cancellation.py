@@ -262,6 +262,51 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         counter.wait(1, 30)
         self.assertEqual((shared, last), (b"1", b"2"))
 
+    async def test_a_counted_receive_that_has_matched_moves_up(self):
+        for is_dropped in (False, True):
+            counter, buffer = self.receiver.counter(), bytearray(1)
+            task = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 1, bytearray(1)))
+            await asyncio.sleep(0)
+            counted = self.receiver.receive(ANY_PEER, 1, buffer, counter=counter)
+            if is_dropped:
+                del counted
+            self.send(b"1").wait(30)
+            self.send(b"2").wait(30)
+            self.assertEqual(counter.value, 0)  # The task may yet give the older message back.
+            task.cancel()
+            await asyncio.wait_for(counter.reached(1), 30)
+            self.assertEqual((buffer, await self.next_message(), counter.value), (b"1", b"2", 1))
+
+    def test_a_message_that_its_counter_has_shown_does_not_come_again(self):
+        counter = self.receiver.counter()
+        with contextlib.closing(self.receiver.receive(ANY_PEER, 1, bytearray(1), counter=counter)):
+            self.send(b"1")
+            counter.wait(1, 30)
+        self.assertEqual((self.receiver.peek(ANY_PEER, 1).wait(30), counter.value), (None, 1))
+
+    def test_a_dropped_receive_copies_its_message_to_a_shared_buffer_as_it_is_counted(self):
+        counter, shared = self.receiver.counter(), bytearray(1)
+        with contextlib.closing(self.receiver.receive(ANY_PEER, 2, shared)):
+            self.receiver.receive(ANY_PEER, 1, shared, counter=counter)
+            self.send(b"1")
+            counter.wait(1, 30)
+            self.assertEqual(shared, b"1")
+
+    async def test_a_counter_takes_no_message_from_another_threads_poll(self):
+        counter = self.receiver.counter()
+        with ThreadPoolExecutor(1) as thread, contextlib.closing(self.receiver.receive(ANY_PEER, 1, bytearray(1), counter=counter)) as polled:
+            self.assertFalse(polled.done())
+            self.send(b"1").wait(30)
+            self.assertEqual(thread.submit(lambda: counter.value).result(), 0)
+        self.assertEqual((await self.next_message(), counter.value), (b"1", 0))
+
+    async def test_a_task_may_poll_a_receive_and_then_have_another_wait_for_its_counter(self):
+        counter = self.receiver.counter()
+        polled = self.receiver.receive(ANY_PEER, 1, bytearray(1), counter=counter)
+        self.assertFalse(polled.done())
+        self.send(b"1")
+        await asyncio.wait_for(asyncio.ensure_future(counter.reached(1)), 30)
+
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
 
@@ -613,9 +658,17 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         gc.collect()
         self.assertLess(len(gc.get_objects()) - objects, 1000)
 
-    async def test_a_truncation_is_reported_though_its_receive_is_given_up(self):
+    async def test_a_message_that_went_back_is_not_cut_by_a_receive_that_is_given_up(self):
         await self.cancel_after_matching(self.receiver.receive(ANY_PEER, 1, bytearray(9)), b"first")
         self.receiver.receive(ANY_PEER, 1, bytearray(2))
+        self.receiver.peek(ANY_PEER, 1, claim=True)
+        self.send(b"second")
+        self.assertEqual([await self.next_message(), await self.next_message()], [b"first", b"second"])
+
+    async def test_a_truncation_is_reported_though_its_receive_is_given_up(self):
+        short = self.receiver.receive(ANY_PEER, 1, bytearray(2))
+        self.assertRaises(sennit.Truncated, self.send(b"first").wait, 30)
+        del short
         self.receiver.peek(ANY_PEER, 1, claim=True)
         self.send(b"second")
         buffer = bytearray(9)
@@ -694,6 +747,27 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
                 thread.submit(compete)
                 first.wait(30)
         self.assertEqual(buffer, b"1")
+
+    async def test_nor_one_whose_signal_comes_as_it_returns(self):
+        def interrupt():
+            other.append(thread.submit(lambda: post().wait(30)))
+            time.sleep(0.2)
+            raise KeyboardInterrupt
+
+        def receive():
+            return self.receiver.receive(ANY_PEER, 1, bytearray(1))
+
+        region = self.enterContext(self.receiver.register(bytearray(1)))
+        for post, awaited in itertools.product((receive, self.receiver.next_write), (False, True)):
+            for number in 1, 2:
+                if post is receive:
+                    self.sender.send(self.receiver.address, 1, b"x", immediate=number)
+                else:
+                    self.sender.write(self.receiver.address, region.remote, b"x", immediate=number).wait(30)
+            first, other = post(), []
+            with ThreadPoolExecutor(1) as thread, unittest.mock.patch.object(first, "_result", interrupt), self.assertRaises(KeyboardInterrupt):
+                await first if awaited else first.wait(30)
+            self.assertEqual([other[0].result().immediate, post().wait(30).immediate], [1, 2])
 
     def test_a_write_is_taken_only_by_the_request_that_reports_it(self):
         with self.receiver.register(bytearray(1)) as region:

@@ -111,6 +111,13 @@ TEST(Python, CompetingThreadsAndTasksGetEachMessageOnceAndInOrder) {
   }
 }
 
+TEST(Python, WaitsCountersAndSignalsTogetherGetEachMessageOnceWholeAndInOrder) {
+  for (int seed = 0; seed < 8; ++seed) {
+    const ShellResult result = python("-n 1", fmt::format("tests/bindings/python/everything_at_once.py {} 4", seed));
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
 TEST(Python, WaitsThatAreSteppedAtRandomAgreeWithAModel) {
   const ShellResult result = python("-n 1", "tests/bindings/python/receives_against_model.py 0 60");
   EXPECT_EQ(result.status, 0) << result;

@@ -82,7 +82,7 @@ class Trial:
 
     def look(self, wait):
         wait.core.unsubscribe(wait.token)
-        if wait.core.look(wait.loop):
+        if wait.core.look(wait.loop) and wait.core.done:
             self.check(wait, wait.core.completion)
             return self.stop(wait)
         wait.core.subscribe(self.alarm, wait.token)
