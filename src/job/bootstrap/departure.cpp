@@ -18,6 +18,7 @@ struct OwnEnd {
   Address root;
   Member self;
   JobId job;
+  Succession succession;
   std::optional<Departures> departures{};
   std::optional<AtExit> at_exit{};
 };
@@ -32,6 +33,7 @@ void report_own_end(int status, void* /*unused*/) {
   run_while_exiting([] {
     OwnEnd* const end = own_end.exchange(nullptr);  // Its own `at_exit` holds it from here on.
     if (end == nullptr) return;
+    end->succession.note_orderly_end(end->job);
     end->at_exit.emplace(AtExit::Actions{.close = [end] {
       if (end->departures) end->departures->flush();
     }});
@@ -50,8 +52,9 @@ void Departures::report(const Member& member, JobId job, const JobName& name) {
                 encode(Request{.kind = Request::Kind::ended, .members = {member}, .job = job, .name = name}));
 }
 
-void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job) {
-  const std::unique_ptr<OwnEnd> earlier(own_end.exchange(new OwnEnd{settings, root, self, job}));
+void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job,
+                        const Succession& succession) {
+  const std::unique_ptr<OwnEnd> earlier(own_end.exchange(new OwnEnd{settings, root, self, job, succession}));
   process_with_end = getpid();
   if (!earlier) (void)on_exit(report_own_end, nullptr);
 }

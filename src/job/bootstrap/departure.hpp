@@ -3,6 +3,7 @@
 #pragma once
 
 #include "job/bootstrap/mailbox.hpp"
+#include "job/bootstrap/succession.hpp"
 
 namespace sennit::bootstrap {
 
@@ -24,6 +25,7 @@ class Departures {
 };
 
 /// For a rank that has no launcher of ours: makes the report if this process exits with status 0.
-void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job);
+void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job,
+                        const Succession& succession);
 
 }  // namespace sennit::bootstrap

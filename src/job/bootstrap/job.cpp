@@ -170,7 +170,7 @@ void Job::State::register_rank(const JoinWait& wait) {
     record.write({root, {.job = job}, incarnation, met_since});
   });
   if (launch.naming == Naming::by_hand && !server)
-    report_end_at_exit(fabric.settings(), root, self(), address_table.job);
+    report_end_at_exit(fabric.settings(), root, self(), address_table.job, launch.succession);
 }
 
 void Job::State::adopt_address_table() {

@@ -208,6 +208,10 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
   if (!lists_us && (table.pass_on || options_.rejoins != nullptr)) return std::nullopt;
   if (!lists_us && options_.on_running)
     throw Error(Errc::invalid_argument, "cannot join the job: it is running already, and without `survive`");
+  if (!lists_us && request_.job == 0 && job_.launch.succession.has_left(table.job)) {
+    take(Notice{Reason::other_job, {self_}}, wait);
+    return std::nullopt;
+  }
   job_.launch.succession.note_start(table.name.attempts.last());
   note_adapters(table.adapters);
   if (table.pass_on) pass_on(table, transfer.message);

@@ -168,6 +168,8 @@ bool Registry::awaits_ended_rank(Time now) const {
 
 std::optional<Reason> Registry::admit(const Request& request, const Member& member, Time now,
                                       std::vector<Reply>& replies) {
+  // A restart whose job this server has never had may have the input of an earlier job than the server's launch.
+  if (request.job != 0 && request.job != job_ && request.kind != Kind::rejoin) return Reason::other_job;
   // The ranks of a job may run different commands. But one that has been in a job, or has ended, begins anew only under
   // the same.
   const auto end = ended_.find(member.rank);

@@ -31,6 +31,7 @@ struct LastLaunch {
   std::uint64_t command = 0;
   Attempts attempts;
   std::uint64_t has_started = 0;
+  JobId left_job = 0;  ///< It is kept from launch to launch.
 };
 
 // Not TMPDIR, which a scheduler may set anew for each launch.
@@ -81,10 +82,10 @@ Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank f
   struct stat status{};
   if (fstat(file.get(), &status) != 0) return {};
   const bool is_recent = std::chrono::seconds(std::time(nullptr) - status.st_mtime) < kMemory;
-  if (LastLaunch last; is_recent && pread(file.get(), &last, sizeof last, 0) == sizeof last) {
+  LastLaunch last;
+  if (pread(file.get(), &last, sizeof last, 0) == sizeof last && is_recent)
     succession.attempts_ = last.next(name.command);
-  }
-  const LastLaunch own{name.command, succession.attempts_};
+  const LastLaunch own{.command = name.command, .attempts = succession.attempts_, .left_job = last.left_job};
   return pwrite(file.get(), &own, sizeof own, 0) == sizeof own ? succession : Succession{};
 }
 
@@ -110,13 +111,24 @@ void Succession::note_admission(const JobName& name) const {
 void Succession::note_start(std::uint32_t number) const {
   if (!is_counted()) return;
   const LastLaunch own{.attempts = {.first = number}, .has_started = 1};
-  if (pwrite(open_own(place_, 0).get(), &own, sizeof own, 0) < 0) return;  // The next launch then follows a failure.
+  // If this fails, the next launch follows a failure.
+  if (pwrite(open_own(place_, 0).get(), &own, offsetof(LastLaunch, left_job), 0) < 0) return;
 }
 
 bool Succession::has_started() const {
   LastLaunch last;
   return is_counted() && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last &&
          last.has_started != 0;
+}
+
+void Succession::note_orderly_end(JobId job) const {
+  if (!is_counted()) return;
+  if (pwrite(open_own(place_, 0).get(), &job, sizeof job, offsetof(LastLaunch, left_job)) < 0) return;
+}
+
+bool Succession::has_left(JobId job) const {
+  LastLaunch last;
+  return is_counted() && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last && last.left_job == job;
 }
 
 }  // namespace sennit::bootstrap

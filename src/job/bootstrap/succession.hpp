@@ -33,6 +33,10 @@ class Succession {
   void note_start(std::uint32_t number) const;
   /// Whether any process has called that since this launch was counted.
   bool has_started() const;
+  /// Call when a rank has exited with status 0 from a job without `survive`. The server may never hear of that.
+  void note_orderly_end(JobId job) const;
+  /// Whether this launch or an earlier one has last called that for this job, so that no later one is a restart in it.
+  bool has_left(JobId job) const;
 
  private:
   std::uint64_t place_ = 0;  ///< The hash that names the file, or 0 if the launch was not counted.

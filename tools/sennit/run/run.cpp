@@ -101,6 +101,7 @@ class EndReporter {
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
     // A rank that has failed may be restarted by another launcher. A job that survives failures announces its own end.
     if (record && (!succeeded || !record->referral.members.empty())) return;
+    if (record) options_.succession.note_orderly_end(record->referral.job);
     // Its job has started, though it has left no record. The next job would take the report for its own.
     if (!record && options_.succession.has_started()) return;
     if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
