@@ -63,7 +63,7 @@ bool ContactPoints::follow(const Rejoined& referral) {
 void ContactPoints::enter_view() {
   const membership::View& view = *membership_.view();
   const Request current = announcement();
-  if (!current.members.empty()) record_.write({root_, {view.number, current.members, view.job, job_name_}});
+  if (!current.members.empty()) record_.write({root_, local_.ip, {view.number, current.members, view.job, job_name_}});
   if (view.number == 0) root_machine_ = view.members.front().monitor.ip;
   const auto is_here = [this](const membership::Member& member) { return member.shares_machine(membership_.self()); };
   const bool speaks_for_machine = *std::ranges::find_if(view.members, is_here) == membership_.self();

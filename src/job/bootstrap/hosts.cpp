@@ -17,10 +17,7 @@ namespace sennit::bootstrap {
 namespace {
 
 constexpr Duration kLookupPause = std::chrono::milliseconds(500);
-
-bool is_loopback(const Address& address) {
-  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == Address::parse("[::1]:0")->ip;
-}
+constexpr Duration kLinkPause = std::chrono::milliseconds(100);
 
 /// Resolves a host name to an address of the same IP version as `own`, if it has one.
 std::optional<Address> look_up(const std::string& host, const Address& own) {
@@ -51,17 +48,21 @@ Address await_address(const std::string& host_and_port, const Address& own, cons
   }
 }
 
-/// The IP address from which the kernel would send to `other`. Empty if there is no route, or it is loopback.
-std::string source_towards(const Address& other) {
+/// The IP address from which the kernel would send to `other`, if there is a route.
+std::optional<Address> route_to(const Address& other) {
   const FileDescriptor probe(::socket(other.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   SocketAddress end = SocketAddress::from(other);
   socklen_t size = end.size();
   // Connecting sends nothing.
-  if (::connect(probe.get(), &end.generic, size) != 0 || ::getsockname(probe.get(), &end.generic, &size) != 0) {
-    return {};
-  }
-  const Address source = to_address(end.generic);
-  return is_loopback(source) ? std::string() : host_text(source);
+  if (::connect(probe.get(), &end.generic, size) != 0 || ::getsockname(probe.get(), &end.generic, &size) != 0)
+    return std::nullopt;
+  return to_address(end.generic);
+}
+
+/// That address as text. Empty if there is no route, or it is loopback.
+std::string source_towards(const Address& other) {
+  const std::optional<Address> source = route_to(other);
+  return !source || is_loopback(*source) ? std::string() : host_text(*source);
 }
 
 }  // namespace
@@ -88,6 +89,33 @@ std::string interface_towards(const std::string& host_and_port, std::span<const 
     if (const auto address = look_up(*host, usual)) source = source_towards(*address);
   }
   return source;
+}
+
+void await_route(const std::string& host_and_port, const JoinWait& wait) {
+  const Address root = await_address(host_and_port, choose_interface(list_interfaces(), "").address, wait);
+  while (!route_to(root)) {
+    if (now() >= wait.deadline()) {
+      throw Error(Errc::timed_out,
+                  fmt::format("cannot join the job: this machine has no route to the bootstrap server at {}",
+                              root.to_string()));
+    }
+    wait.still_waiting(fmt::format("a route to the bootstrap server at {}", root.to_string()));
+    std::this_thread::sleep_for(kLinkPause);
+  }
+}
+
+bool await_own_ip(const Address& own, Duration patience, const JoinWait& wait) {
+  const Time deadline = std::min(wait.deadline(), deadline_after(now(), patience));
+  while (!is_this_machine(own)) {
+    if (now() >= deadline) return false;
+    wait.still_waiting(fmt::format("this rank's interface, {}, to come up", host_text(own)));
+    std::this_thread::sleep_for(kLinkPause);
+  }
+  return true;
+}
+
+bool is_loopback(const Address& address) {
+  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == Address::parse("[::1]:0")->ip;
 }
 
 bool is_this_machine(const Address& address) {

@@ -21,6 +21,12 @@ std::optional<Address> unresolved_root(const std::string& host_and_port);
 std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts,
                               const JoinWait& wait);
 
+/// Waits until this machine has a route to "HOST:PORT", as it has not while its link is down. Throws `Error`.
+void await_route(const std::string& host_and_port, const JoinWait& wait);
+/// Waits for at most `patience` until an interface with this IP address is up, and returns whether one is.
+bool await_own_ip(const Address& own, Duration patience, const JoinWait& wait);
+
+bool is_loopback(const Address& address);
 /// Whether the IP address is one of this machine's.
 bool is_this_machine(const Address& address);
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/at_exit.hpp"
+#include "base/interface.hpp"
 #include "base/job_key.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
@@ -167,7 +168,7 @@ void Job::State::register_rank(const JoinWait& wait) {
   ledger->enter(address_table.epoch);
   joining.reset();
   ledger->keep_with([this, job = address_table.job](checkpoint::Ledger::Epoch met_since) {
-    record.write({root, {.job = job}, incarnation, met_since});
+    record.write({root, address.ip, {.job = job}, incarnation, met_since});
   });
   if (launch.naming == Naming::by_hand && !server)
     report_end_at_exit(fabric.settings(), root, self(), address_table.job, launch.succession);
@@ -245,18 +246,23 @@ Job Job::join(const JoinOptions& options) {
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   // Where the rank's last process found the root, it has no name to look up.
-  if (const auto last = RankRecord(launch.record).read(); last && last->root.ip != Address{}.ip)
-    launch.root = last->root.to_string();
+  const auto last = RankRecord(launch.record).read();
+  if (last && last->root.ip != Address{}.ip) launch.root = last->root.to_string();
   if (launch.naming == Naming::by_hand && launch.size > 1 && !launch.says_restart) {
     launch.succession = Succession::count(launch.name, launch.size, launch.rank);
     launch.name.attempts = launch.succession.attempts();
   }
   for (;; std::this_thread::sleep_for(kPauseBeforeStartingOver)) {
+    Settings settings = options.settings;
+    // Any other address may be one that the job cannot reach, or that every machine has. But it may be gone for good.
+    if (last && await_own_ip(Address{last->own_ip}, settings.peer_timeout, wait) && settings.interface.empty())
+      settings.interface = host_text(Address{last->own_ip});
     // A replacement can do without the root, whose name may have gone with its machine.
     const std::optional<Address> nameless = options.survive ? unresolved_root(launch.root) : std::nullopt;
     Launch reachable = launch;
     if (nameless) reachable.root.clear();
-    Settings settings = completed(options.settings, reachable, wait);
+    if (settings.interface.empty() && !reachable.root.empty()) await_route(reachable.root, wait);
+    settings = completed(std::move(settings), reachable, wait);
     if (options.manual && !options.manual->nonce.empty()) settings.key = key_text_with(settings, options.manual->nonce);
     auto state = make_process_bound<State>(settings, launch);
     state->root = nameless.value_or(Address{});

@@ -17,8 +17,9 @@ constexpr int kFirstFreeDescriptor = 3;  // The launcher may have been started w
 struct Page {
   std::uint64_t incarnation = 0, checkpoints = 0;
   Address root;
+  Ip own_ip{};
   std::uint16_t size = 0;
-  std::array<std::byte, 4060> referral{};
+  std::array<std::byte, 4044> referral{};
 };
 static_assert(sizeof(Page) == 4096);
 
@@ -57,12 +58,13 @@ std::optional<RankRecord::Contents> RankRecord::read() const {
   const std::optional<Answer> answer = decode_answer({page.referral.data(), page.size});
   const auto* referral = answer ? std::get_if<Rejoined>(&*answer) : nullptr;
   if (referral == nullptr) return std::nullopt;
-  return Contents{page.root, *referral, page.incarnation, page.checkpoints};
+  return Contents{page.root, page.own_ip, *referral, page.incarnation, page.checkpoints};
 }
 
 void RankRecord::write(const Contents& contents) {
   const Message referral = encode(contents.referral);
-  Page page{contents.incarnation, contents.checkpoints, contents.root, static_cast<std::uint16_t>(referral.size())};
+  Page page{contents.incarnation, contents.checkpoints, contents.root, contents.own_ip,
+            static_cast<std::uint16_t>(referral.size())};
   if (!file_ || referral.size() > page.referral.size()) return;
   std::ranges::copy(referral, page.referral.begin());
   if (pwrite(file_.get(), &page, sizeof page, offset_) < 0) return;  // A restart then asks the contact points.

@@ -16,6 +16,7 @@ class RankRecord {
  public:
   struct Contents {
     Address root;
+    Ip own_ip{};
     Rejoined referral;  ///< It has members only in a job that survives failures.
     /// In any other job: the process that wrote this, and the `met_since` of its `checkpoint::Ledger`.
     std::uint64_t incarnation = 0, checkpoints = 0;

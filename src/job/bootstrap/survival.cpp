@@ -161,6 +161,12 @@ void Survival::await_admission(const JoinWait& wait) {
       throw Error(Errc::written_off,
                   fmt::format("cannot join the job: it has finished, or has gone on without rank {}", job_.rank));
     }
+    // Our link was down, and a neighbour has shown us the job. Other machines would take our address for their own.
+    const bool is_astray = job_.fabric.settings().interface.empty() && is_loopback(job_.address) &&
+                           monitor_.with_membership([](Membership& membership) {
+                             return membership.view() && !is_loopback(membership.view()->members.front().monitor);
+                           });
+    if (is_astray) throw StartOver();
     give_up_dead_job();
     if (std::exchange(seen, epoch) != epoch && is_ours) {
       prepare(*epoch + 1);
