@@ -7,7 +7,7 @@ So the search began that late, and then had 4 s to find a path between two slow 
 
 **Fix.** Guesses also begin once the search itself has lasted for a deadline. No seed of 16 fails, and they take 23 to 39 s.
 
-**Test.** `Incast.BrokenFlowsToARootThatIsBehindAreReplacedInTime`.
+**Test.** `Incast.BrokenFlowsToARootThatIsBehindAreReplacedInTime`. With the fix taken out, both of its seeds fail.
 
 **Cost.** A root that leaves a sender unanswered for 8.5 s gets trials from it. A broken flow to it is still replaced later than before those fixes.
 

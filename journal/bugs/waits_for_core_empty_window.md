@@ -7,7 +7,7 @@
 
 **Fix.** The window shrinks only for a backlog: the packets before must have waited as long, and the process must not have run out of work since.
 
-**Tests.** `Incast.LongWaitsForItsCoreDoNotEmptyTheRootsWindow` and `Contract.OnlyABacklogMakesTheSocketABottleneck`.
+**Tests.** `Incast.LongWaitsForItsCoreDoNotEmptyTheRootsWindow` and `Contract.OnlyABacklogMakesTheSocketABottleneck`. With the fix taken out both fail: two gathers of three are not over after 120 s.
 
 **Cost.** A true backlog is noticed one wait later. At the very limit, a root that needs 3,200 to 4,000 µs for a send, one or two simulated gathers of eight now have 6 to 21 failures, where none had any.
 

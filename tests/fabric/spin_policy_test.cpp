@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace sennit::fabric {
 namespace {
 
@@ -62,6 +64,28 @@ TEST(SpinPolicy, OnlyACallerThatPollsInATightLoopYieldsItsCore) {
     }
     EXPECT_EQ(rested, between_polls < 1us);
   }
+}
+
+TEST(SpinPolicy, NapsCountOnlyAfterALongQuietAndOnceInAMillisecond) {
+  SpinPolicy policy;
+  const auto naps = [&](Duration quiet) {
+    std::this_thread::sleep_for(1ms);
+    return policy.naps_in_vain(Time(1s + quiet), Time(1s));
+  };
+  EXPECT_FALSE(naps(19ms));
+  EXPECT_TRUE(naps(20ms));
+  EXPECT_FALSE(naps(20'500us));
+  EXPECT_TRUE(naps(21ms));
+  policy.offered_core(Time(1s + 21ms), Time(1s + 25ms));
+  EXPECT_FALSE(naps(25'500us));
+  EXPECT_TRUE(naps(26ms));
+}
+
+TEST(SpinPolicy, ACallerThatComputesBetweenItsPollsKeepsItsCore) {
+  SpinPolicy policy;
+  int offers = 0;
+  for (Time now{1s}; now < Time(2s); now += 2ms) offers += policy.naps_in_vain(now, Time{}) ? 1 : 0;
+  EXPECT_LT(offers, 10);  // It slept before it began, and a page fault may block it.
 }
 
 TEST(SpinPolicy, ACallerThatPollsNeverPausesWhileMessagesKeepComing) {

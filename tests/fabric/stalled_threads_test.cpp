@@ -7,6 +7,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/clock.hpp"
 #include "support/memory.hpp"
 #include "support/node.hpp"
 #include "support/process.hpp"
@@ -15,10 +16,12 @@ namespace {
 
 /// If set, this thread's next `sched_yield` counts the first latch down, and returns only after the second.
 thread_local std::pair<std::latch, std::latch>* stall = nullptr;
+thread_local int yields = 0;
 
 }  // namespace
 
 extern "C" int sched_yield() noexcept {
+  ++yields;
   if (auto* const latches = std::exchange(stall, nullptr)) {
     latches->first.count_down();
     latches->second.wait();
@@ -106,6 +109,28 @@ TEST(Threads, APollerThatDoesNotGetItsCoreBackStillServesItsPeers) {
   const Peer peer = caller.peers.insert(stalled.endpoint.address());
   EXPECT_EQ(caller.outcome(caller.endpoint.fetch_add(peer, region.remote(), 1, before)), Errc::ok);
   latches.second.count_down();
+}
+
+/// How often this thread offers its core in a hundred turns.
+int yields_in(const std::function<void()>& turn) {
+  const int before = yields;
+  for (int i = 0; i < 100; ++i) turn();
+  return yields - before;
+}
+
+TEST(Threads, AnIdleCallerThatNapsOffersItsCore) {
+  Node node(private_settings("udp"));
+  EXPECT_GE(yields_in([&] { node.domain.progress(), std::this_thread::sleep_for(2ms); }), 90);
+  EXPECT_GE(yields_in([&] { (void)node.queue.next(0s), std::this_thread::sleep_for(2ms); }), 90);
+  for (int i = 0; i < 10; ++i) (void)node.queue.next(2ms);  // From then on such waits do not spin.
+  EXPECT_GE(yields_in([&] { (void)node.queue.next(20ms); }), 50);
+}
+
+TEST(Threads, ACallerThatLoopsOverWaitsOfNoLengthOffersItsCore) {
+  Node node(private_settings("udp"));
+  const int before = yields;
+  for (const Time end = now() + 10s; yields < before + 100 && now() < end;) (void)node.queue.next(0s);
+  EXPECT_EQ(yields, before + 100);
 }
 
 }  // namespace

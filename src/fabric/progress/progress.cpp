@@ -61,7 +61,8 @@ void Progress::poll(WaitPredicate predicate) {
     if (satisfied || busy || passes > 1) return spin_.poll_found_work();
     // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never
     // sleeps.
-    const SpinPolicy::Step step = spin_.polled_in_vain(now);
+    const SpinPolicy::Step step =
+        spin_.naps_in_vain(now, poller_.busy_until()) ? SpinPolicy::Step::offer_core : spin_.polled_in_vain(now);
     // It may be doing a little work between its polls, so it is not made to idle. It is spared system calls instead.
     if (step == SpinPolicy::Step::relax) {
       poller_.rest_sockets(now);
@@ -86,12 +87,20 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout) {
       follow(predicate, std::min(deadline, note_call_at_exit(now)), standing_by);
       continue;
     }
+    if (timeout <= Duration::zero()) {
+      poll(predicate);
+      return predicate.met();
+    }
     leader_ = &predicate;
     spin_.wait_began(now);
     const std::optional<bool> verdict = lead(predicate, now, deadline, long_after);
-    if (verdict && timeout > Duration::zero()) spin_.wait_ended(now, *verdict);
+    if (verdict) spin_.wait_ended(now, *verdict);
     leader_ = nullptr;
     leave(now, verdict.value_or(false));
+    if (verdict == false && spin_.naps_in_vain(now, poller_.busy_until())) {
+      rest(SpinPolicy::Step::offer_core);
+      return predicate.met();
+    }
     if (verdict) return *verdict;
     standing_by = true;
   }

@@ -1,5 +1,7 @@
 #include "fabric/progress/spin_policy.hpp"
 
+#include <sys/resource.h>
+
 namespace sennit::fabric {
 namespace {
 
@@ -23,8 +25,16 @@ SpinPolicy::Step SpinPolicy::waking_step(Time now) const {
 
 void SpinPolicy::offered_core(Time from, Time now) {
   next_offer_ = now + kOfferInterval;
+  next_look_for_naps_ = now + kNapInterval;
   shared_ = now - from >= kOfferTaken;
   fruitless_offers_ = shared_ ? std::min(fruitless_offers_ + 1, kMostFruitlessOffers) : 0;
+}
+
+bool SpinPolicy::thread_has_slept() {
+  thread_local long sleeps = 0;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return std::exchange(sleeps, usage.ru_nvcsw) != usage.ru_nvcsw;
 }
 
 void SpinPolicy::relax() {

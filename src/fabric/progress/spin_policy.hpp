@@ -5,6 +5,9 @@
 // offers its core now and then. If anybody takes it, it offers it at every turn: passing a core round is cheaper than
 // waking each other, and leaves the kernel free to move one of them. It sleeps once that has long brought nothing.
 // See journal/waiting.md.
+//
+// A caller that naps between its calls, and has long had no traffic, offers its core too. Enough such callers fill a
+// machine, and would leave a process with work no more than each of them gets (journal/bugs/slow_root_is_given_up.md).
 #pragma once
 
 #include <algorithm>
@@ -51,6 +54,14 @@ class SpinPolicy {
   /// Call when a poll finds work, so that the next does not count as part of a tight loop however soon it comes.
   void poll_found_work() { poll_ended_ = Time{}; }
 
+  /// Whether a caller that leaves with nothing should offer its core, because the domain has been quiet since
+  /// `busy_until` and the thread has lately slept. One that computes between its calls keeps its core.
+  bool naps_in_vain(Time now, Time busy_until) {
+    if (now < std::max(busy_until + kLongestSpin, next_look_for_naps_)) return false;
+    next_look_for_naps_ = now + kNapInterval;
+    return thread_has_slept();
+  }
+
   /// Tells the processor that this is a spin, which it then leaves sooner.
   static void pause() {
 #ifdef __x86_64__
@@ -62,12 +73,16 @@ class SpinPolicy {
 
  private:
   Step waking_step(Time now) const;
+  /// Whether the calling thread has blocked since it last asked.
+  static bool thread_has_slept();
 
   static constexpr Duration kLongestSpin = std::chrono::milliseconds(20);
   static constexpr Duration kAfterTraffic = std::chrono::microseconds(100);
   static constexpr Duration kOfferInterval = std::chrono::microseconds(40);
   static constexpr Duration kRelaxAfter = std::chrono::microseconds(30);  // Beyond a round trip, which it would slow.
   static constexpr Duration kTightLoop = std::chrono::microseconds(1);
+  /// An offer can cost a time slice, so a thread that blocks very often keeps its core for this long after each.
+  static constexpr Duration kNapInterval = std::chrono::milliseconds(1);
 
   Duration allowance_ = kLongestSpin;
   Time began_{};
@@ -75,6 +90,7 @@ class SpinPolicy {
   Time quiet_since_{};
   Time poll_ended_{};
   Time next_offer_{};
+  Time next_look_for_naps_{};
   /// How often another thread has taken the core that we yielded, since something last arrived.
   int fruitless_offers_ = 0;
   bool shared_ = false;  ///< Whether another thread took the core the last time that we yielded it.

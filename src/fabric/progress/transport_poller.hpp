@@ -99,6 +99,8 @@ class TransportPoller {
   bool receive(Time now, bool idle);
   /// Whether the last `receive` may have done more than look at memory.
   bool made_system_call() const { return made_system_call_; }
+  /// Until when the latest arrival, whichever thread took it in, makes some transport count as busy.
+  Time busy_until() const { return busy_until_; }
   /// Lets the transports send that the last `receive` polled or that have been left work. Returns whether more could be
   /// sent at once.
   bool transmit(Time now, Moment moment);
