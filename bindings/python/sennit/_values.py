@@ -10,6 +10,7 @@ from __future__ import annotations
 import collections
 import dataclasses
 import enum
+import functools
 import itertools
 import json
 import math
@@ -28,12 +29,16 @@ _PLAIN, _PICKLED = b"d", b"p"
 _HEADER = struct.Struct("<cQ")  # The form, and the length of the document.
 
 _SCALARS = (type(None), bool, float, str)
-_SEQUENCES: dict[str, Any] = {kind.__name__: kind for kind in (tuple, set, frozenset)}
+_SETS: dict[str, Any] = {kind.__name__: kind for kind in (set, frozenset)}
 _MAPPINGS: dict[str, Any] = {kind.__name__: kind for kind in (dict, collections.OrderedDict, collections.Counter)}
 _FACTORIES: dict[str, Any] = {kind.__name__: kind for kind in (list, dict, set, int, float)}
 _SIMPLE_DTYPE = re.compile(r"\|O|[<>|][biufcSUV][0-9]+|[<>][mM]8(\[([1-9][0-9]*)?[A-Za-z]+\])?")
 # Python frees a deque, a `defaultdict` or an array of objects by recursion in C. So only so many may lie directly in one another.
 _DEEPEST = 16
+# Loading a level of a value takes up to 6 frames. The rest of Python's limit is left for the caller of `loads`.
+_FRAMES_PER_LEVEL = 8
+_DOUBLE = struct.Struct("<d")
+_PICKLE_IT = "To pickle it, give every rank `allow_pickle=True`, which lets the ranks run code in each other"
 
 Translation = Callable[[Any], Any]
 
@@ -63,6 +68,14 @@ def loads(data: Any, allow_pickle: bool = False, from_plain: Translation | None 
         raise ValueError(f"another rank has sent a value that cannot be read here: {error}") from error
 
 
+def check_loadable(data: Any) -> None:
+    """Raises `ValueError` if `loads` would refuse this plain data, as it does whatever looks like an attack."""
+    try:
+        loads(data)
+    except ValueError as error:
+        raise ValueError(f"a value could not be loaded again: {error.__cause__}. {_PICKLE_IT}") from None
+
+
 def _is_record(kind: Any) -> bool:
     if not isinstance(kind, type) or hasattr(kind, "__del__"):
         return False
@@ -79,15 +92,22 @@ def _record_class(module: str, name: str) -> Any:
 
 
 def _is_slow_to_hash(kind: Any) -> bool:
-    """Or to compare. Such values are never shared, since a few bytes could then make a key that takes for ever."""
+    """Or to compare. No key may refer back to such a value, since a few bytes could then make one that takes for ever."""
     return issubclass(kind, (tuple, frozenset, int, str, range, np.flexible, np.dtype)) or \
         (dataclasses.is_dataclass(kind) and kind.__hash__ not in (None, object.__hash__))
+
+
+def _is_copied(kind: Any) -> bool:
+    """Whether it is written anew for each reference, so that it can be in any key. What can change must stay one object."""
+    parameters = getattr(kind, "__dataclass_params__", None)
+    return _is_slow_to_hash(kind) and (parameters is None or parameters.frozen)
 
 
 def _description_of(dtype: Any) -> Any:
     if dtype.names is not None:
         fields = [(name, *dtype.fields[name]) for name in dtype.names]
-        return ["fields", dtype.itemsize, *([name, _description_of(part), *place] for name, part, *place in fields)]
+        return ["aligned" if dtype.isalignedstruct else "fields", dtype.itemsize,
+                *([name, _description_of(part), *place] for name, part, *place in fields)]
     return dtype.str if dtype.subdtype is None else ["subarray", _description_of(dtype.base), dtype.shape]
 
 
@@ -98,18 +118,25 @@ def _dtype_of(description: Any) -> np.dtype[Any]:
             return np.dtype(text)
         case ["subarray", base, list(shape)]:
             return np.dtype((_dtype_of(base), tuple(shape)))
-        case ["fields", int(), *_]:
-            _, size, *fields = description
+        case ["fields" | "aligned", int(), *_]:
+            layout, size, *fields = description
             parts, offsets = [_dtype_of(field[1]) for field in fields], [field[2] for field in fields]
             if 0 <= size < 1 << 31 and all(0 <= offset <= size - part.itemsize for part, offset in zip(parts, offsets)):
                 return np.dtype({"names": [field[0] for field in fields], "formats": parts, "offsets": offsets, "itemsize": size,
-                                 "titles": [field[3] if len(field) > 3 else None for field in fields]})
+                                 "titles": [field[3] if len(field) > 3 else None for field in fields]}, layout == "aligned")
     raise ValueError("a dtype is not possible")
 
 
+@functools.lru_cache
+def _slots_of(kind: type) -> dict[str, Any]:
+    return {name: slot for base in reversed(kind.__mro__) if "__slots__" in vars(base)
+            for name, slot in vars(base).items() if isinstance(slot, types.MemberDescriptorType)}
+
+
 def _fields_of(record: Any) -> dict[str, Any]:
-    fields = dataclasses.fields(record) if dataclasses.is_dataclass(record) else ()
-    return {**{field.name: getattr(record, field.name) for field in fields}, **getattr(record, "__dict__", {})}
+    names = [field.name for field in dataclasses.fields(record)] if dataclasses.is_dataclass(record) else []
+    names += [name for name in _slots_of(type(record)) if hasattr(record, name)]
+    return {**{name: getattr(record, name) for name in names}, **getattr(record, "__dict__", {})}
 
 
 class _Writer:
@@ -117,25 +144,44 @@ class _Writer:
         self.blobs: list[Any] = []
         self._to_plain = to_plain
         self._seen: dict[int, tuple[int, object]] = {}  # By `id`: its number, and the object, so that the `id` stays its own.
+        self._levels_left = sys.getrecursionlimit() // _FRAMES_PER_LEVEL
+        self._open_keys = 0  # How many keys, or members of sets, the present value lies in.
 
     def write(self, value: Any) -> Any:
         kind = type(value)
-        if kind in _SCALARS:
-            return value
+        if kind in _SCALARS:  # JSON would make one object of all NaNs, and so one key.
+            return value if value == value else ["nan", self._blob(_DOUBLE.pack(value))]
         if kind is int:
             return value if value.bit_length() <= 64 else ["int", hex(value)]
         if id(value) in self._seen:
+            if self._open_keys and _is_slow_to_hash(kind):
+                raise TypeError(f"a {kind.__qualname__} that is in a key or a set, and also elsewhere, is plain data only if it "
+                                f"is frozen or has no `__hash__` of its own. {_PICKLE_IT}")
             return ["same", self._seen[id(value)][0]]
-        if _is_slow_to_hash(kind):
-            return self._contents_of(value)
-        number = len(self._seen)
-        self._seen[id(value)] = number, value
-        return ["first", number, self._contents_of(value)]
+        if self._levels_left == 0:
+            raise ValueError("a value is nested too deeply to be loaded again: flatten it, or raise `sys.setrecursionlimit` on every rank")
+        self._levels_left -= 1
+        if _is_copied(kind):
+            node = self._contents_of(value)
+        else:
+            number = len(self._seen)
+            self._seen[id(value)] = number, value
+            node = ["first", number, self._contents_of(value)]
+        self._levels_left += 1
+        return node
+
+    def _write_key(self, key: Any) -> Any:
+        self._open_keys += 1
+        node = self.write(key)
+        self._open_keys -= 1
+        return node
 
     def _contents_of(self, value: Any) -> list[Any]:
         kind = type(value)
-        if kind is list or kind in _SEQUENCES.values():
+        if kind in (list, tuple):
             return [kind.__name__, *map(self.write, value)]
+        if kind in _SETS.values():
+            return [kind.__name__, *map(self._write_key, value)]
         if kind in _MAPPINGS.values():  # A `state_dict` of torch's is an `OrderedDict` with an attribute.
             return [kind.__name__, self._items_of(value), self._items_of(getattr(value, "__dict__", {}))]
         if kind is collections.defaultdict and value.default_factory in _FACTORIES.values():
@@ -166,11 +212,10 @@ class _Writer:
                         self.write(value.value if isinstance(value, enum.Flag) else value.name), []]
             return ["record", kind.__module__, kind.__qualname__, self.write(tuple(value) if isinstance(value, tuple) else None),
                     self._items_of(_fields_of(value))]
-        raise TypeError(f"a {kind.__qualname__} is not plain data, such as numbers, strings, arrays and containers of them. "
-                        "To pickle it, give every rank `allow_pickle=True`, which lets the ranks run code in each other")
+        raise TypeError(f"a {kind.__qualname__} is not plain data, such as numbers, strings, arrays and containers of them. {_PICKLE_IT}")
 
     def _items_of(self, mapping: Any) -> list[Any]:
-        return [[self.write(key), self.write(value)] for key, value in mapping.items()]
+        return [[self._write_key(key), self.write(value)] for key, value in mapping.items()]
 
     def _blob(self, data: Any) -> int:
         self.blobs.append(data)
@@ -184,11 +229,12 @@ class _Reader:
         self._numbers = itertools.count()  # They come in order. Others could be chosen to collide in `_seen`.
         self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
         self._bytes: dict[bytes, bytes] = {}  # Equal ones become one, or keys that share them would be slow to compare.
+        self._open_keys = 0  # As in `_Writer`.
 
     def read(self, node: Any, number: int | None = None) -> Any:
         """`number` is that by which later nodes refer to this one. So may its own parts, if it is a list or a mapping."""
         def remember(value: Any) -> Any:
-            if number is not None and not _is_slow_to_hash(type(value)):
+            if number is not None and not _is_copied(type(value)):
                 self._seen[number] = value
             return value
 
@@ -199,12 +245,17 @@ class _Reader:
                 if first != next(self._numbers):
                     raise ValueError("its shared parts are out of order")
                 value = self.read(contents, first)
-                if _is_slow_to_hash(type(value)):
+                if _is_copied(type(value)):
                     raise ValueError(f"a {type(value).__name__} is shared")
                 self._seen[first] = value
                 return value
             case ["same", int(first)]:
-                return self._seen[first]
+                value = self._seen[first]
+                if self._open_keys and _is_slow_to_hash(type(value)):
+                    raise ValueError(f"a {type(value).__name__} is shared with a key")
+                return value
+            case ["nan", size]:
+                return _DOUBLE.unpack(self._blob(size))[0]
             case ["int", str(digits)]:
                 return int(digits, 16)
             case ["list", *parts]:
@@ -213,9 +264,9 @@ class _Reader:
             case ["tuple", *parts]:
                 return tuple(map(self.read, parts))
             case ["set" | "frozenset", *parts]:
-                members = list(map(self.read, parts))
+                members = list(map(self._read_key, parts))
                 check_for_set(members)
-                return _SEQUENCES[node[0]](members)
+                return _SETS[node[0]](members)
             case [_, items, attributes] if node[0] in _MAPPINGS:
                 return self._set(self._fill(remember(_MAPPINGS[node[0]]()), items), attributes)
             case ["defaultdict", factory, items]:
@@ -258,6 +309,12 @@ class _Reader:
                         return self._set(remember(object.__new__(record)), attributes)
         raise ValueError("it is of no known kind")
 
+    def _read_key(self, node: Any) -> Any:
+        self._open_keys += 1
+        key = self.read(node)
+        self._open_keys -= 1
+        return key
+
     def _shallow(self, holder: Any, parts: Any) -> Any:
         """A part that is not finished yet holds the holder, and its depth is not known."""
         nested = (part for part in parts if isinstance(part, (collections.deque, collections.defaultdict)) or
@@ -269,7 +326,7 @@ class _Reader:
         return holder
 
     def _fill(self, mapping: Any, items: Any) -> Any:
-        pairs = [(self.read(key), self.read(value)) for key, value in items]
+        pairs = [(self._read_key(key), self.read(value)) for key, value in items]
         check_for_dict([key for key, _ in pairs])
         for key, value in pairs:
             mapping[key] = value
@@ -279,10 +336,10 @@ class _Reader:
         for name, value in self._fill({}, attributes).items():
             if type(name) is not str:
                 raise ValueError("an attribute has no name")
-            if hasattr(holder, "__dict__"):
-                vars(holder)[name] = value
+            if (slot := _slots_of(type(holder)).get(name)) is not None:
+                slot.__set__(holder, value)
             else:
-                vars(type(holder))[name].__set__(holder, value)  # A slot.
+                vars(holder)[name] = value
         return holder
 
     def _blob(self, size: int) -> memoryview:

@@ -152,7 +152,10 @@ def _buffers_to_save(values: dict[str, Any], allow_pickle: bool) -> list[tuple[s
             buffers += _buffers_of(name, value)
         else:
             contents[name] = ("object", value)
-    return [(_CONTENTS, _values.dumps(contents, allow_pickle)), *buffers]
+    data = _values.dumps(contents, allow_pickle)
+    if not allow_pickle:
+        _values.check_loadable(data)  # Now, while the last version is still there.
+    return [(_CONTENTS, data), *buffers]
 
 
 def _buffers_of(name: str, value: Any) -> list[tuple[str, Any]]:

@@ -37,6 +37,20 @@ class Frozen:
     right: object
 
 
+@dataclasses.dataclass(unsafe_hash=True)
+class Hashed:
+    left: object
+    right: object = None
+
+
+class WithSlot(Hashed):
+    __slots__ = ("added", "unset")
+
+
+class WithDict(Slotted):
+    pass
+
+
 @dataclasses.dataclass
 class Slow:
     """It stands for a collection of a large heap, or a signal's handler, while a key is inserted."""
@@ -93,6 +107,42 @@ class Values(unittest.TestCase):
         got = self.job.all_gather(value)[0]
         self.assertTrue(got[0] is got[1] and got[2] is got)
 
+    def test_so_does_a_dataclass_that_has_a_hash_and_can_change(self):
+        record, member = Hashed(1), Hashed(2)
+        record.right = [record]
+        got = self.job.all_gather([record, {"a": record}, {member}, member])[0]
+        self.assertTrue(got[0] is got[1]["a"] is got[0].right[0] and got[2].pop() is got[3])
+        for table in {member}, {(1, member): 0}:
+            self.assertRaisesRegex(TypeError, "Hashed", _values.dumps, [member, table])
+
+    def test_slots_nans_and_alignment_are_kept(self):
+        record, aligned = WithSlot(1), np.dtype("u1,f8", align=True)
+        record.added = 2
+        got = self.job.all_gather([record, WithDict(3), collections.Counter(np.full(300, np.nan).tolist()), -np.nan, aligned])[0]
+        self.assertEqual((got[0].added, got[1].held, got[2].total()), (2, 3, 300))
+        self.assertTrue(np.signbit(got[3]) and got[4].isalignedstruct and not hasattr(got[0], "unset"))
+
+    def test_what_could_not_be_restored_is_not_saved(self):
+        checkpoint, cycle = sennit.Checkpoint(self.job), collections.deque()
+        checkpoint.save(value=1)
+        cycle.append(collections.defaultdict(list, back=cycle))
+        for value in cycle, {i * sys.hash_info.modulus for i in range(3000)}:
+            self.assertRaisesRegex(ValueError, "loaded again", checkpoint.save, value=value)
+        self.assertEqual(checkpoint.restore(), {"value": 1})
+
+    def test_the_deepest_value_that_is_saved_is_restored_by_a_deeper_call(self):
+        def restore(frames):
+            return restore(frames - 1) if frames else checkpoint.restore()
+
+        checkpoint = sennit.Checkpoint(self.job)
+        for link in Hashed, lambda last: [last], lambda last: Pair(last, 0), lambda last: frozenset([last]), lambda last: {0: last}:
+            value, depth = None, 0
+            with self.assertRaisesRegex(ValueError, "too deeply"):
+                while checkpoint.save(value=(value := link(value))):
+                    depth += 1
+            self.assertGreater(depth, 50)
+            self.assertTrue(restore(200))
+
     def test_a_pickle_must_be_asked_for_on_both_sides(self):
         self.assertEqual(self.job.all_gather(Code(), allow_pickle=True), ["code has run"])
         checkpoint = sennit.Checkpoint(self.job, allow_pickle=True)
@@ -120,7 +170,9 @@ class Values(unittest.TestCase):
     def test_a_few_forged_bytes_cost_neither_years_nor_gigabytes(self):
         doubling = chain(60, lambda last: ["list", last, last])
         frozen = chain(60, lambda last: ["record", __name__, "Frozen", None, [["left", last], ["right", last]]])
-        for document in (["list", doubling, ["record", __name__, "Colour", ["same", 59], []]],
+        hashed = chain(60, lambda last: ["record", __name__, "Hashed", None, [["left", last], ["right", last]]])
+        for document in (["list", hashed, ["set", ["same", 59]]], ["list", hashed, ["dict", [[["tuple", ["same", 59]], 0]], []]],
+                         ["list", doubling, ["record", __name__, "Colour", ["same", 59], []]],
                          ["list", doubling, ["dtype", ["namespace", [["a", ["same", 59]]]]]],
                          ["list", frozen, ["set", ["same", 59]]], ["record", __name__, "Pair", ["range", 0, 1 << 20, 1], []]):
             self.assertRaises(ValueError, _values.loads, forged(document))
