@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "bindings/c/handles.hpp"
+#include "fabric/objects/access.hpp"
 
 using namespace sennit;
 using namespace sennit::c;
@@ -38,24 +39,19 @@ int hand_out(const Completion& completion, sennit_completion* out) {
   return converted.error;
 }
 
-/// C's requests as one list, for as long as this exists.
+/// C's requests as one list of second handles. The owners keep theirs, since another thread may cancel one meanwhile.
 class Borrowed {
  public:
-  Borrowed(sennit_request** requests, int count) : owners_(requests, std::max(count, 0)), list_(owners_.size()) {
-    swap();
+  Borrowed(sennit_request** requests, int count) : list_(std::max(count, 0)) {
+    for (int i = 0; i < count; ++i) {
+      if (requests[i] != nullptr) fabric::Access::state_to_set(list_[i]) = fabric::Access::state(requests[i]->request);
+    }
   }
-  ~Borrowed() { swap(); }
+  ~Borrowed() { std::ranges::for_each(list_, &Request::detach); }
 
   std::span<Request> list() { return list_; }
 
  private:
-  void swap() {
-    for (std::size_t i = 0; i < owners_.size(); ++i) {
-      if (owners_[i] != nullptr) std::swap(owners_[i]->request, list_[i]);
-    }
-  }
-
-  std::span<sennit_request*> owners_;
   std::vector<Request> list_;
 };
 

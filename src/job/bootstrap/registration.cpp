@@ -85,6 +85,7 @@ std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWa
     if (!mailbox_.endpoint().is_open()) throw Error(Errc::out_of_resources, "cannot join the job: memory has run out");
     if (!transfer) {
       still_waiting(wait);
+      look_for_older_version();
       if (now() >= next_repeat_) repeat();  // Only now that nothing is left to read, as after a pause.
     } else if (transfer->message == in_flight_) {
       report_ended(transfer->status);
@@ -129,6 +130,18 @@ void Registration::repeat() {
   (admitted ? repeating_ : arriving_).insert_or_assign(self_.rank, self_);
   repeat_due_ = true;
   next_repeat_ = now() + kRepeatPeriod;
+}
+
+// The server of version 0.3 is in epoch 0, and is silent to any other. This sends it nothing but a hello.
+void Registration::look_for_older_version() {
+  if (heard_ || target_ != job_.root) return in_epoch_0_.reset();
+  if (in_epoch_0_) {
+    const auto watch = in_epoch_0_->next(now());
+    if (watch) in_epoch_0_.reset();
+    if (watch && watch->status == Errc::version_mismatch) report_ended(watch->status);
+  } else if (now() >= next_repeat_) {
+    in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0).expect(job_.root, kWatchTag, 0);
+  }
 }
 
 void Registration::report() {

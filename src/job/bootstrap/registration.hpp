@@ -42,6 +42,7 @@ class Registration {
   void still_waiting(const JoinWait& wait) const;
   void collect_from_relay();
   void repeat();
+  void look_for_older_version();
   void report();
   void report_ended(Status status);
   void replace_server();
@@ -65,7 +66,8 @@ class Registration {
   Time next_repeat_, retry_at_{};
   std::optional<Notice::Reason> heard_;  ///< The latest notice for this rank.
   Time heard_at_{};
-  std::optional<Time> gone_since_;  ///< Since when every request has ended in a sign that the server has exited.
+  std::optional<Mailbox> in_epoch_0_;  ///< Set while `look_for_older_version` awaits an answer.
+  std::optional<Time> gone_since_;     ///< Since when every request has ended in a sign that the server has exited.
 };
 
 /// A member's question to the bootstrap server: which ranks of its job have rejoined since an epoch?

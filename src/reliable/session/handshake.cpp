@@ -1,6 +1,7 @@
 #include "reliable/session/handshake.hpp"
 
 #include "base/assert.hpp"
+#include "base/library_epoch.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -67,7 +68,9 @@ void Handshake::take(const Address& from, ConstBytes packet, std::size_t arrived
 
 void Handshake::take_hello(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now) {
   // One of us has yet to hear of a recovery, so a refusal would fail what is merely early, or is about to be revoked.
-  if (const auto epoch = wire::claimed_epoch(packet); epoch && *epoch != options_.epoch) {
+  // But no recovery leads to the library's own epoch, and version 0.3 joins a job in epoch 0.
+  const auto epoch = wire::claimed_epoch(packet);
+  if (epoch && *epoch != options_.epoch && (*epoch != 0 || options_.epoch != kLibraryEpoch)) {
     ++statistics_.dropped_stale_hello;
     return;
   }
