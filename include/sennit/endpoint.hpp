@@ -63,6 +63,9 @@ struct EndpointOptions {
   bool reads_no_events = false;
   /// Whether no region of the domain will ever have a key that the caller has chosen. Peers are told, and those with
   /// `reads_no_events` then need not refuse an access for fear that its key is an earlier incarnation's.
+  /// It spares them one failure after a restart; no gain in speed was measured. It is off because the library cannot
+  /// know what will be registered later. The plug-in turns it on with `FI_MR_PROV_KEY`. See
+  /// journal/bugs/marked_chosen_key_reaches_successor.md.
   bool draws_keys = false;
   /// Whether no exit handler or static destructor frees the buffers of its operations. Those of any other endpoint are
   /// disowned once these have run: see `Endpoint::disown_buffers`.

@@ -32,6 +32,8 @@ struct Options {
   std::function<bool(std::uint64_t)> is_replaced = [](std::uint64_t) { return false; };
   /// Returns for how long the machine has been suspended since `born`. The clock has stood still meanwhile.
   std::function<Duration()> time_suspended = [] { return Duration::zero(); };
+  /// Returns a time that has been reached. It is later than that of the pass if the process was paused within the pass.
+  std::function<Time()> time_reached = [] { return Time{}; };
   bool draws_keys = false;  ///< As in `EndpointOptions`.
   /// Whether every peer is known to have been running, so that a vacant address means an exit and not a late start.
   bool peers_have_started = false;

@@ -124,6 +124,7 @@ class ReliableTransport final : public Transport {
   bool seems_vacant(PeerIndex peer, Time now) const override { return exit_proofs_.seems_vacant(peer, now); }
 
   Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
+  bool is_overdue_at(PeerIndex peer, Time now) override { return liveness_.is_overdue(peer, now); }
   PathState path_to(PeerIndex peer, Time now) const override {
     const Session* session = sessions_.find(peer);
     if (session == nullptr || !session->usable()) return {session && session->state == Session::State::connecting};
@@ -204,14 +205,15 @@ class ReliableTransport final : public Transport {
   static Duration waited(const Arrival& arrival, Time now) { return now - std::min(arrival.at.value_or(now), now); }
 
   bool take_predicted(const Arrival& arrival, Time now) {
-    // The short path knows a packet to be young by a clock that a suspension stops.
-    if (sessions_.age_clock().woke_within(sessions_.age_limit(), now)) return false;
+    // The short path knows a packet to be young by the time of the pass, which misses a suspension or a pause in it.
+    const AgeClock& clock = sessions_.age_clock();
+    if (clock.woke_within(sessions_.age_limit(), now) || clock.ahead_of(now) > kFarBehind) return false;
     return waited(arrival, now) <= kFarBehind && short_path_.receive(arrival, now);
   }
 
   std::size_t read_arrivals(Time now) {
     const std::size_t count = provider_.receive(arrivals_);
-    if (count != 0) sessions_.look_for_suspension(now);
+    if (count != 0) sessions_.read_age_clock(now);
     return count;
   }
 

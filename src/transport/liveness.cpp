@@ -121,6 +121,10 @@ Duration Liveness::time_against(PeerIndex peer, Time now) {
          std::min(time_left(peer, best_proof(peer, own_proof, now), now), time_left_for_port(peer, own_proof, now));
 }
 
+bool Liveness::is_overdue(PeerIndex peer, Time now) {
+  return silence(peer, now) >= deadline_ && now - best_proof(peer, time_of(proofs_[peer], now), now) >= deadline_;
+}
+
 Duration Liveness::scaled(Duration span) const {
   return std::chrono::duration_cast<Duration>(span * (1.0 * deadline_ / kDefaultDeadline));
 }

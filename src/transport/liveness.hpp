@@ -67,6 +67,8 @@ class Liveness {
   Duration silence(PeerIndex peer, Time now) const;
   /// How much of its deadline a watched peer has used up, counting what others have vouched.
   Duration time_against(PeerIndex peer, Time now);
+  /// Whether a watched peer's last proof, counting what others have vouched, is a whole deadline old.
+  bool is_overdue(PeerIndex peer, Time now);
   /// Says that packets which arrived in the last `span` are still unread. That time does not count against any peer.
   void set_unread(Duration span) { unread_ = span; }
   /// Sends the keepalives that are due, and gives up the peers whose deadline has passed. Call it after reading

@@ -165,6 +165,9 @@ class TransportNotes {
   /// The memory of the payloads with this loan has gone. It follows `doubt_loans`.
   /// If the peer still lacks some of them, its client gets `payload_lost`, or else the session ends.
   virtual void loan_lost(PeerIndex peer, std::uint64_t /*loan*/) { abort(peer, Errc::canceled); }
+  /// Whether a watched peer was last known to be alive over a peer timeout ago. It is given up by then, unless this
+  /// process has been paused, and must first listen.
+  virtual bool is_overdue(PeerIndex /*peer*/) { return false; }
   /// Makes sure that no handshake which the peer began before `now` opens a session. Only a transport whose handshakes
   /// can be delayed needs this.
   virtual void void_handshakes(PeerIndex /*peer*/, Time /*now*/) {}
@@ -196,6 +199,8 @@ class Transport : public TransportNotes {
   virtual bool watching(PeerIndex /*peer*/) const { return false; }
   /// How much of its deadline a watched peer has used up. See `Endpoint::silence_of`.
   virtual Duration silence_of(PeerIndex /*peer*/, Time /*now*/) { return {}; }
+  /// The answer to `is_overdue`, for which somebody must supply the time.
+  virtual bool is_overdue_at(PeerIndex /*peer*/, Time /*now*/) { return false; }
   virtual Acquaintance acquaintance_at(PeerIndex /*peer*/) const { return {}; }
 
   // Work. Each call does a bounded slice. Repeat with a fresh time for as long as it returns true.

@@ -84,6 +84,12 @@ TEST_P(OldPackets, ItCountsForAConfirmationToo) {
   EXPECT_EQ(b.statistics.sessions_opened, 0U);
 }
 
+TEST_P(OldPackets, APauseBetweenReadingTheClockAndReadingTheSocketCounts) {
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(deliver(a, b, 10) && deliver(b, a, 10));
+  b.reached = wire.now + kTimeout + 10ms;
+  EXPECT_EQ(taken_after(10us), 0U);
+}
+
 TEST_P(OldPackets, AShortSuspensionLosesNothing) {
   ASSERT_TRUE(deliver(a, b, 10));
   wire.run(a, b, 1s);

@@ -38,6 +38,7 @@ class Side final : public test::Mailbox, public TransportClient {
                                 .named_by = [this] { return named_by; },
                                 .is_replaced = [this](std::uint64_t other) { return other == replaced; },
                                 .time_suspended = [this] { return suspended + set_forward; },
+                                .time_reached = [this] { return reached; },
                                 .first_offset = (std::uint64_t{1} << 48) - 5000,
                                 .phantom_peers = phantom_peers});
   }
@@ -92,6 +93,7 @@ class Side final : public test::Mailbox, public TransportClient {
   std::uint64_t replaced = 0;  ///< An incarnation that it knows to have been replaced, if any.
   Duration suspended{};        ///< For how long its clock has stood still. It is behind the wire's by that much.
   Duration set_forward{};      ///< How far its wall clock has been set forward, which looks the same to it.
+  Time reached{};              ///< What its clock shows once it has read its packets, if that is later than the wire's.
   PeerTable peers;
   Statistics statistics;
   std::unique_ptr<Transport> transport;

@@ -86,6 +86,11 @@ void Router::abort(PeerIndex peer, Errc reason) try {
   break_down();
 }
 
+bool Router::is_overdue(PeerIndex peer) {
+  const PolledTransport* polled = in_use_for(peer);
+  return polled != nullptr && polled->transport().is_overdue_at(peer, coarse_now());
+}
+
 void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {
   Record& record = records_[peer];
   record.dismissed &= ~bit(route);

@@ -76,6 +76,7 @@ class Router final : public TransportNotes {
   void loan_lost(PeerIndex peer, std::uint64_t loan) override {
     if (PolledTransport* polled = in_use_for(peer)) polled->noted().loan_lost(peer, loan);
   }
+  bool is_overdue(PeerIndex peer) override;
   /// Whether there has ever been a session with the peer.
   bool has_met(PeerIndex peer) const;
   /// Whether there is a session with the peer, or an attempt at one.

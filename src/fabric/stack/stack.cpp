@@ -117,6 +117,7 @@ void Stack::open_datagrams() {
                                   .named_by = [this] { return peers_->named_by(); },
                                   .is_replaced = is_replaced,
                                   .time_suspended = [this] { return port_.time_suspended(); },
+                                  .time_reached = coarse_now,
                                   .draws_keys = port_.options().draws_keys,
                                   .peers_have_started = port_.peers_have_started(),
                                   .epoch = port_.epoch(),

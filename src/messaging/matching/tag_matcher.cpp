@@ -104,6 +104,7 @@ void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected
   } else if (receive.role == Role::peek_claim) {
     show(receive, unexpected.message, {}, unexpected_.claim(peer_state, unexpected));
   } else {
+    unexpected_.drop_bytes_if_sender_is_overdue(peer_state, unexpected);
     statistics_.unexpected_matched_in_flight += peer_state.unexpected.arriving == &unexpected;
     receiver_.begin(peer_state, receive, unexpected.message, unexpected.bytes());
     unexpected_.remove(peer_state, unexpected);

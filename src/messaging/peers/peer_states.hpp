@@ -79,6 +79,7 @@ class PeerStates {
   void loan_lost(PeerIndex peer, std::uint64_t loan) {
     if (transport_) transport_->loan_lost(peer, loan);
   }
+  bool is_overdue(PeerIndex peer) { return transport_ != nullptr && transport_->is_overdue(peer); }
   bool take_transmit_due() { return std::exchange(transmit_due_, false); }
 
  private:

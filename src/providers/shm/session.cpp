@@ -71,6 +71,13 @@ void Session::end(Ending ending) {
 
 bool Session::peer_exists() { return notifier_.exists(SocketName::doorbell(memory_.incarnation)); }
 
+// In this order, since a peer ends its sessions before it goes.
+bool Session::peer_has_crashed() {
+  if (peer_exists()) return false;
+  const Ending ending = theirs_.ending.load();
+  return ending == Ending::none || ending == Ending::aborted;
+}
+
 bool Session::holds_blocks() {
   return writer_.holds_blocks() && theirs_.ending.load() == Ending::none && peer_exists();
 }

@@ -72,6 +72,8 @@ class Session {
   bool probe(Time now);
   /// Whether the peer's endpoint is still there, paused or not. Asking does not wake it.
   bool peer_exists();
+  /// Whether the peer has gone without closing, and without ending the session.
+  bool peer_has_crashed();
   /// When our last probe was sent, or nothing if the peer has not answered it yet.
   std::optional<Time> answered_probe() const;
 

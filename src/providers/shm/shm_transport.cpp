@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "providers/shm/connection_manager.hpp"
 #include "providers/shm/delivery_ack_hold.hpp"
@@ -50,6 +51,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         peers_(peers),
         statistics_(statistics),
         most_unlisted_(settings.unlisted_peers),
+        peer_timeout_(settings.peer_timeout),
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
         marker_key_(marker_key(key)),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
@@ -123,6 +125,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
       record->session->writer().lose(loan);
   }
   Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
+  bool is_overdue_at(PeerIndex peer, Time now) override { return liveness_.is_overdue(peer, now); }
   Acquaintance acquaintance_at(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
     if (record == nullptr) return {};
@@ -145,7 +148,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     hold_.polled(now);
     bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); },
                               [this](PolledSession& session) { traffic_paused(session); });
-    last_look_ = now;
+    if (now - std::exchange(last_look_, now) >= peer_timeout_) [[unlikely]] {
+      refuse_all_crashed();
+    }
     if (poll_set_.idle()) {
       poll_set_.confirm_announcements();
       bounce_pool_.prefetch_returned();
@@ -323,7 +328,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool was_stalled = session.writer().stalled();
     // Room in the ring proves nothing: the peer may have made it long before we looked.
     const bool proves_life = session.has_news();
-    session.receive();
+    read_from(session);
     session.writer().expect_reply();
     if (session.take_peer_waited_for_ack()) hold_.missed();
     session.writer().release_read_loans();
@@ -333,6 +338,31 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
       note_liveness(record, now);
     }
     if (was_stalled || (record.deferred && !record.noted) || session.close_reason() != Errc::ok) note(session.peer());
+  }
+
+  // Frames bear no time. They are older than the peer timeout (P5) only if we have been paused, which may have happened
+  // since this pass began. Then those of a peer that has crashed are left unread.
+  void read_from(Session& session) {
+    if (coarse_now() - last_look_ >= peer_timeout_) [[unlikely]] {
+      refuse_if_crashed(session);
+    }
+    session.receive();
+  }
+
+  [[gnu::noinline]] void refuse_if_crashed(Session& session) {
+    if (!session.peer_has_crashed()) return;
+    session.abort(reason_for_death_of(session.peer()));
+    note(session.peer());
+  }
+
+  [[gnu::noinline]] void refuse_all_crashed() {
+    records_.for_each([this](PeerIndex, Record& record) {
+      if (record.session) refuse_if_crashed(*record.session);
+    });
+  }
+
+  Errc reason_for_death_of(PeerIndex peer) {
+    return locate(peer) == Presence::ours ? Errc::peer_restarted : Errc::peer_exited;
   }
 
   [[gnu::noinline]] void traffic_paused(PolledSession& session) {
@@ -379,7 +409,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool new_incarnation =
         record.last_incarnation != Incarnation{} && record.last_incarnation != result.incarnation;
     if (record.session) {
-      record.session->receive();  // It may have been closed in good order.
+      read_from(*record.session);  // It may have been closed in good order.
       record.session->abort(new_incarnation ? Errc::peer_restarted : Errc::session_reset);
       end_session(peer, record.session->close_reason());
     }
@@ -390,6 +420,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     poll_set_.reserve(open_sessions_ + 1);
     record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
     record.session->abort(record.abort_reason);
+    refuse_if_crashed(*record.session);  // The end of the handshake may have waited through a pause.
     record.session->set_high_fan_in(++open_sessions_ > kHighFanIn);
     ++statistics_.sessions_opened;
     next_sweep_ = std::min(next_sweep_, now + sweep_interval_);
@@ -470,9 +501,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   }
 
   void end_with_dead_peer(Session& session) {
-    session.receive();
+    read_from(session);
     session.receive_rest();
-    session.abort(locate(session.peer()) == Presence::ours ? Errc::peer_restarted : Errc::peer_exited);
+    session.abort(reason_for_death_of(session.peer()));
     end_session(session.peer(), session.close_reason());
   }
 
@@ -498,6 +529,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   PeerTable& peers_;
   Statistics& statistics_;
   const std::size_t most_unlisted_;
+  const Duration peer_timeout_;
   const Duration sweep_interval_;
   const bool in_user_namespace_ = in_user_namespace();
   const Secret marker_key_;

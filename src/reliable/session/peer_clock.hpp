@@ -19,25 +19,30 @@ namespace sennit::reliable {
 /// Two clocks that NTP slews apart as fast as it can differ by one part in so many.
 inline constexpr int kPartsPerDrift = 1000;
 
-/// Our own clock, with the time added for which it stood still while the machine was suspended. Ages are told by this.
+/// Our own clock as of when packets were read, with the time added for which it stood still while the machine was
+/// suspended. Ages are told by this.
 class AgeClock {
  public:
   /// Call after packets have been read, before their ages are judged.
-  void observe(Duration suspended, Time now) {
+  void observe(Duration suspended, Time reached, Time now) {
+    reached_ = reached;
     if (suspended == suspended_) return;
     suspended_ = suspended;
     woke_by_ = wire::time_of(wire::timestamp_of(now));
   }
   /// Whether a suspension has been noticed less than `span` ago.
   bool woke_within(Duration span, Time now) const { return suspended_ != Duration::zero() && now - woke_by_ < span; }
+  /// By how much the time of the pass was out of date when the packets were read.
+  Duration ahead_of(Time now) const { return reached_ - now; }
 
-  Time present(Time now) const { return now + suspended_; }
+  Time present(Time now) const { return std::max(now, reached_) + suspended_; }
   /// The least that this clock can have shown at an earlier time.
   Time earliest(Time then) const { return then >= woke_by_ ? then + suspended_ : then; }
 
  private:
   Duration suspended_{};
   Time woke_by_{};
+  Time reached_{};
 };
 
 class PeerClock {

@@ -117,7 +117,7 @@ class Sessions {
   /// The clock whose times a `PeerClock` must be given.
   const AgeClock& age_clock() const { return age_clock_; }
   /// Call after packets have been read, before they are taken in.
-  void look_for_suspension(Time now) { age_clock_.observe(options_.time_suspended(), now); }
+  void read_age_clock(Time now) { age_clock_.observe(options_.time_suspended(), options_.time_reached(), now); }
   /// The age from which a packet is refused.
   Duration age_limit() const { return options_.settings.peer_timeout; }
   /// Whether the session is open, and with an incarnation that has since been replaced.
