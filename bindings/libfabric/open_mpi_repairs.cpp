@@ -15,6 +15,7 @@
 #include "bindings/libfabric/mpi.hpp"
 #include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/provider.hpp"
+#include "sennit/limits.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -24,6 +25,7 @@ using Offset = std::ptrdiff_t;
 
 constexpr int kNotSupported = 52;         ///< MPI_ERR_UNSUPPORTED_OPERATION.
 constexpr int kNoMemory = 39;             ///< MPI_ERR_NO_MEM.
+constexpr int kSynchronousMode = 0;       ///< MCA_PML_BASE_SEND_SYNCHRONOUS.
 constexpr int kBufferedMode = 2;          ///< MCA_PML_BASE_SEND_BUFFERED.
 constexpr int kNamedCombiner = 0;         ///< MPI_COMBINER_NAMED.
 constexpr std::size_t kHeaderBytes = 64;  ///< More than osc/pt2pt puts ahead of a datatype and its data.
@@ -53,6 +55,7 @@ struct Calls {
   SENNIT_CALL(mca_base_var_find_by_name, int(const char*, int*));
   SENNIT_CALL(mca_base_var_get_value, int(int, const void*, void*, void*));
   SENNIT_CALL(opal_progress, void());
+  SENNIT_CALL(ompi_request_default_wait, int(void**, void*));
 #undef SENNIT_CALL
   const bool* has_threads = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
   const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
@@ -133,6 +136,22 @@ struct SendInit {
                          [&](Datatype all) { return original(start, 1, all, to, tag, mode, group, request); });
   }
   static inline decltype(&repaired) original;
+};
+
+/// MPI_Send and MPI_Ssend. While one waits for its receive, mtl/ofi polls only its own queue, so nonblocking
+/// collectives and the target's side of one-sided calls stand still. The receiver may be waiting for those.
+struct Send {
+  static int repaired(const void* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group) {
+    long long size = 0;
+    mpi().PMPI_Type_size_x(type, &size);
+    const bool waits = mode == kSynchronousMode || (mode != kBufferedMode && count * size > Limits::inject_bytes);
+    if (!waits) return original(buffer, count, type, to, tag, mode, group);
+    void* request = nullptr;
+    if (const int error = start(buffer, count, type, to, tag, mode, group, &request)) return error;
+    return mpi().ompi_request_default_wait(&request, nullptr);
+  }
+  static inline decltype(&repaired) original;
+  static inline int (*start)(const void*, std::size_t, Datatype, int, int, int, void*, void**);
 };
 
 /// Whether Open MPI receives straight into the program's buffer. Only the datatype's own flags can say.
@@ -255,12 +274,14 @@ void install_for(const char* name, std::span<void*> table) {
 }
 
 void repair_pml_cm(void** table, int version) {
-  constexpr std::size_t kSendInitSlot = 9, kStartSlot = 14, kImrecvSlot = 17,
+  constexpr std::size_t kSendInitSlot = 9, kIsendSlot = 10, kSendSlot = 11, kStartSlot = 14, kImrecvSlot = 17,
                         kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
   if (version == 5) ++table;              // It has `pml_revoke_comm` ahead of them.
   install<SendInit>(table[kSendInitSlot]);
   if (version == 4 && *mpi().has_threads)
     Start::original = reinterpret_cast<decltype(Start::original)>(table[kStartSlot]);
+  Send::start = reinterpret_cast<decltype(Send::start)>(table[kIsendSlot]);
+  install<Send>(table[kSendSlot]);
   install<StartMatchedReceive>(table[kImrecvSlot]);
   install<MatchedReceive>(table[kMrecvSlot]);
 }

@@ -63,17 +63,24 @@ std::size_t QueueState::poll(std::span<Completion> out) {
   return take(out);
 }
 
+// An interrupt lasts until a wait has shown it, by returning nothing.
 std::size_t QueueState::wait(std::span<Completion> out, Duration timeout) {
-  if (size() != 0 || std::exchange(interrupt_next_, false)) return poll(out);
-  ++waiters_;
-  progress().wait([this, before = interrupts_] { return size() != 0 || interrupts_ != before; }, timeout);
-  --waiters_;
-  return take(out);
+  if (size() != 0) return poll(out);
+  const auto before = interrupts_;
+  const bool was_interrupted = std::exchange(interrupt_next_, false);
+  if (!was_interrupted) {
+    ++waiters_;
+    progress().wait([this, before] { return size() != 0 || interrupts_ != before; }, timeout);
+    --waiters_;
+  }
+  const std::size_t count = was_interrupted ? poll(out) : take(out);
+  interrupt_next_ |= count != 0 && (was_interrupted || interrupts_ != before);
+  return count;
 }
 
 void QueueState::interrupt() {
   ++interrupts_;
-  interrupt_next_ = waiters_ == 0;
+  interrupt_next_ |= waiters_ == 0;
 }
 
 }  // namespace sennit::fabric

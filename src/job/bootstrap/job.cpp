@@ -178,7 +178,7 @@ void Job::State::adopt_address_table() {
   note_replaced(address_table.replaced);
   for (const RankAddress& member : address_table.rank_addresses)
     list_rank(member.address, member.control(), member.incarnation);
-  start_collectives();
+  start_collectives(false);
   world = world_of(address_table.epoch);
   restarts = address_table.epoch;
   for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {

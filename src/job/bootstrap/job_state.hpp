@@ -36,10 +36,10 @@ struct JobState {
     control->peers().insert(collectives_address, its_incarnation);
   }
   /// Hands the control endpoint over to the collectives.
-  void start_collectives() {
-    collectives = make_process_bound<collectives::Runtime>(
-        collectives::Runtime::Resources{domain, control->endpoint(), control->peers(), control->queue(),
-                                        [this](const Completion& completion) { control->complete(completion); }});
+  void start_collectives(bool survives) {
+    collectives = make_process_bound<collectives::Runtime>(collectives::Runtime::Resources{
+        domain, control->endpoint(), control->peers(), control->queue(),
+        [this](const Completion& completion) { control->complete(completion); }, survives});
   }
 
   const OwningProcess owner;

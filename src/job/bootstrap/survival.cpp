@@ -253,7 +253,7 @@ void Survival::open_world() {
     monitors.push_back(member.monitor);
   }
   monitor_.set_relays(std::move(monitors));
-  job_.start_collectives();
+  job_.start_collectives(true);
   job_.world =
       job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.

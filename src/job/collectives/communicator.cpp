@@ -64,7 +64,7 @@ void Communicator::forget_transfers() {
 
 void Communicator::record(const Failure& failure) {
   if (!failure_ || failure.sequence < failure_->sequence) {
-    failure_ = failure;
+    failure_ = engine_.job_survives_ ? failure.as_recoverable_by(rank_) : failure;
     try {
       engine_.notices_.spread(*this, failure);
     } catch (const std::bad_alloc&) {

@@ -20,7 +20,8 @@ class Engine {
 
   /// Posts a few receives for notices of failure. When the engine is destroyed, the channel must have ended all
   /// transfers, or never run again.
-  explicit Engine(Channel& channel) : posts_(channel), notices_(*this, channel, posts_) {}
+  explicit Engine(Channel& channel, bool job_survives = false)
+      : job_survives_(job_survives), posts_(channel), notices_(*this, channel, posts_) {}
 
   /// Makes this rank's state for a group, without sending anything. Every member gives the same context and layout, and
   /// its own rank. Throws `Error` if the context is in use.
@@ -68,6 +69,7 @@ class Engine {
   void fail_all();
   void tidy();
 
+  const bool job_survives_;
   PostQueue posts_;
   ScratchPool scratch_;
   FailureNotices notices_;

@@ -4,9 +4,15 @@
 
 namespace sennit::collectives {
 
+Failure Failure::as_recoverable_by(Rank member) const {
+  const bool is_anothers_trouble = culprit != member && (cause == Cause::local || cause == Cause::aborted);
+  if (!is_anothers_trouble || is_peer_failure(code) || code == Errc::invalid_argument) return *this;
+  return {.sequence = sequence, .culprit = culprit, .reporter = member, .code = Errc::revoked, .cause = Cause::gave_up};
+}
+
 // A rank whose epoch is revoked can send nothing.
 bool Failure::is_valid(std::size_t group_size) const {
-  return is_failure(code) && cause <= Cause::missed_notices && culprit < group_size && reporter < group_size &&
+  return is_failure(code) && cause <= Cause::gave_up && culprit < group_size && reporter < group_size &&
          !revocation.failed_rank();
 }
 
@@ -31,6 +37,8 @@ std::string Failure::describe(const std::function<int(Rank)>& number_of) const {
     case Cause::missed_notices:
       return fmt::format("rank {} was out of reach while very many of its groups failed, so all its groups fail",
                          blamed);
+    case Cause::gave_up:
+      return fmt::format("rank {} aborted the group, or could not go on in it: call `recover`", blamed);
     case Cause::aborted:
       break;
   }
