@@ -18,6 +18,7 @@ bool plausible(const Failed& control_message) {
   switch (control_message.code) {
     case Errc::truncated:
     case Errc::bad_key:
+    case Errc::revoked:
     case Errc::out_of_bounds:
     case Errc::access_denied:
     case Errc::misaligned:

@@ -90,6 +90,7 @@ struct Job::State : JobState {
   void join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
   void find_root(Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
   void register_rank(const JoinWait& wait);
+  void keep_lone_ledger();
   void reopen_at(const Address& wanted);
   void take_back(const Address& address);
   void adopt_address_table();
@@ -133,8 +134,9 @@ void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wa
   control = std::make_unique<Mailbox>(domain, Address{address.ip}, incarnation, 0);
   if (size > 1) joining.emplace(domain, Address{address.ip});
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
+  if (size == 1) keep_lone_ledger();
   if (options.survive) return survival.emplace(*this).join(wait);
-  size > 1 ? register_rank(wait) : ledger->enter(0);
+  if (size > 1) register_rank(wait);
   adopt_address_table();
   at_exit.emplace(AtExit::Actions{.close = [this] { close_at_exit(); }});
 }
@@ -174,6 +176,15 @@ void Job::State::register_rank(const JoinWait& wait) {
     report_end_at_exit(fabric.settings(), root, self(), address_table.job, launch.succession);
 }
 
+// The restart of a job's only rank begins at epoch 0 again, and has nobody to ask.
+void Job::State::keep_lone_ledger() {
+  using checkpoint::Ledger;
+  ledger->enter(0);
+  if (const auto last = record.read(); launch.says_restart && last && last->checkpoints != Ledger::kNoneOpen)
+    ledger->note_loss();
+  ledger->keep_with([this](Ledger::Epoch met_since) { record.write({{}, address.ip, {}, incarnation, met_since}); });
+}
+
 void Job::State::adopt_address_table() {
   note_replaced(address_table.replaced);
   for (const RankAddress& member : address_table.rank_addresses)
@@ -204,7 +215,10 @@ void Job::State::abort_world(Group& old_world, Rank restarted) const {
 /// Returns who has rejoined since the latest world. It asks again if another call has made a new one meanwhile.
 Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait) {
   while (true) {
-    if (idle_inquiries.empty()) idle_inquiries.emplace_back(domain, Address{address.ip});
+    if (idle_inquiries.empty()) {
+      await_own_ip(address, fabric.settings().peer_timeout, kNever);
+      idle_inquiries.emplace_back(domain, Address{address.ip});
+    }
     std::list<Mailbox> own;  // An exception closes it, or the answer to this question would be taken for the next.
     own.splice(own.end(), idle_inquiries, idle_inquiries.begin());
     const std::uint32_t since = restarts;

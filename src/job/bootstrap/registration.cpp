@@ -139,7 +139,7 @@ void Registration::look_for_older_version() {
     const auto watch = in_epoch_0_->next(now());
     if (watch) in_epoch_0_.reset();
     if (watch && watch->status == Errc::version_mismatch) report_ended(watch->status);
-  } else if (now() >= next_repeat_) {
+  } else if (now() >= next_repeat_ && is_this_machine(job_.address)) {  // Not while our link is down.
     in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0).expect(job_.root, kWatchTag, 0);
   }
 }

@@ -4,6 +4,8 @@
 
 #include "base/on_wait.hpp"
 #include "base/replaced_incarnations.hpp"
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/domain_state.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
 
@@ -34,6 +36,12 @@ std::vector<std::uint64_t> incarnations_lost(const View& view) {
   std::vector<std::uint64_t> lost;
   for (const membership::Member& member : view.former) lost.push_back(member.incarnation);
   return lost;
+}
+
+void begin_epoch_of_regions(const Domain& domain) {
+  fabric::DomainState& state = *fabric::Access::state(domain);
+  const std::scoped_lock locked(state.progress);
+  state.regions.begin_epoch();
 }
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
@@ -238,6 +246,7 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   job_.ledger->learn(view->checkpoints);
   if (job_.collectives) job_.collectives->close();
   if (view->epoch != 0) endpoints_.enter(view->epoch);
+  begin_epoch_of_regions(job_.domain);
   view_ = std::move(view);
   job_.rank = static_cast<Rank>(view_->position_of(slot_));
   job_.size = static_cast<std::uint32_t>(view_->members.size());

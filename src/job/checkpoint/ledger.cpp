@@ -36,9 +36,14 @@ void Ledger::learn(Epoch met_since) {
   keep_locked();
 }
 
+void Ledger::note_loss() {
+  const std::scoped_lock lock(mutex_);
+  has_lost_one_ = true;
+}
+
 bool Ledger::misses_none() const {
   const std::scoped_lock lock(mutex_);
-  return learned_ >= came_in_;
+  return misses_none_locked();
 }
 
 Ledger::Epoch Ledger::met_since(const Hold* apart_from) const {
@@ -53,7 +58,7 @@ void Ledger::keep_with(std::function<void(Epoch)> keep) {
 }
 
 Ledger::Epoch Ledger::met_since_locked(const Hold* apart_from) const {
-  if (learned_ < came_in_) return 0;
+  if (!misses_none_locked()) return 0;
   auto oldest = holds_.begin();
   if (apart_from != nullptr && *oldest == apart_from->met_in()) ++oldest;
   return oldest == holds_.end() ? kNoneOpen : *oldest;

@@ -41,6 +41,8 @@ class Ledger {
   void enter(Epoch epoch);
   /// Takes in the `met_since` of another process, from some time since this one came.
   void learn(Epoch met_since);
+  /// Takes in that an open checkpoint has lost every rank that knew of it.
+  void note_loss();
   bool misses_none() const;
   /// Every open checkpoint but `apart_from` has been met in this epoch or later. It is 0 if one may be missed.
   Epoch met_since(const Hold* apart_from = nullptr) const;
@@ -51,12 +53,14 @@ class Ledger {
   void keep() { learn(0); }
 
  private:
+  bool misses_none_locked() const { return learned_ >= came_in_ && !has_lost_one_; }
   Epoch met_since_locked(const Hold* apart_from = nullptr) const;
   void keep_locked();
 
-  mutable std::mutex mutex_;    ///< Each checkpoint may have a thread of its own.
-  Epoch came_in_ = kNoneOpen;   ///< The first epoch that this process has entered.
-  Epoch learned_ = 0;           ///< The highest value that `learn` has been given.
+  mutable std::mutex mutex_;   ///< Each checkpoint may have a thread of its own.
+  Epoch came_in_ = kNoneOpen;  ///< The first epoch that this process has entered.
+  Epoch learned_ = 0;          ///< The highest value that `learn` has been given.
+  bool has_lost_one_ = false;
   std::multiset<Epoch> holds_;  ///< The `met_in` of each hold.
   std::function<void(Epoch)> keep_;
   Epoch kept_ = 0;  ///< What `keep_` was last called with.

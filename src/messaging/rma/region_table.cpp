@@ -1,6 +1,7 @@
 #include "messaging/rma/region_table.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "messaging/memory/buffer.hpp"
@@ -39,16 +40,32 @@ Status RegionTable::open(RegionKey key, IoVec memory, const RegionOptions& optio
     region.size = std::min<std::uint64_t>(region.size, PTRDIFF_MAX);  // No object is larger, and no span may be.
   }
   if (region.base + region.size < region.base) return Errc::invalid_argument;
+  closed_.clear();
+  closed_.reserve(std::bit_ceil(regions_.size() + 1));
   return regions_.try_emplace(key, std::move(region)).second ? Errc::ok : Errc::invalid_argument;
 }
 
-void RegionTable::close(RegionKey key) { regions_.erase(key); }
+void RegionTable::close(RegionKey key) {
+  if (regions_.erase(key) != 0) closed_.push_back(key);
+}
 
 void RegionTable::close_all_in(AddressRange range) {
-  std::erase_if(regions_, [range](const auto& entry) {
-    return range.is_everything() ||
-           std::ranges::any_of(entry.second.pieces, [range](Bytes piece) { return range.overlaps(piece); });
+  std::erase_if(regions_, [&](const auto& entry) {
+    const bool closes = range.is_everything() || std::ranges::any_of(entry.second.pieces, [range](Bytes piece) {
+                          return range.overlaps(piece);
+                        });
+    if (closes) closed_.push_back(entry.first);
+    return closes;
   });
+}
+
+void RegionTable::begin_epoch() {
+  has_epochs_ = true;
+  closed_.clear();
+}
+
+Errc RegionTable::refusal_of(RegionKey key) const {
+  return has_epochs_ && std::ranges::count(closed_, key) != 0 ? Errc::revoked : Errc::bad_key;
 }
 
 void RegionTable::set_write_counter(RegionKey key, Counter* counter) {

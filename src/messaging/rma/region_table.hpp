@@ -69,6 +69,12 @@ class RegionTable {
     return region && region->serial == serial ? region : nullptr;
   }
 
+  /// Call as each epoch of a job that survives failures begins. A rank that leaves `main` closes its regions before its
+  /// job. So from then on the key of a region that was closed after the last was opened is refused as `revoked`.
+  void begin_epoch();
+  /// Why an access fails whose region `find` has not found.
+  Errc refusal_of(RegionKey key) const;
+
   /// Calls `visit(region)` for each.
   template <class Visit>
   void for_each(Visit visit) const {
@@ -77,7 +83,9 @@ class RegionTable {
 
  private:
   std::unordered_map<RegionKey, Region> regions_;
+  std::vector<RegionKey> closed_;  ///< See `begin_epoch`. It has room for every open region's key.
   std::uint64_t opened_ = 0;
+  bool has_epochs_ = false;
   bool suspended_ = false;
 };
 

@@ -39,7 +39,7 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
   if (reply == nullptr) return false;
   const bool is_read = reply->result.size == 0;
   const Region* region = is_read ? regions_.find(reply->key, reply->serial) : nullptr;
-  if (is_read && region == nullptr) return cut_short(peer_state, *reply, Errc::bad_key, record);
+  if (is_read && region == nullptr) return cut_short(peer_state, *reply, regions_.refusal_of(reply->key), record);
 
   ConstBytes bytes = is_read ? region->at(reply->offset) : reply->result.at(reply->offset);
   bytes = bytes.first(std::min({bytes.size(), reply->left, room, kChunkBytes}));

@@ -7,10 +7,6 @@
 namespace sennit::messaging {
 namespace {
 
-Errc check(const Region* region, const RmaFields& access, std::uint64_t size, Rights rights) {
-  return region ? region->check(access.offset, size, rights) : Errc::bad_key;
-}
-
 std::size_t vector_bytes(const AtomicFields& atomic) { return atomic.count * size_of(atomic.type); }
 
 /// Calls `visit(piece, bytes_before_it)` for each contiguous part of a range that is within bounds.
@@ -24,11 +20,11 @@ void for_each_piece(const Region& region, std::uint64_t offset, std::size_t size
   }
 }
 
-Errc check(const Region* region, const RmaFields& access, const AtomicFields& atomic) {
+Errc check(const Region& region, const RmaFields& access, const AtomicFields& atomic) {
   const Rights rights = !takes_operand(atomic.op) ? Rights::read : atomic.fetch ? Rights::read_write : Rights::write;
-  Errc flaw = check(region, access, vector_bytes(atomic), rights);
+  Errc flaw = region.check(access.offset, vector_bytes(atomic), rights);
   if (flaw != Errc::ok) return flaw;
-  for_each_piece(*region, access.offset, vector_bytes(atomic), [&](Bytes piece, std::size_t) {
+  for_each_piece(region, access.offset, vector_bytes(atomic), [&](Bytes piece, std::size_t) {
     const std::uintptr_t both_ends = reinterpret_cast<std::uintptr_t>(piece.data()) | piece.size();
     if ((both_ends & (size_of(atomic.type) - 1)) != 0) flaw = Errc::misaligned;
   });
@@ -41,7 +37,7 @@ bool Responder::read_arrived(PeerState& peer_state, const RmaFields& access, std
   if (!admits(peer_state, 1)) return false;
   const Region* region = regions_.find(access.key);
   // A sparse region is probed only as the reply leaves, since a whole window of long reads can arrive at once.
-  const Errc flaw = region ? region->check_range(access.offset, size, Rights::read) : Errc::bad_key;
+  const Errc flaw = region ? region->check_range(access.offset, size, Rights::read) : regions_.refusal_of(access.key);
   if (flaw != Errc::ok) {
     refuse(peer_state, access.id, flaw);
   } else if (size == 0) {
@@ -59,7 +55,8 @@ bool Responder::write_arrived(PeerState& peer_state, const RmaFields& access, st
   IncomingRma* write = begin(peer_state, access, size);
   if (write == nullptr) return false;
   const Region* region = regions_.find(access.key);
-  if (write->status.ok()) write->status = check(region, access, size, Rights::write);
+  if (write->status.ok())
+    write->status = region ? region->check(access.offset, size, Rights::write) : regions_.refusal_of(access.key);
   if (data && write->status.ok() && sink_.completions_piled_up()) write->status = Errc::out_of_resources;
   write->serial = region ? region->serial : 0;
   write->data = data;
@@ -102,7 +99,7 @@ Bytes Responder::landing(const PeerState& peer_state) {
   if (!incoming.status.ok()) return {};
   if (incoming.atomic) return incoming.operands.at(incoming.arrived);
   const Region* region = regions_.find(incoming.access.key, incoming.serial);
-  if (region == nullptr) return cut_short(incoming, Errc::bad_key);
+  if (region == nullptr) return cut_short(incoming, regions_.refusal_of(incoming.access.key));
   const std::uint64_t offset = incoming.access.offset + incoming.arrived;
   const Bytes place = region->at(offset);
   if (region->probe == nullptr) [[likely]] {
@@ -156,7 +153,8 @@ void Responder::finish_atomic(PeerState& peer_state, const IncomingRma& incoming
   const RmaFields& access = incoming.access;
   const AtomicFields& atomic = *incoming.atomic;
   const Region* region = regions_.find(access.key);
-  if (const Errc flaw = check(region, access, atomic); flaw != Errc::ok) return refuse(peer_state, access.id, flaw);
+  const Errc flaw = region ? check(*region, access, atomic) : regions_.refusal_of(access.key);
+  if (flaw != Errc::ok) return refuse(peer_state, access.id, flaw);
 
   // Room for the result is found first: once applied, an atomic must not be reported as not having happened.
   const std::size_t size = vector_bytes(atomic);

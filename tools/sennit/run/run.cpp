@@ -97,6 +97,7 @@ class EndReporter {
       : options_(options), settings_(settings), root_(std::move(root)), records_(records) {}
 
   void report(int rank, bool succeeded) try {
+    if (options_.ranks == 1) return;  // It never joins through the server.
     const int index = rank - options_.first_rank_of(options_.node_rank);
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
     // A rank that has failed may be restarted by another launcher. A job that survives failures announces its own end.

@@ -101,7 +101,9 @@ TEST_P(Programs, PingpongChecksItsData) {
 
 TEST_P(Programs, NetpipeChecksIntegrity) {
   const ShellResult result = run("mpi 2 NPopenmpi -i -n 4 -p 0 -u 1048576");
-  EXPECT_THAT(result.output, HasSubstr("786433 bytes      4 times -->  Integrity check passed"));
+  // The other rank may print its report in the middle of the last line.
+  const std::string lines = std::regex_replace(result.output, std::regex("sennit: endpoint [^\n]*\n"), "");
+  EXPECT_THAT(lines, HasSubstr("786433 bytes      4 times -->  Integrity check passed"));
   EXPECT_THAT(result.output, testing::ContainsRegex("(Integrity check passed.*){36}"));
   EXPECT_THAT(result.output, Not(HasSubstr("check failed")));
   expect_carried(result, 2, 4 << 20);

@@ -1,0 +1,14 @@
+# A rank that left `main` gave the readers of its region `bad_key`
+
+**How it showed.** One rank of a surviving job returned 1, or threw. A healthy rank whose read arrived just then got `bad_key`, which is no `PeerFailed`, and exited. That could go on from rank to rank, and lost the checkpoint in half of the runs.
+**Found by** a tester of what operators use.
+
+**Cause.** A region is made after the job, and so destroyed before it. In between, the epoch is not yet revoked, and the key is unknown.
+
+**Fix.** In such a job the domain remembers the keys that it has closed since the epoch began and since it last opened a region, as a rank that is leaving never does. It refuses those as `revoked`. Any other key is still `bad_key`.
+
+**Rejected.** Revoking the epoch when a region is destroyed in unwinding misses `return`. Holding the refusal back for a while only moves the limit, since destructors can take any time.
+
+**Test.** `tests/bugs/dying_rank_gives_survivors_bad_key`.
+
+**Cost.** A program that uses a key after its live owner has closed it makes one needless recovery before it gets `bad_key`. If it does so anew in every epoch, it recovers for ever. Eight bytes for each region.
