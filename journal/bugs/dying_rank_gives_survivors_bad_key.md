@@ -1,6 +1,6 @@
 # A rank that left `main` gave the readers of its region `bad_key`
 
-**How it showed.** One rank of a surviving job returned 1, or threw. A healthy rank whose read arrived just then got `bad_key`, which is no `PeerFailed`, and exited. That could go on from rank to rank, and lost the checkpoint in half of the runs.
+**How it showed.** One rank of a surviving job returned 1, threw, or called `exit` with a region on its stack. A healthy rank whose read arrived just then got `bad_key`, which is no `PeerFailed`, and exited. That could go on from rank to rank, and lost the checkpoint in half of the runs.
 **Found by** a tester of what operators use.
 
 **Cause.** A region is made after the job, and so destroyed before it. In between, the epoch is not yet revoked, and the key is unknown.
