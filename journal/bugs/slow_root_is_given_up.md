@@ -73,9 +73,9 @@ The root now gets 100 to 250 ms in a second. The protocol is unchanged, and so i
 | how the 1,000 ranks wait | cores | before | now |
 |---|---|---|---|
 | `next(0s)` and naps of up to 2 ms, as in the check | 8 | 914 sends failed | done in 3.1 s |
-| the same | 4 | | 3.4 to 6.1 s in six runs |
-| the same | 3 | | 6.3 and 10.8 s |
-| the same | 2 | | 917 sends failed |
+| the same | 4 | | 3.2 to 6.1 s in eight runs |
+| the same | 3 | | 6.3 to 12.9 s in three |
+| the same | 2 | | over 900 sends failed, twice |
 | `next(0s)` in a tight loop | 8 | none had ended after 20 s | 2.2 s |
 | `next(1ms)` in a loop | 8 | sends failed | 4.4 s |
 | `next(0s)` and naps of 100 µs | 4 | | 6.7 s |
@@ -86,3 +86,6 @@ These are from Linux 7.3. Other schedulers may make less of an offer.
 **Tests.** `Threads.AnIdleCallerThatNapsOffersItsCore`, `Threads.ACallerThatLoopsOverWaitsOfNoLengthOffersItsCore`, and `spin_policy_test.cpp` for the rule.
 
 **Cost.** An idle caller makes up to two more system calls in a millisecond. Where others want its core, such a poll or a wait that times out returns a time slice later for each of them.
+Beside a busy loop on one core, a thread that polls and naps for 100 µs makes 1,500 turns a second and not 5,400, and a poll takes up to 11 ms. With naps of 2 ms it makes 205 and not 470. On a core of its own nothing changes.
+
+**An attempt that was dropped.** An offer only once in 20 ms leaves that thread 5,000 and 420 turns. But the root on 4 cores then gets 30 to 70 ms in a second, and the gather takes from 11 to over 30 s.

@@ -6,6 +6,20 @@ It bears 150 µs a packet. At 170 µs there are 2,299 failures, and at 200 µs 2
 **Cause.** Such strangers are in no roll call, so the root must greet each of them. It sends 14,500 hellos in the first 3 s, and its link's queue grows to 3 s before any answer has told anybody of the overload.
 Its last retries then come too late to be answered.
 
-**Attempts.** The fixes on that page took the failures at 150 µs from 31 to none. Greeting strangers only as fast as they answer has not been tried.
+**Attempts.** The fixes on that page took the failures at 150 µs from 31 to none. The following were tried later, and none was kept.
+
+A greeting takes four packets: the hello, its answer, the confirmation and its ACK. For 8,000 that is 5.4 s of the link, from 1.1 s on, so the last strangers have not been greeted when all begin to send.
+Their sessions then open without a proof, and no question gets through the queue of the senders' first packets before 8.5 s. Pacing the greetings keeps the queue short until then, but cannot make them fit.
+
+| | failures at 170 µs |
+|---|---|
+| as it is | 2,176 |
+| No greetings while their answers come over 50 ms late | 2,215 |
+| One greeting for each answer, beyond 64 at once and a trickle of 400 a second; a first greeting is no retry | 1,371 |
+| That, and a stranger that has been greeted appears in roll calls | 1,480 |
+| That, and only the first session with each machine is confirmed at once, so that a greeting takes two packets | 118, and 15,032 at 200 µs |
+| The same without any pacing | 64, and the gather is not over in 120 s |
+
+So pacing is not the cure, and halving the greeting only moves the limit by about a tenth, at the price of a second kind of handshake. Even ranks that need no greeting (`--warm-up 1`) take 38 s at 170 µs, since keepalives fill most of the link.
 
 **Test.** `tests/bugs/strangers_overload_slow_root`, an expected failure.
