@@ -5,7 +5,9 @@
 
 **Cause.** The two chose different routes. The one inside cannot tell its own user from any other, and so chose UDP. The one outside saw its own user and a marker, dismissed each session over UDP, and tried shared memory, which the other refused.
 
-**Fix.** Such a process binds no marker, so both choose UDP.
+So it was with any user, if either side was in a user namespace and the sender had no descriptor to spare: it could not look for the other, and chose UDP.
+
+**Fix.** Such a process binds no marker, so both choose UDP. One without a descriptor goes by the marker, and so fails with `out_of_resources`, as it does outside a namespace.
 
 **Test.** `tests/bugs/unmapped_user_waits_for_ever`.
 

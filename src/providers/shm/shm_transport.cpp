@@ -80,9 +80,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     };
     if (!in_user_namespace_ && marked(false)) return Presence::ours;
     const UntrustedSocket socket = connect_local_socket(SocketName::listener(address));
-    if (!socket && errno != EAGAIN) return Presence::absent;
-    if (!marked(true) && !marked(false)) return Presence::foreign;
-    // Across user namespaces the handshake can vouch only for our own user. A full backlog hides who listens.
+    const bool lacks_descriptor = !socket && (errno == EMFILE || errno == ENFILE);
+    if (!socket && errno != EAGAIN && !lacks_descriptor) return Presence::absent;
+    if (!marked(true) && !marked(false)) return lacks_descriptor ? Presence::absent : Presence::foreign;
+    // Across user namespaces the handshake can vouch only for our own user. Without a socket we cannot see who listens.
     const std::optional<ucred> listener = other_end(socket);
     const bool other_user = listener && (listener->uid != geteuid() || !names_one_user(listener->uid));
     return other_user ? Presence::foreign : Presence::ours;
