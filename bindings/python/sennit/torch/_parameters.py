@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import torch
 from torch.utils.hooks import unserializable_hook
@@ -22,9 +22,9 @@ def parameters_in(value: object) -> dict[str, torch.Tensor]:
     return {path: parameter for path, parameter in _found_in(value, "", ()) if not torch.nn.parameter.is_lazy(parameter)}
 
 
-def _found_in(value: Any, path: str, holders: tuple[int, ...]) -> Iterator[tuple[str, torch.Tensor]]:
+def _found_in(value: Any, path: str, holders: tuple[int, ...], is_wanted: Callable[[Any], bool] = is_parameter) -> Iterator[tuple[str, Any]]:
     parts: Any
-    if is_parameter(value):
+    if is_wanted(value):
         yield path, value
         return
     if isinstance(value, torch.nn.Module):
@@ -39,7 +39,7 @@ def _found_in(value: Any, path: str, holders: tuple[int, ...]) -> Iterator[tuple
         parts = getattr(value, "__dict__", {}).items() if is_in_place(value) else ()
     for key, part in parts:
         if type(part) not in (int, float, str) and id(part) not in holders:
-            yield from _found_in(part, f"{path}/{key}", (*holders, id(value)))
+            yield from _found_in(part, f"{path}/{key}", (*holders, id(value)), is_wanted)
 
 
 def has_gradient(parameter: torch.Tensor) -> bool:
@@ -52,6 +52,33 @@ def set_gradient(parameter: torch.Tensor, has_one: bool) -> None:
     parameter.grad = torch.zeros_like(parameter) if has_one else None
 
 
+class _Buffers:
+    """Copies the models' buffers as a step begins its first `forward` for training. What a loop does to them before that stays."""
+
+    def __init__(self, state: Any):
+        self._state = state
+        models = _found_in(vars(state), "", (), lambda value: isinstance(value, torch.nn.Module))
+        self._tables = [module._buffers for _, model in models for module in model.modules() if len(module._buffers)]
+        self._noted_step: int | None = None
+        self._copies: list[tuple[Any, str, torch.Tensor, torch.Tensor]] = []
+        # A hook for all modules precedes a module's own, such as that of `spectral_norm`, and is not copied with it.
+        self.hooks = [torch.nn.modules.module.register_module_forward_pre_hook(self._note)] if self._tables else []
+
+    def undo(self) -> None:
+        for table, name, buffer, copy in self._copies if self._noted_step == self._state.step else ():
+            table[name] = buffer
+            if (buffer.shape, buffer.dtype) != (copy.shape, copy.dtype):
+                buffer.data = copy
+            elif not torch.equal(buffer, copy):  # A constant one may be a view that cannot be written.
+                buffer.data.copy_(copy)
+
+    def _note(self, module: torch.nn.Module, _: object) -> None:
+        if self._noted_step != self._state.step and getattr(module, "training", False) and torch.is_grad_enabled():
+            self._noted_step = int(self._state.step)
+            self._copies = [(table, name, buffer, buffer.detach().clone()) for table in self._tables for name, buffer in table.items()
+                            if buffer is not None and not torch.nn.parameter.is_lazy(buffer) and buffer.layout is torch.strided]
+
+
 class StepUndoer:
     """Notes which parameters have no gradient as a step begins its `backward`, so that an interrupted step can be taken back."""
 
@@ -60,14 +87,21 @@ class StepUndoer:
         self._watched = self._parameters()
         self._noted_step: int | None = None
         self._without_gradient: set[int] = set()  # By `id`, as of that step.
+        self._versions: list[int] = []  # Those of `_watched`, as of that step.
+        self._buffers = _Buffers(state)
         note = unserializable_hook(functools.partial(self._note))
         self._hooks = [parameter.register_hook(note) for parameter in self._watched if parameter.requires_grad]
 
     def close(self) -> None:
-        for hook in self._hooks:
+        for hook in self._hooks + self._buffers.hooks:
             hook.remove()
 
+    def has_changed_weights(self) -> bool:
+        """Whether an optimizer has run within the interrupted step. That cannot be undone."""
+        return self._noted_step == self._state.step and self._versions != self._present_versions()
+
     def undo(self) -> None:
+        self._buffers.undo()
         new = self._without_gradient if self._noted_step == self._state.step else ()
         for parameter in self._parameters():
             set_gradient(parameter, has_gradient(parameter) and id(parameter) not in new)
@@ -76,10 +110,14 @@ class StepUndoer:
     def _parameters(self) -> list[torch.Tensor]:
         return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
 
+    def _present_versions(self) -> list[int]:
+        return [parameter._version for parameter in self._watched]
+
     def _note(self, _: object) -> None:
         """It looks at all, since DistributedDataParallel also gives a gradient to what only other ranks have used."""
         if self._noted_step != self._state.step:
             self._without_gradient = {id(parameter) for parameter in self._watched if parameter.grad is None}
+            self._versions = self._present_versions()
             self._noted_step = int(self._state.step)
 
 

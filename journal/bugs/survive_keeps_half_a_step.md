@@ -1,0 +1,18 @@
+# What happened
+
+After one killed rank, `sennit.torch.survive` ended with other weights than a run without faults, and said nothing. One loop used `LBFGS`, and another a `spectral_norm` layer.
+
+**Found by** a tester of the clients.
+
+**Cause.** Only the gradients of an interrupted step were taken back. But `forward` changes buffers, which may feed the weights, and `LBFGS` communicates between its updates of the weights.
+
+**Fix.** The buffers are copied as a step begins its first `forward` for training, and put back after a failure. A rank whose weights have changed since the interrupted step's first `backward` does not give its state to the others.
+If that leaves no rank, `survive` raises an error.
+
+**Test.** `tests/bugs/survive_keeps_half_a_step`. Unlike the tester's check, it accepts that error for `LBFGS`.
+
+**Cost.** A model with buffers pays for one copy of them in each step, and for a hook at each call of a module. That was not measured. A loop that communicates between its updates no longer outlives a failure there.
+
+**Rejected.** A copy of the weights and the optimizer at each step would undo that too, but would double every job's memory.
+
+**What it cannot see.** An optimizer that writes through `.data` leaves no trace in a parameter's version.
