@@ -8,6 +8,6 @@ The file in `/tmp` that counts launches had the same flaw, with no setting at al
 
 **Fix.** Both are opened with `O_NONBLOCK`, as the key file is.
 
-**Tests.** `SharedFolder.AnotherUsersLeaseOnATracesNameBlocksNothing` and `AnotherUsersLeaseOnTheCountOfLaunchesBlocksNothing`.
+**Tests.** `SharedFolder.AnotherUsersLeaseOnATracesNameBlocksNothing` and `AnotherUsersFileAndLeaseNeitherBlockNorStopTheCountOfLaunches`.
 
 **Cost.** None.

@@ -18,6 +18,8 @@ By a reviewer who had written neither the code nor [the first review](review-sec
 | [rejection_outgrows_packet](rejection_outgrows_packet.md) | A made-up packet of 13 bytes draws 74. | fixed |
 | [stale_challenges_are_answered](stale_challenges_are_answered.md) | Padding had disabled a guard against overload. | fixed |
 
+Somebody else later took the fixes of the last nine out of the code again, and saw their tests fail: eight in C++, four in Python, and the check of `python_gather_believes_length`.
+
 ## The fuzzers
 
 All ran clean, under the address and undefined-behaviour sanitizers, on busy cores.
