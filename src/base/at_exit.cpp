@@ -131,10 +131,11 @@ void take_first_step() {
   run_while_exiting([thread = pthread_self(), pointer] { disown(stack_below(thread, pointer)); });
 }
 
-/// `exit` destroys its thread's own objects before it runs any handler. So does the end of any thread but the main one.
+/// `exit` destroys its thread's own objects before it runs any handler. So does the end of a thread, which in a
+/// forked child may be the first one.
 struct ThreadWatch {
   ~ThreadWatch() {
-    if (process_with_entries == getpid() && (gettid() == getpid() || stack_pointer_at_exit())) take_first_step();
+    if (process_with_entries == getpid() && stack_pointer_at_exit()) take_first_step();
   }
 };
 

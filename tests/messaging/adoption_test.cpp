@@ -96,6 +96,13 @@ TEST_F(Adoption, AHandOverWaitsForWhatTheReceiverHasNoRoomFor) {
   while (received < kMessages) expect_next(pattern(1000, received++));
 }
 
+TEST_F(Adoption, AHandOverWaitsForEmptyMessagesToo) {
+  inject({});
+  a()->begin_hand_over(Sends::copied);
+  EXPECT_FALSE(a()->handed_over());
+  EXPECT_TRUE(hands_over());
+}
+
 TEST_F(Adoption, OnlyTheProgramsWordOfARestartDropsThem) {
   inject(first);
   inject(second);

@@ -68,7 +68,12 @@ void Runtime::close() {
   if (std::exchange(closed_, true)) return;
   lock.unlock();
   stop_.add(1);
-  background_.join();
+  // A reduction of the program's may have called `exit` on that thread, which then destroys a static job.
+  if (exit_has_begun && background_.get_id() == std::this_thread::get_id()) {
+    background_.detach();
+  } else {
+    background_.join();
+  }
   lock.lock();
   // A peer must hear why the group failed before it hears that we have closed, or it would blame us.
   const Time deadline = now() + kLinger;

@@ -41,6 +41,7 @@ struct Request {
   bool handed = false;
   bool answered = false;
   bool injected = false;
+  bool copied = false;  ///< Whether its caller has had the buffer back. An empty `buffer` does not say.
   /// Whether it is a buffered send, which reported success when it was posted and reports again only if it fails.
   bool buffered = false;
   /// Whether its delivery ACK is wanted at once. False while nobody could see it complete: see `UnawaitedSends`.

@@ -94,6 +94,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->operation = draft.operation;
   request->handed = request->answered = request->untagged = request->adopted = request->owed = false;
   request->injected = draft.injected;
+  request->copied = draft.copy;
   request->buffered = draft.buffered;
   request->awaited = true;
   request->disowned = request->doubted = false;
@@ -173,7 +174,7 @@ bool Requests::take(const PeerState& peer_state, const Adopted& control_message)
 void Requests::begin_hand_over(Sends which) {
   handing_over_ = true;
   slab_.for_each([&](Request& request) {
-    const bool is_meant = which == Sends::all || (!request.is_signaled() && request.buffer.copy);
+    const bool is_meant = which == Sends::all || (!request.is_signaled() && request.copied);
     if (is_meant && !request.is_rma() && !request.adopted && !std::exchange(request.owed, true)) ++owed_;
   });
 }
