@@ -4,6 +4,7 @@
 #include "bindings/libfabric/entry.hpp"
 #include "bindings/libfabric/io_vector.hpp"
 #include "bindings/libfabric/offer.hpp"
+#include "bindings/libfabric/open_mpi_repairs.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -21,6 +22,7 @@ ssize_t post_send(Endpoint& endpoint, fi_addr_t to, Tag tag, const ConstIoVec& d
 }
 
 ssize_t post_receive(Endpoint& endpoint, fi_addr_t from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
+  last_receive_context = options.context;
   return posted(endpoint.native().receive(endpoint.source(from), tag, buffer, options));
 }
 

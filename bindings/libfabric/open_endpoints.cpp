@@ -44,6 +44,13 @@ bool OpenEndpoints::remove(Endpoint& endpoint) {
   return ours;
 }
 
+void OpenEndpoints::cease_outlasting(void* context) {
+  const std::lock_guard lock(mutex_);
+  for (const Entry& entry : entries_) {
+    if (entry.endpoint->serves_mpi()) entry.endpoint->native().cease_outlasting(context);
+  }
+}
+
 // A signal handler may have called `exit` while this thread held a domain's lock. So another thread does the work, and
 // we do not wait for it beyond its time, unless it has had the locks and waits for a live receiver.
 void OpenEndpoints::at_exit() {

@@ -19,6 +19,8 @@ class OpenEndpoints {
   void add(Endpoint& endpoint);
   /// Returns false in a forked child of the process that added it.
   bool remove(Endpoint& endpoint);
+  /// Tells the endpoints of MPI that the program can no longer cancel the receive with this context.
+  void cease_outlasting(void* context);
   /// For libfabric to call as it shuts down, which is after the client's own exit handlers: those may still send.
   static void at_exit();
 

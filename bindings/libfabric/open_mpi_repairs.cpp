@@ -1,6 +1,8 @@
 #include "bindings/libfabric/open_mpi_repairs.hpp"
 
 #include <algorithm>
+#include <atomic>
+#include <chrono>
 #include <climits>
 #include <cstddef>
 #include <cstdint>
@@ -8,14 +10,18 @@
 #include <cstring>
 #include <memory>
 #include <new>
+#include <optional>
 #include <span>
+#include <utility>
 
 #include "bindings/libfabric/errors.hpp"
 #include "bindings/libfabric/imports.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_endpoints.hpp"
 #include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "sennit/limits.hpp"
+#include "sennit/time.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -61,6 +67,7 @@ struct Calls {
   const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
   Datatype packed = static_cast<Datatype>(find_in_mpi("ompi_mpi_packed"));
   const std::size_t* object_class = static_cast<const std::size_t*>(find_in_mpi("opal_object_t_class"));
+  const bool* thread_multiple = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
 };
 
 const Calls& mpi() {
@@ -260,6 +267,65 @@ struct Pack {
   static inline decltype(&repaired) original;
 };
 
+/// MPI_Irecv. Each of its requests holds the context of its receive at the same offset, which this finds out.
+struct StartReceive {
+  static int repaired(void* buffer, std::size_t count, Datatype type, int from, int tag, void* group, char** request) {
+    last_receive_context = nullptr;
+    const int error = original(buffer, count, type, from, tag, group, request);
+    if (error == 0 && last_receive_context != nullptr)
+      context_offset.store(static_cast<char*>(last_receive_context) - *request, std::memory_order_relaxed);
+    return error;
+  }
+  static inline decltype(&repaired) original;
+  static inline std::atomic<Offset> context_offset;
+};
+
+/// A wait that ends only when all of its requests have, as in MPI_Wait, MPI_Waitall and the blocking collectives.
+/// Unless other threads may call MPI, nobody can cancel those any more, so they need not outlast a rank that finalizes.
+class Waiting {
+ public:
+  explicit Waiting(std::span<char*> requests) : requests_(requests), outer_(std::exchange(innermost_, this)) {}
+  Waiting(const Waiting&) = delete;
+  Waiting& operator=(const Waiting&) = delete;
+  ~Waiting() { innermost_ = outer_; }
+
+  /// For Open MPI to call now and then while it polls. A request of another kind has no context at that offset.
+  static int look() {
+    if (innermost_ == nullptr || *mpi().thread_multiple) return 0;
+    const Time now = std::chrono::steady_clock::now();
+    if (!innermost_->since_) innermost_->since_ = now;
+    if (now - *innermost_->since_ < kLongWait) return 0;
+    for (char* const request : std::exchange(innermost_->requests_, {}))
+      OpenEndpoints::of_process().cease_outlasting(request + StartReceive::context_offset);
+    return 0;
+  }
+
+ private:
+  /// Finding a receive by its context takes a search, which only a wait this long can spare the time for.
+  static constexpr Duration kLongWait = std::chrono::milliseconds(250);
+  static inline constinit thread_local Waiting* innermost_ = nullptr;
+
+  std::span<char*> requests_;
+  Waiting* outer_;
+  std::optional<Time> since_;
+};
+
+struct Wait {
+  static int repaired(char** request, void* status) {
+    Waiting waiting({request, 1});
+    return original(request, status);
+  }
+  static inline decltype(&repaired) original;
+};
+
+struct WaitForAll {
+  static int repaired(std::size_t count, char** requests, void* statuses) {
+    Waiting waiting({requests, count});
+    return original(count, requests, statuses);
+  }
+  static inline decltype(&repaired) original;
+};
+
 template <class Repair>
 void install(void*& slot) {
   if (slot == reinterpret_cast<void*>(&Repair::repaired)) return;
@@ -286,6 +352,19 @@ void repair_pml_cm(void** table, int version) {
   install<MatchedReceive>(table[kMrecvSlot]);
 }
 
+// Only in Open MPI 4, whose series has ended: a later one might keep the context outside the request.
+void watch_waits(void** messages) {
+  constexpr std::size_t kIrecvSlot = 7;  // In `mca_pml_base_module_t`.
+  constexpr std::size_t kWaitSlots = 8;  // `ompi_request_fns_t`.
+  auto** const waits = static_cast<void**>(find_in_mpi("ompi_request_functions"));
+  auto* const add_poller = function<int(int (*)())>("opal_progress_register_lp");
+  if (waits == nullptr || add_poller == nullptr || mpi().thread_multiple == nullptr) return;
+  install<StartReceive>(messages[kIrecvSlot]);
+  install_for<Wait>("ompi_request_default_wait", {waits, kWaitSlots});
+  install_for<WaitForAll>("ompi_request_default_wait_all", {waits, kWaitSlots});
+  add_poller(&Waiting::look);
+}
+
 void repair_osc_pt2pt(void** first) {
   constexpr std::size_t kSlots = 14;  // `ompi_osc_base_module_t`, up to `osc_rget_accumulate`.
   const std::span table(first, kSlots);
@@ -309,6 +388,7 @@ void repair_open_mpi() {
     refuse(FI_ENOSYS, kOutOfReach);
   }
   if (messages != nullptr) repair_pml_cm(messages, version);
+  if (messages != nullptr && calling_open_mpi("mtl") == 4) watch_waits(messages);
   if (void* const one_sided = find_in_mpi("ompi_osc_pt2pt_module_template"))
     repair_osc_pt2pt(static_cast<void**>(one_sided));
 }

@@ -11,4 +11,7 @@ namespace sennit::plugin {
 /// Does nothing in any other MPI, or a second time. Refuses the domain if the tables are out of reach.
 void repair_open_mpi();
 
+/// The context of the receive that this thread has posted last.
+inline constinit thread_local void* last_receive_context = nullptr;
+
 }  // namespace sennit::plugin

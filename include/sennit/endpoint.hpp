@@ -154,6 +154,8 @@ class SENNIT_API Endpoint {
   /// As `cancel`, but as if the receive had never been posted: it gets no completion, and its counter does not count
   /// it. It does not apply to a multi-receive.
   bool withdraw(void* context);
+  /// Takes `outlasts_closing` from the earliest unmatched receive with this context, if there is one.
+  void cease_outlasting(void* context);
   /// For a tagged receive that succeeded although you wanted to withdraw it: copies its message back, to its place in
   /// the order of arrival, for a receive or peek to match again. The message stays whatever becomes of its sender,
   /// until you call `AddressVector::restarted` for that. After that call it is refused, as it is if it came to another

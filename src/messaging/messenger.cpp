@@ -144,6 +144,8 @@ bool Messenger::cancel(void* context) { return parts_->matcher.receives().cancel
 
 bool Messenger::withdraw(void* context) { return parts_->matcher.receives().withdraw(context); }
 
+void Messenger::cease_outlasting(void* context) { parts_->matcher.receives().cease_outlasting(context); }
+
 Status Messenger::put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore) {
   return parts_->matcher.returned().put_back(from, received, bytes, ignore);
 }

@@ -58,6 +58,7 @@ class Messenger final : public TransportClient {
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
   bool withdraw(void* context);
+  void cease_outlasting(void* context);
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore = 0);
   /// Whether the receive with this context is taking in a message of the peer's that came before `place`.
   bool is_overtaken(void* context, PeerIndex from, Claim place);

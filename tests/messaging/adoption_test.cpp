@@ -165,5 +165,17 @@ TEST_F(Adoption, AReceiveCanOutlastItsPeersClosingButNotItsFailure) {
   EXPECT_EQ(outcome(b(), 1).status, Errc::peer_unreachable);
 }
 
+TEST_F(Adoption, AReceiveThatCeasesToOutlastEndsAloneAtTheNextClosing) {
+  Data got(1);
+  for (const int each : {1, 2})
+    ASSERT_OK(b()->receive(kA, 1, got, {.context = context(each), .outlasts_closing = true}));
+  ASSERT_OK(b()->receive(kAnySource, 1, got, {.context = context(3), .outlasts_closing = true}));
+  for (const int each : {2, 3, 4}) b()->cease_outlasting(context(each));
+  b()->session_ended(kA, Errc::peer_closed);
+  EXPECT_EQ(outcome(b(), 2).status, Errc::peer_closed);
+  EXPECT_FALSE(b().take(1));
+  EXPECT_FALSE(b().take(3));
+}
+
 }  // namespace
 }  // namespace sennit::messaging::test

@@ -80,6 +80,13 @@ bool Endpoint::withdraw(void* context) {
   return withdrawn;
 }
 
+void Endpoint::cease_outlasting(void* context) {
+  (void)state_->post(ReceiveOptions{}, [&](Messenger& messenger) {
+    messenger.cease_outlasting(context);
+    return Status();
+  });
+}
+
 Status Endpoint::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
   return state_->put_back(received, bytes, ignore);
 }

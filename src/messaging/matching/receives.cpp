@@ -173,6 +173,12 @@ void Receives::cancel_all() {
   });
 }
 
+void Receives::cease_outlasting(void* context) {
+  Receive* earliest = by_context_.earliest(context, posted_.next_order());
+  if (earliest == nullptr || !std::exchange(earliest->outlasts_closing, false)) return;
+  if (const PeerState* source = peer_states_.find(earliest->pattern.source)) peer_states_.watch(*source);
+}
+
 void Receives::stop_accepting(Receive& receive) {
   // Finding a compacted peer state can throw, and the receive must then stay as it was.
   PeerState* source = receive.hook.linked() ? peer_states_.find(receive.pattern.source) : nullptr;

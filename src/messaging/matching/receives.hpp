@@ -48,6 +48,8 @@ class Receives {
   /// As `cancel`, with no completion and no count.
   bool withdraw(void* context);
   void cancel_all();
+  /// Makes the earliest posted receive with this context fail when its peer closes, or has closed.
+  void cease_outlasting(void* context);
 
   /// The claim that the next message to arrive will get. Claims count up, and identify a message that is put back.
   Claim next_claim() const { return Claim{next_claim_}; }
