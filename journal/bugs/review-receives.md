@@ -34,6 +34,16 @@ The last two each left a case, and those have been fixed since.
 
 Recoveries were not part of the random runs. Python has no multi-receive.
 
+## With counters, signals and recoveries
+
+Two later programs in `tests/bindings/python` add what those runs had left out. `everything_at_once.py` has counted and dropped receives, a thread that reads all counters, and real signals. `counting_through_recoveries.py` revokes one epoch after another.
+
+| bug | class | invariant |
+|---|---|---|
+| [python_later_short_receive_cuts_message](python_later_short_receive_cuts_message.md) | lost data | 1 |
+| [python_passed_receive_returns_after_end](python_passed_receive_returns_after_end.md) | wrong answer | 3 |
+| [python_given_up_receive_counts_after_recovery](python_given_up_receive_counts_after_recovery.md) | wrong answer | a counter counts just what was had |
+
 ## Tests that had been changed
 
 | test | verdict |

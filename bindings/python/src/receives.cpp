@@ -281,12 +281,14 @@ bool Receives::failure_has_turn(Receive& receive) {
   const auto has_matched = [&](const Receive* other) {
     return has_something_to_return(*other) && other->completion.value().peer == sender;
   };
-  for (Receive* other : chain_before(receive, sender, has_matched)) {
+  const std::vector<Receive*> predecessors = chain_before(receive, sender, has_matched);
+  for (Receive* other : predecessors) {
     if (!leads(*other, receive) || now - other->ended_at >= owner_.settings().peer_timeout) continue;
     follow(receive, *other);
     receive.delay = {other->order, now};
     return false;
   }
+  for (Receive* passed : predecessors) passed->settled = true;
   return true;
 }
 
@@ -435,7 +437,12 @@ void Receives::stop_matching(Receive& receive) {
 }
 
 void Receives::give_up(Receive& receive) {
-  if (receive.result || receive.returning || receive.epoch != owner_.requests.epoch()) return;
+  if (receive.result || receive.returning) return;
+  if (receive.epoch != owner_.requests.epoch()) {  // Its message goes with the epoch, as if it had gone back in time.
+    if (receive.stage != Stage::ended) return;
+    if (has_something_to_return(receive)) receive.completion.reset();
+    return leave(receive);
+  }
   stop_matching(receive);
   if (receive.stage == Stage::withdrawn || receive.stage == Stage::unposted) return leave(receive);
   returning_.push_back(receive.shared_from_this());

@@ -307,6 +307,34 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         self.send(b"1")
         await asyncio.wait_for(asyncio.ensure_future(counter.reached(1)), 30)
 
+    async def test_a_receive_that_is_given_up_after_a_recovery_is_not_counted(self):
+        with sennit.join(manual=sennit.ManualLaunch(0, 1), survive=True, log="off") as job:
+            counter = job.counter()
+            tasks = [asyncio.ensure_future(job.receive(0, tag, bytearray(1), counter=counter)) for tag in (1, 2)]
+            await asyncio.sleep(0)
+            job.send(0, 1, b"1").wait(30)
+            job.recover()
+            while tasks:
+                tasks[-1].cancel()
+                with self.assertRaises(asyncio.CancelledError):
+                    await tasks.pop()
+            await asyncio.sleep(0)
+            gc.collect()
+            self.assertEqual((counter.value, counter.errors), (0, 0))
+
+    def test_a_receive_that_a_senders_end_has_passed_keeps_its_message(self):
+        other, counter, buffer = self.enterContext(sennit.Endpoint()), self.receiver.counter(), bytearray(1)
+        first, address = self.receiver.receive(ANY_PEER, 1, bytearray(1)), self.sender.address
+        self.receiver.receive(ANY_PEER, 1, buffer, counter=counter)
+        last = self.receiver.receive(address, 1, bytearray(1))
+        other.send(self.receiver.address, 1, b"o").wait(30)
+        self.send(b"s").wait(30)
+        self.sender.close()
+        self.assertRaises(sennit.PeerFailed, last.wait, 30)
+        first.close()
+        counter.wait(1, 30)
+        self.assertEqual(buffer, b"s")
+
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
 

@@ -118,6 +118,13 @@ TEST(Python, WaitsCountersAndSignalsTogetherGetEachMessageOnceWholeAndInOrder) {
   }
 }
 
+TEST(Python, CountersCountJustWhatWasHadThroughRecoveries) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const std::string program = "tests/bindings/python/counting_through_recoveries.py 0 50";
+    expect_all_ok(python("-n 2 --providers " + providers, program), 2);
+  }
+}
+
 TEST(Python, WaitsThatAreSteppedAtRandomAgreeWithAModel) {
   const ShellResult result = python("-n 1", "tests/bindings/python/receives_against_model.py 0 60");
   EXPECT_EQ(result.status, 0) << result;
