@@ -126,6 +126,7 @@ void Receives::enter(Receive& receive) {
   }
   if (receive.counted_by != nullptr) receive.counted_by->expect_receives();
   receive.buffer = std::move(view);
+  receive.follows_failure = receive.is_peek() && owner_.polled_peers.failure_for(receive.poller(), true) != nullptr;
   receive.order = ++entered_;
   receive.stage = Stage::unposted;
   unseen_.emplace(receive.order, &receive);
@@ -197,6 +198,11 @@ bool Receives::look(Receive& receive, std::uint64_t loop) {
 
   const bool found_nothing = has_found_nothing(receive);
   const Completion* failure = kept_failure();
+  if (failure != nullptr && found_nothing && !receive.follows_failure) {  // A last message may have come since.
+    receive.completion.reset();
+    leave(receive);
+    return look(receive, loop);
+  }
   const bool fails =
       has_lost_peer(receive) || (failure != nullptr && (found_nothing || receive.stage == Stage::posted));
   if (fails && of_this_epoch && !failure_has_turn(receive)) return false;

@@ -59,7 +59,8 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   std::uint32_t epoch = 0;
   std::uint64_t task = 0;  ///< See `Poller`.
 
-  bool keep_posted = false;  ///< Whether it stays when a wait gives up.
+  bool follows_failure = false;  ///< Whether it is a peek whose peer was known to have failed when it was entered.
+  bool keep_posted = false;      ///< Whether it stays when a wait gives up.
 
   int waits = 0;                          ///< How many are under way.
   std::optional<std::thread::id> waiter;  ///< The thread, or the task's thread, whose wait may give it up.

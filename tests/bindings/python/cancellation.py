@@ -335,6 +335,15 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         counter.wait(1, 30)
         self.assertEqual(buffer, b"s")
 
+    def test_a_peek_that_was_too_early_for_the_last_message_does_not_show_the_end_before_it(self):
+        address = self.sender.address
+        self.assertIsNone(self.receiver.peek(address, 1).wait(30))
+        early = self.receiver.peek(address, 1)
+        self.sender.inject(self.receiver.address, 1, b"1")
+        self.sender.close()
+        self.receiver.next_event(30)
+        self.assertEqual(early.wait(30).message_size, 1)
+
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
 
