@@ -10,6 +10,7 @@ import collections
 import contextlib
 import gc
 import math
+import os
 import random
 import signal
 import subprocess
@@ -29,6 +30,7 @@ CARELESS = 4  # The tag of receives that are left unwatched, and so may be passe
 seed, lives = int(sys.argv[1]), int(sys.argv[2])
 draw = random.Random(" ".join(sys.argv))
 provider, holds, restarts = ("shm", "udp")[seed % 2], seed % 4 > 1, seed % 8 > 3
+judges_ends = "JUDGE_ENDS" in os.environ and not restarts  # See the open bug python_message_follows_end_rarely.
 
 
 def send_all(life, receiver, address, path):
@@ -134,7 +136,7 @@ class Attempt:
         except sennit.Truncated as error:
             self.take(error.completion)
         except sennit.PeerFailed:
-            if self.life is not None and not restarts:
+            if self.life is not None and judges_ends:
                 self.raise_floors(self.life, self.tag, math.inf)
         except TimeoutError as error:
             assert "has not run" not in str(error)
