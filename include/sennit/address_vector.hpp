@@ -37,6 +37,10 @@ class SENNIT_API AddressVector {
   /// there is a session with the address, this waits until whoever is there answers: a round trip, or up to the peer
   /// timeout if nobody does. Nothing fails if the peer has not restarted after all.
   ///
+  /// At a new address, the last incarnation that was met there is taken for the new one, unless it is known to be old.
+  /// Its messages stay even if it has closed since. At the old address that needs another address vector to have named
+  /// it.
+  ///
   /// The old incarnation may still be running. If this process has met it or was given it by `insert`, all of its
   /// endpoints refuse it for good, and its operations fail with `written_off`. So use `replace` for a peer that has
   /// only moved. If yet another incarnation has been met at the old address, that may be a later life or a stranger. It

@@ -28,8 +28,9 @@ struct Messenger::Parts : Mechanisms {
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
     matcher.session_ended(peer_state, reason);
-    if (was_pinged && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
-    if (was_pinged || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
+    const bool was_old = was_pinged && (!successor_met.contains(peer) || reason == Errc::peer_restarted);
+    if (was_old && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
+    if (was_old || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
     if (was_pinged) matcher.returned().fence(peer);
     const std::uint64_t lost_injects = forget_session(peer_state);
     // The next session may be with an incarnation that has died too, if its handshake was delayed.
@@ -95,6 +96,8 @@ struct Messenger::Parts : Mechanisms {
   std::optional<PeerIndex> just_restarted;
   /// The peers whose last ping was for a restart that the application only suspected.
   std::set<PeerIndex> only_suspected;
+  /// The peers whose last ping was for a restart whose new incarnation had been met. It may fail since that has ended.
+  std::set<PeerIndex> successor_met;
   /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
   std::uint64_t lost_while_closing = 0;
 };
@@ -165,16 +168,25 @@ void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_succes
   parts_->matcher.returned().fence(peer);
 }
 
-void Messenger::restart_suspected(PeerIndex peer) { parts_->only_suspected.insert(peer); }
+void Messenger::restart_suspected(PeerIndex peer) {
+  parts_->only_suspected.insert(peer);
+  parts_->successor_met.erase(peer);
+}
 
-void Messenger::told_of_restart(PeerIndex peer, bool of_this_session_too) {
+void Messenger::told_of_restart(PeerIndex peer, LastMet last_met) {
   // Accesses that wait for a session were posted before the caller knew, and must still fail if it is with another.
   if (!parts_->has_unsent_accesses(peer)) parts_->forget_unseen(peer);
   parts_->only_suspected.erase(peer);
+  parts_->successor_met.erase(peer);
+  if (last_met == LastMet::successor) parts_->successor_met.insert(peer);
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr) return;
-  parts_->matcher.drop_orphans(*peer_state);
-  if (of_this_session_too) UnexpectedMessages::disown(*peer_state);
+  if (last_met == LastMet::successor) {
+    parts_->matcher.drop_earlier_orphans(*peer_state);
+  } else {
+    parts_->matcher.drop_orphans(*peer_state);
+  }
+  if (last_met == LastMet::old) UnexpectedMessages::disown(*peer_state);
   parts_->peer_states.tidy(*peer_state);
 }
 
@@ -380,7 +392,10 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
   if (!new_incarnation) return;
   if (was_unseen) parts_->fail_accesses_to_old_incarnation(parts_->just_restarted.emplace(peer));
   parts_->matcher.returned().note_restart(peer);
-  if (parts_->requests.is_pinging(peer)) parts_->matcher.returned().fence(peer);
+  if (parts_->requests.is_pinging(peer)) {
+    parts_->matcher.returned().fence(peer);
+    if (parts_->successor_met.erase(peer) != 0) parts_->matcher.drop_orphans(*parts_->peer_states.find(peer));
+  }
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
   parts_->sink.peer_changed(event, peer);
 }

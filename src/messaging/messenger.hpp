@@ -67,9 +67,12 @@ class Messenger final : public TransportClient {
   /// Call when the application says that the peer has restarted. No message of its earlier incarnations is given back
   /// afterwards. If the endpoint may have met the new one, whose messages must stay, `ping` has to follow.
   void fence_returned_messages(PeerIndex peer, bool may_have_met_successor);
+  /// Which incarnation of a restarted peer the endpoint has last met.
+  enum class LastMet { unknown, old, successor };
   /// Call when the application says that the peer has restarted. Drops the messages that were adopted in earlier
-  /// sessions. The present session's go with it if that is asked for, or if it fails a `ping`.
-  void told_of_restart(PeerIndex peer, bool of_this_session_too);
+  /// sessions, but for the successor's. The present session's go with it if it is old, or is unknown and fails a
+  /// `ping`.
+  void told_of_restart(PeerIndex peer, LastMet last_met = LastMet::unknown);
   /// Call instead if the application cannot tell. Adopted messages stay, even if their session fails the `ping`.
   void restart_suspected(PeerIndex peer);
   /// Call once a session has shown whether the incarnation that the application named is the one that is there. If it

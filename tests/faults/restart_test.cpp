@@ -459,6 +459,30 @@ TEST_P(Replaced, OneThatWasOnlySuspectedAndHasMovedIsNotRefused) {
   EXPECT_EQ(send_to(moved, survivor), Errc::ok);
 }
 
+TEST_P(Replaced, WhatTheSuccessorHasLeftAtClosingStaysAndWhatCameFromThereEarlierGoes) {
+  for (const bool moves : {false, true}) {
+    Node told(settings), first_life(settings), stranger(settings);
+    told.peers.insert(first_life.endpoint.address(), first_life.endpoint.incarnation());
+    const auto inject_and_close = [&](Node& from, Tag tag) {
+      from.endpoint.inject(from.peers.insert(told.endpoint.address()), tag, {}).check();
+      EXPECT_TRUE(from.endpoint.hand_over(Sends::copied));
+      from.endpoint.close();
+    };
+    Node& earlier = moves ? stranger : first_life;
+    const Address address = earlier.endpoint.address();
+    inject_and_close(earlier, 1);
+    Node successor(settings, {address});
+    inject_and_close(successor, 2);
+
+    AddressVector names(told.domain);
+    const Endpoint its_endpoint(told.domain, names, told.queue);
+    if (!moves) names.insert(address, successor.endpoint.incarnation());
+    told.peers.restarted(kOther, address).check();
+    EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 1)), Errc::no_message) << moves;
+    EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 2)), Errc::ok) << moves;
+  }
+}
+
 TEST_P(Replaced, OneThatWasKnownOnlyBeforeItMovedIsRefused) {
   Node moved(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
   survivor.peers.insert(old_incarnation.endpoint.address());

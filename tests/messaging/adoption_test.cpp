@@ -120,7 +120,7 @@ TEST_F(Adoption, OnlyTheProgramsWordOfARestartDropsThem) {
   expect_next(second);
 
   ASSERT_EQ(peek(PeekAction::claim), Errc::ok);
-  b()->told_of_restart(kA, false);
+  b()->told_of_restart(kA);
   ASSERT_OK(b()->receive_claimed(claim, got, {.context = context(1)}));
   EXPECT_EQ(outcome(b(), 1).status, Errc::peer_restarted);
   EXPECT_EQ(peek(), Errc::no_message);

@@ -192,6 +192,17 @@ std::vector<std::uint64_t> AddressVectorState::incarnations_before_move(Peer pee
   return incarnations;
 }
 
+// At the old address, another incarnation than the one that was meant may well be one more that has ended.
+bool AddressVectorState::has_met_successor(const Stack& stack, PeerIndex was_at, PeerIndex now_at,
+                                           const Replacements& earlier) const {
+  for (const Acquaintance& met : stack.acquaintances_at(now_at)) {
+    if (met.incarnation == 0) continue;
+    if (is_replaced(met.incarnation) || std::ranges::count(earlier.certain, met.incarnation) != 0) return false;
+    if (now_at == was_at && !is_named(met.incarnation)) return false;
+  }
+  return stack.has_met(now_at);
+}
+
 Status AddressVectorState::restarted(Peer peer, const Address& address, bool keeps_adopted,
                                      std::vector<Meeting> meetings, Replacements& replaced) try {
   const std::optional<PeerIndex> was_at = index_of(peer);
@@ -205,7 +216,10 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
   restarts_.insert({*was_at, table_.intern(address)});
   const std::vector<Stack*>& stacks = domain().inspector.stacks();
   for (Stack* stack : stacks) {
-    if (&stack->peers() == this) stack->fence_old_incarnation(*was_at, table_.intern(address), keeps_adopted);
+    if (&stack->peers() != this) continue;
+    const PeerIndex now_at = table_.intern(address);
+    stack->fence_old_incarnation(*was_at, now_at, keeps_adopted,
+                                 !keeps_adopted && has_met_successor(*stack, *was_at, now_at, earlier));
   }
   progress().posted();
   progress().poll();

@@ -117,6 +117,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Replacements incarnations_at(PeerIndex index, std::vector<Meeting> meetings) const;
   /// Those that a peer was known by before it moved, unless it is now known by another, or they are another peer's.
   std::vector<std::uint64_t> incarnations_before_move(Peer peer) const;
+  /// Whether the last incarnation that the endpoint has met at a restarted peer's address is taken for the new one.
+  bool has_met_successor(const Stack& stack, PeerIndex was_at, PeerIndex now_at, const Replacements& earlier) const;
   /// Whether an address vector of this domain gives the incarnation for any address.
   bool is_named(std::uint64_t incarnation) const;
 

@@ -275,16 +275,17 @@ bool Stack::end_sessions_with_replaced() {
 }
 
 // The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
-void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted) {
+void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, bool has_met_successor) {
+  using enum messaging::Messenger::LastMet;
   if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
   router_.forget_close(now_at);
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
-    messenger_.fence_returned_messages(peer, peer == now_at && router_.in_contact(peer));
+    messenger_.fence_returned_messages(peer, peer == now_at && (has_met_successor || router_.in_contact(peer)));
     if (keeps_adopted) {
       messenger_.restart_suspected(peer);
     } else {
-      messenger_.told_of_restart(peer, peer != now_at);
+      messenger_.told_of_restart(peer, peer != now_at ? old : has_met_successor ? successor : unknown);
     }
   }
   if (router_.in_contact(now_at) && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();

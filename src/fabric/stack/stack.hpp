@@ -36,7 +36,7 @@ class Stack {
 
   /// Starts to cut off a peer that the application says has restarted at `now_at`, having been at `was_at`. Nothing
   /// more comes from the old incarnation once `fencing` is false.
-  void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted);
+  void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, bool has_met_successor);
   /// Whom each transport has last met at the peer's address.
   std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
   /// Adds those, and the first that the address vector has met there.

@@ -49,6 +49,11 @@ void ReturnedMessages::note_restart(PeerIndex peer) {
   if (!try_allocating([&] { restarts_[peer].first_after = next; })) restart_of_all_.first_after = next;
 }
 
+Claim ReturnedMessages::first_of_latest(PeerIndex peer) const {
+  const auto entry = restarts_.find(peer);
+  return std::max(restart_of_all_.first_after, entry != restarts_.end() ? entry->second.first_after : Claim{});
+}
+
 void ReturnedMessages::fence(PeerIndex peer) {
   if (const auto entry = restarts_.find(peer); entry != restarts_.end()) {
     entry->second.fence = entry->second.first_after;

@@ -50,6 +50,8 @@ class ReturnedMessages {
 
   /// Call when the peer is found to have restarted, so that all messages so far are of its earlier incarnations.
   void note_restart(PeerIndex peer);
+  /// The first claim that can belong to the peer's latest incarnation.
+  Claim first_of_latest(PeerIndex peer) const;
   /// Drops the returned messages of the peer's earlier incarnations, and refuses those that are put back later.
   void fence(PeerIndex peer);
 

@@ -64,7 +64,11 @@ class TagMatcher {
   /// As `session_ended`, but unmatched receives that name the peer stay posted for its next session.
   void drop_messages(PeerState& peer_state, Errc reason);
   /// Drops the peer's messages that have outlived their sessions.
-  void drop_orphans(PeerState& peer_state) { unexpected_.drop_orphans(peer_state); }
+  void drop_orphans(PeerState& peer_state) { unexpected_.drop_orphans(peer_state, receives_.next_claim()); }
+  /// The same, but for those of the incarnation that was last met.
+  void drop_earlier_orphans(PeerState& peer_state) {
+    unexpected_.drop_orphans(peer_state, returned_.first_of_latest(peer_state.peer));
+  }
   void begin_close();
 
   Receives& receives() { return receives_; }

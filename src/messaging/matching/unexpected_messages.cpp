@@ -174,9 +174,9 @@ void UnexpectedMessages::session_ended(PeerState& peer_state, Errc reason) {
   });
 }
 
-void UnexpectedMessages::drop_orphans(PeerState& peer_state) {
+void UnexpectedMessages::drop_orphans(PeerState& peer_state, Claim before) {
   for_each_of(peer_state, [&](UnexpectedMessage& unexpected) {
-    if (!unexpected.message.orphaned) return;
+    if (!unexpected.message.orphaned || unexpected.message.place >= before) return;
     if (!unexpected.arrival_hook.linked()) return lose(peer_state, unexpected, Errc::peer_restarted);
     ++statistics_.unexpected_purged;
     remove(peer_state, unexpected);

@@ -70,8 +70,9 @@ class UnexpectedMessages {
   /// Drops the messages of a session that has ended, except those adopted. No loss passes unseen: a claim stays valid,
   /// a message that came before an adopted one keeps its place, and the receives of both fail with `reason`.
   void session_ended(PeerState& peer_state, Errc reason);
-  /// Drops the peer's messages that have outlived their sessions. A claim on one fails with `peer_restarted`.
-  void drop_orphans(PeerState& peer_state);
+  /// Drops the peer's messages that have outlived their sessions, and came `before` that place. A claim on one fails
+  /// with `peer_restarted`.
+  void drop_orphans(PeerState& peer_state, Claim before);
   /// Lets the peer's messages of this session go with it, although they were adopted.
   static void disown(PeerState& peer_state);
   const Slab<UnexpectedMessage>& all() const { return slab_; }

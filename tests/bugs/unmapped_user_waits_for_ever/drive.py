@@ -1,7 +1,7 @@
 import os, signal, subprocess, time
 class Node:
-    def __init__(self, port, providers, prefix=(), **settings):
-        self.address = f"127.0.0.1:{port}"
+    def __init__(self, port, providers, prefix=(), ip="127.0.0.1", **settings):
+        self.address = f"{ip}:{port}"
         env = dict(os.environ, SENNIT_PROVIDERS=providers, **{"SENNIT_" + k.upper(): str(v) for k, v in settings.items()})
         self.process = subprocess.Popen([*prefix, os.environ.get("node", "./node"), self.address], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env)
         self.key, self.incarnation = self.process.stdout.readline().split()

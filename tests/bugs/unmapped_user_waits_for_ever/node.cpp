@@ -46,12 +46,30 @@ int main(int, char** argv) {
       say(endpoint.fetch_add<std::uint64_t>(peer, {RegionKey{b}, 8 * c}, d, *reinterpret_cast<std::uint64_t*>(map(8))));
     if (what == "word") std::cout << words[a];
     if (what == "flush") say(endpoint.flush(a * 1ms));
+    if (what == "hand_over") std::cout << endpoint.hand_over(Sends::copied, a * 1ms);
     if (what == "give_up") endpoint.give_up(peer);
     if (what == "route") std::cout << endpoint.route(peer).value_or("none");
     if (what == "close") std::cout << endpoint.close(a * 1ms).clean();
     if (what == "events")
       while (const auto event = endpoint.next_event())
         std::cout << name(event->reason) << '/' << int(event->kind) << ' ';
+    if (what == "poll") {  // As MPI waits: for a completion, or at most so many milliseconds.
+      Completion done;
+      bool any = false;
+      for (const auto end = std::chrono::steady_clock::now() + a * 1ms; !any && std::chrono::steady_clock::now() < end;)
+        any = queue.poll({&done, 1});
+      if (!any)
+        std::cout << "none";
+      else if (say(done.status); done.status.ok() && done.operation == Operation::receive)
+        std::cout << ' ' << *reinterpret_cast<std::uint64_t*>(done.buffer);
+    }
+    if (what == "stream") {  // peer key: writes until one write fails
+      while (endpoint.async_write(peer, {RegionKey{b}, 4096}, {words, 8 << 20}).wait().status.ok()) continue;
+    }
+    if (what == "put_back") {  // The next completion's message.
+      const Completion received = *queue.next();
+      say(endpoint.put_back(received, {received.buffer, received.size}));
+    }
     if (what == "next") {  // milliseconds
       const auto done = queue.next(a * 1ms);
       if (!done)
