@@ -10,7 +10,7 @@ from B, whose streams carry on in the next session. B now sends a padded confirm
 In the same scan, of 3,840 starts, B then never failed.
 
 **Not at a hub.** With the rule there too, the simulated gather from 7,999 strangers, at 150 µs a packet, had 175, 176 and 150 failures on three seeds, against 15, 80 and 31. The padded confirmations were the cause.
-So where either side is a hub nothing has changed, and this remains a case of [older_wait_fails_new_peer](older_wait_fails_new_peer.md).
+So where either side is a hub that rule does not apply, and the fix of [older_wait_fails_new_peer](older_wait_fails_new_peer.md) covers the case.
 
 **Test.** `LateStart.APeerThatStartsAsAnAttemptRunsOutLosesNothing`.
 

@@ -16,8 +16,11 @@ Later sweeps found 3 in 80,000 and 3 in 14,000. To have enough failures to trace
 The first three took the forced runs from 15 failures in 8,000 to 4. In `PausedPeer.IsAlmostAlwaysFoundBehindACutByTheOneRelayThatRunsAtThirtyPercentLoss`, where only one side searches and the pause begins at the worst time, all four
 take the failures from 21 in 200 to 1 in 2,000.
 
-**It is open.** Sweeps of the unchanged family still fail: 2 of the 40,000 seeds from 2000777000001, and 1 of those from 2000888000001 (2000888003007, not traced). That is too few to tell from the rate before. In seed 2000777006253 some twenty trials through the live relay were all lost, and the ration was then spent.
+**It is open.** Sweeps of the unchanged family still fail: 2 of the 40,000 seeds from 2000777000001, and 1 of those from 2000888000001 (2000888003007). That is too few to tell from the rate before. In seed 2000777006253 some twenty trials through the live relay were all lost, and the ration was then spent.
 In 2000777036871 a flow broke just before pauses in turn, one on each side. A finite number of tries can always be lost, and a paused peer may be sent only so many.
+
+In 2000888003007 both sides were on detours whose relays had died. The peer's trials kept arriving by the one relay that ran, and the search took no notice and went on guessing. Every other guess now goes to such a relay, which adds no packet.
+In `PausedPeer.IsSoughtByTheRelayThatItsOwnTrialsCameBy` that takes the failures from 148 in 1,000 to 56. A sweep is too coarse to show it.
 
 **Test.** `tests/bugs/heavy_loss_gives_up_live_peers`, an expected failure.
 
@@ -26,3 +29,4 @@ A peer that responded to a trial and was then lost is reported up to 1.25 s late
 
 **Attempts that failed.** Moving on the first response in a hurry made no difference in 2,500 runs with the worst loss (4 failures against 3). Pinging relays in jobs of any size took the failures of a paused hub of 8,000 at 200 µs a packet from 72 to 14,160.
 Pinging also while the machine is overloaded failed 17 of 300 overloaded all-to-alls, against 12.
+Racing the relay by which the peer's trial came, in place of guessing at it, left only 33 failures in that test. But races are not paced by the queue, and [slow links](slow_link_gives_up_live_peers.md) failed again.

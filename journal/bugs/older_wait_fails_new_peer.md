@@ -1,21 +1,18 @@
-# What happened
+# A peer that starts late, into a short outage, is given up before the bound requires it
 
-**Open.** What is left of [restart_into_black_hole](restart_into_black_hole.md) and [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md). A has waited 6.3 s for a peer that it has never met, when that starts into 2.6 s
-in which large packets are dropped. A small message succeeds. If one operation from before is still pending, all that is posted afterwards fails with it 2.2 s later, on both sides. Nothing is lost or wrong.
+**How it showed.** A has waited 6.3 s for a peer that it has never met, when that starts into 2.6 s in which large packets are dropped. A small message succeeds. With one operation from before still pending,
+all that was posted afterwards failed with it 2.2 s later, on both sides. At a hub, so did a peer that [started just as the wait ran out](expiring_attempt_resets_new_peer.md), on a sound network.
 
-**Cause.** A session has one deadline, and the 10 s of the oldest operation come first. The only way to end a send, read or write that is in the stream is to end the session.
+**Found by** [a reviewer](review-handshake.md), as what was left of [restart_into_black_hole](restart_into_black_hole.md) and [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md).
 
-The older operation has had no usable path for 8.9 s, since the hole follows the absence without a lull. The same cause on a sound network [is fixed](expiring_attempt_resets_new_peer.md), except at a hub.
+**Cause.** Small hellos prove nothing, so the session inherited the attempt's deadline of 8.5 s, although the promise allows 10.
 
-**Tried.**
+**Fix.** A session that opens after a wait of over 1.25 s puts the error off as far as the bound allows, to 9.75 s, as a lone answer or a response to a trial does. So it always has 1.25 s for a padded exchange.
 
-| attempt | result |
-|---|---|
-| Every long silent attempt waits for padded hellos, as after a restart. | B is spared. But A's first message no longer passes through the hole, and fails after 8.5 s, so `restart_into_black_hole` fails. |
-| A stranger's small answer renews the deadline. | [small_hello_renews_deadline](small_hello_renews_deadline.md) is back, with its error after 16.0 s. Nor is this case mended, since the answer is to a hello that is 6.3 s old. |
+**Tests.** `LateStart.IntoAHole...` and `LateStart.APeerThatStartsAsAHubsAttemptRunsOutLosesNothing`; `tests/bugs/older_wait_fails_new_peer`.
 
-**Not built: a deadline for each operation.** The older operation must fail within 10 s, when nobody can know whether the hole will end, so it would have to fail alone. A send, read or write cannot be taken back from the stream.
-A receive could, but if the session goes on, its message fills the next receive that fits it: the program sees the first fail and the second succeed with the first one's data. Today a failure ends the session and both. That would trade a needless
-failure for a wrong answer. Moving the newer operations to a new session does not help either, since B's go with the old one.
+**Cost.** If the outage lasts, the error comes after 9.75 s and not 8.5 s.
 
-**Test.** `tests/bugs/older_wait_fails_new_peer`, an expected failure.
+**Attempt that was not kept.** Counting any hello, even one that opens nothing, saved no sender in the gather from 8,000 strangers, and would delay the error of a one-way cut.
+
+**Left.** An outage that outlasts the older operation's 10 s: [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md), which also has the attempts that failed.

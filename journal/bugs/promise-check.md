@@ -13,7 +13,7 @@
 | extended | the same | 241333 | 25 | 487 | 6,225,293 | none |
 
 - **37, in `exits`:** [exit_handlers_share_stack_with_peers](exit_handlers_share_stack_with_peers.md), whose fix came after that run.
-- **14 and 15, in `holes`:** a new bug, [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md). A part of it is open: [older_wait_fails_new_peer](older_wait_fails_new_peer.md).
+- **14 and 15, in `holes`:** a new bug, [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md). A part of it is open: [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md).
 
 A whole run is `tests/promises/run --at-once 4 --keep kept`, and takes 11 minutes on four cores. While the new trials were written, two of their rules raised false alarms and were corrected:
 a replaced life found its successor's write in their common window, and a receive that was canceled at the end of a trial was expected to be truncated.

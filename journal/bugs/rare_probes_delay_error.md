@@ -21,6 +21,9 @@ These are the transfers of 60 KB between two transports that failed, of 100, bef
 
 Four all-to-alls of 40 ranks, at 0.5 s and 30%, had 28 failures before and 54 after. One of 48 ranks had none at 0.3 s.
 
+Since then, data that has been stuck for 1.25 s has its oldest packet retransmitted three at a time, unless either side is a hub. Two of those all-to-alls then had no failures, where they had 34.
+Of 300 transfers at 30% loss, none fails at a round trip of 0.5 or 1 s, where 1 and 5 did (`Silences.ThirtyPercentLossFailsNoTransferAtARoundTripOfASecond`). At 2 s 34 fail, where 57 did, and from 3 s on little has changed.
+
 **Limit.** To a sender this looks just like a live receiver that is overloaded, and giving that up is worse. So where either side is a hub, which includes the processes of an overloaded machine with many sessions, [any answer still counts](hub_trusts_any_answer.md).
 
 **Attempts that failed.** Each ends a session whose oldest byte has been missing for a whole deadline, though the peer has answered meanwhile. The figures are the failures of

@@ -29,6 +29,8 @@ class Client {
   virtual bool spares(const Address& peer, Time now) = 0;
   /// Whether this machine's link counts as overloaded, so that answers are late although their senders run.
   virtual bool overloaded(Time now) const = 0;
+  /// How long a packet to or from the peer would now wait in the network's queues, as far as arrivals show it.
+  virtual Duration queueing_delay(const Address& peer, Time now) const = 0;
   /// The nonces of the open session with the peer, or nothing if there is none.
   virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
   /// Called when the peer has a new path that is known to work. What was sent on the old one may be lost.

@@ -37,6 +37,13 @@ constexpr std::uint32_t kPongsOfLiveRelays = kGuessesAtOnce / 2;
 constexpr int kTrialsPerSilence = 6;
 constexpr int kWinsToMove = 4;
 
+/// A relay other than the present one that has carried a trial of this search, or of the peer's.
+std::optional<Address> relay_that_served(const Search& search, const Path& present) {
+  if (search.candidate && search.candidate->path.relayed && search.candidate->path != present)
+    return search.candidate->path.next_hop;
+  return search.relay_that_arrives != present.next_hop ? search.relay_that_arrives : std::nullopt;
+}
+
 }  // namespace
 
 bool PathSearch::paths_are_breaking(Time now) const {
@@ -251,11 +258,12 @@ void PathSearch::guess(const Address& peer, Search& search, Time now) {
   if (!search.detours_turn) detour();
 }
 
-bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
+bool PathSearch::may_guess(const Address& peer, Guess turn, std::uint64_t subject, Duration gap, const Search& search,
+                           Time now) {
   // In a small job there are too few to guess for it to matter.
   const Duration usual = std::min(2 * kTrialGapPerProcess * options_.job_size(), kGuessGap);
   const Duration quick = std::max(kLeastPatience / 2, search.at_risk ? Duration::zero() : usual / kGuessesAtOnce);
-  const Duration machines_gap = is_quick(search) ? quick : usual;
+  const Duration machines_gap = std::max(is_quick(search) ? quick : usual, client_.queueing_delay(peer, now));
   return notes_.take_turn(turn, subject, gap, now) &&
          notes_.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
 }
@@ -266,7 +274,7 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
   // The peer may be a hub that the whole job waits for, and nobody stands between to count these.
   Duration turn = kTrialGapPerProcess * options_.job_size();
   if (paths_are_breaking(now)) turn = std::min(turn, (now - search.since) / kTrialsPerSilence);
-  if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
+  if (!may_guess(peer, Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
   // Now and then a known path is tried again: loss may hide that a candidate works, and a firewall may pass no other
   // than the default one. The flow on which the peer is known to get through may have broken since.
   const std::uint64_t lot = random_.below(4);
@@ -284,17 +292,17 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
 bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
   SENNIT_ASSERT(relay_pool_ != nullptr);
   const auto machine = static_cast<std::uint64_t>(machine_of(peer));
-  if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
+  if (!may_guess(peer, Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
   const Path present = peers_.path_to(peer);
   // A detour loses twice as much as a direct path, so the one that we are on may well be sound.
   if (present.relayed && search.hurried) client_.probe(peer);
   if (const std::optional<Address> live = live_relay(peer, search, now))
     challenge(peer, search, {.next_hop = *live, .relayed = true}, Step::challenge, now);
   // A relay that has served once is likelier to serve than any other, although loss may have hidden that in the races.
-  const bool again =
-      search.candidate && search.candidate->path.relayed && search.candidate->path != present && random_.chance(0.5);
-  const auto relay = again ? search.candidate->path.next_hop
-                           : relay_pool_->draw(peer, present.next_hop, search.next_relay++, search.hurried, now);
+  const std::optional<Address> served = relay_that_served(search, present);
+  const bool again = served && random_.chance(0.5);
+  const auto relay =
+      again ? served : relay_pool_->draw(peer, present.next_hop, search.next_relay++, search.hurried, now);
   if (!relay) return false;
   challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
   if (!search.has_pinged) search.pings_before = pings_, search.pongs_before = pongs_;

@@ -8,12 +8,13 @@
 //   detour also needs the peer's whole machine to have been silent towards our whole machine. Patience ends, and the
 //   search hurries, while there is still time to find a path and then outlast a pause of the peer.
 // - Turns. The processes of a machine take turns in sending trials, and together send only a few unless those prove a
-//   path broken. Relays pass on only so many to one machine, however many look for it.
+//   path broken. Relays pass on only so many to one machine, however many look for it. Where packets wait in
+//   a queue, guesses are at least that wait apart, or they would crowd out the answers.
 // - Proof. A path is left only after another has answered several times in a row, each time with the present path
 //   challenged just before it. An overloaded peer answers both paths or neither.
 //
 // Where relays are few, a search also pings those that it tries. If most seem dead, it keeps its pace, and
-// keeps trying one that has answered.
+// keeps trying one that has answered. Every other guess goes to a relay that has carried a trial, ours or the peer's.
 //
 // A machine that has found a detour leaves a note, and its other processes take that detour at their first probe.
 #pragma once
@@ -79,7 +80,8 @@ class PathSearch {
   void race(const Address& peer, Search& search, Time now);
   /// Challenges a path of which nothing is known, if the time for that has come.
   void guess(const Address& peer, Search& search, Time now);
-  bool may_guess(MachineNotes::Turn turn, std::uint64_t subject, Duration gap, const Search& search, Time now);
+  bool may_guess(const Address& peer, MachineNotes::Turn turn, std::uint64_t subject, Duration gap,
+                 const Search& search, Time now);
   bool try_direct(const Address& peer, Search& search, Time now);
   bool try_detour(const Address& peer, Search& search, Time now);
   /// A relay that is known to run, if most seem dead.

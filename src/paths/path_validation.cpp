@@ -26,7 +26,9 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
     case Step::challenge:
       // An answer would take the place of the one that the peer is waiting for, and set off a race of more trials.
       if (client_.keeps_waiting(peer, now)) break;
-      if (Search* search = peers_.search(peer); search != nullptr && !path.relayed) {
+      if (Search* search = peers_.search(peer); search != nullptr && path.relayed) {
+        search->relay_that_arrives = path.next_hop;
+      } else if (search != nullptr) {
         search->flow_that_arrives = envelope.flow;
       }
       return sender_.send_step(peer, path, now, Step::response, envelope.timestamp);

@@ -46,6 +46,8 @@ struct Search {
   std::uint16_t heeded_relay = 0;
   /// The peer's flow on which a challenge of its own has reached us, and on which it is therefore asked to reply.
   std::optional<std::uint8_t> flow_that_arrives;
+  /// The relay by which a challenge of the peer's own has last reached us, and which therefore runs.
+  std::optional<Address> relay_that_arrives;
   std::uint16_t direct_trials = 0;
   std::uint32_t next_relay = 0;  ///< The number of the next draw from the pool. It starts at random, and counts up.
   /// How many guesses have been sent since the search began, or since another path last responded.

@@ -32,6 +32,9 @@ class PathClient final : public paths::Client {
   bool keeps_waiting(const Address& peer, Time now) override;
   bool spares(const Address& peer, Time now) override;
   bool overloaded(Time now) const override { return liveness_.contract().overloaded(now); }
+  Duration queueing_delay(const Address& peer, Time now) const override {
+    return liveness_.contract().queues().wait(peer.ip, now);
+  }
   std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;
 

@@ -39,6 +39,12 @@ Time time_of(std::uint32_t then, Time now) {
 
 }  // namespace
 
+Liveness::Liveness(Duration deadline, std::uint64_t seed, RateContract::Setting setting)
+    : deadline_(deadline),
+      short_silence_(scaled(kLatestError) - deadline),
+      contract_(deadline, std::move(setting)),
+      random_(seed) {}
+
 void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
   now_ = now;
@@ -53,6 +59,7 @@ void Liveness::unwatch(PeerIndex peer) {
   proofs_[peer] = kUnwatched;
   if (std::uint32_t* vouched = vouched_.find(peer)) *vouched = 0;
   unconfirmed_.erase(peer);
+  opened_late_.erase(peer);
   if (--watched_ == 0) contract_.forget_machines();
 }
 
@@ -62,11 +69,12 @@ void Liveness::alive_at(PeerIndex peer, Time then) {
   advance(peer, then);
 }
 
-bool Liveness::answered(PeerIndex peer, Time then, bool padded, Time now, Time stuck_since) {
+bool Liveness::answered(PeerIndex peer, Time then, bool padded, Time now, Streams streams) {
   // One that brings no news is a copy, or was overtaken.
   contract_.answered(peer, then, padded && (is_news(peer, then) || !watching(peer)), now);
+  const bool lacks_data = streams.stuck_since <= then, was_only_queued = streams.moving_since <= then && !lacks_data;
   // Where one answer may take most of the deadline, and data may be lost for as long, any answer must do.
-  if (contract_.may_be_overloaded(peer)) {
+  if (was_only_queued || contract_.may_be_overloaded(peer)) {
     unconfirmed_.erase(peer);
     advance(peer, then);
     return false;
@@ -74,10 +82,20 @@ bool Liveness::answered(PeerIndex peer, Time then, bool padded, Time now, Time s
   const Unconfirmed* lone = unconfirmed(peer);
   const Time silent_since = lone != nullptr ? lone->answered : now - silence(peer, now);
   const bool is_new_exchange = lone != nullptr ? then + kResolution >= lone->answered : is_news(peer, then);
-  stuck_since <= then ? advance(peer, stuck_since) : alive_at(peer, then);
-  if (!is_new_exchange || now - silent_since <= scaled(kLatestError) - deadline_) return false;
+  lacks_data ? advance(peer, streams.stuck_since) : alive_at(peer, then);
+  if (!is_new_exchange || now - silent_since <= short_silence_) return false;
   unconfirmed_.try_emplace(peer, Unconfirmed{.since = silent_since}).first->second.answered = now;
   return true;
+}
+
+void Liveness::opened(PeerIndex peer, Time now) {
+  if (silence(peer, now) > short_silence_) opened_late_[peer] = now;
+}
+
+Time Liveness::last_sign(PeerIndex peer, const Subject& subject) const {
+  const auto opened = opened_late_.find(peer);
+  return std::max(subject.found_at(peer).value_or(Time::min()),
+                  opened != opened_late_.end() ? opened->second : Time::min());
 }
 
 const Liveness::Unconfirmed* Liveness::unconfirmed(PeerIndex peer) const {
@@ -193,10 +211,12 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   }
   contract_.check_port(peer, evidence, now);
   left = std::min(left, time_left_for_port(peer, own_proof, now));
-  // A response to a search says nothing of the session, so it too puts the error off only as far as the bound allows.
-  if (const std::optional<Time> found = left <= Duration::zero() ? subject.found_at(peer) : std::nullopt) {
+  // A response to a search, or a small hello, says nothing of data, so it too puts the error off only as far as the
+  // bound allows. So does a queue, in which an answer may be standing.
+  if (left <= Duration::zero()) {
+    const Time since = std::max(last_sign(peer, subject), evidence.proof + contract_.queueing_delay(peer, now));
     left = std::min(
-        {time_left(*found, now), time_left_at_most(evidence.proof, now), time_left_for_port(peer, own_proof, now)});
+        {time_left(since, now), time_left_at_most(evidence.proof, now), time_left_for_port(peer, own_proof, now)});
   }
   if (left <= Duration::zero()) {
     unwatch(peer);

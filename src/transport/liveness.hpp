@@ -6,8 +6,9 @@
 // has listened for long enough since its own last pause: see `time_left`.
 //
 // Two kinds of answer prove less, unless the peer may be overloaded. One that ends a long silence may have been held up
-// between two outages, so it counts in full only once a question that was asked after it has been answered too. One
-// that still lacks data which we sent before the question counts only as of when that data became stuck.
+// between two outages, so it counts in full only once a question that was asked after it has been answered too, or
+// if data has kept moving ever since its own question. One that still lacks data which we sent before the question
+// counts only as of when that data became stuck.
 //
 // This is a timeout detector, as TCP's keepalive and QUIC's idle timeout are. It does not ask third machines to vouch,
 // as SWIM does, because that would hide a partition between one pair of machines.
@@ -42,12 +43,20 @@ class Liveness {
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };
 
-  Liveness(Duration deadline, std::uint64_t seed, RateContract::Setting setting = {})
-      : deadline_(deadline), contract_(deadline, std::move(setting)), random_(seed) {}
+  /// How the session's data is faring when an answer comes.
+  struct Streams {
+    Time stuck_since;   ///< Since when the peer has acknowledged none of our data in flight, or `kNever`.
+    Time moving_since;  ///< Since when data has moved either way with no halt beyond a `short_silence`, or `kNever`.
+  };
+
+  Liveness(Duration deadline, std::uint64_t seed, RateContract::Setting setting = {});
 
   RateContract& contract() { return contract_; }
   /// How long a watched peer may be silent before it is given up.
   Duration deadline() const { return deadline_; }
+
+  /// The longest silence that can be overlooked, with a whole deadline after it still within the promised bound.
+  Duration short_silence() const { return short_silence_; }
 
   bool watching(PeerIndex peer) const {
     const std::uint32_t* proof = proofs_.find(peer);
@@ -58,9 +67,11 @@ class Liveness {
   /// Counts a watched peer's silence from `then`, unless a later proof is known.
   void alive_at(PeerIndex peer, Time then);
   /// Call when the peer answers a packet that we sent at `then`. If the answer is `padded`, other local processes may
-  /// count it too. `stuck_since` is the time since which the peer has acknowledged none of our data in flight.
-  /// Returns whether the answer ends a long silence, so that the peer should be asked again at once.
-  bool answered(PeerIndex peer, Time then, bool padded, Time now, Time stuck_since = kNever);
+  /// count it too. Returns whether the answer ends a long silence, so that the peer should be asked again at once.
+  bool answered(PeerIndex peer, Time then, bool padded, Time now, Streams streams = {kNever, kNever});
+  /// Call when a session opens with a peer that has been waited for. If that proves nothing, it still puts the error
+  /// off as far as the promised bound allows: the peer may have only just started, into an outage that is about to end.
+  void opened(PeerIndex peer, Time now);
   /// Call when another process, on the peer's machine or on ours, has shown that the peer was alive at `then`.
   void vouch(PeerIndex peer, Time then, Time now);
   /// How long ago a watched peer last proved to this process that it is alive.
@@ -88,6 +99,8 @@ class Liveness {
   };
 
   const Unconfirmed* unconfirmed(PeerIndex peer) const;
+  /// When the peer last showed that it runs, by something that is no proof; or `Time::min()`.
+  Time last_sign(PeerIndex peer, const Subject& subject) const;
   /// Whether the peer is watched, and `then` is later than its proof.
   bool is_news(PeerIndex peer, Time then) const;
   /// Moves the peer's proof forward to `then`, and confirms nothing.
@@ -108,7 +121,7 @@ class Liveness {
   /// together.
   Time jittered(Time due, Time now) { return due + random_.between({}, (due - now) / 4); }
 
-  Duration deadline_;
+  Duration deadline_, short_silence_;
   AwakeClock clock_{deadline_ / 32};
   RateContract contract_;
   Random random_;
@@ -122,6 +135,7 @@ class Liveness {
   /// For each peer, when another process last showed it to be alive, in the units of `proofs_`; or 0 if none has.
   PerPeer<std::uint32_t> vouched_;
   std::map<PeerIndex, Unconfirmed> unconfirmed_;
+  std::map<PeerIndex, Time> opened_late_;  ///< When sessions opened that had long been waited for.
   TimerHeap<PeerIndex> checks_;
   std::size_t watched_ = 0;
 };

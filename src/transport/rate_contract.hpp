@@ -18,6 +18,9 @@
 // Silence from many peers at once may be our own machine's overload, which more probes would keep up. So beyond a
 // trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md).
 //
+// A packet that is repeated sooner than the network's queues let one through only lengthens them. So probes, retries
+// and the guesses of a path search are at least that wait apart: see `QueueWatch`.
+//
 // Invariant: however long a hub is silent, a machine asks it at most four times a second, apart from a geometric
 // back-off at the start and two spells of a second. journal/rate-contract.md derives the constants.
 #pragma once
@@ -29,6 +32,7 @@
 #include "base/rate_limit.hpp"
 #include "transport/peer_table.hpp"
 #include "transport/port_checks.hpp"
+#include "transport/queue_watch.hpp"
 #include "transport/read_lag.hpp"
 #include "transport/shared_liveness.hpp"
 
@@ -82,6 +86,8 @@ class RateContract {
   }
   /// Call when a packet from another machine has arrived after waiting in the network's queues.
   void note_queued(Duration delay, Time arrived) { link_lag_.read(arrived - delay, arrived); }
+  QueueWatch& queues() { return queues_; }
+  Duration queueing_delay(PeerIndex peer, Time now) const;
   /// Whether this process has lately got its packets late, for want of processor time or of room on its link.
   bool behind(Time now) const { return behind_by(now) + link_lag_.at(now) != Duration::zero(); }
   /// By how much this process has lately been behind with its reading, or zero.
@@ -129,6 +135,8 @@ class RateContract {
   bool admit_keepalive(PeerIndex peer, const Evidence& evidence, Time now);
   /// Whether the peer's proof is overdue although it has been asked, so that the next probe is a *retry*.
   bool retrying(PeerIndex peer) { return records_[peer].retrying; }
+  /// Whether the peer was last asked longer ago than packets now wait in queues. Asking sooner only lengthens those.
+  bool may_ask_again(PeerIndex peer, Time now) { return now - last_asked(peer, now) >= queueing_delay(peer, now); }
   /// Whether to tell the peer that a probe is a retry, which it answers first and with copies. An overloaded hub has no
   /// room for copies from a thousand machines, so it tells only other hubs, where the place in the queue matters.
   bool flags_retry(PeerIndex peer, Time now);
@@ -259,6 +267,7 @@ class RateContract {
   std::uint32_t load_on_link_ = 1;
   ReadLag read_lag_{deadline_}, link_lag_{deadline_};
   Duration::rep slowness_ = 0;  ///< The lag of our reading at our last mark, in multiples of `ReadLag::kLate`.
+  QueueWatch queues_{shortest_interval()};
   Duration lag_{};
   bool lossy_ = false;
   /// Whether a retried keepalive has ever been answered promptly, which shows that keepalives get lost. Retries then

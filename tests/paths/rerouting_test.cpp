@@ -82,6 +82,30 @@ TEST(PausedPeer, IsAlmostAlwaysFoundBehindACutByTheOneRelayThatRunsAtThirtyPerce
   EXPECT_LE(failed, 5);
 }
 
+// As above, but both sides search, and there are too many relays to ping. Chance then fails about one run in 18,
+// and searches that learn nothing from each other one in seven.
+TEST(PausedPeer, IsSoughtByTheRelayThatItsOwnTrialsCameBy) {
+  int failed = 0;
+  for (int run = 0; run < 1000; ++run) {
+    Mesh mesh(3);
+    mesh.absent = 20;
+    ASSERT_TRUE(mesh.transfer(100, 1s));
+    mesh.run(1s);
+    Random random(run);
+    mesh.passes = [&](Datagram& packet) {
+      return !packet.between(0, 1) && !(packet.to == 1 && mesh[1].paused) && !random.chance(0.3);
+    };
+    mesh[0].send_to(1, 100), mesh[1].send_to(0, 100);
+    mesh.run(2s + run % 200 * 7ms);
+    mesh[1].paused = true;
+    mesh.run(4990ms);
+    mesh[1].paused = false;
+    mesh.run(5s);
+    failed += !mesh[0].client.endings.empty() || !mesh[1].client.endings.empty();
+  }
+  EXPECT_LE(failed, 90);
+}
+
 TEST(BrokenFlow, ASessionMovesToAnotherFlowWhicheverDirectionIsBroken) {
   for (const std::size_t sender_of_broken_flow : {0, 1}) {
     Mesh mesh(2);

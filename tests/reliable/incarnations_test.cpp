@@ -124,6 +124,46 @@ TEST(LateStart, APeerThatStartsAsAnAttemptRunsOutLosesNothing) {
   }
 }
 
+TEST(LateStart, APeerThatStartsAsAHubsAttemptRunsOutLosesNothing) {
+  for (const bool introduces : {false, true}) {
+    for (Duration waited = 8300ms; waited < 8600ms; waited += 10ms) {
+      Side early{1, "early", "key", false, ProviderLimits{}.packet_bytes, Settings{}.reorder_bytes, 8000},
+          late{2, "late"};
+      Wire wire;
+      wire.state = [](const Side&, Packet&) { return std::nullopt; };
+      early.send_to(late, 5000);
+      wire.run(early, late, waited);
+      wire.state = [](const Side&, Packet&) { return 20ms; };
+      if (introduces) late.named = early.incarnation;
+      late.send_to(early, 50'000);
+      wire.run(early, late, 3s);
+      EXPECT_TRUE(late.endings.empty() && early.received == 50'000) << waited / 1ms << " ms";
+    }
+  }
+}
+
+TEST(LateStart, IntoAHoleFailsNothingIfThatEndsWithinTheBoundAndIsReportedInTimeOtherwise) {
+  for (const Duration hole_ends : {9400ms, 20'000ms}) {
+    for (Duration waited = 5s; waited < 7400ms; waited += 400ms) {
+      Side early{1, "early"}, late{2, "late"};
+      Wire wire;
+      wire.state = [&, began = wire.now](const Side&, Packet& packet) -> std::optional<Duration> {
+        const Duration time = wire.now - began;
+        return time < waited || (time < hole_ends && packet.size() > 300) ? std::nullopt : std::optional(20us);
+      };
+      early.send_to(late, 5000);
+      wire.run(early, late, waited);
+      late.named = early.incarnation;
+      late.send_to(early, 10);
+      ASSERT_TRUE(wire.run(early, late, 100ms, [&] { return early.received == 10; }));
+      late.send_to(early, 5000);
+      wire.run(early, late, 9900ms - waited);
+      EXPECT_EQ(early.endings.empty(), hole_ends < 10s) << waited / 1ms << " ms";
+      EXPECT_EQ(late.received == 5000 && early.received == 5010, hole_ends < 10s) << waited / 1ms << " ms";
+    }
+  }
+}
+
 TEST_F(Incarnations, EncryptionIsNeverNegotiatedAway) {
   Side careful{2, "c", "key", true};
   a.send_to(careful, 10);

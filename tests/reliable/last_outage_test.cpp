@@ -54,6 +54,33 @@ TEST(Silences, RareProbesDoNotPutOffTheErrorOfDataThatIsAllDropped) {
   }
 }
 
+TEST(Silences, HeldPacketsThatTrickleInDuringASecondOutageDoNotPutTheErrorOff) {
+  for (Duration held = 1500ms; held < 8s; held += 500ms) {
+    Side a{1, "a"}, b{2, "b"};
+    Wire wire;
+    a.send_to(b, 100'000), b.send_to(a, 100'000);
+    wire.run(a, b, 10ms);
+    wire.state = [&, ends = wire.now + held](const Side& from, Packet&) -> std::optional<Duration> {
+      if (&from == &b) return held;
+      return wire.now < ends ? std::optional(20us) : std::nullopt;
+    };
+    a.send_to(b, 4 << 20), b.send_to(a, 4 << 20);
+    EXPECT_TRUE(wire.run(a, b, 10s, [&] { return !a.endings.empty(); })) << held / 1ms;
+  }
+}
+
+TEST(Silences, ThirtyPercentLossFailsNoTransferAtARoundTripOfASecond) {
+  for (int seed = 0; seed < 300; ++seed) {
+    Side a{1, "a"}, b{2, "b"};
+    Wire wire;
+    Random random(seed);
+    wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? std::nullopt : std::optional(500ms); };
+    a.send_to(b, 60'000);
+    wire.run(a, b, 600s, [&] { return b.received == 60'000 || !a.endings.empty() || !b.endings.empty(); });
+    EXPECT_EQ(b.received, 60'000) << seed;
+  }
+}
+
 // The peer is a hub, which is sent few keepalives, so the repair depends on the probe timeout.
 TEST(Silences, PacketsThatWereHeldUpForSecondsDoNotSlowLaterRepairs) {
   Side a{1, "a"}, b{2, "b", "key", false, ProviderLimits{}.packet_bytes, Settings{}.reorder_bytes, 8000};

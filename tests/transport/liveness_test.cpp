@@ -235,6 +235,23 @@ TEST_F(Watch, ASecondAnswerAfterALongSilenceRenewsTheWholeDeadline) {
   EXPECT_FALSE(given_up);
 }
 
+TEST_F(Watch, OneLateAnswerRenewsTheWholeDeadlineIfDataHasMovedEverSinceItsQuestion) {
+  run_for(8s);
+  EXPECT_FALSE(liveness.answered(kPeer, start + 4s, true, now, {.stuck_since = now, .moving_since = start + 1s}));
+  run_for(4400ms);
+  EXPECT_FALSE(given_up);
+  run_for(200ms);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, DataThatBeganToMoveAfterTheQuestionOrIsStuckOneWayConfirmsNoAnswer) {
+  run_for(8s);
+  liveness.answered(kPeer, start + 4s, true, now, {.stuck_since = kNever, .moving_since = start + 5s});
+  liveness.answered(kPeer, start + 7s, true, now, {.stuck_since = start + 6s, .moving_since = start + 5s});
+  run_for(1900ms);
+  EXPECT_TRUE(given_up);
+}
+
 TEST_F(Watch, AResponseToASearchPutsTheErrorOffButNotBeyondTenSeconds) {
   found = start + 8s;
   run_for(9500ms);

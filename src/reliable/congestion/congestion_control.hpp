@@ -35,6 +35,9 @@ struct CongestionSample {
   std::size_t longest_gap = 0;  ///< The most packets that are missing in a row in those gaps.
   /// How long the run waited in the network's queues. Empty until the session has its first RTT sample.
   std::optional<Duration> queueing_delay;
+  /// The age of our bytes that the run acknowledges, if the peer is still taking in their burst. A burst has one
+  /// timestamp, so no RTT sample shows the queue that it makes.
+  Duration burst_delay{};
   Duration min_rtt = kForever;  ///< The shortest round trip that the endpoint has seen to any peer.
   Duration lag{};  ///< How long ACKs are being delayed because processes, here or at the peers, wait for a core.
   /// Whether a retransmission filled a gap, which proves that the gap was loss and not reordering.

@@ -56,7 +56,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
   Reassembly& reassembly = active_.in.reassembly;
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
-  const wire::Offset total = reassembly.total();
+  const wire::Offset total = reassembly.total(), in_order = reassembly.in_order();
   if (const wire::Offset end = offset + packet.data.size(); packet.header.is_filler && end > reassembly.in_order()) {
     // Filler must never wait in the reassembly for a later record, whose client would take it for the payload.
     if (end > reassembly.in_order() + active_.in.position.payload_left) return schedule_ack(AckUrgency::now);
@@ -65,6 +65,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
   const auto kept = reassembly.add(offset, packet.data, rx_.pages_, [&](ConstBytes bytes) {
     if (!reader_.read(bytes)) rx_.sessions_.abort(active_.peer, Errc::protocol_error);
   });
+  if (reassembly.in_order() != in_order) rx_.proof_of_life_.note_progress(active_, now_);
   sample_.new_bytes += reassembly.total() - total;
   if (!packet.header.retransmission && offset >= highest) ++sample_.leading;
   schedule_ack(packet.header.retransmission ? AckUrgency::soon : AckUrgency::delayed);
@@ -128,8 +129,12 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
     ++rx_.statistics_.dropped_malformed;
     return;
   }
-  rx_.records_.acknowledge(active_.out.stream, ack.cumulative_ack);
   const bool new_echo = active_.out.highest_echo() != echoed;
+  if (ack.cumulative_ack > active_.out.stream.acknowledged()) {
+    rx_.proof_of_life_.note_progress(active_, now_);
+    if (!new_echo && echoed != 0) sample_.burst_delay = arrived_ - wire::time_of(echoed);
+  }
+  rx_.records_.acknowledge(active_.out.stream, ack.cumulative_ack);
   if (new_echo) learnt_all_ = proves_life;
   const bool nothing_waits =
       !proves_life && active_.out.idle() && !active_.in.expects_bytes() && !rx_.client_.waiting_on(active_.peer);

@@ -79,7 +79,7 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
   choose_path(out_.suspects_silence());
   const auto requests = [&] { return backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull(); };
   if (tx_.proof_of_life_.long_silent(active_.peer, now_)) [[unlikely]] {
-    tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests());
+    tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests(), now_);
   }
   send_retransmissions();
   send_new_data();
@@ -158,6 +158,9 @@ void Transmitter::Turn::send_retransmissions() {
     ++tx_.statistics_.retransmissions;
     tx_.tracer_.trace(TraceEvent::retransmission, active_.peer, range.size());
     sent_retransmission_ = true;
+    for (int left = range.begin == out_.stream.acknowledged() ? tx_.proof_of_life_.spare_copies(active_, now_) : 0;
+         left > 0; --left)
+      send_packet(range, Carries::copy, false, is_filler);
   }
 }
 
@@ -198,17 +201,18 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
   if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
   if (carries == Carries::retransmission) {
     out_.sent_retransmission(range.size(), timestamp_);
-  } else if (range.size() != 0) {
+  } else if (carries == Carries::new_data && range.size() != 0) {
     out_.sent_new(range.size(), timestamp_);
   }
 
-  wire::write_header(packet_builder.extend(wire::Header::kBytes), {.session_id = active_.ids.outgoing,
-                                                                   .offset = range.begin,
-                                                                   .timestamp = timestamp_,
-                                                                   .has_ack = with_ack,
-                                                                   .retransmission = carries == Carries::retransmission,
-                                                                   .has_hello = !hello_.empty(),
-                                                                   .is_filler = is_filler});
+  wire::write_header(packet_builder.extend(wire::Header::kBytes),
+                     {.session_id = active_.ids.outgoing,
+                      .offset = range.begin,
+                      .timestamp = timestamp_,
+                      .has_ack = with_ack,
+                      .retransmission = carries != Carries::new_data && range.size() != 0,
+                      .has_hello = !hello_.empty(),
+                      .is_filler = is_filler});
   if (with_ack) add_ack(range, carries);
   tx_.protection_.seal(packet_builder, out_.stream, range, with_ack, *active_.session, active_.packet_numbers);
   if (!hello_.empty()) packet_builder.append(hello_);

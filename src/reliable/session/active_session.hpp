@@ -13,6 +13,7 @@
 #include "reliable/session/fin_count.hpp"
 #include "reliable/session/padded_exchange.hpp"
 #include "reliable/session/sessions.hpp"
+#include "reliable/session/stream_progress.hpp"
 
 namespace sennit::reliable {
 
@@ -31,6 +32,7 @@ class ActiveSession {
   AckHold ack_hold;
   SendState out;
   ReceiveState in;
+  StreamProgress progress;
   Confirmation confirmation;
   /// The timer that repeats our first hello, or our FIN. It runs for as long as one of those is unanswered.
   ProbeTimeout handshake_timer;

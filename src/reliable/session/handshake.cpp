@@ -205,6 +205,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   } else {
     paths_.session_introduced(hello.from, now);
   }
+  if (attempted) liveness_.opened(peer, now);
   if (!hello.holds_open() || carries_on) confirm(active);
   ++(carries_on ? statistics_.sessions_carried_on : statistics_.sessions_opened);
   if (!carries_on) client_.session_opened(peer, new_incarnation);

@@ -5,6 +5,8 @@ namespace {
 
 // Each transmission takes a new timestamp, so when transmissions come quickly they run a little ahead of the clock.
 constexpr Duration kTimestampLead = std::chrono::milliseconds(100);
+// As many as of the answer to a retry.
+constexpr int kSpareCopies = 2;
 
 }  // namespace
 
@@ -15,10 +17,17 @@ bool ProofOfLife::in_doubt(const ActiveSession& active, Time now) const {
          active.in.stuck_for(now) > deadline / 20;
 }
 
-void ProofOfLife::probe_in_passing(ActiveSession& active, bool draws_answer) {
+void ProofOfLife::probe_in_passing(ActiveSession& active, bool draws_answer, Time now) {
+  RateContract& contract = liveness_.contract();
   // Once the proof is overdue, any ACK of data may serve too.
-  if (draws_answer || (active.in.expects_bytes() && liveness_.contract().retrying(active.peer)))
+  if (draws_answer ||
+      (active.in.expects_bytes() && contract.retrying(active.peer) && contract.may_ask_again(active.peer, now)))
     active.padding.owe_probe();
+}
+
+int ProofOfLife::spare_copies(const ActiveSession& active, Time now) {
+  const bool is_urgent = active.out.stuck_for(now) > liveness_.short_silence();
+  return is_urgent && !liveness_.contract().may_be_overloaded(active.peer) ? kSpareCopies : 0;
 }
 
 void ProofOfLife::describe(ActiveSession& active, wire::AckFrame& ack, Time now) {
@@ -51,7 +60,8 @@ void ProofOfLife::take_echo(ActiveSession& active, const wire::AckFrame& ack, Fi
   const PeerIndex peer = active.peer;
   const Time asked = std::min(wire::time_of(*ack.echo), now);
   if (findings.proves_life) {
-    if (liveness_.answered(peer, asked, ack.padded_answer, now, active.out.stuck_since())) active.padding.owe_probe();
+    const Liveness::Streams streams{active.out.stuck_since(), active.progress.since(now)};
+    if (liveness_.answered(peer, asked, ack.padded_answer, now, streams)) active.padding.owe_probe();
   } else {
     liveness_.contract().answered(peer, asked, false, now);
     // All that waited through the silence has ended, so what is posted next does not inherit it.

@@ -40,13 +40,18 @@ class ProofOfLife {
 
   /// Makes the turn that a long silent session is about to take serve as a keepalive, where that costs no packet.
   /// `draws_answer`: the turn has data or a request, which the peer will answer anyway.
-  void probe_in_passing(ActiveSession& active, bool draws_answer);
+  void probe_in_passing(ActiveSession& active, bool draws_answer, Time now);
+  /// How many more copies to send when the oldest missing bytes are retransmitted. Data that stays stuck ends the
+  /// session, and a long round trip leaves time for only a few tries.
+  int spare_copies(const ActiveSession& active, Time now);
   /// Fills in the fields of an outgoing ACK frame that concern liveness.
   void describe(ActiveSession& active, wire::AckFrame& ack, Time now);
   void fill_padding(PeerIndex peer, Bytes padding, Time now) { roll_call_.write(peer, padding, now); }
 
   bool takes_machines_turn(PeerIndex peer, Time now) { return liveness_.contract().takes_machines_turn(peer, now); }
 
+  /// Call when either of the session's streams advances.
+  void note_progress(ActiveSession& active, Time now) { active.progress.advanced(now, liveness_.short_silence()); }
   /// Passes what an arriving ACK frame shows to the failure detector and the paths layer, and notes a probe in it.
   void take(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now);
 

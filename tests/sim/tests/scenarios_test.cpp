@@ -219,6 +219,21 @@ TEST(SmallHub, RepeatedPausesDoNotPutOffTheErrorForABlockedPort) {
   EXPECT_TRUE(figures.all_right());
 }
 
+TEST(SmallHub, OnAVerySlowMachineOutlastsAnOutageOfUnderFiveSeconds) {
+  ScenarioOptions scenario;
+  scenario.topology.nodes_per_host = 8;
+  scenario.topology.tunnel_time = std::chrono::milliseconds(1);
+  for (const HubOptions::Fault fault : {HubOptions::Fault::cut, HubOptions::Fault::pause})
+    EXPECT_TRUE(run_hub(scenario, {.waiters = 100, .fault = fault, .sending = true}).all_right());
+}
+
+TEST(SlowLinks, AreOnlySlow) {
+  for (const auto& [ranks, kbit] : {std::pair<Node, int>{2, 128}, {2, 192}, {4, 256}, {4, 384}}) {
+    const ScenarioOptions scenario{.topology = {.nodes_per_host = 1, .link_gbit = kbit / 1e6}};
+    EXPECT_TRUE(run_all_to_all(scenario, {.ranks = ranks, .message_bytes = 200 << 10}).all_right()) << kbit;
+  }
+}
+
 TEST(Flood, IsPushedBackAndThenArrivesInOrder) {
   const Figures figures = run_flood({}, {.senders = 3, .messages = 120'000});
   EXPECT_EQ(figures["told_to_try_again"], 1);
