@@ -8,6 +8,6 @@
 Only a second long pause within one silence can meet that limit.
 
 **Test.** `Watch.AfterALongPauseOfOursWeListenAsLongHoweverLongThePeerWasSilentBefore`. `P4-bounded` of `sennit chaos` now allows 6 s after a long pause that began before the 10 s of running time were over
-(`running_deadline`), as its count by the clock and the simulator's checker already did. Nothing else in it has changed.
+(`Deadline`), as its count by the clock and the simulator's checker already did. Nothing else in it has changed.
 
 **Cost.** An error can come after 14 s of running time, if a pause of 10 s or more lay in between.

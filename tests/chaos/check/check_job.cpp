@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "chaos/check/checks.hpp"
+#include "chaos/check/deadline.hpp"
 
 namespace sennit::chaos {
 namespace {
@@ -84,7 +85,8 @@ void check_news_of(const Digest& dead, const History& history, Verdict& verdict)
     if (first_note(other, Topic::entered_epoch, *epoch) == kEndOfTime) continue;
     const Span unaware{history.incarnation(dead.incarnation()).gone_by,
                        std::min(first_note(other, Topic::left_epoch, *epoch), other.totals.facts.last_sign)};
-    if (unaware.length() <= kDeadline || unaware.end <= running_deadline(other, unaware.begin, stalls_of(other)))
+    if (unaware.length() <= kDeadline ||
+        unaware.end <= Deadline(other, other.noted({Topic::starved})).after(unaware.begin))
       continue;
     verdict.violation(Check::bounded, "incarnation {} stayed in epoch {} for {:.3f} s after {} had died",
                       incarnation_text(other.incarnation()), *epoch, seconds(unaware.length()),

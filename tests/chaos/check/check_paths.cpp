@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "chaos/check/checks.hpp"
+#include "chaos/check/deadline.hpp"
 #include "chaos/check/path.hpp"
 
 namespace sennit::chaos {
@@ -20,19 +21,16 @@ class PathChecker {
         rank_(to.rank),
         path_(history, digest, to),
         verdict_(verdict),
-        figures_(figures) {
+        figures_(figures),
+        fenced_(fenced_times()),
+        deadline_(digest, busy_or({})),
+        message_deadline_(digest, busy_or(path_.peer_computing)),
+        access_deadline_(digest, busy_or(fenced_)) {
     accesses_blocked_ = path_.troubled;
     accesses_blocked_.add(path_.away);
     messages_blocked_ = accesses_blocked_;
     messages_blocked_.add(path_.peer_computing);
-    either_away_ = path_.away;
-    either_away_.add(path_.peer_computing);
-    away_or_fenced_ = path_.away;
-    for (const Traffic& traffic : digest_.traffic) {
-      if (traffic.rank != rank_ || traffic.state != Traffic::State::fenced) continue;
-      for (const auto& [begin, end] : path_.peer_computing) away_or_fenced_.add(traffic.time.within({begin, end}));
-    }
-    accesses_blocked_.add(away_or_fenced_);
+    accesses_blocked_.add(fenced_);
   }
 
   void check() {
@@ -56,6 +54,21 @@ class PathChecker {
   }
 
  private:
+  /// A fence waits for sends, so while it holds, the peer's computing holds up accesses too.
+  Spans fenced_times() const {
+    Spans fenced;
+    for (const Traffic& traffic : digest_.traffic) {
+      if (traffic.rank != rank_ || traffic.state != Traffic::State::fenced) continue;
+      for (const auto& [begin, end] : path_.peer_computing) fenced.add(traffic.time.within({begin, end}));
+    }
+    return fenced;
+  }
+
+  Spans busy_or(Spans others) const {
+    others.add(digest_.noted({Note::Topic::starved, Note::Topic::computing}));
+    return others;
+  }
+
   std::string describe(const Wait& wait) const {
     return fmt::format("incarnation {}: {} x {} with rank {}, posted {} to {}, {} at {}",
                        incarnation_text(digest_.incarnation()), wait.count, name(wait.kind), rank_,
@@ -68,7 +81,8 @@ class PathChecker {
     return time > path_.troubled.advance(digest_.totals.facts.ready, 3 * kSecond) && !path_.excuses({time, time});
   }
 
-  /// A poll that fails at once after a computation stands for a wait that lasted through it, if the library watches.
+  /// A poll that fails at once after a computation stands for a wait that lasted through it, if the library watches,
+  /// and unless something has succeeded with the peer since.
   Instant waited_since(const Wait& wait) const {
     Instant since = wait.posted.end;
     if (!digest_.totals.facts.watches_polled_peers || (wait.kind != Kind::peek && wait.kind != Kind::receive))
@@ -77,7 +91,7 @@ class PathChecker {
     for (const auto& [begin, end] : digest_.noted({Note::Topic::computing})) {
       if (end <= wait.posted.end && wait.posted.end <= end + kNews) since = std::min(since, begin);
     }
-    return since;
+    return std::max(since, wait.proved);
   }
 
   void check_cause(const Wait& wait) {
@@ -100,25 +114,24 @@ class PathChecker {
     for (const Path::Outage& outage : path_.outages) {
       const Span during = pending.within(outage.time);
       if (!outage.only_large_packets) {
-        measure(wait, during, outage.cause, path_.away);
-        check_clock(wait, during, outage.cause);
+        measure(wait, during, outage.cause, deadline_);
       } else if (!is_receive(wait.kind)) {
         // The peer still answers, so a wait for it to post a receive is no more bounded than on a good path.
-        measure(wait, during, outage.cause, is_access(wait.kind) ? away_or_fenced_ : either_away_);
+        measure(wait, during, outage.cause, is_access(wait.kind) ? access_deadline_ : message_deadline_);
       }
     }
     for (const auto& [id, incarnation] : history_.lives_at(rank_)) {
       const bool was_with_it = incarnation.ready < pending.begin && pending.begin < incarnation.well_until;
       if (was_with_it && wait.kind != Kind::receive_any && in_session(pending.begin)) {
-        measure(wait, {incarnation.gone_by, pending.end}, "dead, whoever came after", path_.away);
+        measure(wait, {incarnation.gone_by, pending.end}, "dead, whoever came after", deadline_);
       }
     }
   }
 
-  void measure(const Wait& wait, Span unanswered, std::string_view cause, const Spans& not_counted) {
+  void measure(const Wait& wait, Span unanswered, std::string_view cause, const Deadline& deadline) {
     if (unanswered.length() <= 0) return;
-    const Instant away = not_counted.overlap(unanswered), taken = unanswered.length() - away;
-    if (unanswered.end > running_deadline(digest_, unanswered.begin, not_counted)) {
+    const Instant away = deadline.away().overlap(unanswered), taken = unanswered.length() - away;
+    if (unanswered.end > deadline.after(unanswered.begin)) {
       verdict_.violation(Check::bounded, "{}: {:.3f} s (and {:.3f} s away) with its peer {} from {}", describe(wait),
                          seconds(taken), seconds(away), cause, time_text(unanswered.begin));
     }
@@ -127,21 +140,6 @@ class PathChecker {
     raise(figures_.longest_to_error[static_cast<std::size_t>(wait.kind)]);
     if (wait.half_received != 0) raise(figures_.longest_half_received);
     if (away == 0) raise(figures_.longest_undisturbed);
-  }
-
-  /// The owner's own pauses do not put the deadline off, except that it may listen after it wakes.
-  void check_clock(const Wait& wait, Span unanswered, std::string_view cause) {
-    if (unanswered.length() <= kDeadline) return;
-    const Spans busy = digest_.noted({Note::Topic::starved, Note::Topic::computing});
-    Instant due = busy.advance(unanswered.begin, kDeadline);
-    for (const auto& [stopped, woke] : digest_.noted({Note::Topic::frozen})) {
-      const Instant listening = woke - stopped >= kLongPause ? kListeningAfterLongPause : kListening;
-      if (stopped <= due) due = std::max(due, busy.advance(woke, listening));
-    }
-    if (unanswered.end <= due || unanswered.end > running_deadline(digest_, unanswered.begin, path_.away)) return;
-    verdict_.violation(Check::bounded,
-                       "{}: {:.3f} s by the clock, pauses of its own included, with its peer {} from {}",
-                       describe(wait), seconds(unanswered.length()), cause, time_text(unanswered.begin));
   }
 
   void check_hang(const Wait& wait) {
@@ -214,11 +212,11 @@ class PathChecker {
   // What a dead incarnation has left with us is gone within the deadline, even if nothing waited for it and we were
   // computing.
   void check_reclaimed() {
-    const Spans stopped = digest_.noted({Note::Topic::frozen, Note::Topic::starved});
+    const Deadline deadline(digest_, digest_.noted({Note::Topic::starved}));
     for (const Source& source : sources_less_adopted()) {
       const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
       if (source.last_sought <= gone_by) continue;
-      if (source.last_sought <= running_deadline(digest_, gone_by, stopped) + history_.skew) continue;
+      if (source.last_sought <= deadline.after(gone_by) + history_.skew) continue;
       verdict_.violation(Check::bounded, "incarnation {} still kept a message of {} (dead since {}) at {}",
                          incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
                          time_text(gone_by), time_text(source.last_sought));
@@ -353,8 +351,9 @@ class PathChecker {
   Path path_;
   Verdict& verdict_;
   Figures& figures_;
-  Spans accesses_blocked_, messages_blocked_, either_away_;
-  Spans away_or_fenced_;  ///< A fence waits for sends, so while it holds, the peer's computing holds up accesses too.
+  Spans fenced_, accesses_blocked_, messages_blocked_;
+  Deadline deadline_;
+  Deadline message_deadline_, access_deadline_;  ///< While only large packets are dropped.
 };
 
 }  // namespace

@@ -15,23 +15,6 @@ struct Figures {
   std::uint64_t failed_by_death = 0, failed_by_silence = 0, half_received = 0, timed_sends = 0, tiny_after_death = 0;
 };
 
-/// How long a process may listen after a pause. It knows a pause's length only to within the gap between two
-/// keepalives, which is longest at a hub.
-inline constexpr Instant kListening = 2 * kSecond, kListeningAfterLongPause = 6 * kSecond;
-inline constexpr Instant kLongPause = kDeadline - 1750 * kMillisecond;
-
-/// When the process has had a deadline of its own running time since `begin`, and has listened after each long pause
-/// that began within that. Time in `not_counted` is not its own.
-inline Instant running_deadline(const Digest& digest, Instant begin, const Spans& not_counted) {
-  const Instant deadline = not_counted.advance(begin, kDeadline);
-  Instant due = deadline;
-  for (const auto& [stopped, woke] : digest.noted({Note::Topic::frozen})) {
-    if (woke - stopped >= kLongPause && stopped <= deadline)
-      due = std::max(due, not_counted.advance(woke, kListeningAfterLongPause));
-  }
-  return due;
-}
-
 void check_messages(const History& history, Verdict& verdict, Figures& figures);
 void check_regions(const History& history, Verdict& verdict);
 void check_paths(const History& history, Verdict& verdict, Figures& figures);

@@ -10,6 +10,8 @@ namespace sennit::chaos {
 namespace {
 
 constexpr std::size_t kThreads = 6;
+/// For taking the last completions, and for the worker's own checks of them.
+constexpr Instant kAfterClose = 200 * kMillisecond;
 
 void report_flaw(const Entry& entry, Digest& digest) {
   constexpr std::array<std::pair<Check, std::string_view>, 11> kMeanings = {{
@@ -47,12 +49,21 @@ void count(const Entry& entry, Digest& digest) {
   }
 }
 
+/// Times the library's call alone, and then all from the first step of winding down to the last completion.
 void check_close(Digest& digest) {
   const IncarnationFacts& facts = digest.totals.facts;
-  const Span call{facts.close_called, facts.close_returned != 0 ? facts.close_returned : facts.last_sign};
-  if (call.begin == 0 || call.end <= digest.noted({Note::Topic::frozen}).advance(call.begin, kDeadline)) return;
-  digest.verdict.violation(Check::bounded, "incarnation {} took {:.3f} s to close",
-                           incarnation_text(digest.incarnation()), seconds(call.length()));
+  const auto check = [&](Span span, const Spans& not_counted, Instant limit, std::string_view what) {
+    if (span.begin == 0 || span.end <= not_counted.advance(span.begin, limit)) return;
+    digest.verdict.violation(Check::bounded, "incarnation {} took {:.3f} s to {}",
+                             incarnation_text(digest.incarnation()), seconds(span.length()), what);
+  };
+  check({facts.close_called, facts.close_returned != 0 ? facts.close_returned : facts.last_sign},
+        digest.noted({Note::Topic::frozen}), kDeadline, "close");
+  for (const Note& note : digest.notes) {
+    if (note.topic != Note::Topic::computing || note.begin != facts.closing) continue;
+    check({note.begin, note.end}, digest.noted({Note::Topic::frozen, Note::Topic::starved}), kDeadline + kAfterClose,
+          "wind down, close and take its last completions");
+  }
 }
 
 template <class AnyDigest, class Visit>

@@ -49,6 +49,7 @@ struct MessageTime {
 /// Operations of one kind with one rank that ended alike and together, and not soon and well.
 struct Wait {
   Span posted, ended;        ///< The first and the last.
+  Instant proved = 0;        ///< When a send or access was posted that had succeeded before the last of these was.
   IncarnationId target = 0;  ///< Of accesses.
   std::uint32_t count = 0;
   std::uint32_t half_received = 0;

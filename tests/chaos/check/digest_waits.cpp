@@ -29,9 +29,11 @@ void digest_waits(const Record& record, Digest& digest) {
   std::map<std::tuple<Rank, Kind, Errc, IncarnationId, Instant>, Wait> waits;
   std::map<std::pair<Rank, Traffic::State>, Spans> traffic;
   std::map<Rank, Instant> multi_receive_posted;
+  std::map<Rank, Span> last_success;
   for (const Entry& entry : record.entries()) {
     if (entry.kind == Kind::multi_receive) multi_receive_posted[entry.rank] = entry.posted;
     if (entry.succeeded() && (entry.kind == Kind::send || is_access(entry.kind))) {
+      last_success[entry.rank] = {entry.posted, entry.ended};
       const auto state = is_access(entry.kind) ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
       Spans& flowing = traffic[{entry.rank, state}];
       const Instant tick = entry.ended - entry.ended % kTrafficTick;
@@ -47,10 +49,12 @@ void digest_waits(const Record& record, Digest& digest) {
     if (code == Errc::ok && (!remarkable || entry.kind == Kind::receive_any)) continue;
 
     const IncarnationId target = is_access(entry.kind) ? entry.incarnation : 0;
-    const Wait first{{entry.posted, entry.posted}, {ended, ended}, target, 0, 0, entry.rank, entry.kind, code};
+    const Wait first{{entry.posted, entry.posted}, {ended, ended}, 0, target, 0, 0, entry.rank, entry.kind, code};
     Wait& wait = waits.try_emplace({entry.rank, entry.kind, code, target, ended / kTogether}, first).first->second;
     widen(wait.posted, entry.posted);
     widen(wait.ended, ended);
+    if (const Span success = last_success[entry.rank]; success.end <= entry.posted)
+      wait.proved = std::max(wait.proved, success.begin);
     wait.claimed |= entry.lane == kPeeked && (entry.kind == Kind::receive || entry.kind == Kind::discard);
     ++wait.count;
     wait.half_received += is_receive(entry.kind) && blames_peer(code) && entry.size != 0;

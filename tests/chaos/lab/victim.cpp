@@ -81,8 +81,9 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
   words.insert(words.end(),
                {"--roster=roster", fmt::format("--largest={}", options_.largest), "--workload=" + options_.workload,
                 fmt::format("--seat={}", rank_), fmt::format("--rate={}", options_.rate),
-                fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.ranks_each()),
-                fmt::format("--seed={}", prng_.below(1'000'000'000))});
+                fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.ranks_each())});
+  // A job knows a replacement by its arguments, so those are the same in every incarnation.
+  words.insert(words.begin() + 1, fmt::format("CHAOS_SEED={}", prng_.below(1'000'000'000)));
   if (options_.bystanders != 0) words.push_back(fmt::format("--bystanders={}", options_.bystanders));
   if (!options_.bindings.empty()) words.emplace_back("--among-bindings");
   if (options_.lose_host) words.emplace_back("--steady");

@@ -32,6 +32,7 @@ struct IncarnationFacts {
   bool closed = false;
   std::uint8_t neighbour_count = 0;
   Workload workload = Workload::operations;
+  bool among_hubs = false;  ///< Whether it or a peer may have so many peers that keepalives are rarer.
   bool notes_events = false;
   bool watches_polled_peers = false;
   bool completions_in_order = true;  ///< As from a queue. Requests are found ended in any order.

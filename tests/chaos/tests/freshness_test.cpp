@@ -40,11 +40,12 @@ TEST_F(Freshness, AnUnpluggedAdapterIsNoExcuse) {
 }
 
 TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
-  const auto is_excused = [&](bool watches, Instant polled, Instant took = 0) {
+  const auto is_excused = [&](bool watches, Instant polled, Instant took = 0, Instant proved = 0) {
     sender.totals.facts.watches_polled_peers = watches;
     sender.notes = {{.begin = 19 * kSecond, .end = 30 * kSecond, .topic = Note::Topic::computing}};
     sender.waits = {{.posted = {polled, polled}, .ended = {polled, polled}, .count = 1, .rank = 1, .kind = Kind::peek}};
     sender.waits[0].ended = {polled + took, polled + took};
+    sender.waits[0].proved = proved;
     sender.waits[0].code = Errc::peer_unreachable;
     Verdict verdict;
     Figures figures;
@@ -55,6 +56,41 @@ TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
   EXPECT_FALSE(is_excused(true, 31 * kSecond));
   EXPECT_FALSE(is_excused(false, 30 * kSecond));
   EXPECT_FALSE(is_excused(true, 30 * kSecond, 20 * kSecond));
+  EXPECT_FALSE(is_excused(true, 30 * kSecond + 100 * kMillisecond, 0, 30 * kSecond));
+}
+
+/// Rank 0 posts a write in second 30, as a fault of the path begins, and is itself paused from second 34.
+class OwnPause : public Freshness {
+ protected:
+  bool is_late(const std::string& fault, double pause, double listens) {
+    const auto woke = static_cast<Instant>((34 + pause) * kSecond), ended = woke + Instant(listens * kSecond);
+    sender.notes = {{.begin = 34 * kSecond, .end = woke, .topic = Note::Topic::frozen}};
+    sender.waits = {{.posted = {30 * kSecond, 30 * kSecond}, .ended = {ended, ended}, .count = 1, .rank = 1}};
+    sender.waits[0].kind = Kind::write;
+    sender.waits[0].code = Errc::peer_unreachable;
+    Verdict verdict;
+    Figures figures;
+    check_paths(History({sender, first, second, third}, {parse_fault(fault + " 1 30 90")}, 0), verdict, figures);
+    return verdict.counts[static_cast<std::size_t>(Check::bounded)] != 0;
+  }
+};
+
+TEST_F(OwnPause, AddsOnlyItsListeningToTheDeadlineWhateverTheFault) {
+  for (const char* fault : {"cut", "narrow"}) {
+    SCOPED_TRACE(fault);
+    EXPECT_FALSE(is_late(fault, 2, 3.9));
+    EXPECT_TRUE(is_late(fault, 2, 4.1));
+    EXPECT_FALSE(is_late(fault, 9, 1.9));
+    EXPECT_TRUE(is_late(fault, 9, 2.1));
+    EXPECT_FALSE(is_late(fault, 10, 5.9));
+    EXPECT_TRUE(is_late(fault, 10, 6.1));
+  }
+}
+
+TEST_F(OwnPause, OfNineSecondsMayPassForALongOneOnlyAmongHubs) {
+  sender.totals.facts.among_hubs = true;
+  EXPECT_FALSE(is_late("cut", 9, 5.9));
+  EXPECT_TRUE(is_late("cut", 8, 2.1));
 }
 
 /// Rank 1's first incarnation ends in second 10. Its message 7 is an inject, and the others are ordinary sends.

@@ -221,6 +221,8 @@ std::vector<Mutant> further_mutants() {
                                       {"invents-events", "true-events", kNoFaults + " --bindings cpp"},
                                       {"hides-events", "true-events", kOneRestart + " --bindings cpp"},
                                       {"closes-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
+                                      {"winds-down-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
+                                      {"completes-long-after-close", "P4-bounded", kNoFaults + " --bindings cpp"},
                                       {"blames-the-old-incarnation", "P5-fresh", kOneRestart + " --bindings cpp"},
                                       {"calls-silence-death", "no-needless-failure", "--script 0:cut:4:11 --rate 2000"},
                                       {"corrupts", "right-results", job + kBriefly, "", "job"},

@@ -112,7 +112,6 @@ void set_variables(const Life& life, Prng& prng) {
   setenv("WORLD_SIZE", std::to_string(life.roster.size()).c_str(), 1);
   setenv("MASTER_ADDR", contact.substr(0, contact.rfind(':')).c_str(), 1);
   setenv("MASTER_PORT", std::to_string(life.roster[0].port - 1).c_str(), 1);
-  setenv("SENNIT_JOB_RESTARTS", is_replacement ? "1" : "0", 1);  // Each life has another seed among its arguments.
   setenv("SENNIT_PORT", std::to_string(life.roster[life.rank].port).c_str(), 1);
 }
 

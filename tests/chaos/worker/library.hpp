@@ -57,7 +57,7 @@ class Library {
   virtual std::optional<PeerEvent> next_event() { return std::nullopt; }
   /// What its counter says, if it has one.
   virtual std::optional<Counts> counts() { return std::nullopt; }
-  /// Ends whatever the worker itself must end before `close`, whose time is judged.
+  /// Ends whatever the worker itself must end before `close`, whose time is also judged by itself.
   virtual void wind_down() {}
   /// Returns whether the library says that everything injected was delivered.
   virtual bool close() = 0;

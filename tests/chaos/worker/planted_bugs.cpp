@@ -87,6 +87,7 @@ class Mutation final : public Library {
   }
 
   std::size_t wait(std::span<Completion> out, Duration timeout) override {
+    if (std::exchange(stalls_, false)) sleep(11);
     if (inject_buffer_ != nullptr && wall_clock() > pause_due_) {
       pause_at_next_write(inject_buffer_);
       pause_due_ = INT64_MAX;
@@ -146,9 +147,13 @@ class Mutation final : public Library {
     if (counts && bug_ == "miscounts") ++counts->errors;
     return counts;
   }
-  void wind_down() override { real_->wind_down(); }
+  void wind_down() override {
+    if (bug_ == "winds-down-slowly") sleep(11);
+    real_->wind_down();
+  }
   bool close() override {
     if (bug_ == "closes-slowly") sleep(11);
+    stalls_ = bug_ == "completes-long-after-close";
     return real_->close();
   }
 
@@ -223,6 +228,7 @@ class Mutation final : public Library {
 
   std::unique_ptr<Library> real_;
   std::string bug_;
+  bool stalls_ = false;  ///< In the next `wait`.
   std::uint64_t chances_ = 0;
   std::deque<Completion> ready_;
   std::deque<std::pair<Instant, Completion>> delayed_;

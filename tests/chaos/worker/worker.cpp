@@ -18,6 +18,8 @@ namespace {
 
 constexpr auto kLongestWait = std::chrono::milliseconds(5);
 constexpr auto kLookForRestarts = std::chrono::milliseconds(50);
+/// On an overloaded machine: docs/promises.md.
+constexpr std::size_t kFewestPeersOfHub = 285;
 
 struct Options {
   std::string roster, folder = ".", workload = "operations";
@@ -154,6 +156,7 @@ void live(const Options& options, const OpenLibrary& open) {
   Record record(options.folder, incarnation_id(options.rank, wall_clock()));
   VitalSigns signs(record);
   record.facts().machine = Rank(std::ranges::find(roster, roster[options.rank].ip, &Address::ip) - roster.begin());
+  record.facts().among_hubs = options.workload == "crowd" || roster.size() + options.bystanders >= kFewestPeersOfHub;
   const Life life{roster, options.rank, options.folder, options.largest, record, signs, asked_to_close};
   const Prng prng(options.seed, record.facts().incarnation);
   if (options.workload == "job") {
@@ -180,7 +183,7 @@ void define_worker(CLI::App& command, const OpenLibrary& open) {
   command
       .add_option("--bystanders", options->bystanders, "Insert so many further addresses, which are never contacted")
       ->check(CLI::Range(0, 1'000'000));
-  command.add_option("--seed", options->seed, "Decides the operations");
+  command.add_option("--seed", options->seed, "Decides the operations")->envname("CHAOS_SEED");
   command.add_option("--rate", options->rate, "Sends and accesses a second; 0 is as many as can be");
   command.add_option("--seconds", options->seconds, "Close after so long; 0 waits for SIGTERM");
   command.add_option("--late-start", options->late_start, "Compute for so many seconds before posting anything");
