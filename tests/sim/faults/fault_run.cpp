@@ -5,6 +5,7 @@
 #include <map>
 
 #include "sim/faults/aftermath.hpp"
+#include "sim/faults/suspension_plan.hpp"
 #include "sim/faults/workload.hpp"
 
 namespace sennit::sim {
@@ -16,14 +17,14 @@ constexpr Duration kLinger = 10s;
 
 class FaultRun {
  public:
-  FaultRun(std::uint64_t seed, std::FILE* trace)
-      : plan_(Plan::draw(seed)),
-        world_(plan_.topology, ~seed, plan_.start, trace),
+  FaultRun(Plan plan, std::FILE* trace)
+      : plan_(std::move(plan)),
+        world_(plan_.topology, ~plan_.seed, plan_.start, trace),
         ledger_(plan_),
         actors_(plan_.topology.nodes()),
         workload_(world_, ledger_, actors_),
-        gossip_(seed + 1) {
-    if (trace != nullptr) fmt::print(trace, "seed {}\n{}", seed, plan_.describe());
+        gossip_(plan_.seed + 1) {
+    if (trace != nullptr) fmt::print(trace, "seed {}\n{}", plan_.seed, plan_.describe());
     for (auto make :
          {check_completions, check_fresh, check_delivered, check_ordered, check_once, check_bounded, check_failures}) {
       checkers_.push_back(make(ledger_));
@@ -175,6 +176,10 @@ class FaultRun {
 
 }  // namespace
 
-RunResult run_faults(std::uint64_t seed, std::FILE* trace) { return FaultRun(seed, trace).run(); }
+RunResult run_faults(std::uint64_t seed, std::FILE* trace) { return FaultRun(Plan::draw(seed), trace).run(); }
+
+RunResult run_suspension(std::uint64_t seed, std::FILE* trace) {
+  return FaultRun(with_suspension(Plan::draw(seed)), trace).run();
+}
 
 }  // namespace sennit::sim

@@ -17,5 +17,7 @@ struct RunResult {
 
 /// One run: a workload under faults; then the network heals, and everything must finish. `trace` may be null.
 RunResult run_faults(std::uint64_t seed, std::FILE* trace = nullptr);
+/// The same, with the faults of suspension_plan.hpp in place of the seed's own.
+RunResult run_suspension(std::uint64_t seed, std::FILE* trace = nullptr);
 
 }  // namespace sennit::sim

@@ -6,9 +6,11 @@
 
 int main(int argc, char** argv) {
   constexpr unsigned kBatch = 20, kMostSeeds = 4000;
-  if (argc != 2) return 2;
+  if (argc < 2) return 2;
   const std::string_view checker = argv[1];
-  const auto run = checker.starts_with("survival-")     ? sennit::sim::run_survival
+  const bool suspends = argc > 2 && std::string_view(argv[2]) == "suspensions";
+  const auto run = suspends                             ? sennit::sim::run_suspension
+                   : checker.starts_with("survival-")   ? sennit::sim::run_survival
                    : checker.starts_with("checkpoint-") ? sennit::sim::run_checkpoints
                                                         : sennit::sim::run_faults;
   for (std::uint64_t seed = 1; seed <= kMostSeeds; seed += kBatch) {

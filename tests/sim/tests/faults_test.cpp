@@ -29,6 +29,11 @@ TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {
   expect_clean({.first_seed = kFirstSeedWithBrokenRelays, .runs = 300});
 }
 
+TEST(Faults, AJobThatIsSuspendedAndWakesRaggedlyFailsNothing) {
+  for (const Finding& finding : run_seed_sweep({.runs = 300, .run = run_suspension}).findings)
+    ADD_FAILURE() << "run_suspension(" << finding.seed << "): " << finding.checker << " " << finding.violation;
+}
+
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailedPass) {
   for (const std::uint64_t seed :

@@ -1,7 +1,7 @@
 // A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's
 // incarnation, or 5 s of pause or cut, that the pair has not got over since. Loss and other network faults are no
 // excuse. One of the two must have been awake for those 5 s. Pauses in turn, or together, add up only where the bound
-// on errors demands it: beyond 9 s, if the one that judges has then listened for a second, and never with a pause of
+// on errors demands it: beyond 9 s, if the one that judges has then listened for its time, and never with a pause of
 // its own that is itself beyond the bound.
 #include <algorithm>
 
@@ -16,7 +16,8 @@ using namespace std::chrono_literals;
 constexpr Duration kHarmless = 5s;
 // The last proof may be older when an outage begins if the peer is a hub, or keepalives are lost.
 constexpr Duration kHarmlessInTurn = 9s, kHarmlessInTurnAfterOldProof = 8s;
-constexpr Duration kListening = 1s;
+// A process listens for 1.5 s after it wakes. The rest of that is for an exchange, which takes longer under loss.
+constexpr Duration kListening = 1350ms, kListeningAfterOldProof = 1s;
 // A process cannot tell so short a pause from a late timer, so it does not begin to listen anew.
 constexpr Duration kUnnoticedPause = 350ms;
 constexpr Duration kBound = 10s;
@@ -92,9 +93,10 @@ class Failures final : public Checker {
   /// Whether an outage had become too long by the clock at a moment when `node` had listened since it last woke.
   bool outlasts_own_pauses(Node node, Time begin, Time end) const {
     const Duration harmless = proofs_may_be_old() ? kHarmlessInTurnAfterOldProof : kHarmlessInTurn;
+    const Duration listening = proofs_may_be_old() ? kListeningAfterOldProof : kListening;
     Time stopped{}, woke{}, listens_from{};  // Pauses that overlap are one.
     const auto is_too_long_at = [&](Time time) {
-      return time - begin > harmless && awake_between(node, listens_from, time) > kListening;
+      return time - begin > harmless && awake_between(node, listens_from, time) > listening;
     };
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind != Fault::Kind::pause || fault.node != node || fault.begin >= end) continue;
