@@ -20,14 +20,14 @@ Found by reading, and since reproduced and fixed: [an exit with several libfabri
 
 | change | verdict |
 |---|---|
-| chaos: a Python poll just after a computation counts as pending through it | Too lax. It also excused a receive that failed any time later. The poll must now fail within 0.5 s. |
-| chaos: `check_close` | Stricter. It allows nothing beyond 10 s, and also sees a close that never returns. |
+| chaos: a Python poll just after a computation counts as pending through it | Too lax. It also excused a receive that failed any time later. The poll must now fail within 0.5 s. That was [still too lax](#a-third-look-at-the-judges). |
+| chaos: `check_close` | Stricter for the call, which has nothing beyond 10 s and must return. But [it had stopped timing the rest of closing](#a-third-look-at-the-judges), which this review missed. |
 | chaos: `IPATH_NO_BACKTRACE` | It hides nothing: it only removes a library's signal handlers. |
-| promises: a flushed batch is timed from its last post | Right. The flush is the only wait that the node sees, and it begins after that post. |
+| promises: a flushed batch is timed from its last post | Right. The flush is the only wait that the node sees, and it begins after that post. But [nothing else timed the earlier injects](#a-third-look-at-the-judges). |
 | promises: a replaced life does not judge the shared window | Needed. It leaves unjudged only the writes that were in flight at the replacement. |
 | promises: relayed copies are no repeated ciphertexts | Right. Only what has arrived at a host is spared there, so a repeat still counts at its origin. |
 | simulator: `P4-bounded` joins pauses that overlap | Right. `no-needless-failure` did not, and so demanded too little listening after two that made a long one. Now it does. |
-| chaos: `running_deadline` | Right. It adds only the listening that a long pause demands, and only for one that began within the deadline. |
+| chaos: `running_deadline` | Right. It adds only the listening that a long pause demands, and only for one that began within the deadline. But [some checks used it alone](#a-third-look-at-the-judges). |
 | simulator: a machine whose members have all exited passes no news on | Right. It applies only to the worst case, and such a machine does relay nothing. |
 | `liveness_test.cpp`, and the check of `held_answer_joins_two_outages` | Only additions. |
 
@@ -61,3 +61,15 @@ Bugs were planted, and each seed that the checker had flagged before both change
 
 Listening for 0.5 s after a short pause was flagged in none of 2,400 seeds even before the changes: the plans seldom put a peer's waking into that gap.
 By reading, one gap is new. If an outage was already too long before a pause began, too little listening after that pause goes unseen.
+
+## A third look at the judges
+
+Someone who wrote neither the library nor these changes compared them with the documents again. Each was looser than it need be. With all of them mended, the library passes unchanged.
+
+| | what could pass | now | shown by |
+|---|---|---|---|
+| chaos: `check_close` | Any delay while the worker winds down or takes its last completions. b6b328c had timed those. | The call has 10 s, and the whole has 10.2 s again. | The planted bugs `winds-down-slowly` and `completes-long-after-close`. |
+| chaos: `running_deadline` | The owner's pauses were taken off in full on a path that drops large packets, for a dead peer with a successor, for the news of a rank's death, and for what a dead peer had left. And any pause of 8.25 s earned 6 s of listening. | One `Deadline` counts by the clock and by running time for all of them. A long pause begins at 9.25 s, except among hubs. | `OwnPause.*` |
+| chaos: `waited_since` | A Python poll that blamed a peer for a silence during a computation, though something posted later had succeeded with it. | Such a success ends the excuse. | `Freshness.OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt` |
+| promises: a flushed batch | An inject whose loss was not reported until 10 s after the last of its batch. | Each is also timed by itself, until the flush ends or an event tells of its peer. | A planted error of `storm`. |
+| simulator: `no-needless-failure` | Listening for only a second after a short pause. The plans also seldom met the gap that is named above. | It demands 1.35 s on a good network. Further runs suspend the whole job, which wakes raggedly. | The planted bugs `listens_briefly_after_*`. |

@@ -90,6 +90,7 @@ def messages(record, life, verdict):
                 arrivals[ident % ROWS] += 1
         if receiver.stranger != life.stranger:
             verdict.check(50, len(got) == 0 and not receiver.file["cells"][life.number].any(), lambda _: f"life {life.number} reached {receiver.number}")
+    life.arrivals = arrivals
     for promise, kind in (1, SEND), (18, BUFFERED), (18, INJECT):
         sent = life.where(kind, ok=True)
         verdict.check(promise, arrivals[sent] > 0, life.tell(sent, "the receiving program never got it"))
@@ -205,6 +206,12 @@ def fresh(record, life, verdict):
         verdict.totals["messages handed back that outlived their sender"] += np.count_nonzero(late & (asked < old.dead))
         waited = awake(old.dead, np.maximum(old.dead, asked), pauses(record, life, "outer"))
         verdict.check(9, adopted | (waited < 10 * SECOND), life.tell(received, f"it got a message of life {old.number}, dead for over 10 s"))
+        if old.how == "kill":
+            # The receiver's own pause is no excuse, if the receive came that late, or the message cannot have been read sooner.
+            sent = old.rows.posted[np.minimum(rows.value[received] % ROWS, len(old.rows) - 1)]
+            for start, end in pauses(record, life, "inner"):
+                asked = np.where(sent > start + SECOND // 10, np.maximum(asked, end), asked)
+            verdict.check(9, asked < old.dead + 10 * SECOND, life.tell(received, f"after its own pause it got a message of life {old.number}, killed over 10 s before"))
         told = told[rows.slot[told] == old.number]
         verdict.check(9, rows.value[told] == life.file["counters"][old.number], life.tell(told, "an atomic of the old life came later"))
 
@@ -315,6 +322,15 @@ def bounded(record, life, node, verdict):
         for chosen, remark in (running, ""), (~running, ", and it was itself paused for part of that time"):
             verdict.check(7, ~overdue(since, till, away, pauses(record, life, "outer"))[chosen], life.tell(operations[chosen], complaint + remark))
 
+    def must_tell(injects, start, end):
+        """A flush may wait for later injects. So one that the peer cannot have confirmed is also timed by itself, until an event tells of its loss."""
+        injects = injects[(rows.posted[injects] < end) & (life.end[injects] > start) & (rows.outcome[injects] != DID_NOT_HAPPEN)]
+        injects = injects[(rows.posted[injects] > start + SECOND // 10) | (life.arrivals[injects] == 0)]
+        news = np.sort(np.concatenate([rows.posted[life.where(EVENT, peer=node)], rows.done[life.where(TOLD, peer=node, tag=1)], [NEVER]]))
+        till = np.minimum(np.minimum(end, life.end[injects]), news[np.searchsorted(news, rows.posted[injects])])
+        verdict.check(7, ~overdue(np.maximum(start, rows.posted[injects]), till, away, pauses(record, life, "outer")),
+                      life.tell(injects, f"nothing told of its loss, though its peer was out of reach from {(start - life.origin) / SECOND:.3f}"))
+
     for peer in lives:
         mine = life.where(*range(SEND, TOLD), life=peer.number)
         large = np.isin(rows.kind[mine], [WRITE, READ]) & (rows["size"][mine] > 1000)
@@ -328,6 +344,7 @@ def bounded(record, life, node, verdict):
                   if any(span[0] <= start <= span[1] for start, _ in paused)]
         for start, end in merged(cut_off) + asleep:
             must_end(mine, start, end)
+            must_tell(life.where(BUFFERED, INJECT, life=peer.number), start, end)
         for start, end in merged(cut_off + holes):
             if any(start <= hole[0] <= end for hole in holes):
                 must_end(mine[large & (rows.posted[mine] > start)], start, end)

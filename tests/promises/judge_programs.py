@@ -12,7 +12,7 @@ def judge(record, verdict):
     stalled = sum(end - start for start, end in record.truth["overload"])
     for job in record.jobs:
         verdict.totals["operations"] += len(only(job.events, "result", "took"))
-        {"incast": hub, "many": hub, "mpi": mpi, "waits": waits, "missing": missing, "orphans": orphans}[job.story.split()[0]](job, stalled, verdict)
+        {"incast": hub, "many": hub, "mpi": mpi, "waits": waits, "missing": missing, "orphans": orphans, "details": details}[job.story.split()[0]](job, stalled, verdict)
 
 
 def hub(job, stalled, verdict):
@@ -49,6 +49,16 @@ def waits(job, stalled, verdict):
                       lambda _: f"the threads did not get each message of rank {sender} once")
     for messages in grouped(took, "sender", "thread").values():
         each(verdict, 28, zip(messages, messages[1:]), lambda pair: pair[0].number < pair[1].number, "a thread got two messages out of order")
+
+
+def details(job, _, verdict):
+    """The ranks have compared for themselves. Nothing that they meet may fail them."""
+    about, failures = f"{job.name} ({job.story} {job.seed})", only(job.events, "failed")
+    for promise, results in grouped(only(job.events, "result"), "promise").items():
+        each(verdict, promise, results, lambda result: result.right, about)
+    verdict.check(14, not failures, lambda _: f"{about}: {failures[0]}")
+    verdict.check(19, len(only(job.events, "finished")) == job.size and not any(job.statuses),
+                  lambda _: f"{about}: {len(only(job.events, 'finished'))} of {job.size} ranks finished, and the statuses are {job.statuses}")
 
 
 def missing(job, _, verdict):

@@ -60,6 +60,17 @@ def fail_late(record):
     life.rows.done[index] += 60 * SECOND
 
 
+def flush_late(record):
+    """The first of a batch was posted 30 s before the others, to a peer that was absent all that time."""
+    life, index = some(record, BUFFERED, ok=True)
+    batch = life.where(BUFFERED, slot=life.rows.slot[index])
+    while len(batch) < 2:
+        batch = life.where(BUFFERED, slot=life.rows.slot[life.where(BUFFERED)[life.where(BUFFERED) > batch[-1]][0]])
+    start = int(life.born) - 60 * SECOND
+    record.truth["faults"].append(dict(kind="pause", lives=[int(life.rows.life[batch[0]])], inner=[start, start + 30 * SECOND], outer=[0, 0]))
+    life.rows.posted[batch[0]] = start + SECOND
+
+
 def deliver_stale(record):
     for life in record.lives:
         life.prepare()
@@ -111,7 +122,8 @@ MESH = [(1, "a confirmed message is lost", lose(SEND)),
         (5, "an atomic is applied twice", apply(2)), (5, "an atomic is lost", apply(0)),
         (5, "a fetch sees the future", change(FETCH, dict(ok=True), value=10**9)),
         (6, "a write is not visible", change(WRITE, dict(ok=True), flaws=NOT_THERE)),
-        (7, "an error comes late", fail_late), (8, "a read is wrong", change(READ, dict(ok=True), flaws=CORRUPT)),
+        (7, "an error comes late", fail_late), (7, "a later inject puts the news of a loss off", flush_late),
+        (8, "a read is wrong", change(READ, dict(ok=True), flaws=CORRUPT)),
         (9, "an old life's message is delivered", deliver_stale), (9, "an ordinary send outlives its sender", keep_plain_send),
         (9, "an inject outlives a kill", keep_inject("kill")), (9, "an adopted inject outlives `restarted`", keep_inject("close")),
         (10, "memory grows", change(MEMORY, {}, value=1 << 30)),
@@ -239,7 +251,24 @@ MPI = [(31, "a wrong message", edit("result", "mpi calm", right=0)), (31, "a job
 WAITS = [(29, "a dropped buffer is overwritten", edit("took", "waits", right=0)), (28, "a thread's message comes twice", edit("took", "waits", number=0)),
          (29, "Ctrl-C is late", edit("interrupted", "waits", late=5 * SECOND)), (29, "a wait holds the GIL", edit("interrupted", "waits", ticks=0))]
 LAUNCHES = [(39, "a missing rank is not named", edit("failed", "missing", text="timed out")), (39, "a rank outlives its launcher", edit_job("orphans", left=[1]))]
-PLANTS = dict(tapped=TAPPED, turns=[(14, "two pauses in turn fail a read", fail_in_turn)], adapters=[(44, "a dead adapter ends an epoch", blame_adapter)],
+DETAILS = [(25, "a result is wrong", edit("result", "details rounds", promise=25, right=0)), (14, "a call fails", edit("finished", "details rounds", what="failed"))]
+PARTINGS = [(55, "an inject is lost", edit("result", "details linger", promise=55, right=0)), (22, "an old message comes", edit("result", "details rejoin", right=0)),
+            (19, "a lack of descriptors is a crash", edit_job("details scarce", statuses=[-6]))]
+
+
+def wake_late(record):
+    """A message of a killed life was posted during a pause of its receiver, which ended a minute later."""
+    for life in record.lives:
+        life.prepare()
+        for old in (old for old in record.lives if old.how == "kill"):
+            if np.any(life.rows.value[life.where(RECEIVE, ok=True)] >> 32 == old.number):
+                return record.truth["faults"].append(dict(kind="pause", lives=[life.number], inner=[old.born, old.dead + 60 * SECOND], outer=[0, 0]))
+
+
+SLEEPERS = [(9, "a paused receiver takes a dead life's message", wake_late), (9, "it applies a dead life's atomic", apply_late)]
+LEAVERS = [(8, "a read is wrong", edit("read", right=0)), (19, "a survivor gives up", edit("finished", what="failed"))]
+PLANTS = dict(sleepers=SLEEPERS, leavers=LEAVERS, details=DETAILS, partings=PARTINGS, suspensions=[(14, "a suspension fails a read", fail_in_turn)],
+              tapped=TAPPED, turns=[(14, "two pauses in turn fail a read", fail_in_turn)], adapters=[(44, "a dead adapter ends an epoch", blame_adapter)],
               repeats=[(38, "another run has other bits", change_bits)], wide=WIDE, mpi=MPI, waits=WAITS, launches=LAUNCHES,
               distributed=DISTRIBUTED, storm=MESH, extras=EXTRAS, zombies=ZOMBIES, held=HELD, closers=CLOSERS, replace=JOBS, sick=SICK, exits=EXITS, torch=TORCH)
 

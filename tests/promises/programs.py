@@ -1,4 +1,4 @@
-"""Trials of programs that each exist for one or two promises: a hub with thousands of peers, MPI, Python's waits, and the launcher."""
+"""Trials of programs that each exist for one or two promises: a hub with thousands of peers, MPI, Python's waits, the launcher, and the details of the headers."""
 import contextlib
 import os
 import signal
@@ -129,4 +129,38 @@ def launches(folder, seed):
             send_signal(job["left"], signal.SIGKILL)
 
 
-TRIALS = [wide, mpi, waits, launches]
+def launch_details(lab, story, seed, *flags):
+    """Starts eight ranks on four hosts."""
+    job, logs = new_job(lab, f"details {story}", size=8, seed=seed, statuses=[])
+    launchers = [lab.start(host, f"{job['name']}/all", *LIMIT, os.environ["sennit"], "run", "-n", 8, "--nodes", 4, "--node-rank", host, "--root",
+                           f"h0:{8000 + len(lab.truth['jobs'])}", *flags, "--", f"{os.environ['clients']}/details", story, seed, FOLDER=logs) for host in range(4)]
+    lab.later(lambda: job["statuses"].extend(launcher.wait() for launcher in launchers))
+    return logs
+
+
+def details(folder, seed):
+    """Fences, regions, atomics, multi-receives, counters and requests meet loss, late copies, and short outages and pauses."""
+    with Lab(folder, seed, 4, loss=[1, 10, 0][seed % 3]) as lab:
+        lab.echo()
+        logs = launch_details(lab, "rounds", seed * 1000)
+        await_events(logs, "entered", 8)
+        for _ in until(35):
+            short_outage(lab)
+            lab.pause(sorted(ranks_of(lab, "details"), key=lambda _: lab.random.random())[:1], lab.random.uniform(0.1, 4))
+            time.sleep(2.1)
+        open(f"{logs}/stop", "w").close()
+
+
+def partings(folder, seed):
+    """Ranks exit slowly with injects and writes under way, or are restarted and refreshed. Another process is short of descriptors."""
+    with Lab(folder, seed, 4, loss=[1, 10, 0][seed % 3]) as lab:
+        job, logs = new_job(lab, "details scarce", size=1, seed=seed)
+        scarce = lab.start(0, f"{job['name']}/all", *LIMIT, f"{os.environ['clients']}/details", "scarce", seed, FOLDER=logs)
+        for number in range(12):
+            launch_details(lab, "linger", seed * 100 + number)
+            launch_details(lab, "rejoin", seed * 100 + number, "--restart", 1)
+            time.sleep(2)
+        job["statuses"] = [scarce.wait()]
+
+
+TRIALS = [wide, mpi, waits, launches, details, partings]
