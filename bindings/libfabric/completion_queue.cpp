@@ -98,7 +98,7 @@ CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, v
       domain_(domain),
       native_(domain.native()),
       client_reads_until_empty_(open_mpi_is_client()),
-      is_of_open_mpi_4_(calling_open_mpi("mtl") == 4) {
+      is_of_mtl_(calling_open_mpi("mtl") != 0) {
   ops = table_for(attributes.format);
   check_wait_object(attributes.wait_obj);
   require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
@@ -140,7 +140,7 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
 
 template <class Entry>
 ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
-  if (is_of_open_mpi_4_) OpenMpiPolls::note();
+  if (is_of_mtl_) OpenMpiPolls::note();
   if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
   auto* const out = static_cast<Entry*>(entries);
   if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);

@@ -27,6 +27,11 @@ bool is_called_by_blocking_probe();
 /// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
 void* find_in_mpi(const char* symbol);
 
+template <class Signature>
+Signature* function_of_mpi(const char* name) {
+  return reinterpret_cast<Signature*>(find_in_mpi(name));
+}
+
 /// Ends the process with status 1, and so the job. MPI cannot go on past a lost message, and has no way to be told of
 /// one: it ignores the failure of a send that it has called complete, and whatever `fi_close` returns.
 [[noreturn]] void end_mpi_job(std::string_view loss);

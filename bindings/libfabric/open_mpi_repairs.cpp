@@ -12,15 +12,16 @@
 #include <new>
 #include <optional>
 #include <span>
+#include <unordered_map>
 #include <utility>
 
+#include "bindings/libfabric/awaited_ranks.hpp"
 #include "bindings/libfabric/errors.hpp"
 #include "bindings/libfabric/imports.hpp"
 #include "bindings/libfabric/mpi.hpp"
 #include "bindings/libfabric/open_endpoints.hpp"
 #include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/provider.hpp"
-#include "sennit/limits.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::plugin {
@@ -31,7 +32,6 @@ using Offset = std::ptrdiff_t;
 
 constexpr int kNotSupported = 52;         ///< MPI_ERR_UNSUPPORTED_OPERATION.
 constexpr int kNoMemory = 39;             ///< MPI_ERR_NO_MEM.
-constexpr int kSynchronousMode = 0;       ///< MCA_PML_BASE_SEND_SYNCHRONOUS.
 constexpr int kBufferedMode = 2;          ///< MCA_PML_BASE_SEND_BUFFERED.
 constexpr int kNamedCombiner = 0;         ///< MPI_COMBINER_NAMED.
 constexpr std::size_t kHeaderBytes = 64;  ///< More than osc/pt2pt puts ahead of a datatype and its data.
@@ -40,14 +40,9 @@ constexpr char kOutOfReach[] =
     "Open MPI gives wrong answers unless the plug-in repairs some of its calls, and this program hides them. Link it "
     "with the shared libmpi.";
 
-template <class Signature>
-Signature* function(const char* name) {
-  return reinterpret_cast<Signature*>(find_in_mpi(name));
-}
-
 /// What the repairs call. The plug-in is not linked with MPI.
 struct Calls {
-#define SENNIT_CALL(name, ...) std::add_pointer_t<__VA_ARGS__> name = function<__VA_ARGS__>(#name)
+#define SENNIT_CALL(name, ...) std::add_pointer_t<__VA_ARGS__> name = function_of_mpi<__VA_ARGS__>(#name)
   SENNIT_CALL(PMPI_Type_size_x, int(Datatype, long long*));
   SENNIT_CALL(PMPI_Type_get_extent, int(Datatype, Offset*, Offset*));
   SENNIT_CALL(PMPI_Type_get_true_extent, int(Datatype, Offset*, Offset*));
@@ -61,9 +56,7 @@ struct Calls {
   SENNIT_CALL(mca_base_var_find_by_name, int(const char*, int*));
   SENNIT_CALL(mca_base_var_get_value, int(int, const void*, void*, void*));
   SENNIT_CALL(opal_progress, void());
-  SENNIT_CALL(ompi_request_default_wait, int(void**, void*));
 #undef SENNIT_CALL
-  const bool* has_threads = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
   const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
   Datatype packed = static_cast<Datatype>(find_in_mpi("ompi_mpi_packed"));
   const std::size_t* object_class = static_cast<const std::size_t*>(find_in_mpi("opal_object_t_class"));
@@ -145,20 +138,16 @@ struct SendInit {
   static inline decltype(&repaired) original;
 };
 
-/// MPI_Send and MPI_Ssend. While one waits for its receive, mtl/ofi polls only its own queue, so nonblocking
-/// collectives and the target's side of one-sided calls stand still. The receiver may be waiting for those.
+/// MPI_Send and MPI_Ssend. While one waits for its receive or for room, mtl/ofi polls only its own queue, so
+/// nonblocking collectives and the target's side of one-sided calls stand still. The receiver may be waiting for those.
 struct Send {
   static int repaired(const void* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group) {
-    long long size = 0;
-    mpi().PMPI_Type_size_x(type, &size);
-    const bool waits = mode == kSynchronousMode || (mode != kBufferedMode && count * size > Limits::inject_bytes);
-    if (!waits) return original(buffer, count, type, to, tag, mode, group);
-    void* request = nullptr;
-    if (const int error = start(buffer, count, type, to, tag, mode, group, &request)) return error;
-    return mpi().ompi_request_default_wait(&request, nullptr);
+    const auto outer = OpenMpiPolls::precede_with(mpi().opal_progress);
+    const int error = original(buffer, count, type, to, tag, mode, group);
+    OpenMpiPolls::precede_with(outer);
+    return error;
   }
   static inline decltype(&repaired) original;
-  static inline int (*start)(const void*, std::size_t, Datatype, int, int, int, void*, void**);
 };
 
 /// Whether Open MPI receives straight into the program's buffer. Only the datatype's own flags can say.
@@ -214,7 +203,8 @@ int with_true_lower_bound(Datatype type, Use use) {
 template <class... Request>
 struct Accumulate {
   static int repaired(const void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
-                      Datatype type, void* op, void* window, Request... request) {
+                      Datatype type, void* op, MpiWindow window, Request... request) {
+    const AwaitedRanks awaited(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
       return original(origin, origin_count, origin_type, target, at, count, bounded, op, window, request...);
     });
@@ -241,8 +231,9 @@ template <class... Request>
 struct GetAccumulate {
   // For longer data the target swaps the datatypes of its window and of its buffer, and overruns that.
   static int repaired(const void* origin, int origin_count, Datatype origin_type, void* result, int result_count,
-                      Datatype result_type, int target, Offset at, int count, Datatype type, void* op, void* window,
+                      Datatype result_type, int target, Offset at, int count, Datatype type, void* op, MpiWindow window,
                       Request... request) {
+    const AwaitedRanks awaited(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
       if (!is_predefined(bounded) && !fits_one_fragment(op == mpi().no_op ? 0 : count, bounded)) {
         return refuse_call(
@@ -254,6 +245,60 @@ struct GetAccumulate {
     });
   }
   static inline decltype(&repaired) original;
+};
+
+/// MPI_Put, MPI_Rput and MPI_Rget, which may wait until the target has granted access. `Call` tells them apart.
+template <class Call, class... Request>
+struct Transfer {
+  static int repaired(void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
+                      Datatype type, MpiWindow window, Request... request) {
+    const AwaitedRanks awaited(window, target);
+    return original(origin, origin_count, origin_type, target, at, count, type, window, request...);
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// A flush or an unlock. `Target` is empty for one of all ranks.
+template <class Call, class... Target>
+struct Flush {
+  static int repaired(Target... target, MpiWindow window) {
+    const AwaitedRanks awaited(window, target...);
+    return original(target..., window);
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// MPI_Win_lock waits until the earlier locks are granted, and on the rank's own window for whoever holds it.
+struct Lock {
+  static int repaired(int kind, int target, int assertions, MpiWindow window) {
+    const AwaitedRanks awaited(window);
+    return original(kind, target, assertions, window);
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// MPI_Win_start and MPI_Win_complete, or MPI_Win_post and MPI_Win_wait. Open MPI keeps the group in between.
+template <class Kind>
+struct Epoch {
+  static inline std::unordered_map<MpiWindow, MpiGroup> groups;
+
+  struct Begin {
+    static int repaired(MpiGroup group, int assertions, MpiWindow window) {
+      const int error = original(group, assertions, window);
+      if (error == 0) groups[window] = group;
+      return error;
+    }
+    static inline decltype(&repaired) original;
+  };
+  struct End {
+    static int repaired(MpiWindow window) {
+      const auto begun = groups.extract(window);
+      if (begun.empty()) return original(window);
+      const AwaitedRanks awaited(begun.mapped());
+      return original(window);
+    }
+    static inline decltype(&repaired) original;
+  };
 };
 
 /// A copy within one rank is packed and unpacked in pieces. If the last piece holds only the end of one run of bytes,
@@ -340,13 +385,12 @@ void install_for(const char* name, std::span<void*> table) {
 }
 
 void repair_pml_cm(void** table, int version) {
-  constexpr std::size_t kSendInitSlot = 9, kIsendSlot = 10, kSendSlot = 11, kStartSlot = 14, kImrecvSlot = 17,
+  constexpr std::size_t kSendInitSlot = 9, kSendSlot = 11, kStartSlot = 14, kImrecvSlot = 17,
                         kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
   if (version == 5) ++table;              // It has `pml_revoke_comm` ahead of them.
   install<SendInit>(table[kSendInitSlot]);
-  if (version == 4 && *mpi().has_threads)
+  if (version == 4 && *mpi().thread_multiple)
     Start::original = reinterpret_cast<decltype(Start::original)>(table[kStartSlot]);
-  Send::start = reinterpret_cast<decltype(Send::start)>(table[kIsendSlot]);
   install<Send>(table[kSendSlot]);
   install<StartMatchedReceive>(table[kImrecvSlot]);
   install<MatchedReceive>(table[kMrecvSlot]);
@@ -357,21 +401,36 @@ void watch_waits(void** messages) {
   constexpr std::size_t kIrecvSlot = 7;  // In `mca_pml_base_module_t`.
   constexpr std::size_t kWaitSlots = 8;  // `ompi_request_fns_t`.
   auto** const waits = static_cast<void**>(find_in_mpi("ompi_request_functions"));
-  auto* const add_poller = function<int(int (*)())>("opal_progress_register_lp");
+  auto* const add_poller = function_of_mpi<int(int (*)())>("opal_progress_register_lp");
   if (waits == nullptr || add_poller == nullptr || mpi().thread_multiple == nullptr) return;
   install<StartReceive>(messages[kIrecvSlot]);
   install_for<Wait>("ompi_request_default_wait", {waits, kWaitSlots});
   install_for<WaitForAll>("ompi_request_default_wait_all", {waits, kWaitSlots});
   add_poller(&Waiting::look);
+  add_poller(&AwaitedRanks::look);
 }
 
 void repair_osc_pt2pt(void** first) {
-  constexpr std::size_t kSlots = 14;  // `ompi_osc_base_module_t`, up to `osc_rget_accumulate`.
+  constexpr std::size_t kSlots = 29;  // `ompi_osc_base_module_t`.
   const std::span table(first, kSlots);
   install_for<Accumulate<>>("ompi_osc_pt2pt_accumulate", table);
   install_for<Accumulate<void*>>("ompi_osc_pt2pt_raccumulate", table);
   install_for<GetAccumulate<>>("ompi_osc_pt2pt_get_accumulate", table);
   install_for<GetAccumulate<void*>>("ompi_osc_pt2pt_rget_accumulate", table);
+  install_for<Transfer<struct Put>>("ompi_osc_pt2pt_put", table);
+  install_for<Transfer<struct Put, void*>>("ompi_osc_pt2pt_rput", table);
+  install_for<Transfer<struct Get, void*>>("ompi_osc_pt2pt_rget", table);
+  install_for<Flush<struct Remote, int>>("ompi_osc_pt2pt_flush", table);
+  install_for<Flush<struct Remote>>("ompi_osc_pt2pt_flush_all", table);
+  install_for<Flush<struct Local, int>>("ompi_osc_pt2pt_flush_local", table);
+  install_for<Flush<struct Local>>("ompi_osc_pt2pt_flush_local_all", table);
+  install_for<Flush<struct Unlock, int>>("ompi_osc_pt2pt_unlock", table);
+  install_for<Flush<struct Unlock>>("ompi_osc_pt2pt_unlock_all", table);
+  install_for<Lock>("ompi_osc_pt2pt_lock", table);
+  install_for<Epoch<struct Access>::Begin>("ompi_osc_pt2pt_start", table);
+  install_for<Epoch<struct Access>::End>("ompi_osc_pt2pt_complete", table);
+  install_for<Epoch<struct Exposure>::Begin>("ompi_osc_pt2pt_post", table);
+  install_for<Epoch<struct Exposure>::End>("ompi_osc_pt2pt_wait", table);
 }
 
 }  // namespace

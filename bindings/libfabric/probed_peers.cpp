@@ -31,6 +31,7 @@ void ProbedPeers::note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t
   const auto number = static_cast<std::uint32_t>(peer);
   Watch& watch = watches_[number];
   watch.probed_at = now;
+  if (watch.lapsed) return;
   if (const Errc failure = watch.failure; failure != Errc::ok)
     end_mpi_job(fmt::format("a probe for a message from peer {} failed: {}", number, explain(failure)));
   if (watch.posted) return;
@@ -44,8 +45,8 @@ void ProbedPeers::note_failure(const Completion& failure) {
 
 // One that can be neither withdrawn nor seen to have failed has its completion still in the queue.
 void ProbedPeers::end_if_lapsed(sennit::Endpoint& endpoint, Watch& watch, Time now) {
-  if (!watch.posted || now - watch.probed_at < kInterest) return;
-  watch.posted = watch.failure.exchange(Errc::ok) == Errc::ok && !endpoint.withdraw(&watch);
+  if (!watch.posted || (!watch.lapsed && now - watch.probed_at < kInterest)) return;
+  watch.lapsed = watch.posted = watch.failure.exchange(Errc::ok) == Errc::ok && !endpoint.withdraw(&watch);
 }
 
 }  // namespace sennit::plugin

@@ -30,6 +30,7 @@ class ProbedPeers {
   struct Watch {
     Time probed_at;
     bool posted = false;
+    bool lapsed = false;  ///< Whether its failure, which is still in the queue, is to be ignored.
     std::atomic<Errc> failure = Errc::ok;
   };
 

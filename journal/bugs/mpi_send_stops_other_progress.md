@@ -5,8 +5,10 @@
 
 **Cause.** Open MPI's `mtl/ofi` waits for a blocking send by polling only its own queue, and a Sennit send waits for its receive.
 
-**Fix.** The plug-in turns a blocking send that is synchronous, or too large to inject, into a nonblocking one and Open MPI's general wait.
+**Fix.** While a blocking send lasts, its thread runs Open MPI's general progress before each read of the queue.
+
+**An attempt that failed** turned the send into a nonblocking one and a wait. That [leaked datatypes](mpi_send_leaks_datatypes.md), [aborted in `MPI_Init`](mpi_preconnect_aborts_in_init.md) and [left injects out](mpi_small_sends_stop_other_progress.md).
 
 **Test.** `tests/bugs/mpi_send_stops_other_progress`.
 
-**Cost.** A look at the datatype's size for each blocking send, and a request for each of those two kinds.
+**Cost.** Two stores for each blocking send, and [more with many threads](mpi_send_leaks_datatypes.md).

@@ -1,0 +1,13 @@
+# A blocking MPI_Send of over 16 KiB leaked its datatype
+
+**How it showed.** A program made a datatype for each send, and freed it. After 1,000 sends it held 408 MB in place of 21, and no attribute of those datatypes had been deleted. **Found by** a tester of the plug-in.
+
+**Cause.** [The fix for blocking sends](mpi_send_stops_other_progress.md) made them nonblocking ones. As Open MPI 4.1.4's `pml/cm` ends such a request, it retains the datatype once more where it should release it.
+The program's own `MPI_Isend` goes the same way on any provider, and is left as it is.
+
+**Fix.** The send stays a blocking one. While it lasts, its thread calls `opal_progress` before each read of the queue (`open_mpi_polls.hpp`).
+
+**Test.** `tests/bugs/mpi_send_leaks_datatypes`.
+
+**Cost.** With `MPI_THREAD_MULTIPLE` a waiting sender spins again, and may yield its core with Open MPI's lock of the queue held.
+With eight such threads on four shared cores, `MPI_Ssend` took 1.5 to 2.2 times as long as before either fix, and `MPI_Send` 1.2 times.
