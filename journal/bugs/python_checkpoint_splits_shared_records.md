@@ -12,6 +12,6 @@ The tester saw more that a round trip changed, and that is kept now too: the slo
 
 **Tests.** `tests/bugs/python_checkpoint_splits_shared_records`; `test_so_does_a_dataclass_that_has_a_hash_and_can_change` and `test_slots_nans_and_alignment_are_kept` in `tests/bindings/python/values.py`.
 
-**Cost.** A program that has such a dataclass in a list and then in a set needs `allow_pickle`. The format has two new kinds, `nan` and `aligned`.
+**Cost.** A program that has such a dataclass in a list and then in a set needs `allow_pickle`, [unless it is small](survive_dies_of_shared_key.md). The format has two new kinds, `nan` and `aligned`.
 
 **Rejected.** Trusting a `__hash__` that the class has written itself: it may well hash the fields, and any imported class will do for a forger.

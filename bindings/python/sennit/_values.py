@@ -37,6 +37,8 @@ _SIMPLE_DTYPE = re.compile(r"\|O|[<>|][biufcSUV][0-9]+|[<>][mM]8(\[([1-9][0-9]*)
 _DEEPEST = 16
 # Loading a level of a value takes up to 6 frames. The rest of Python's limit is left for the caller of `loads`.
 _FRAMES_PER_LEVEL = 8
+# A reference takes a few bytes, and so may cost only so much to hash. See `_is_small`.
+_MOST_PARTS_IN_KEY = 100
 _DOUBLE = struct.Struct("<d")
 _PICKLE_IT = "To pickle it, give every rank `allow_pickle=True`, which lets the ranks run code in each other"
 
@@ -92,7 +94,7 @@ def _record_class(module: str, name: str) -> Any:
 
 
 def _is_slow_to_hash(kind: Any) -> bool:
-    """Or to compare. No key may refer back to such a value, since a few bytes could then make one that takes for ever."""
+    """Or to compare. No key may refer back to a large one, since a few bytes could then make one that takes for ever."""
     return issubclass(kind, (tuple, frozenset, int, str, range, np.flexible, np.dtype)) or \
         (dataclasses.is_dataclass(kind) and kind.__hash__ not in (None, object.__hash__))
 
@@ -129,14 +131,34 @@ def _dtype_of(description: Any) -> np.dtype[Any]:
 
 @functools.lru_cache
 def _slots_of(kind: type) -> dict[str, Any]:
-    return {name: slot for base in reversed(kind.__mro__) if "__slots__" in vars(base)
-            for name, slot in vars(base).items() if isinstance(slot, types.MemberDescriptorType)}
+    """Without those that a subclass hides, as by a field's new default."""
+    return {name: slot for base in kind.__mro__ if "__slots__" in vars(base)
+            for name, slot in vars(base).items() if isinstance(slot, types.MemberDescriptorType) and getattr(kind, name, None) is slot}
 
 
 def _fields_of(record: Any) -> dict[str, Any]:
     names = [field.name for field in dataclasses.fields(record)] if dataclasses.is_dataclass(record) else []
     names += [name for name in _slots_of(type(record)) if hasattr(record, name)]
     return {**{name: getattr(record, name) for name in names}, **getattr(record, "__dict__", {})}
+
+
+def _is_small(record: Any) -> bool:
+    """Each part counts as often as it is referred to, and so does each 64 bytes of a string or a number."""
+    parts, count = [record], 0
+    while parts and count + len(parts) <= _MOST_PARTS_IN_KEY:
+        part = parts.pop()
+        count += 1
+        if type(part) in (str, bytes):
+            count += len(part) // 64
+        elif type(part) is int:
+            count += part.bit_length() // 512
+        elif isinstance(part, (tuple, list, set, frozenset, dict)):
+            parts += part.items() if isinstance(part, dict) else part
+        elif dataclasses.is_dataclass(part):
+            parts += _fields_of(part).values()
+        elif type(part) not in _SCALARS and not isinstance(part, (enum.Enum, np.number)):
+            return False
+    return count + len(parts) <= _MOST_PARTS_IN_KEY
 
 
 class _Writer:
@@ -154,9 +176,9 @@ class _Writer:
         if kind is int:
             return value if value.bit_length() <= 64 else ["int", hex(value)]
         if id(value) in self._seen:
-            if self._open_keys and _is_slow_to_hash(kind):
+            if self._open_keys and _is_slow_to_hash(kind) and not _is_small(value):
                 raise TypeError(f"a {kind.__qualname__} that is in a key or a set, and also elsewhere, is plain data only if it "
-                                f"is frozen or has no `__hash__` of its own. {_PICKLE_IT}")
+                                f"is small or frozen, or has no `__hash__` of its own. {_PICKLE_IT}")
             return ["same", self._seen[id(value)][0]]
         if self._levels_left == 0:
             raise ValueError("a value is nested too deeply to be loaded again: flatten it, or raise `sys.setrecursionlimit` on every rank")
@@ -251,8 +273,8 @@ class _Reader:
                 return value
             case ["same", int(first)]:
                 value = self._seen[first]
-                if self._open_keys and _is_slow_to_hash(type(value)):
-                    raise ValueError(f"a {type(value).__name__} is shared with a key")
+                if self._open_keys and _is_slow_to_hash(type(value)) and not _is_small(value):
+                    raise ValueError(f"a large {type(value).__name__} is shared with a key")
                 return value
             case ["nan", size]:
                 return _DOUBLE.unpack(self._blob(size))[0]

@@ -38,6 +38,7 @@ class Counter:
         errors_before, loop = self._core.errors_seen(), id(asyncio.get_running_loop())
         while not self._core.wait(self._endpoint, threshold, 0.0, errors_before, task_number(), loop):
             await change_of(self._core.descriptor())
+        self._core.add(0)  # That look has cleared the descriptor, on which other tasks may sleep.
         self._endpoint.collect()
 
 

@@ -30,7 +30,7 @@ bool CounterHandle::wait(EndpointHandle& owner, std::uint64_t threshold, Duratio
     const auto missing = [&] { return threshold - std::min(threshold, reading.others.successes + shown_.successes); };
     show(owner, succeeded_, missing(), missing(), reader);
     if (missing() == 0) return true;
-    show(owner, failed_, 1, 1, reader);
+    show(owner, failed_, 1, SIZE_MAX, reader);  // All, or each would fail a later wait.
     if (reading.others.errors + shown_.errors > errors_before) {
       errors_seen_ = reading.others.errors + shown_.errors;
       last_failure_.check();

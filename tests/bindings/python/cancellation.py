@@ -344,6 +344,15 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         self.receiver.next_event(30)
         self.assertEqual(early.wait(30).message_size, 1)
 
+    async def test_a_task_that_finds_a_count_reached_leaves_the_news_for_another(self):
+        counter = self.receiver.counter()
+        with unittest.mock.patch.object(sennit._loop, "_RECHECK_SECONDS", 1000):
+            sleeper = asyncio.ensure_future(counter.reached(1))
+            await asyncio.sleep(0)
+            counter.add(1)
+            await counter.reached(1)
+            await asyncio.wait_for(sleeper, 30)
+
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
 

@@ -112,8 +112,13 @@ class Values(unittest.TestCase):
         record.right = [record]
         got = self.job.all_gather([record, {"a": record}, {member}, member])[0]
         self.assertTrue(got[0] is got[1]["a"] is got[0].right[0] and got[2].pop() is got[3])
-        for table in {member}, {(1, member): 0}:
-            self.assertRaisesRegex(TypeError, "Hashed", _values.dumps, [member, table])
+
+    def test_a_key_may_refer_back_to_it_only_if_it_is_small(self):
+        small, large = Hashed("a", (Colour.red, Hashed(1.5))), Hashed(tuple(range(100)))
+        got = self.job.all_gather([small, {small}, {(1, small): 0}])[0]
+        self.assertTrue(got[0] in got[1] and got[0] is got[1].pop() is got[2].popitem()[0][1])
+        for table in {large}, {(1, large): 0}:
+            self.assertRaisesRegex(TypeError, "Hashed", _values.dumps, [large, table])
 
     def test_slots_nans_and_alignment_are_kept(self):
         record, aligned = WithSlot(1), np.dtype("u1,f8", align=True)

@@ -29,14 +29,20 @@ def locate(host: str, port: int, may_be_shared: bool) -> tuple[str, set[str]]:
     peers, own = _peers_at(port), _own_addresses()
     if len(peers) > 1:  # The program has other connections.
         peers = peers & {_plain(ipaddress.ip_address(each[4][0])) for each in socket.getaddrinfo(host, port)} or peers
-    here = f"port {port} of {this_machine()}"
-    places = {here if peer.is_loopback or peer in own else f"port {port} of {peer}" for peer in peers}
-    if len(places) != 1:
+    here = this_machine()
+    machines = {here if peer.is_loopback or peer in own else str(peer) for peer in peers}
+    if len(machines) != 1:
         raise LookupError("this rank's connection to it cannot be found")
-    (place,) = places
-    if may_be_shared and not _is_served_by_own_user(port):
-        return place, set()
-    return place, places | {f"port {port} of {address}" for address in own if place == here}
+    (machine,) = machines
+
+    def place(name: str, version: int, is_shared: bool) -> str:
+        return f"port {port} of {name} by IPv{version}, {'with' if is_shared else 'without'} prefixes"
+
+    ways = {(machine, 4), (machine, 6)} | {(str(address), address.version) for address in own if machine == here}
+    served = _versions_served_by_own_user(port)
+    vouched_for = {place(name, version, is_shared) for name, version in ways for is_shared in (False, True)
+                   if version in served or not (is_shared or may_be_shared)}
+    return place(machine, max(peer.version for peer in peers), may_be_shared), vouched_for
 
 
 def this_machine() -> str:
@@ -79,24 +85,26 @@ def _plain(address: Address) -> Address:
     return getattr(address, "ipv4_mapped", None) or address
 
 
-def _is_served_by_own_user(port: int) -> bool:
-    """Whether this process listens there, or its connections end on this machine in sockets of its own user's or root's.
+def _versions_served_by_own_user(port: int) -> set[int]:
+    """None, unless this process listens there, or its connections end on this machine in sockets of its own user's or root's.
+    torch's server takes both versions of IP, or else only 4, if somebody has the port for 6.
     A socket that anybody has closed is listed as root's, but without an inode."""
     suffix, own_inodes = f":{port:04X}", set()
     for descriptor in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):
             own_inodes.add(os.readlink(f"/proc/self/fd/{descriptor}"))
-    connections, accepted = set(), set()
-    for table in "tcp", "tcp6":
+    connections, accepted, versions, listens = set(), set(), set(), False
+    for table, served in ("tcp", {4}), ("tcp6", {4, 6}):
         with contextlib.suppress(FileNotFoundError), open(f"/proc/thread-self/net/{table}") as rows:
             for row in map(str.split, rows):
                 local, remote = (end.removeprefix(_MAPPED_IPV4) for end in row[1:3])
                 state, owner, inode = row[3], row[7], row[9]
                 is_own = f"socket:[{inode}]" in own_inodes
-                if is_own and local.endswith(suffix) and state == _LISTENING:
-                    return True
                 if is_own and remote.endswith(suffix):
                     connections.add(local)
-                if local.endswith(suffix) and inode != "0" and int(owner) in (0, os.geteuid()):
+                if local.endswith(suffix) and inode != "0" and (is_own or int(owner) in (0, os.geteuid())):
                     accepted.add(remote)
-    return bool(connections) and connections <= accepted
+                    if state == _LISTENING:
+                        versions |= served
+                        listens |= is_own
+    return versions if listens or (connections and connections <= accepted) else set()
