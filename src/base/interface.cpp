@@ -106,6 +106,20 @@ auto merit(const Interface& interface) {
                                              wanted, choices));
 }
 
+std::optional<Interface> best_fit(std::span<const Interface> interfaces, std::string_view wanted) {
+  const std::optional<Subnet> subnet = parse_subnet(wanted);
+  // Loopback answers to all of 127.0.0.0/8, though it lists one address.
+  const bool loopback_alias =
+      subnet && subnet->bits == kAddressBits && parse_subnet("127.0.0.0/8")->contains(subnet->base);
+  std::optional<Interface> best;
+  for (Interface interface : interfaces) {
+    if (loopback_alias && interface.loopback) interface.address = subnet->base;
+    const bool fits = subnet ? subnet->contains(interface.address) : wanted.empty() || wanted == interface.name;
+    if (fits && (!best || merit(interface) > merit(*best))) best = interface;
+  }
+  return best;
+}
+
 }  // namespace
 
 std::vector<Interface> list_interfaces() {
@@ -133,16 +147,7 @@ std::vector<Interface> list_interfaces() {
 
 Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted) {
   wanted = wanted.substr(0, wanted.find(','));
-  const std::optional<Subnet> subnet = parse_subnet(wanted);
-  // Loopback answers to all of 127.0.0.0/8, though it lists one address.
-  const bool loopback_alias =
-      subnet && subnet->bits == kAddressBits && parse_subnet("127.0.0.0/8")->contains(subnet->base);
-  std::optional<Interface> best;
-  for (Interface interface : interfaces) {
-    if (loopback_alias && interface.loopback) interface.address = subnet->base;
-    const bool fits = subnet ? subnet->contains(interface.address) : wanted.empty() || wanted == interface.name;
-    if (fits && (!best || merit(interface) > merit(*best))) best = interface;
-  }
+  const std::optional<Interface> best = best_fit(interfaces, wanted);
   if (!best) throw_no_fit(interfaces, wanted);
   return *best;
 }
@@ -157,6 +162,17 @@ std::vector<std::string> split_interfaces(std::string_view list) {
     throw Error(Errc::bad_setting, "SENNIT_INTERFACE has an empty entry: write it as eth0,eth1");
   }
   return entries;
+}
+
+std::string without_adapters_that_are_down(std::string_view list) {
+  const std::vector<std::string> entries = split_interfaces(list);
+  std::string kept = entries.front();
+  if (entries.size() == 1) return kept;
+  const std::vector<Interface> interfaces = list_interfaces();
+  for (const std::string& entry : std::span(entries).subspan(1)) {
+    if (best_fit(interfaces, entry)) kept += "," + entry;
+  }
+  return kept;
 }
 
 std::string host_text(const Address& address) {

@@ -34,6 +34,9 @@ Interface choose_interface(std::span<const Interface> interfaces, std::string_vi
 /// The entries of a list such as "eth0,eth1". Given such a list, `choose_interface` heeds the first.
 std::vector<std::string> split_interfaces(std::string_view list);
 
+/// That list without the entries after the first that fit no interface which is up.
+std::string without_adapters_that_are_down(std::string_view list);
+
 /// The address without its port.
 std::string host_text(const Address& address);
 

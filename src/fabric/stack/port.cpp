@@ -2,6 +2,7 @@
 
 #include "base/clock.hpp"
 #include "base/interface.hpp"
+#include "base/library_epoch.hpp"
 #include "base/uncancelable.hpp"
 #include "sennit/limits.hpp"
 
@@ -9,9 +10,11 @@ namespace sennit::fabric {
 namespace {
 
 /// The interfaces for an endpoint to bind to. That of a requested address comes first, and any others in the settings
-/// follow.
-std::vector<std::string> interfaces_for(const Settings& settings, const std::optional<Address>& address) {
-  std::vector<std::string> interfaces = split_interfaces(settings.interface);
+/// follow. The library opens endpoints of its own in the course of a job, which must outlast the loss of an adapter.
+std::vector<std::string> interfaces_for(const Settings& settings, const EndpointOptions& options) {
+  std::vector<std::string> interfaces = split_interfaces(
+      options.epoch == kLibraryEpoch ? without_adapters_that_are_down(settings.interface) : settings.interface);
+  const std::optional<Address>& address = options.address;
   if (!address) return interfaces;
   if (interfaces.size() == 1) return {host_text(*address)};
   const std::vector<Interface> all = list_interfaces();
@@ -35,7 +38,7 @@ Port::Port(const FabricState& fabric, const EndpointOptions& options)
       incarnation_(options.incarnation != 0 ? options.incarnation : draw_incarnation()),
       born_(now()),
       settings_(fabric.settings()),
-      interfaces_(interfaces_for(settings_, options.address)) {
+      interfaces_(interfaces_for(settings_, options)) {
   settings_.interface = interfaces_.front();
   if (options.address) settings_.port = options.address->port;
   if (options.deepest_queues) settings_.send_queue = settings_.receive_queue = Limits::queue_depth;

@@ -67,6 +67,13 @@ Launch launch_of(const ManualLaunch& manual) {
   return launch;
 }
 
+void leave_out_adapters_that_are_down(Settings& settings) {
+  const std::string all = std::exchange(settings.interface, without_adapters_that_are_down(settings.interface));
+  if (settings.interface != all)
+    Log(settings).write(LogLevel::warn, "this restart uses only {}, since the rest of {} is down", settings.interface,
+                        all);
+}
+
 Settings completed(Settings settings, const Launch& launch, const JoinWait& wait) {
   if (settings.key.empty()) settings.key = launch.key;
   if (settings.interface.empty()) settings.interface = interface_towards(launch.root, launch.hosts, wait);
@@ -271,6 +278,7 @@ Job Job::join(const JoinOptions& options) {
     // Any other address may be one that the job cannot reach, or that every machine has. But it may be gone for good.
     if (last && await_own_ip(Address{last->own_ip}, settings.peer_timeout, wait) && settings.interface.empty())
       settings.interface = host_text(Address{last->own_ip});
+    if (last) leave_out_adapters_that_are_down(settings);
     // A replacement can do without the root, whose name may have gone with its machine.
     const std::optional<Address> nameless = options.survive ? unresolved_root(launch.root) : std::nullopt;
     Launch reachable = launch;

@@ -107,8 +107,7 @@ Launch read_launch(const Environment& environment) {
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   const bool has_root_name = has(kRankVariable) && has(kRootNameVariable);
   launch.name = name_job(has_root_name ? environment(kRootNameVariable) : launch.root, command);
-  launch.name.attempts = launch.succession.attempts();
-  launch.name.attempts.is_restart = says_restart ? 1 : 0;
+  launch.name.attempts = says_restart ? launch.succession.attempts_of_restart() : launch.succession.attempts();
   launch.follows_other_jobs = !launch.root.empty() && !(has_root_name && command.empty());
   if (launch.size > 1 && launch.root.empty()) {
     throw Error(Errc::bad_setting,

@@ -28,10 +28,14 @@ inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
 
 /// Where a launch stands among those on its machine at this root: see `Succession`.
 struct Attempts {
-  std::uint32_t first = 0;      ///< The number of the launch that first tried this command, since a job last started.
-  std::uint16_t repeats = 0;    ///< How many have tried it since. This launch is the last of them.
-  std::uint8_t failures = 0;    ///< How many launches lie between the last that started a job and `first`, up to 255.
-  std::uint8_t is_restart = 0;  ///< 1 if an earlier process of this launch has had the rank.
+  std::uint32_t first = 0;    ///< The number of the launch that first tried this command, since a job last started.
+  std::uint16_t repeats = 0;  ///< How many have tried it since. This launch is the last of them.
+  std::uint8_t failures = 0;  ///< How many launches lie between the last that started a job and `first`, up to 255.
+  /// Not 0 if an earlier process of this launch has had the rank.
+  std::uint8_t is_restart = 0;
+
+  /// That value if the root has admitted this launch before, and these are the attempts that it had then.
+  static constexpr std::uint8_t kAfterAdmission = 2;
 
   std::uint32_t last() const { return first + repeats; }
   bool precede(const Attempts& other) const { return last() < other.first; }

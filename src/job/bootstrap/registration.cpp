@@ -29,7 +29,7 @@ constexpr Duration kLinger = 500ms;
 }
 
 std::vector<Ip> own_adapters(const Settings& settings) {
-  const std::vector<std::string> entries = split_interfaces(settings.interface);
+  const std::vector<std::string> entries = split_interfaces(without_adapters_that_are_down(settings.interface));
   std::vector<Ip> ips;
   if (entries.size() < 2) return ips;
   const std::vector<Interface> interfaces = list_interfaces();
@@ -57,10 +57,14 @@ Registration::Registration(JobState& job, const Member& self, Options options)
     request_.job = options_.rejoins->job;
   }
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self.job_size));
-  if (request_.job != 0 || is_this_machine(job.root)) return;
+  if (has_had_job() || is_this_machine(job.root)) return;
   const Address relay = Relay::address_for(job.root, request_.name);
   relay_ = Relay::try_open(job.domain, relay);
   if (!relay_) target_ = relay;
+}
+
+bool Registration::has_had_job() const {
+  return request_.job != 0 || request_.name.attempts.is_restart == Attempts::kAfterAdmission;
 }
 
 AddressTable Registration::run(const JoinWait& wait) {
@@ -139,8 +143,12 @@ void Registration::look_for_older_version() {
     const auto watch = in_epoch_0_->next(now());
     if (watch) in_epoch_0_.reset();
     if (watch && watch->status == Errc::version_mismatch) report_ended(watch->status);
-  } else if (now() >= next_repeat_ && is_this_machine(job_.address)) {  // Not while our link is down.
-    in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0).expect(job_.root, kWatchTag, 0);
+  } else if (now() >= next_repeat_) {
+    try {
+      in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0).expect(job_.root, kWatchTag, 0);
+    } catch (const Error&) {
+      in_epoch_0_.reset();  // A link of ours is down.
+    }
   }
 }
 
@@ -249,7 +257,7 @@ void Registration::take(const Notice& notice, const JoinWait& wait) {
   }
   heard_ = notice.reason;
   heard_at_ = now();
-  const bool has_lost_its_job = request_.job != 0 && !options_.on_unserved;
+  const bool has_lost_its_job = has_had_job() && !options_.on_unserved;
   if (heard_ == Reason::other_job && (!job_.launch.follows_other_jobs || has_lost_its_job)) throw_unserved();
   if (heard_ == Reason::other_job && options_.on_unserved) options_.on_unserved();
   if (heard_ != Reason::running) return;

@@ -40,6 +40,8 @@ class Registration {
 
   std::optional<AddressTable> work_until(Time deadline, const JoinWait& wait);
   void still_waiting(const JoinWait& wait) const;
+  /// Whether an earlier process of this rank was in a job, or was admitted to one.
+  bool has_had_job() const;
   void collect_from_relay();
   void repeat();
   void look_for_older_version();

@@ -170,6 +170,10 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
                                       std::vector<Reply>& replies) {
   // A restart whose job this server has never had may have the input of an earlier job than the server's launch.
   if (request.job != 0 && request.job != job_ && request.kind != Kind::rejoin) return Reason::other_job;
+  // So may one that knows no job, if a job has started here since its last process was admitted.
+  const Attempts& attempts = request.name.attempts;
+  if (request.job == 0 && attempts.is_restart == Attempts::kAfterAdmission && attempts.precede_start_of(open_launch()))
+    return Reason::other_job;
   // The ranks of a job may run different commands. But one that has been in a job, or has ended, begins anew only under
   // the same.
   const auto end = ended_.find(member.rank);

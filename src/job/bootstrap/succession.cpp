@@ -30,7 +30,7 @@ struct LastLaunch {
 
   std::uint64_t command = 0;
   Attempts attempts;
-  std::uint64_t has_started = 0;
+  std::uint64_t was_admitted = 0, has_started = 0;
   JobId left_job = 0;  ///< It is kept from launch to launch.
 };
 
@@ -101,16 +101,25 @@ std::string Succession::to_text() const {
   return fmt::format("{} {}", place_, std::bit_cast<std::uint64_t>(attempts_));
 }
 
+Attempts Succession::attempts_of_restart() const {
+  LastLaunch last;
+  const bool was_admitted =
+      is_counted() && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last && last.was_admitted != 0;
+  Attempts attempts = was_admitted ? last.attempts : attempts_;
+  attempts.is_restart = was_admitted ? Attempts::kAfterAdmission : 1;
+  return attempts;
+}
+
 void Succession::note_admission(const JobName& name) const {
   if (!is_counted()) return;
   // Only the first part is written, since another rank of this machine may have noted the start already.
-  const LastLaunch own{name.command, name.attempts};
+  const LastLaunch own{.command = name.command, .attempts = name.attempts, .was_admitted = 1};
   if (pwrite(open_own(place_, 0).get(), &own, offsetof(LastLaunch, has_started), 0) < 0) return;
 }
 
 void Succession::note_start(std::uint32_t number) const {
   if (!is_counted()) return;
-  const LastLaunch own{.attempts = {.first = number}, .has_started = 1};
+  const LastLaunch own{.attempts = {.first = number}, .was_admitted = 1, .has_started = 1};
   // If this fails, the next launch follows a failure.
   if (pwrite(open_own(place_, 0).get(), &own, offsetof(LastLaunch, left_job), 0) < 0) return;
 }

@@ -27,6 +27,8 @@ class Succession {
 
   bool is_counted() const { return place_ != 0; }
   const Attempts& attempts() const { return attempts_; }
+  /// The attempts for a process that this launch has restarted.
+  Attempts attempts_of_restart() const;
   /// Call when the launch has been admitted, with its own command and the server's attempts.
   void note_admission(const JobName& name) const;
   /// Call when the job has started, with the number that this launch is to have had.

@@ -11,6 +11,7 @@
 #include "base/on_wait.hpp"
 #include "job/checkpoint/restore.hpp"
 #include "job/checkpoint/save.hpp"
+#include "job/collectives/runtime.hpp"
 
 namespace sennit {
 
@@ -32,8 +33,11 @@ class Epoch {
       : seat(job.epoch(), job.rank(), placement_of(job, copies), first_size),
         group_(job.world().split(0, 0, on_wait)) {}
   Epoch(const Epoch&) = delete;
+  // A rank that leaves `main` destroys its checkpoint before its job.
   ~Epoch() {
-    if (save) give_up();
+    if (!save) return;
+    collectives::Runtime::leave(group_);
+    give_up();
   }
 
   StartCollective starter() {

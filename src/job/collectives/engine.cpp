@@ -51,7 +51,9 @@ std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& colle
   return call;
 }
 
-void Engine::abort(Communicator& group) { fail(group, {.sequence = group.oldest_sequence(), .culprit = group.rank()}); }
+void Engine::abort(Communicator& group, Errc code) {
+  fail(group, {.sequence = group.oldest_sequence(), .culprit = group.rank(), .code = code});
+}
 
 void Engine::abort_calls_in(AddressRange range) {
   const auto uses_range = [range](const std::shared_ptr<Call>& call) {

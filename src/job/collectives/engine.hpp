@@ -33,7 +33,7 @@ class Engine {
   /// Starts a collective, which may be done already on return. Its buffers are the engine's until it is.
   std::shared_ptr<Call> start(Communicator& group, const Collective& collective, CallOptions options = {});
   /// Fails, on every member, the calls that this rank has not finished and all later ones.
-  void abort(Communicator& group);
+  void abort(Communicator& group, Errc code = Errc::canceled);
   /// Aborts each group in which an unfinished call has an array in this range.
   void abort_calls_in(AddressRange range);
   void fail(Communicator& group, const Failure& failure);

@@ -194,9 +194,14 @@ void Runtime::flush(const OnWait& on_wait) {
   }
 }
 
-void Runtime::abort(Communicator& group) {
+void Runtime::leave(const Group& group) {
+  const auto state = group.state();
+  state->runtime->abort(state->communicator, Errc::peer_closed);
+}
+
+void Runtime::abort(Communicator& group, Errc code) {
   const Lock lock = enter();
-  if (!try_allocating([&] { engine_.abort(group); }) && !closed_) resources_.endpoint.close(Duration::zero());
+  if (!try_allocating([&] { engine_.abort(group, code); }) && !closed_) resources_.endpoint.close(Duration::zero());
   wake_waiters();
 }
 

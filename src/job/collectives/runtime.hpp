@@ -58,7 +58,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
                             const OnWait& on_wait);
   Request start(Communicator& group, const Collective& collective);
   void flush(const OnWait& on_wait);
-  void abort(Communicator& group);
+  void abort(Communicator& group, Errc code = Errc::canceled);
+  /// Aborts a group that this rank leaves for good. The others get `peer_closed`, as if its job had ended first.
+  static void leave(const Group& group);
   void fail(Communicator& group, const Failure& failure);
   void fail_groups_of_restarted(const Address& member);
   /// Fails every group, by closing the endpoint. It is for a rank that lacks the memory to fail just one.
