@@ -91,7 +91,13 @@ Settings settings_under_launcher(const Settings& settings) try {
 struct Job::State : JobState {
   using JobState::JobState;
   ~State() {
-    if (survival && std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
+    if (!survival || !world) return;
+    if (std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
+    if (survival->has_finished()) return;
+    // The others revoke the epoch when the monitor closes. Nothing would tell us so, and they answer nothing more.
+    survival.reset();
+    endpoint.end_epoch();
+    control->endpoint().end_epoch();
   }
 
   void join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait);

@@ -350,7 +350,6 @@ void Survival::remind() {
 }
 
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
-  const Time began = now();
   const auto wish_for = [this](Wish wish) {
     const checkpoint::Ledger::Epoch met_since = job_.ledger->met_since();
     monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch, met_since); });
@@ -359,7 +358,7 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
     return membership.standing() != Standing::member || membership.finished() ||
            membership.last_running_view()->epoch > view_->epoch;
   };
-  if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
+  if (has_finished()) throw Error(Errc::closed, "the job has finished");
   revoke();
   // Once we have said that we are ready, a completion may be the news that the next epoch is over too.
   if (std::exchange(emptied_in_, view_->epoch) != view_->epoch) discard_completions();
@@ -371,7 +370,7 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
     wish_for(Wish::replace_some);
   if (!wait(over, deadline, options.on_wait)) return false;
   throw_unless_member();
-  if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
+  if (has_finished()) throw Error(Errc::closed, "the job has finished");
   return true;
 }
 
@@ -396,8 +395,7 @@ void Survival::finish(const std::function<void()>& on_wait) {
 
 // Closing first tells any rank that still waits for this one.
 void Survival::leave() noexcept try {
-  if (!job_.world ||
-      monitor_.wait_until([](const Membership& membership) { return membership.revoked() || membership.finished(); },
+  if (monitor_.wait_until([](const Membership& membership) { return membership.revoked() || membership.finished(); },
                           now()))
     return;
   job_.endpoint.close();

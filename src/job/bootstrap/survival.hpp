@@ -35,6 +35,7 @@ class Survival {
   void finish(const std::function<void()>& on_wait);
   /// Closes the endpoints and finishes the job. Its destructor calls this, unless an exception is in flight.
   void leave() noexcept;
+  bool has_finished() { return monitor_.wait_until(&membership::Membership::finished, now()); }
   std::uint32_t epoch() const { return view_->epoch; }
 
  private:

@@ -52,17 +52,24 @@ def set_gradient(parameter: torch.Tensor, has_one: bool) -> None:
     parameter.grad = torch.zeros_like(parameter) if has_one else None
 
 
+def _instances_in(state: Any, kind: type) -> list[Any]:
+    return [each for _, each in _found_in(vars(state), "", (), lambda value: isinstance(value, kind))]
+
+
 class _Buffers:
-    """Copies the models' buffers as a step begins its first `forward` for training. What a loop does to them before that stays."""
+    """Copies the models' buffers as a step begins their first `forward` for training. What a loop does to them before that stays.
+
+    Those that are not persistent are left alone. They are no part of the state, and a module that keeps a cache in one
+    remembers elsewhere what it holds."""
 
     def __init__(self, state: Any):
         self._state = state
-        models = _found_in(vars(state), "", (), lambda value: isinstance(value, torch.nn.Module))
-        self._tables = [module._buffers for _, model in models for module in model.modules() if len(module._buffers)]
+        self._modules = {id(module): module for model in _instances_in(state, torch.nn.Module) for module in model.modules()}
+        self._holders = [module for module in self._modules.values() if len(module._buffers)]
         self._noted_step: int | None = None
         self._copies: list[tuple[Any, str, torch.Tensor, torch.Tensor]] = []
         # A hook for all modules precedes a module's own, such as that of `spectral_norm`, and is not copied with it.
-        self.hooks = [torch.nn.modules.module.register_module_forward_pre_hook(self._note)] if self._tables else []
+        self.hooks = [torch.nn.modules.module.register_module_forward_pre_hook(self._note)] if self._holders else []
 
     def undo(self) -> None:
         for table, name, buffer, copy in self._copies if self._noted_step == self._state.step else ():
@@ -72,33 +79,65 @@ class _Buffers:
             elif not torch.equal(buffer, copy):  # A constant one may be a view that cannot be written.
                 buffer.data.copy_(copy)
 
+    def _trains_models(self, module: torch.nn.Module) -> bool:
+        """A loss or a transform of the data is in training mode even while the models are validated."""
+        return torch.is_grad_enabled() and any(id(part) in self._modules and getattr(part, "training", False) for part in module.modules())
+
     def _note(self, module: torch.nn.Module, _: object) -> None:
-        if self._noted_step != self._state.step and getattr(module, "training", False) and torch.is_grad_enabled():
+        if self._noted_step != self._state.step and getattr(module, "training", False) and self._trains_models(module):
             self._noted_step = int(self._state.step)
-            self._copies = [(table, name, buffer, buffer.detach().clone()) for table in self._tables for name, buffer in table.items()
-                            if buffer is not None and not torch.nn.parameter.is_lazy(buffer) and buffer.layout is torch.strided]
+            self._copies = [(holder._buffers, name, buffer, buffer.detach().clone()) for holder in self._holders for name, buffer in holder._buffers.items()
+                            if buffer is not None and name not in holder._non_persistent_buffers_set
+                            and not torch.nn.parameter.is_lazy(buffer) and buffer.layout is torch.strided]
+
+
+class _Checksum:
+    """Of the part of a parameter that its gradient covers. To read all of a sparse table would cost more than the step."""
+
+    def __init__(self, parameter: torch.Tensor, gradient: torch.Tensor):
+        self._parameter = parameter
+        self._part: Any = tuple(gradient._indices().clone()) if gradient.is_sparse else ...
+        self._sum = self._present()
+
+    def has_changed(self) -> bool:
+        return not torch.equal(self._sum, self._present())
+
+    def _present(self) -> torch.Tensor:
+        """It adds bits, since a sum of the values would round a small change away."""
+        values = self._parameter.detach()[self._part]
+        values = torch.view_as_real(values) if values.is_complex() else values
+        integer = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}[values.element_size()]
+        return values.view(integer).sum(dtype=integer)
 
 
 class StepUndoer:
-    """Notes which parameters have no gradient as a step begins its `backward`, so that an interrupted step can be taken back."""
+    """Notes how things stand as a step begins its `backward`, so that an interrupted step can be taken back."""
 
     def __init__(self, state: Any):
         self._state = state
         self._watched = self._parameters()
+        self._optimizers = _instances_in(state, torch.optim.Optimizer)
         self._noted_step: int | None = None
-        self._without_gradient: set[int] = set()  # By `id`, as of that step.
-        self._versions: list[int] = []  # Those of `_watched`, as of that step.
+        # These are as of that step, and by `id`.
+        self._without_gradient: set[int] = set()
+        self._versions: dict[int, int] = {}
+        self._checksums: dict[int, _Checksum] = {}
         self._buffers = _Buffers(state)
-        note = unserializable_hook(functools.partial(self._note))
-        self._hooks = [parameter.register_hook(note) for parameter in self._watched if parameter.requires_grad]
+        self._hooks = [parameter.register_hook(unserializable_hook(functools.partial(self._note, parameter)))
+                       for parameter in self._watched if parameter.requires_grad]
 
     def close(self) -> None:
         for hook in self._hooks + self._buffers.hooks:
             hook.remove()
 
     def has_changed_weights(self) -> bool:
-        """Whether an optimizer has run within the interrupted step. That cannot be undone."""
-        return self._noted_step == self._state.step and self._versions != self._present_versions()
+        """Whether an optimizer has run within the interrupted step. That cannot be undone.
+
+        A checksum overrules a version, which misses a write through `.data`, and counts a mask that `forward` applies again."""
+        if self._noted_step != self._state.step:
+            return False
+        written = {key for key, _ in self._versions.items() ^ self._present_versions().items()}
+        return bool(written - self._checksums.keys()) or any(checksum.has_changed() for checksum in self._checksums.values())
 
     def undo(self) -> None:
         self._buffers.undo()
@@ -110,15 +149,20 @@ class StepUndoer:
     def _parameters(self) -> list[torch.Tensor]:
         return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
 
-    def _present_versions(self) -> list[int]:
-        return [parameter._version for parameter in self._watched]
+    def _present_versions(self) -> dict[int, int]:
+        """An optimizer's moments change even at a learning rate of zero."""
+        moments = [value for optimizer in self._optimizers for values in getattr(optimizer, "state", {}).values() if isinstance(values, dict)
+                   for value in values.values() if isinstance(value, torch.Tensor)]
+        return {id(tensor): tensor._version for tensor in self._watched + moments}
 
-    def _note(self, _: object) -> None:
+    def _note(self, parameter: torch.Tensor, gradient: torch.Tensor | None) -> None:
         """It looks at all, since DistributedDataParallel also gives a gradient to what only other ranks have used."""
         if self._noted_step != self._state.step:
-            self._without_gradient = {id(parameter) for parameter in self._watched if parameter.grad is None}
-            self._versions = self._present_versions()
+            self._without_gradient = {id(each) for each in self._watched if each.grad is None}
+            self._versions, self._checksums = self._present_versions(), {}
             self._noted_step = int(self._state.step)
+        if id(parameter) not in self._checksums and gradient is not None and parameter.layout is torch.strided:
+            self._checksums[id(parameter)] = _Checksum(parameter, gradient)
 
 
 def _drop_reducers(parameter: torch.Tensor) -> None:

@@ -1,0 +1,1 @@
+# A review of the fixes for exits, and of `survive`'s interrupted steps
