@@ -52,7 +52,8 @@ class _Sharing:
         if up_to_date.any():
             if not (whole := np.flatnonzero(up_to_date > amid_step)).size:
                 raise Error("a rank failed amid a step that had already changed the weights, which cannot be undone: nothing may "
-                            "communicate between an optimizer's first update and adding one to `state.step`")
+                            "communicate between an optimizer's first update and adding one to `state.step`; or else it was the first step "
+                            "to change a frozen parameter")
             return int(max(whole, key=lambda rank: steps[rank]))
         if not first_sizes.any():
             raise Error("every rank that held the training state has been lost")
@@ -86,12 +87,13 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
     state._check(allow_pickle)
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True, **_joining.SETTINGS), from_launcher=True, survives=True)
     job, store, sharing = joined.job, NoStore(), _Sharing(joined.job, state, allow_pickle)
+    changing: set[int] = set()
     while True:
         undoer = None
         try:
             sharing.run()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
-            undoer = StepUndoer(state)
+            undoer = StepUndoer(state, changing)
             result = train(state)
             job.finish()
             return result
