@@ -70,10 +70,10 @@ def loads(data: Any, allow_pickle: bool = False, from_plain: Translation | None 
         raise ValueError(f"another rank has sent a value that cannot be read here: {error}") from error
 
 
-def check_loadable(data: Any) -> None:
+def check_loadable(data: Any, from_plain: Translation | None = None) -> None:
     """Raises `ValueError` if `loads` would refuse this plain data, as it does whatever looks like an attack."""
     try:
-        loads(data)
+        loads(data, from_plain=from_plain)
     except ValueError as error:
         raise ValueError(f"a value could not be loaded again: {error.__cause__}. {_PICKLE_IT}") from None
 

@@ -1,7 +1,9 @@
 """What a rank's state is once it has taken the furthest rank's, and which states are refused."""
 
 import collections
+import dataclasses
 import functools
+import sys
 import types
 import unittest
 
@@ -16,6 +18,11 @@ class Slotted:
 
     def __init__(self, held):
         self.held = held
+
+
+@dataclasses.dataclass(unsafe_hash=True)
+class Key:
+    number: int
 
 
 Pair = collections.namedtuple("Pair", "held count")
@@ -73,6 +80,25 @@ class States(unittest.TestCase):
         for stand_in in other.log[1], other.optimizer.param_groups[0]["note"]:
             self.assertRaisesRegex(AttributeError, "not copied.*allow_pickle", getattr, stand_in, "held")
         self.assertEqual(taken(same, other).log[1].held, 1)
+
+    def test_what_could_not_be_loaded_does_not_cost_the_rest(self):
+        queue, tree, key = collections.deque(), {}, Key(1)
+        queue.append(queue)
+        tree["root"] = tree
+        colliding = {i * sys.hash_info.modulus for i in range(3000)}
+        tables = functools.reduce(lambda inner, _: collections.defaultdict(list, inner=inner), range(20), 0)
+        lists = functools.reduce(lambda inner, _: [inner], range(150), 0)
+        for is_kept_apart, value in ((True, queue), (True, colliding), (True, dict.fromkeys(colliding)),
+                                     (False, tables), (False, lists), (False, tree), (False, {key: 1})):
+            furthest = State(7, key=key, log=[1, value], model=torch.nn.Linear(1, 1))
+            self.assertRaises(Exception, furthest._save)
+            with self.assertLogs("sennit"):
+                saved = furthest._save(has_trained=True)
+            for state in (replacement := State(log=[], model=torch.nn.Linear(1, 1))), furthest:
+                state._load(saved)
+                self.assertEqual((state.step, state.key.number, state.model.weight), (7, 1, furthest.model.weight))
+            self.assertIs(furthest.log[1], value)
+            self.assertRaisesRegex(AttributeError, "not copied", getattr, replacement.log[1] if is_kept_apart else replacement.log, "pop")
 
     def test_tensors_keep_their_types_and_layouts(self):
         tensors = [torch.rand(2, 3, 4, 5).contiguous(memory_format=torch.channels_last), torch.rand(3, 2).T.bfloat16(),

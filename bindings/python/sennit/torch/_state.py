@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import functools
 import io
@@ -53,20 +54,23 @@ class State:
 
     def _save(self, allow_pickle: bool = False, has_trained: bool = False) -> np.ndarray:
         try:
-            return self._save_with(_unchanged, allow_pickle)
+            return _packed(vars(self), _unchanged, allow_pickle)
         except Exception as error:
             if not has_trained:
                 raise
             logging.getLogger("sennit").warning("part of the state is not copied, and ranks that lack it cannot use it: %s", error)
-        return self._save_with(functools.partial(_if_copyable, allow_pickle=allow_pickle), allow_pickle)
-
-    def _save_with(self, screen: _Screen, allow_pickle: bool) -> np.ndarray:
-        values = {name: _saved(value, name, screen=screen) for name, value in vars(self).items()}
-        gradients = {path: has_gradient(parameter) for path, parameter in parameters_in(vars(self)).items()}
-        if not allow_pickle:
-            return np.frombuffer(_values.dumps((values, gradients), to_plain=to_plain), np.uint8)
-        torch.save((values, gradients), stream := io.BytesIO())
-        return np.frombuffer(stream.getbuffer(), np.uint8)
+        screen = functools.partial(_if_copyable, allow_pickle=allow_pickle)
+        with contextlib.suppress(Exception):
+            return _packed(vars(self), screen, allow_pickle)
+        # Each part can be copied, but not all together: they form a cycle, say. That costs a whole attribute.
+        attributes: dict[str, Any] = {}
+        for name, value in vars(self).items():
+            try:
+                _packed({**attributes, name: value}, screen, allow_pickle)
+                attributes[name] = value
+            except Exception as error:
+                attributes[name] = NotCopied.of(value, error)
+        return _packed(attributes, screen, allow_pickle)
 
     def _load(self, saved: np.ndarray, allow_pickle: bool = False) -> None:
         values, gradients = (torch.load(io.BytesIO(saved.data), weights_only=False) if allow_pickle else
@@ -123,10 +127,23 @@ def _if_copyable(value: Any, name: str, allow_pickle: bool) -> Any:
     try:
         if not isinstance(shell, torch.Tensor):
             _Inspector(name).dump(shell)
-        _values.dumps(shell, allow_pickle, to_plain)
+        data = _values.dumps(shell, allow_pickle, to_plain)
+        if not allow_pickle:
+            _values.check_loadable(data, from_plain)
     except Exception as error:
         return NotCopied.of(value, error)
     return value
+
+
+def _packed(attributes: dict[str, Any], screen: _Screen, allow_pickle: bool) -> np.ndarray:
+    values = {name: _saved(value, name, screen=screen) for name, value in attributes.items()}
+    gradients = {path: has_gradient(parameter) for path, parameter in parameters_in(attributes).items()}
+    if allow_pickle:
+        torch.save((values, gradients), stream := io.BytesIO())
+        return np.frombuffer(stream.getbuffer(), np.uint8)
+    data = _values.dumps((values, gradients), to_plain=to_plain)
+    _values.check_loadable(data, from_plain)  # Otherwise every rank would fail to load it, and none would be left.
+    return np.frombuffer(data, np.uint8)
 
 
 def _saved(value: Any, name: str, whole: bool = True, screen: _Screen = _unchanged) -> Any:
