@@ -33,7 +33,7 @@ struct SENNIT_API Completion {
   /// For a receive, a peek or a failed send: the size of the whole message, even if less of it was moved.
   std::size_t message_size = 0;
   std::byte* buffer = nullptr;  ///< For a receive: where in its buffer the message starts.
-  /// For a claiming peek, the message that it reserved. For a receive, what `Endpoint::put_back` knows the message by.
+  /// For a claiming peek that succeeded, the message that it reserved. Else what `Endpoint::put_back` knows it by.
   Claim claim{};
   std::uint32_t label = 0;
   Peer peer = kAnyPeer;

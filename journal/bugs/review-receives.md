@@ -43,7 +43,7 @@ Two later programs in `tests/bindings/python` add what those runs had left out. 
 | [python_later_short_receive_cuts_message](python_later_short_receive_cuts_message.md) | lost data | 1 |
 | [python_passed_receive_returns_after_end](python_passed_receive_returns_after_end.md) | wrong answer | 3 |
 | [python_stale_peek_shows_end](python_stale_peek_shows_end.md) | wrong answer | 3 |
-| [python_message_follows_end_rarely](python_message_follows_end_rarely.md) (**open**) | wrong answer | 3 |
+| [python_message_follows_end_rarely](python_message_follows_end_rarely.md) | a wrong test | 3 |
 | [python_given_up_receive_counts_after_recovery](python_given_up_receive_counts_after_recovery.md) | wrong answer | a counter counts just what was had |
 
 ## Tests that had been changed

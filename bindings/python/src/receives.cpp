@@ -19,9 +19,18 @@ bool has_message(const Receive& receive) {
   return receive.completion && receive.completion->status.ok() && receive.kind != Kind::looking_peek;
 }
 
+/// Whether it has failed in the place of a lost message, which later ones of that sender follow.
+bool has_met_gap(const Receive& receive) {
+  if (!receive.completion || receive.completion->claim == Claim{}) return false;
+  const Status status = receive.completion->status;
+  return is_peer_failure(status.code()) && status.outcome() == Outcome::did_not_happen;
+}
+
 /// The program must hear of a truncation, since the message may have been put back before, and its send have succeeded.
+/// It must hear of a gap before it is given what follows.
 bool has_something_to_return(const Receive& receive) {
-  return has_message(receive) || (receive.completion && receive.completion->status == Errc::truncated);
+  return has_message(receive) || has_met_gap(receive) ||
+         (receive.completion && receive.completion->status == Errc::truncated);
 }
 
 /// Whether it has ended with a message of the same sender.
@@ -76,7 +85,7 @@ bool is_unclaiming(const Receive& receive) { return receive.is_peek() && receive
 bool has_found_nothing(const Receive& peek) { return peek.completion && peek.completion->status == Errc::no_message; }
 
 bool has_lost_peer(const Receive& receive) {
-  return receive.completion && is_peer_failure(receive.completion->status.code());
+  return receive.completion && is_peer_failure(receive.completion->status.code()) && !has_met_gap(receive);
 }
 
 /// Whether it has ended without a message, and so that posting it again would tell all that is still true.
@@ -211,7 +220,7 @@ bool Receives::look(Receive& receive, std::uint64_t loop) {
   } else if (receive.stage == Stage::ended && copy_from_spare(receive)) {
     if (found_nothing && of_this_epoch) polled_peers.polled_in_vain(receive.poller(), true);
     offer(receive, receive.completion.value());
-    if (receive.waits == 0 || !has_something_to_return(receive)) accept(receive);
+    if (receive.waits == 0 || !has_something_to_return(receive) || has_met_gap(receive)) accept(receive);
   }
   if (receive.result && of_this_epoch && is_peer_failure(receive.result->status.code())) {
     polled_peers.told(receive.poller());
@@ -408,7 +417,7 @@ void Receives::offer(Receive& receive, Completion completion) {
 void Receives::accept(Receive& receive) {
   if (!std::exchange(receive.offered, false)) return;
   ++shown_;
-  if (!receive.is_peek()) uncut_.erase(receive.result.value().claim);
+  if (!receive.is_peek() || has_met_gap(receive)) uncut_.erase(receive.result.value().claim);
   if (receive.counted_by != nullptr) receive.counted_by->count(receive.result.value().status);
   if (!receive.returning) leave(receive);
 }
@@ -631,7 +640,7 @@ void Receives::start_over(Receive& receive) {
   if (has_ended_empty(receive)) {
     pass_failure_on(receive);
     receive.completion.reset();
-  } else if (is_unclaiming(receive) || receive.kind == Kind::looking_peek) {
+  } else if (is_unclaiming(receive) || receive.kind == Kind::looking_peek || has_met_gap(receive)) {
     if (has_something_to_return(receive)) put_back(receive);
     receive.completion.reset();
   } else if (receive.completion && (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive))) {

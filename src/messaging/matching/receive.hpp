@@ -72,7 +72,8 @@ struct UnexpectedMessage {
   std::uint32_t filled = 0;
   std::uint32_t arrived_at = 0;
   std::uint32_t id = 0;
-  bool lent = false;
+  bool lent : 1 = false;
+  bool precedes_adopted : 1 = false;  ///< Whether a later message outlived the session. It is set when that ends.
   /// The error with which its session ended, if it was not adopted and yet has to stay: a peek had claimed it, or a
   /// later message was adopted. Otherwise `ok`.
   Errc lost = Errc::ok;

@@ -146,6 +146,10 @@ void Receives::fail(Receive& receive, Errc reason) {
   if (receive.outstanding == 0) retire(receive);
 }
 
+void Receives::fail_in_place_of(Receive& receive, const MessageHeader& lost, Errc reason) {
+  conclude(receive, lost, {assign(receive, lost).start, 0}, reason, lost.place);
+}
+
 bool Receives::cancel(void* context) {
   Receive* earliest = by_context_.earliest(context, posted_.next_order());
   if (earliest == nullptr) return false;

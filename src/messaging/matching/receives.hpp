@@ -43,6 +43,8 @@ class Receives {
   void succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message);
   /// Ends with an error a receive that could still have been matched.
   void fail(Receive& receive, Errc reason);
+  /// Fails a receive or peek that has met a lost message. Its completion has that place, so that it can be put back.
+  void fail_in_place_of(Receive& receive, const MessageHeader& lost, Errc reason);
 
   bool cancel(void* context);
   /// As `cancel`, with no completion and no count.

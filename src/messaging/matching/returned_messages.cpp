@@ -10,21 +10,26 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
   const bool truncated = received.status == Errc::truncated;
   const bool whole =
       received.operation == Operation::receive && (received.status.ok() || truncated) && bytes.size() == received.size;
-  if (!whole || received.untagged || !receives_.has_issued(received.claim) || messages_.contains(received.claim)) {
+  const bool is_lost =
+      is_peer_failure(received.status.code()) && received.status.outcome() == Outcome::did_not_happen && bytes.empty();
+  if (!(whole || is_lost) || received.untagged || !receives_.has_issued(received.claim) ||
+      messages_.contains(received.claim)) {
     return Errc::invalid_argument;
   }
   if (is_fenced(from, received.claim)) return Errc::peer_restarted;
 
   const MessageHeader header{.envelope = {received.tag, from},
-                             .size = truncated ? received.message_size : bytes.size(),
+                             .size = truncated || is_lost ? received.message_size : bytes.size(),
                              .data = received.data,
                              .has_data = received.has_data,
                              .place = received.claim};
+  const Errc lost = is_lost ? received.status.code() : Errc::ok;
   Messages::iterator entry;
   PeerState* peer_state = peer_states_.get(from);
   if (peer_state == nullptr) return Errc::out_of_resources;
-  const bool kept = try_allocating(
-      [&] { entry = messages_.emplace(received.claim, Message{header, {bytes.begin(), bytes.end()}, ignore}).first; });
+  const bool kept = try_allocating([&] {
+    entry = messages_.emplace(received.claim, Message{header, {bytes.begin(), bytes.end()}, ignore, lost}).first;
+  });
   if (kept) offer(*peer_state, entry);
   peer_states_.tidy(*peer_state);
   return kept ? Errc::ok : Errc::out_of_resources;
@@ -101,6 +106,11 @@ void ReturnedMessages::offer(const PeerState& peer_state, Messages::iterator ent
 
 bool ReturnedMessages::give(Receive& receive, Messages::iterator entry) {
   auto& [claim, message] = *entry;
+  if (message.lost != Errc::ok) {
+    receives_.fail_in_place_of(receive, message.header, message.lost);
+    messages_.erase(entry);
+    return true;
+  }
   const Role role = receive.role;
   Receives::Share share = receives_.assign(receive, message.header);
   share.size = std::min<std::uint64_t>(share.size, message.bytes.size());

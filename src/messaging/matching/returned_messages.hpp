@@ -60,6 +60,7 @@ class ReturnedMessages {
     MessageHeader header;
     std::vector<std::byte> bytes;  ///< Fewer than the header says if it has been truncated.
     Tag ignore = 0;                ///< That of the receive that gave it back.
+    Errc lost = Errc::ok;  ///< If set, it only keeps the place of a lost message, and fails the receive or peek there.
     bool claimed = false;
   };
   using Messages = std::map<Claim, Message>;

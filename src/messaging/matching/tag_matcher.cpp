@@ -87,10 +87,14 @@ Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, con
   receive->pattern = Pattern::of(unexpected->envelope(), {});
   if (unexpected->lost == Errc::ok) {
     give_unexpected(*receive, *unexpected);
+    return {};
+  }
+  if (unexpected->precedes_adopted) {
+    receives_.fail_in_place_of(*receive, unexpected->message, unexpected->lost);
   } else {
     receives_.fail(*receive, unexpected->lost);
-    unexpected_.forget(*unexpected);
   }
+  unexpected_.forget(*unexpected);
   return {};
 }
 
@@ -98,8 +102,7 @@ void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected
   if (receive.role == Role::peek_look && unexpected.lost == Errc::ok) return show(receive, unexpected.message, {});
   PeerState& peer_state = *peer_states_.find(unexpected.envelope().peer);
   if (unexpected.lost != Errc::ok) [[unlikely]] {
-    receives_.conclude(receive, unexpected.message, {receives_.assign(receive, unexpected.message).start, 0},
-                       unexpected.lost);
+    receives_.fail_in_place_of(receive, unexpected.message, unexpected.lost);
     unexpected_.remove(peer_state, unexpected);
   } else if (receive.role == Role::peek_claim) {
     show(receive, unexpected.message, {}, unexpected_.claim(peer_state, unexpected));

@@ -168,7 +168,9 @@ void UnexpectedMessages::session_ended(PeerState& peer_state, Errc reason) {
     ++statistics_.unexpected_purged;
     remove(peer_state, *last);
   }
+  const UnexpectedMessage* const last_kept = peer_state.unexpected.unclaimed.back();
   for_each_of(peer_state, [&](UnexpectedMessage& unexpected) {
+    unexpected.precedes_adopted = last_kept != nullptr && unexpected.message.place < last_kept->message.place;
     if (!std::exchange(unexpected.message.orphaned, true) && !unexpected.message.adopted)
       lose(peer_state, unexpected, reason);
   });

@@ -353,6 +353,52 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             await counter.reached(1)
             await asyncio.wait_for(sleeper, 30)
 
+    def test_the_failure_of_a_claimed_message_is_not_its_senders_end(self):
+        address, large = self.sender.address, bytes(1 << 20)
+        self.send(large)
+        later = self.send(b"later")
+        while (claimed := self.receiver.peek(address, 1, claim=True).wait(30)) is None:
+            pass
+        with contextlib.closing(self.receiver.receive(address, 1, bytearray(9))):
+            later.wait(30)
+        self.sender.close()
+        self.receiver.next_event(30)
+        self.assertRaises(sennit.PeerFailed, self.receiver.receive_claimed(claimed, bytearray(large)).wait, 30)
+        self.assertEqual(self.receiver.receive(address, 1, bytearray(9)).wait(30).size, 5)
+
+    def test_a_lost_message_is_reported_in_its_place_though_its_receive_is_given_up(self):
+        address, ways = self.sender.address, ("receive", "any peer", "peek", "claim", "moved up", "early claim")
+        for tag, way in enumerate(ways):
+            self.sender.inject(self.receiver.address, tag, b"1")
+            self.send(b"lost", tag)
+            self.sender.inject(self.receiver.address, tag, b"333")
+            first = self.receiver.receive(address, tag, bytearray(9))
+            if way == "moved up":
+                ahead = first
+            else:
+                first.wait(30)
+        self.sender.inject(self.receiver.address, len(ways), b"")
+        self.receiver.receive(address, len(ways), bytearray()).wait(30)
+        early = self.receiver.peek(address, ways.index("early claim"), claim=True)
+        self.sender.close()
+        self.receiver.next_event(30)
+        for tag, way in enumerate(ways):
+            with self.subTest(way):
+                if way == "early claim":
+                    early.close()
+                elif way in ("peek", "claim"):
+                    self.receiver.peek(address, tag, claim=way == "claim").close()
+                elif way == "moved up":
+                    behind = self.receiver.receive(address, tag, bytearray(9))
+                    ahead.close()
+                    self.assertEqual(behind.wait(30).size, 1)
+                else:
+                    self.receiver.receive(ANY_PEER if way == "any peer" else address, tag, bytearray(9)).close()
+                with self.assertRaises(sennit.PeerFailed) as raised:
+                    self.receiver.receive(address, tag, bytearray(9)).wait(30)
+                self.assertEqual(raised.exception.completion.message_size, 4)
+                self.assertEqual(self.receiver.receive(address, tag, bytearray(9)).wait(30).size, 3)
+
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
 

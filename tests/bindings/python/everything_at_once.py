@@ -30,7 +30,6 @@ CARELESS = 4  # The tag of receives that are left unwatched, and so may be passe
 seed, lives = int(sys.argv[1]), int(sys.argv[2])
 draw = random.Random(" ".join(sys.argv))
 provider, holds, restarts = ("shm", "udp")[seed % 2], seed % 4 > 1, seed % 8 > 3
-judges_ends = "JUDGE_ENDS" in os.environ and not restarts  # See the open bug python_message_follows_end_rarely.
 
 
 def send_all(life, receiver, address, path):
@@ -95,6 +94,7 @@ class Attempt:
         self.buffer = (worker.buffer if shares_buffer else np.zeros(LARGE, np.int64))[:draw.choice((LARGE,) * 12 + (1, 500))]
         self.life, self.source = draw.choice([*list(addresses.items())[-3:], (None, ANY_PEER), (None, ANY_PEER)])
         self.tag, self.ignore = draw.choice(tags)
+        self.has_claimed = False
         with lock:
             self.floors = floors.copy()
 
@@ -104,6 +104,10 @@ class Attempt:
     def claim(self):
         self.counted = False
         return endpoint.peek(self.source, self.tag, self.ignore, claim=True)
+
+    def receive_claimed(self, claimed):
+        self.has_claimed = True
+        return endpoint.receive_claimed(claimed, self.buffer)
 
     def raise_floors(self, life, tag, number):
         with lock:
@@ -135,8 +139,9 @@ class Attempt:
             yield
         except sennit.Truncated as error:
             self.take(error.completion)
-        except sennit.PeerFailed:
-            if self.life is not None and judges_ends:
+        except sennit.PeerFailed as error:
+            # A receive that has matched fails in its own message's place. Where senders restart, an address names no one life.
+            if self.life is not None and not (self.has_claimed or error.completion.message_size or restarts):
                 self.raise_floors(self.life, self.tag, math.inf)
         except TimeoutError as error:
             assert "has not run" not in str(error)
@@ -157,7 +162,7 @@ def by_waits(attempt):
 
 def by_claim(attempt):
     if (claimed := attempt.claim().wait(short_time())) is not None:
-        attempt.take(endpoint.receive_claimed(claimed, attempt.buffer).wait(), at_once=True)
+        attempt.take(attempt.receive_claimed(claimed).wait(), at_once=True)
 
 
 def by_done(attempt):
@@ -205,7 +210,7 @@ async def by_timeout(attempt):
 
 async def by_awaited_claim(attempt):
     if (claimed := await asyncio.wait_for(attempt.claim(), short_time())) is not None:
-        attempt.take(await endpoint.receive_claimed(claimed, attempt.buffer))
+        attempt.take(await attempt.receive_claimed(claimed))
 
 
 async def by_several(attempt):
