@@ -12,4 +12,4 @@ Two tables of a training state were filled with the same key, a dataclass with `
 
 **Cost.** Each such reference is walked, by the writer and by the reader.
 
-**What remains.** A larger record, or one in a cycle, is no plain data in that place, and needs `allow_pickle`. If two tables of a state come to share one while it trains, that still shows only at a recovery.
+**What remains.** A larger record, or one in a cycle, is no plain data in that place, and needs `allow_pickle`. If two tables of a state come to share one while it trains, that shows only at a recovery, and [costs one attribute](survive_loses_state_that_cannot_be_loaded.md).

@@ -22,7 +22,7 @@ class Slotted:
 
 @dataclasses.dataclass(unsafe_hash=True)
 class Key:
-    number: int
+    parts: tuple
 
 
 Pair = collections.namedtuple("Pair", "held count")
@@ -82,7 +82,7 @@ class States(unittest.TestCase):
         self.assertEqual(taken(same, other).log[1].held, 1)
 
     def test_what_could_not_be_loaded_does_not_cost_the_rest(self):
-        queue, tree, key = collections.deque(), {}, Key(1)
+        queue, tree, key = collections.deque(), {}, Key(tuple(range(200)))
         queue.append(queue)
         tree["root"] = tree
         colliding = {i * sys.hash_info.modulus for i in range(3000)}
@@ -96,7 +96,7 @@ class States(unittest.TestCase):
                 saved = furthest._save(has_trained=True)
             for state in (replacement := State(log=[], model=torch.nn.Linear(1, 1))), furthest:
                 state._load(saved)
-                self.assertEqual((state.step, state.key.number, state.model.weight), (7, 1, furthest.model.weight))
+                self.assertEqual((state.step, state.key, state.model.weight), (7, key, furthest.model.weight))
             self.assertIs(furthest.log[1], value)
             self.assertRaisesRegex(AttributeError, "not copied", getattr, replacement.log[1] if is_kept_apart else replacement.log, "pop")
 
