@@ -129,11 +129,13 @@ def _dtype_of(description: Any) -> np.dtype[Any]:
     raise ValueError("a dtype is not possible")
 
 
-@functools.lru_cache
-def _slots_of(kind: type) -> dict[str, Any]:
+def _find_slots(kind: type) -> dict[str, Any]:
     """Without those that a subclass hides, as by a field's new default."""
     return {name: slot for base in kind.__mro__ if "__slots__" in vars(base)
             for name, slot in vars(base).items() if isinstance(slot, types.MemberDescriptorType) and getattr(kind, name, None) is slot}
+
+
+_slots_of: Callable[[type], dict[str, Any]] = functools.lru_cache(_find_slots)  # mypy takes no class for hashable.
 
 
 def _fields_of(record: Any) -> dict[str, Any]:
