@@ -102,3 +102,33 @@ The judges found each of the 20 errors that were planted for these. [The list](.
 - `check_late_arrivals` timed all of a dead sender's messages from the last receive, so an inject that was asked for late excused any other. It now times each by itself.
 - The edits in the table on a process's own pause, and the two exemptions from promise 9, were read against their rules and stand.
   The simulator lets a gap before an adopted message excuse more than one failed receive; that was left.
+
+## A third check
+
+A third person, who wrote none of the library, repeated it with six trials at a time on four cores. During the last two runs of this table, other experiments used those cores too. No run found lost data, or a wrong or repeated delivery.
+
+| check | library | seed | trials | faults | operations | alarms |
+|---|---|---|---|---|---|---|
+| as saved at 0.3 | 5f71383b | 277708 | 17 | 325 | 3,087,331 | 28 of promise 24, in `echoes` |
+| extended again | 5f71383b | 625508 | 43 | 621 | 9,203,308 | 162 of promise 24, in `idle` and `turns`; 14 of 11 and one of 4, in `wide` |
+| `sennit chaos`, 36 workers of all bindings | 7b7ba1a2 | 113821431 | | 1,000 | 8,880,478 | 26 late errors, 10 needless failures and 2 stalls |
+
+| alarm | what is known |
+|---|---|
+| `echoes` | A new bug, which is open: [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md). |
+| `idle` | Reads took up to 6.5 s behind the backlog of a cut, at 20% loss. Data kept arriving meanwhile. |
+| `turns` | Accesses took up to 6.4 s while the cores were overloaded, and several pairs slowed down together. It was not traced further. |
+| `wide` | The hub of 8,000 never served 212 of its peers, whose operations failed; those count under 4 too. That fits [starved_root_is_given_up](starved_root_is_given_up.md). The same seed passed with the cores to itself. |
+| `sennit chaos` | **Not traced.** Workers waited for a core 9,902 times, for up to 4.6 s. The late errors that it printed took up to 12.5 s, all on paths that drop large packets, which fits [hub_trusts_any_answer](hub_trusts_any_answer.md). With the cores to itself, 200 such faults, pauses and kills raised nothing in 2,541,313 operations. |
+
+### New trials
+
+| trial | adds | on 6b69691 |
+|---|---|---|
+| `leavers` | Ranks that throw, return or exit amid a save and the reads of their regions. | The survivors got `bad_key`, and the job ended. |
+| `flaps` | Restarts while the machine's own link is down. | Healthy ranks were written off, and the job hung. |
+| `sleepers` | Busy receivers that are paused while their senders restart. Promise 9 no longer excuses the receiver's own pause. | A dead life's messages and atomics took effect. |
+| `suspensions`, `starved`, `brinks` | A whole job that is stopped, a node that hardly runs, and starts just as a deadline passes. | Not run. |
+| `details`, `partings` | What the headers say of fences, regions, atomics, counters and requests; `refresh`; slow exits; a lack of descriptors. | Not run. |
+
+Errors to plant were written for five of them, but have not been run. [The judges were also made stricter](review-timing.md#a-third-look-at-the-judges).

@@ -71,5 +71,5 @@ Someone who wrote neither the library nor these changes compared them with the d
 | chaos: `check_close` | Any delay while the worker winds down or takes its last completions. b6b328c had timed those. | The call has 10 s, and the whole has 10.2 s again. | The planted bugs `winds-down-slowly` and `completes-long-after-close`. |
 | chaos: `running_deadline` | The owner's pauses were taken off in full on a path that drops large packets, for a dead peer with a successor, for the news of a rank's death, and for what a dead peer had left. And any pause of 8.25 s earned 6 s of listening. | One `Deadline` counts by the clock and by running time for all of them. A long pause begins at 9.25 s, except among hubs. | `OwnPause.*` |
 | chaos: `waited_since` | A Python poll that blamed a peer for a silence during a computation, though something posted later had succeeded with it. | Such a success ends the excuse. | `Freshness.OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt` |
-| promises: a flushed batch | An inject whose loss was not reported until 10 s after the last of its batch. | Each is also timed by itself, until the flush ends or an event tells of its peer. | A planted error of `storm`. |
+| promises: a flushed batch | An inject whose loss was not reported until 10 s after the last of its batch. | Each is also timed by itself, until the flush ends or an event tells of its peer. | An error to plant in `storm`, not yet run. |
 | simulator: `no-needless-failure` | Listening for only a second after a short pause. The plans also seldom met the gap that is named above. | It demands 1.35 s on a good network. Further runs suspend the whole job, which wakes raggedly. | The planted bugs `listens_briefly_after_*`. |

@@ -87,5 +87,6 @@ These are from Linux 7.3. Other schedulers may make less of an offer.
 
 **Cost.** An idle caller makes up to two more system calls in a millisecond. Where others want its core, such a poll or a wait that times out returns a time slice later for each of them.
 Beside a busy loop on one core, a thread that polls and naps for 100 µs makes 1,500 turns a second and not 5,400, and a poll takes up to 11 ms. With naps of 2 ms it makes 205 and not 470. On a core of its own nothing changes.
+A thread that works between its polls pays too, if it also blocks: with 300 µs of work and a nap of 50 µs it makes 197 turns a second and not 708 beside two busy loops, and 20 and not 168 beside sixteen. A silent peer is reported no later.
 
 **An attempt that was dropped.** An offer only once in 20 ms leaves that thread 5,000 and 420 turns. But the root on 4 cores then gets 30 to 70 ms in a second, and the gather takes from 11 to over 30 s.
