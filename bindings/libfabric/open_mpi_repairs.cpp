@@ -268,11 +268,13 @@ struct Flush {
   static inline decltype(&repaired) original;
 };
 
-/// MPI_Win_lock waits until the earlier locks are granted, and on the rank's own window for whoever holds it.
+/// MPI_Win_lock and MPI_Win_lock_all wait until the earlier locks are granted, and on the rank's own window for whoever
+/// holds it. `KindAndTarget` is empty for the second.
+template <class... KindAndTarget>
 struct Lock {
-  static int repaired(int kind, int target, int assertions, MpiWindow window) {
+  static int repaired(KindAndTarget... kind_and_target, int assertions, MpiWindow window) {
     const AwaitedRanks awaited(window);
-    return original(kind, target, assertions, window);
+    return original(kind_and_target..., assertions, window);
   }
   static inline decltype(&repaired) original;
 };
@@ -280,7 +282,8 @@ struct Lock {
 /// MPI_Win_start and MPI_Win_complete, or MPI_Win_post and MPI_Win_wait. Open MPI keeps the group in between.
 template <class Kind>
 struct Epoch {
-  static inline std::unordered_map<MpiWindow, MpiGroup> groups;
+  /// Never destroyed: the program's exit handlers may still use its windows.
+  static inline auto& groups = *new std::unordered_map<MpiWindow, MpiGroup>;
 
   struct Begin {
     static int repaired(MpiGroup group, int assertions, MpiWindow window) {
@@ -426,7 +429,8 @@ void repair_osc_pt2pt(void** first) {
   install_for<Flush<struct Local>>("ompi_osc_pt2pt_flush_local_all", table);
   install_for<Flush<struct Unlock, int>>("ompi_osc_pt2pt_unlock", table);
   install_for<Flush<struct Unlock>>("ompi_osc_pt2pt_unlock_all", table);
-  install_for<Lock>("ompi_osc_pt2pt_lock", table);
+  install_for<Lock<int, int>>("ompi_osc_pt2pt_lock", table);
+  install_for<Lock<>>("ompi_osc_pt2pt_lock_all", table);
   install_for<Epoch<struct Access>::Begin>("ompi_osc_pt2pt_start", table);
   install_for<Epoch<struct Access>::End>("ompi_osc_pt2pt_complete", table);
   install_for<Epoch<struct Exposure>::Begin>("ompi_osc_pt2pt_post", table);
