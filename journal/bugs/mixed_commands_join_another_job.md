@@ -18,8 +18,19 @@ The second is how ranks are given their roles or their numbers, and has always w
 The same holds wherever a failed launch leaves no count that the next one can see, as when each has a container of its own, or where an earlier failure on the other machine alone has evened the counts.
 `SENNIT_JOB_NAME` puts the difference into the variables, and so does a port for each job.
 
+**Jobs with one command line,** whose inputs differ by a variable or a file, are kept apart only if the root has started the first and the late process can show that it belonged to it. They mix in these cases:
+
+| the process of job A that begins job B | why |
+|---|---|
+| A rank or a restart that comes after the root has given A up, as after `join`'s timeout. Many slow restarts that are turned away can make a machine that late. | It is the history of a root that is simply launched again, which must work. |
+| The restart of a rank that died in `join` before the root's answer reached its machine. | Nothing there knows that it was admitted. |
+| The restart of a rank that died in `join`, where /tmp cannot be written, or the root's next launch has another. | [The number of its launch](restart_before_start_founds_next_job.md) is kept there. |
+| A restart by hand, with `SENNIT_JOB_RESTARTS`. | It has neither a record nor a number. |
+
+The first, the third with a read-only /tmp, and the fourth were shown with programs.
+
 **A rank that has loaded the library** before it fails could be counted as it exits. That was tried, by a `join` that gives up at once. It keeps A and B apart. But a user who mistypes one rank's arguments,
 and starts it again, has made the same history, and that job of mixed commands then failed. Every failing helper that inherits the rank's variables and loads the library would be counted too, on each launch.
 And an uncaught exception or a signal runs no exit handler. So it was not built in.
 
-**Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure, has the first history. With `NAMED=1` it passes.
+**Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure, has the first history, and the first case of the table. With `NAMED=1` it passes.

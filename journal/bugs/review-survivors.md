@@ -22,7 +22,7 @@ By a reviewer who had written none of them. They are the twelve from [the new le
 
 ## Left as it is
 
-- Once, on an overloaded machine whose ports other jobs shared, the survivor of two ranks found no proof of what the other had done last, and got `written_off`. It did not recur in 2,000 kills of such pairs in a network of their own, nor with the code before these fixes.
+- Once, on an overloaded machine whose ports other jobs shared, the survivor of two ranks found no proof of what the other had done last, and got `written_off`. It did not recur in 2,000 kills of such pairs in a network of their own, nor with the code before these fixes. See [taken_port_hides_exit](taken_port_hides_exit.md).
 - Without `survive`, a rank that leaves `main` still gives the readers of its region `bad_key`, as its restart would.
 
 ## Changed tests

@@ -67,6 +67,12 @@ bool Registration::has_had_job() const {
   return request_.job != 0 || request_.name.attempts.is_restart == Attempts::kAfterAdmission;
 }
 
+// A surviving job may yet announce itself to a new server. A rank that knows its members waits as long as they live.
+bool Registration::has_lost_its_job() const {
+  if (!has_had_job()) return false;
+  return !options_.on_unserved || (request_.job == 0 && now() - heard_since_ >= job_.fabric.settings().peer_timeout);
+}
+
 AddressTable Registration::run(const JoinWait& wait) {
   if (auto address_table = work_until(wait.deadline(), wait)) return std::move(*address_table);
   if (heard_ ? heard_ != Reason::admitted : target_ == job_.root) throw_unserved();
@@ -255,10 +261,9 @@ void Registration::take(const Notice& notice, const JoinWait& wait) {
     request_.name.attempts = notice.attempts;
     job_.launch.succession.note_admission(request_.name);
   }
-  heard_ = notice.reason;
   heard_at_ = now();
-  const bool has_lost_its_job = has_had_job() && !options_.on_unserved;
-  if (heard_ == Reason::other_job && (!job_.launch.follows_other_jobs || has_lost_its_job)) throw_unserved();
+  if (std::exchange(heard_, notice.reason) != notice.reason) heard_since_ = heard_at_;
+  if (heard_ == Reason::other_job && (!job_.launch.follows_other_jobs || has_lost_its_job())) throw_unserved();
   if (heard_ == Reason::other_job && options_.on_unserved) options_.on_unserved();
   if (heard_ != Reason::running) return;
   if (options_.on_running) return options_.on_running();

@@ -42,6 +42,8 @@ class Registration {
   void still_waiting(const JoinWait& wait) const;
   /// Whether an earlier process of this rank was in a job, or was admitted to one.
   bool has_had_job() const;
+  /// Whether such a rank should give up, now that the server is another job's.
+  bool has_lost_its_job() const;
   void collect_from_relay();
   void repeat();
   void look_for_older_version();
@@ -67,7 +69,7 @@ class Registration {
   std::shared_ptr<Message> in_flight_;  ///< The request that is on its way, if one is.
   Time next_repeat_, retry_at_{};
   std::optional<Notice::Reason> heard_;  ///< The latest notice for this rank.
-  Time heard_at_{};
+  Time heard_at_{}, heard_since_{};    ///< When the last and the first came, of the notices in a row with that reason.
   std::optional<Mailbox> in_epoch_0_;  ///< Set while `look_for_older_version` awaits an answer.
   std::optional<Time> gone_since_;     ///< Since when every request has ended in a sign that the server has exited.
 };

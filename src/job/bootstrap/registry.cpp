@@ -77,6 +77,12 @@ std::strong_ordering Registry::compare_launch(const Request& request) const {
   return ours.precede(theirs) ? std::strong_ordering::greater : std::strong_ordering::equal;
 }
 
+bool Registry::was_admitted_to_earlier_job(const Request& request) const {
+  const Attempts& attempts = request.name.attempts;
+  return request.job == 0 && attempts.is_restart == Attempts::kAfterAdmission &&
+         attempts.precede_start_of(open_launch());
+}
+
 // With no launcher to see how a rank has ended, its next process may be a restart or the next job of a script. So
 // somebody must say which: the newcomer, which then gives no command, or a member, by asking who has restarted.
 bool Registry::may_be_next_job(const Request& request) const {
@@ -102,6 +108,7 @@ std::vector<Registry::Reply> Registry::take_announcement(const Request& request)
 }
 
 void Registry::take_ended(const Request& request, Time now) {
+  if (was_admitted_to_earlier_job(request)) return;
   const bool is_of_this_launch =
       own_name_.matches(request.name) ||
       (naming_ == Naming::by_command && own_name_.root == request.name.root && std::is_eq(compare_launch(request)));
@@ -171,9 +178,7 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
   // A restart whose job this server has never had may have the input of an earlier job than the server's launch.
   if (request.job != 0 && request.job != job_ && request.kind != Kind::rejoin) return Reason::other_job;
   // So may one that knows no job, if a job has started here since its last process was admitted.
-  const Attempts& attempts = request.name.attempts;
-  if (request.job == 0 && attempts.is_restart == Attempts::kAfterAdmission && attempts.precede_start_of(open_launch()))
-    return Reason::other_job;
+  if (was_admitted_to_earlier_job(request)) return Reason::other_job;
   // The ranks of a job may run different commands. But one that has been in a job, or has ended, begins anew only under
   // the same.
   const auto end = ended_.find(member.rank);

@@ -59,6 +59,7 @@ class Registry {
   Attempts open_launch() const { return finished() ? Attempts{own_name_.attempts.last() + 1} : own_name_.attempts; }
   /// Whether the request's launch comes before that one, with it or after it, by their machines' successions.
   std::strong_ordering compare_launch(const Request& request) const;
+  bool was_admitted_to_earlier_job(const Request& request) const;
   bool may_be_next_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
   AddressTable table(bool pass_on) const;

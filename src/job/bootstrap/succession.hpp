@@ -27,7 +27,7 @@ class Succession {
 
   bool is_counted() const { return place_ != 0; }
   const Attempts& attempts() const { return attempts_; }
-  /// The attempts for a process that this launch has restarted.
+  /// The attempts for a process that this launch has restarted, or for the report that one has ended.
   Attempts attempts_of_restart() const;
   /// Call when the launch has been admitted, with its own command and the server's attempts.
   void note_admission(const JobName& name) const;

@@ -174,6 +174,18 @@ TEST_F(RegistryTest, TheEndOfAnEarlierJobsRankIsIgnored) {
   EXPECT_THAT(ask(repeat, 0), IsEmpty());
 }
 
+TEST_F(RegistryTest, TheEndOfARankThatWasAdmittedCountsOnlyUntilAJobHasStartedSince) {
+  const auto is_abandoned = [&](Attempts own) {
+    Registry later(kSize, {1, 2, own});
+    later.handle({arrive, 0, {member(0)}, 0, kName}, time);
+    later.handle({ended, 0, {member(1)}, 0, {1, 2, {.first = 4, .is_restart = Attempts::kAfterAdmission}}}, time);
+    return !later.handle({repeat, 0, {member(0)}, 0, kName}, time + Registry::kTimeToRelaunch).empty();
+  };
+  EXPECT_TRUE(is_abandoned({.first = 4}));
+  EXPECT_TRUE(is_abandoned({.first = 4, .repeats = 1}));
+  EXPECT_FALSE(is_abandoned({.first = 5}));
+}
+
 TEST_F(RegistryTest, NobodyWaitsLongForARankThatHasEndedWithoutArriving) {
   ask(arrive, 0);
   registry.handle({ended, 0, {member(1)}, 0, kName}, time);

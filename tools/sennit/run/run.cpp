@@ -107,8 +107,10 @@ class EndReporter {
     if (!record && options_.succession.has_started()) return;
     if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
     if (!departures_) return;
+    bootstrap::JobName name = options_.job_name();
+    name.attempts = options_.succession.attempts_of_restart();
     departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}},
-                        record ? record->referral.job : 0, options_.job_name());
+                        record ? record->referral.job : 0, name);
   } catch (const Error&) {
     return;  // The root is out of reach.
   }

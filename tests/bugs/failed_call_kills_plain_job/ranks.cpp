@@ -1,0 +1,74 @@
+// A job without `survive` that saves, and reads rank 2's region. At step 3 rank 2 fails, once:
+// ranks kill | on_wait | memory | region | lives. In the last it catches its `bad_alloc`, and nobody saves again.
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <fstream>
+#include <sennit/checkpoint.hpp>
+#include <sennit/sennit.hpp>
+
+void save_too_much(sennit::Checkpoint& checkpoint) {
+  constexpr std::size_t kBytes = std::size_t{1} << 29;
+  void* const memory = mmap(nullptr, kBytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  rlim_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  const rlimit limit{pages * getpagesize() + kBytes / 2, RLIM_INFINITY};
+  setrlimit(RLIMIT_AS, &limit);
+  const std::span huge(static_cast<std::byte*>(memory), kBytes);
+  checkpoint.save({{"huge", huge}});
+}
+
+void read_leaving_rank(sennit::Job& job, bool fails) {
+  std::vector<char> field(8), copy(8);
+  struct Slow {
+    ~Slow() { usleep(200000); }
+  } const other_cleanup;
+  const sennit::MemoryRegion region(job.domain(), field);
+  const auto fields = job.all_gather(region.remote());
+  if (fails) throw std::runtime_error("the computation has failed on this rank");
+  for (int i = 0; i < 20; ++i, usleep(10000)) {
+    job.endpoint().read(sennit::Peer(2), fields[2], copy).check();
+    job.queue().next()->check();
+  }
+  job.barrier();
+}
+
+int main(int, char** argv) try {
+  const std::string fault = argv[1];
+  sennit::Job job = sennit::Job::join();
+  sennit::Checkpoint checkpoint(job);
+  int step = 0;
+  const sennit::NamedBuffers state{{"step", step}};
+  while (true) {
+    try {
+      if (!checkpoint.restore(state) && job.epoch() != 0) throw std::runtime_error("nothing was restored");
+      while (step < 6) {
+        const bool is_time = ++step == 3 && job.epoch() == 0, fails = is_time && job.rank() == 2;
+        if (is_time && fault == "region") read_leaving_rank(job, fails);
+        if (is_time && !fails) usleep(500000);
+        if (fails && fault == "kill") std::raise(SIGKILL);
+        if (fails && fault == "on_wait") checkpoint.save(state, [] { throw std::runtime_error("interrupted"); });
+        try {
+          if (fails) save_too_much(checkpoint);
+          checkpoint.save(state);
+        } catch (const sennit::PeerFailed&) {
+          throw;
+        } catch (const std::exception&) {
+          if (fault != "lives") throw;
+          break;
+        }
+      }
+      job.barrier();
+      std::puts("finished");
+      return 0;
+    } catch (const sennit::PeerFailed&) {
+      while (job.refresh().empty()) usleep(10000);
+    }
+  }
+} catch (const std::exception& error) {
+  std::printf("rank %s ends: %s\n", getenv("SENNIT_JOB_RANK"), error.what());
+  return 1;
+}
