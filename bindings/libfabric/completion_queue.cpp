@@ -52,9 +52,11 @@ bool is_routine(const Completion& failure) {
 }
 
 /// Whether MPI might go on as if the operation had succeeded. It drops the status of sends that it has called complete,
-/// and of the requests behind its one-sided, persistent and non-blocking calls. Only MPI_Recv is sure to return it.
+/// of the requests behind its one-sided, persistent and non-blocking calls, and of some barriers. Only MPI_Recv is sure
+/// to return it.
 bool mpi_may_ignore(const Completion& failure) {
-  if (failure.operation == Operation::receive && is_of_blocking_call(failure.context)) return false;
+  if (failure.operation == Operation::receive && is_of_blocking_call(failure.context) && is_called_by({"MPI_Recv"}))
+    return false;
   return failure.operation == Operation::send || is_peer_failure(failure.status.code());
 }
 

@@ -145,11 +145,11 @@ bool is_of_blocking_call(const void* context) {
   return start <= frame && frame < at && at < start + stack.size;
 }
 
-bool is_called_by_blocking_probe() {
-  return std::ranges::any_of(callers(), [](void* code) {
+bool is_called_by(std::initializer_list<std::string_view> calls) {
+  return std::ranges::any_of(callers(), [&](void* code) {
     Dl_info found{};
     const std::string_view name = dladdr(code, &found) != 0 && found.dli_sname != nullptr ? found.dli_sname : "";
-    return name.ends_with("MPI_Probe") || name.ends_with("MPI_Mprobe");
+    return std::ranges::any_of(calls, [&](std::string_view call) { return name.ends_with(call); });
   });
 }
 

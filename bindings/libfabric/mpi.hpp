@@ -1,6 +1,7 @@
 // What the plug-in must know of a client that is an MPI library.
 #pragma once
 
+#include <initializer_list>
 #include <string_view>
 
 namespace sennit::plugin {
@@ -21,8 +22,8 @@ bool open_mpi_is_client();
 /// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
 bool is_of_blocking_call(const void* context);
 
-/// Whether MPI_Probe or MPI_Mprobe is among the callers of this function. It takes some microseconds to find out.
-bool is_called_by_blocking_probe();
+/// Whether one of these calls of MPI is among the callers of this function. It takes some microseconds to find out.
+bool is_called_by(std::initializer_list<std::string_view> calls);
 
 /// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
 void* find_in_mpi(const char* symbol);

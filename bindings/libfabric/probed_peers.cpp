@@ -27,7 +27,7 @@ void ProbedPeers::note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t
   next_look = now + kLookPeriod;
   const std::lock_guard lock(mutex_);
   for (auto& [number, each] : watches_) end_if_lapsed(endpoint, each, now);
-  if (!is_called_by_blocking_probe()) return;
+  if (!is_called_by({"MPI_Probe", "MPI_Mprobe"})) return;
   const auto number = static_cast<std::uint32_t>(peer);
   Watch& watch = watches_[number];
   watch.probed_at = now;

@@ -14,7 +14,7 @@ A second tester of the plug-in attacked the fixes of [mpi_send_leaks_datatypes](
 - 16,000 random rounds on MPICH 4.0.2, and 198,000 on Sandia OpenSHMEM. With request-based one-sided calls, that load trips an assertion in MPICH, on `tcp;ofi_rxm` too.
 - A thread that waits in `MPI_Ssend` did not slow another's messages more than before.
 
-**Not followed up.** `MPI_Win_free` returned success, after the plug-in's message, when a rank was silent. By its source, `MPI_Win_fence` too ignores the failure of its barriers.
+**[Fixed since](mpi_win_free_succeeds_for_silent_rank.md).** `MPI_Win_free` returned success, after the plug-in's message, when a rank was silent. By its source, `MPI_Win_fence` too ignores the failure of its barriers.
 The fix for probes was only read, and its test run. Open MPI 5 was not run.
 
 | changed test | verdict |
