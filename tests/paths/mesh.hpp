@@ -84,7 +84,7 @@ class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
   }
 
   Machine& operator[](std::size_t number) { return machines_[number]; }
-  void inject(const Datagram& datagram) { launch(kDelay, datagram); }
+  void inject(const Datagram& datagram, Duration delay = kDelay) { launch(delay, datagram); }
 
   /// Runs until the condition holds or the time is up. Returns the condition.
   bool run(Duration most, const std::function<bool()>& done = [] { return false; }) {

@@ -106,6 +106,33 @@ TEST(PausedPeer, IsSoughtByTheRelayThatItsOwnTrialsCameBy) {
   EXPECT_LE(failed, 90);
 }
 
+// A search hurries after 2.1 s, and a move then takes about 3 s.
+TEST(CutBehindALongQueue, IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought) {
+  for (Duration later = 500ms; later < 2500ms; later += 250ms) {
+    Mesh mesh(4);
+    auto& seeker = mesh[0].client;
+    const auto wait_for = [&](const Address& peer) { seeker.transport->request_send(seeker.peers.intern(peer)); };
+    const auto chat_for = [&](Duration span) {
+      for (const Time end = mesh.now + span; mesh.now < end; mesh.run(50ms)) mesh[2].send_to(0, 10);
+    };
+    seeker.waiting = true;
+    for (const std::size_t other : {1, 2, 3}) wait_for(address_of(other));
+    chat_for(2s);
+    bool cut = false;
+    mesh.passes = [&](Datagram& packet) {
+      if (cut && packet.between(0, 1)) return false;
+      if (packet.to == 0) mesh.inject(packet, 400ms);
+      return packet.to != 0;
+    };
+    chat_for(3s);
+    for (Address dead = address_of(4); dead.port < 7064; ++dead.port) wait_for(dead);
+    chat_for(later);
+    cut = true;
+    chat_for(5400ms);
+    EXPECT_EQ(mesh[0].path_to(1).kind, detour) << later / 1ms << " ms";
+  }
+}
+
 TEST(BrokenFlow, ASessionMovesToAnotherFlowWhicheverDirectionIsBroken) {
   for (const std::size_t sender_of_broken_flow : {0, 1}) {
     Mesh mesh(2);

@@ -1,6 +1,7 @@
-// The night while paths between live machines are broken. All times are simulated.
+// Jobs while paths between live machines are broken. All times are simulated.
 #include <gtest/gtest.h>
 
+#include "sim/scenarios/all_to_all.hpp"
 #include "sim/scenarios/night.hpp"
 
 namespace sennit::sim {
@@ -81,6 +82,12 @@ TEST(CutBetweenMachines, IsFoundOnceAndNotByEachOfTheirSessions) {
   ASSERT_TRUE(figures.all_right());
   EXPECT_GT(figures["detours_taken"], 100);
   EXPECT_LT(figures["path_trials"], 1.5 * figures["detours_taken"]);
+}
+
+TEST(CutBetweenMachines, FailsNothingWhereTheirSessionsCrowdTheRelay) {
+  const ScenarioOptions scenario{
+      .topology = {.nodes_per_host = 8, .path_faults = {.cut_pairs = 0.1}, .tunnel_time = 200us}};
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 64, .message_bytes = 4096}).all_right());
 }
 
 TEST(ColdStart, TheNightFinishesWherePathsTakeLongerThanTheDeadlineToOpenOrNeverDo) {

@@ -1,0 +1,24 @@
+# Many sessions that need a detour at once overload a slow link
+
+**Open.** What is left of [races_flood_slow_detour](races_flood_slow_detour.md). Four machines of eight ranks, with links of 5 Mbit/s, exchange 4 KiB, and one pair of machines is cut apart. Nearly all that the 64 sessions between those two
+have pending fails, although there are two detours. Nothing is lost or wrong. Without the cut nothing fails.
+
+Real processes show it too: twelve endpoints on each of four machines fail at 8 Mbit/s, and not at 11. It is a regression, since version 0.3 finishes both cases. With 64 KiB and two cuts, the simulator also fails at 20 Mbit/s.
+
+**Found by** [a reviewer](review-queues.md).
+
+**Cause.** Not traced packet by packet. Every session moves by itself, with trials that have had 512 bytes since [narrow paths are routed around](narrow_path_ignores_detour.md), and had 61 before. One that has moved in a hurry then probes every 10 ms until it is answered.
+
+**Attempts.** These are the failures on four network seeds. The more is slowed down, the fewer tries [a search under heavy loss](heavy_loss_gives_up_live_peers.md) has. None cures it, so none was kept or put through the sweeps.
+
+| | failures |
+|---|---|
+| 37febe0 | 0, 0, 0, 0 |
+| now | 247, 248, 230, 250 |
+| probes after a move are as far apart as packets wait in queues | 247, 248, 221, 249 |
+| they are two round trips apart | 187, 158, 0, 241 |
+| that, and a neighbour's relay is challenged a quarter of the patience apart | 7, 4, 3, 240 |
+| both, and a guess at a relay sets off no probe | 0, 0, 0, 240 |
+| no such probes after a move | 0, 151, 0, 235 |
+
+**Test.** `tests/bugs/crowded_detour_gives_up_live_peers`, an expected failure.

@@ -1,0 +1,16 @@
+# Behind a long queue, the searches for a dead machine take all guesses
+
+**How it showed.** Other traffic keeps a queue of 0.4 s in front of a machine. A process there waits for 64 peers on a machine that has died. Two seconds later it is cut off from a live peer, to which there are two detours.
+Its send failed in two of four runs on real processes, and took 8.9 and 9.7 s in the others. With 8 dead peers one of four failed. Before [guesses were paced by the queue](slow_link_gives_up_live_peers.md) it took at most 5.6 s.
+
+**Found by** [a reviewer](review-queues.md) of that fix.
+
+**Cause.** Behind that queue a machine makes two or three guesses of each kind a second, and whichever search comes first gets them. The live peer's search was one of 65.
+
+**Fix.** Where a queue sets the pace, no one machine is sent more than half of the guesses. The total is as it was. In ten runs the send then took 5.2 to 6.3 s.
+
+**Test.** `CutBehindALongQueue.IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought`.
+
+**Cost.** After its first 16 guesses of each kind, a lone search behind a queue makes them half as often. By reading, two dead machines can still use all guesses up between them.
+
+**Attempts that failed.** With a ration for each machine in place of the total, hundreds of senders to [a very slow root](outage_fails_very_slow_root.md) fail again. With twice the total, four ranks fail at 192 kbit/s.
