@@ -15,7 +15,7 @@ It found no lost data, no wrong answer and no late error.
 | A dead peer behind queues of 0.4 and 0.7 s, on real processes | The error came after 8.9 and 9.0 s. |
 | The wait for a queue, a late opening, a lone answer and a pause together | By reading, they do not add up: one limit of 9.75 s caps them all. |
 | Held or replayed answers while data moves | By reading, a replay advances no stream, and an answer still counts only as of its question. |
-| 28 real jobs in which a rank is late for a collective and cannot be reached, some with a second rank that stops | At most 9.22 s, as before. None got a session to open late. |
+| Eleven real jobs, before and after, in which a rank is late for a collective and cannot be reached, some with a second rank that stops | At most 9.22 s, as before. None got a session to open late. |
 | With the two fixes: 60,000 fault seeds of the four families, 1,000 of survival, a hub of 8,000 and the gather of 8,000 | Two seeds with dead relays fail, 2000991015696 and 2000991018435. Both do so without the fixes too. |
 
 **Not shown.** A collective's watchdog plans for 8.5 s, and needs up to 1.2 s more. An error that is put off to 9 or 9.75 s could so end a call after over 10 s, if no other member notices first and a second one stops.
