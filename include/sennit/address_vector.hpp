@@ -37,9 +37,9 @@ class SENNIT_API AddressVector {
   /// there is a session with the address, this waits until whoever is there answers: a round trip, or up to the peer
   /// timeout if nobody does. Nothing fails if the peer has not restarted after all.
   ///
-  /// At a new address, the last incarnation that was met there is taken for the new one, unless it is known to be old.
-  /// Its messages stay even if it has closed since. At the old address that needs another address vector to have named
-  /// it.
+  /// The new incarnation's messages stay even if it has closed since. Unless it is named, the last one that was met at
+  /// the address is taken for it, if that is not known to be old. At the old address the one that was named, or else
+  /// met first, is old. So is a later one, unless it answers or the address is found vacant, for which this waits.
   ///
   /// The old incarnation may still be running. If this process has met it or was given it by `insert`, all of its
   /// endpoints refuse it for good, and its operations fail with `written_off`. So use `replace` for a peer that has
@@ -47,6 +47,8 @@ class SENNIT_API AddressVector {
   /// is refused too, but only until that address is given a number again. If the address is the old one and nobody
   /// answers there, all this begins when another incarnation is met there.
   Status restarted(Peer peer, const Address& address);
+  /// The same, and names the new incarnation, as `insert` does. 0 names none.
+  Status restarted(Peer peer, const Address& address, std::uint64_t incarnation);
   /// As `restarted` at the peer's present address, for a caller that cannot tell. Messages that were adopted when the
   /// peer closed stay, and so does the incarnation that was named.
   Status may_have_restarted(Peer peer);

@@ -145,7 +145,8 @@ class SENNIT_API Endpoint {
   Status flush(Duration timeout, const OnWait& on_wait);
 
   Status receive(Peer from, Tag tag, const IoVec& buffer, const ReceiveOptions& options = {});
-  /// Completes with the message that such a receive would get now, or with `no_message`.
+  /// Completes with the message that such a receive would get now, or with `no_message`. After a pause of this process
+  /// that was longer than the peer timeout, it first waits to hear from the sender, and fails if that has gone.
   Status peek(Peer from, Tag tag, PeekAction action = PeekAction::look, const ReceiveOptions& options = {});
   Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options = {});
   Status discard(Claim claim, const ReceiveOptions& options = {});

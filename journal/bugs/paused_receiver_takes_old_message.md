@@ -14,6 +14,6 @@ A sender that lives answers. Otherwise the receive fails with the session. Messa
 **Cost.** One reading of the coarse clock for each receive that finds its message waiting. After a long pause, a round trip for each such receive, until the sender has answered.
 A receive from any peer that has matched the dead life's message fails, and does not go on to the new life's.
 
-**Limit.** A peek still shows the header, and a receive that takes no bytes still succeeds, until the process has had its time to listen. The message was accepted in time, and such a one may wait.
+**Since replaced.** A peek still showed the header, and a receive that took no bytes still succeeded. [The fix for those](paused_receiver_peeks_at_old_message.md) waits for the sender without pulling.
 
 **Weighed, and not built.** Hiding the messages until the sender has answered would need a second round of matching, with an order of its own. Ending the session on waking would fail a job that was suspended as a whole.

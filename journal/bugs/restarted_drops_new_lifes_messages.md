@@ -13,5 +13,4 @@ At a new address that is any which is not known to be old, as after `insert`. At
 
 **Cost.** If the new life has not spoken yet, what an earlier holder of its new address left at closing stays, and is then taken for the peer's.
 
-**Limit.** At the old address, an incarnation that nobody else has named and that has closed loses its messages, also after `fi_av_insert`. The call does not say which life is the new one, and a program that has followed
-an earlier restart by its event means the very one that has closed. Keeping the messages would then deliver an old life's.
+At the old address, an incarnation that nobody else had named was [left for later](restarted_in_place_drops_successors_messages.md).

@@ -9,4 +9,4 @@ It also did if the writer had met a still earlier life, and the program had anno
 
 **Tests.** `Replaced.AWriteForOneThatAnotherEndpointHasMet*`, and the model in `tests/faults/lives_test.cpp`, which found the second form.
 
-**Cost.** Until the program says `restarted`, each endpoint's first access to the new life fails, even if another endpoint has already reported the restart.
+**Cost.** Until the program says `restarted`, each endpoint's first access to the new life fails, even if another endpoint has already reported the restart. Endpoints that are opened after such a failure [no longer do](new_endpoints_never_reach_restarted_peer.md).

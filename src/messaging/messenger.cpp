@@ -22,13 +22,34 @@ struct Messenger::Parts : Mechanisms {
     if (peer_state.keeps_for_peer()) peer_states.watch(peer_state);
   }
 
+  /// Call with the result of posting a receive or peek, which may have matched a message whose sender is in doubt.
+  Status ask_doubted_senders(Status posted) {
+    if (matcher.deliveries().has_doubts()) [[unlikely]] {
+      matcher.deliveries().ask_doubted([this](PeerIndex peer) { ask_for_sign_of_life(peer); });
+    }
+    return posted;
+  }
+
+  [[gnu::noinline]] void ask_for_sign_of_life(PeerIndex peer) {
+    if (!initiator.ping(peer, Ping::for_answer).ok()) peer_states.abort(peer, Errc::out_of_resources);
+  }
+
+  /// Whether the incarnation that was last met is taken for the new one, now that its ping has failed for this reason.
+  bool has_met_successor(PeerIndex peer, Errc reason) const {
+    const auto met = successor_met.find(peer);
+    if (met == successor_met.end() || reason == Errc::peer_restarted) return false;
+    // Silence may be a later life's. After a reset the ping is repeated.
+    return met->second == LastMet::successor || reason == Errc::peer_closed || reason == Errc::peer_exited ||
+           reason == Errc::session_reset;
+  }
+
   /// Fails every operation with the peer, and drops all that is kept for it. Returns how many injects were lost.
   std::uint64_t end_session(PeerState& peer_state, Errc reason) {
     sender.session_ended(peer_state);
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
     matcher.session_ended(peer_state, reason);
-    const bool was_old = was_pinged && (!successor_met.contains(peer) || reason == Errc::peer_restarted);
+    const bool was_old = was_pinged && !has_met_successor(peer, reason);
     if (was_old && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
     if (was_old || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
     if (was_pinged) matcher.returned().fence(peer);
@@ -53,14 +74,20 @@ struct Messenger::Parts : Mechanisms {
     return lost_injects;
   }
 
-  /// Whether a read, write or atomic is pending for the peer, and nothing has been sent to it yet.
-  bool has_unsent_accesses(PeerIndex peer) {
-    PeerState* peer_state = peer_states.find(peer);
-    if (peer_state == nullptr || !Requests::all_unsent(*peer_state)) return false;
-    std::uint32_t accesses = peer_state->requests.pending[1];
-    for (const Request* each = peer_state->requests[Stage::rma].front(); each != nullptr; each = each->hook.next)
-      accesses -= each->ping ? 1 : 0;
+  /// Whether a read, write or atomic is pending for the peer.
+  static bool has_accesses(const PeerState& peer_state) {
+    std::uint32_t accesses = peer_state.requests.pending[1];
+    for (const Stage stage : {Stage::rma, Stage::awaiting}) {
+      for (const Request* each = peer_state.requests[stage].front(); each != nullptr; each = each->hook.next)
+        accesses -= each->ping != Ping::no ? 1 : 0;
+    }
     return accesses != 0;
+  }
+
+  /// The same, and nothing has been sent to it yet.
+  bool has_unsent_accesses(PeerIndex peer) {
+    const PeerState* peer_state = peer_states.find(peer);
+    return peer_state != nullptr && Requests::all_unsent(*peer_state) && has_accesses(*peer_state);
   }
 
   /// Fails what is pending for a peer whose new incarnation has just answered, if any of it names a region. Otherwise
@@ -71,6 +98,7 @@ struct Messenger::Parts : Mechanisms {
       return;
     }
     restarted_unseen.erase(peer);
+    warned_of_restart.insert(peer);
     PeerState& peer_state = *peer_states.find(peer);
     const bool was_pinged = requests.fail_all(peer_state, Errc::peer_restarted) != 0;
     peer_states.tidy(peer_state);
@@ -78,7 +106,11 @@ struct Messenger::Parts : Mechanisms {
   }
 
   /// Whether an access must be refused, since nothing has told the caller of the peer's restart. The refusal does.
-  bool take_unseen_restart(PeerIndex peer) { return !restarted_unseen.empty() && restarted_unseen.erase(peer) != 0; }
+  bool take_unseen_restart(PeerIndex peer) {
+    if (restarted_unseen.empty() || !restarted_unseen.contains(peer)) return false;
+    warned_of_restart.insert(restarted_unseen.extract(peer));
+    return true;
+  }
 
   void forget_unseen(PeerIndex peer) {
     ended_unseen.erase(peer);
@@ -90,6 +122,8 @@ struct Messenger::Parts : Mechanisms {
   std::set<PeerIndex> ended_unseen;
   /// With `reads_no_events`, the peers at which a new incarnation has been met without anything failing.
   std::set<PeerIndex> restarted_unseen;
+  /// The peers to which an access has failed since the incarnation that is there now had replaced another.
+  std::set<PeerIndex> warned_of_restart;
   /// For accesses that wait for a session, the incarnation that was meant when they were posted, if that has changed.
   std::map<PeerIndex, std::uint64_t> pinned_accesses;
   /// From `session_opened` to `incarnation_met`: the peer, if its restart has been dealt with and must fail no more.
@@ -97,7 +131,7 @@ struct Messenger::Parts : Mechanisms {
   /// The peers whose last ping was for a restart that the application only suspected.
   std::set<PeerIndex> only_suspected;
   /// The peers whose last ping was for a restart whose new incarnation had been met. It may fail since that has ended.
-  std::set<PeerIndex> successor_met;
+  std::map<PeerIndex, LastMet> successor_met;
   /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
   std::uint64_t lost_while_closing = 0;
 };
@@ -128,19 +162,19 @@ void Messenger::apply(const EndpointOptions& options) {
 [[gnu::flatten, gnu::hot]] Status Messenger::receive(PeerIndex from, Tag tag, const IoVec& buffer,
                                                      const ReceiveOptions& options) {
   parts_->peer_states.compact_surplus();
-  return parts_->matcher.receive(from, tag, buffer, options);
+  return parts_->ask_doubted_senders(parts_->matcher.receive(from, tag, buffer, options));
 }
 
 Status Messenger::peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options) {
-  return parts_->matcher.peek(from, tag, action, options);
+  return parts_->ask_doubted_senders(parts_->matcher.peek(from, tag, action, options));
 }
 
 Status Messenger::receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options) {
-  return parts_->matcher.take_claimed(claim, Role::receive, buffer, options);
+  return parts_->ask_doubted_senders(parts_->matcher.take_claimed(claim, Role::receive, buffer, options));
 }
 
 Status Messenger::discard(Claim claim, const ReceiveOptions& options) {
-  return parts_->matcher.take_claimed(claim, Role::discard, {}, options);
+  return parts_->ask_doubted_senders(parts_->matcher.take_claimed(claim, Role::discard, {}, options));
 }
 
 bool Messenger::cancel(void* context) { return parts_->matcher.receives().cancel(context); }
@@ -168,6 +202,13 @@ void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_succes
   parts_->matcher.returned().fence(peer);
 }
 
+bool Messenger::keeps_messages_of(PeerIndex peer) const {
+  const auto has_unexpected = [](const PeerState& peer_state) {
+    return !peer_state.unexpected.unclaimed.empty() || !peer_state.unexpected.claimed.empty();
+  };
+  return parts_->peer_states.inspect(peer, has_unexpected) || parts_->matcher.returned().has_any_of(peer);
+}
+
 void Messenger::restart_suspected(PeerIndex peer) {
   parts_->only_suspected.insert(peer);
   parts_->successor_met.erase(peer);
@@ -178,10 +219,11 @@ void Messenger::told_of_restart(PeerIndex peer, LastMet last_met) {
   if (!parts_->has_unsent_accesses(peer)) parts_->forget_unseen(peer);
   parts_->only_suspected.erase(peer);
   parts_->successor_met.erase(peer);
-  if (last_met == LastMet::successor) parts_->successor_met.insert(peer);
+  const bool is_successor = last_met == LastMet::successor || last_met == LastMet::likely_successor;
+  if (is_successor) parts_->successor_met.emplace(peer, last_met);
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr) return;
-  if (last_met == LastMet::successor) {
+  if (is_successor) {
     parts_->matcher.drop_earlier_orphans(*peer_state);
   } else {
     parts_->matcher.drop_orphans(*peer_state);
@@ -201,6 +243,8 @@ void Messenger::incarnation_met(PeerIndex peer, const Acquaintance& met) {
     parts_->fail_accesses_to_old_incarnation(peer);
   if (met.draws_keys) parts_->restarted_unseen.erase(peer);
 }
+
+const std::set<PeerIndex>& Messenger::warned_of_restart() const { return parts_->warned_of_restart; }
 
 void Messenger::named_incarnation_sought(PeerIndex peer, std::uint64_t named, const Acquaintance& met,
                                          bool restart_was_reported) {
@@ -231,6 +275,8 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& da
 Status Messenger::ping(PeerIndex peer) { return parts_->initiator.ping(peer); }
 
 bool Messenger::pinging() const { return parts_->requests.pings() != 0; }
+
+bool Messenger::closing() const { return parts_->completions.closing(); }
 
 bool Messenger::take_transmit_due() { return parts_->peer_states.take_transmit_due(); }
 
@@ -334,6 +380,9 @@ void Messenger::released(std::uint64_t loan) {
   PeerStates& peer_states = parts_->peer_states;
   PeerState* peer_state = peer_states.get(peer);
   if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
+  if (parts_->matcher.deliveries().has_doubts()) [[unlikely]] {
+    parts_->matcher.deliveries().heard_from(*peer_state);
+  }
   if (!RecordInput(*parts_, *peer_state).take_predicted(header, payload_size, first)) [[unlikely]] {
     parts_->take_any(*peer_state, header, payload_size, first);
   }
@@ -416,6 +465,9 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
   const bool needs_nothing = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
                              reason == Errc::peer_restarted;
   if (parts_->completions.closing() && !needs_nothing) ++parts_->lost_while_closing;
+  parts_->warned_of_restart.erase(peer);
+  if (reason == Errc::peer_restarted && parts_->peer_states.inspect(peer, Parts::has_accesses))
+    parts_->warned_of_restart.insert(peer);
   parts_->pinned_accesses.erase(peer);
   parts_->responder.forget_lost_bytes(peer);
   parts_->requests.unbar_fences(peer);

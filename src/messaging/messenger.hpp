@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "messaging/pending.hpp"
@@ -67,8 +68,11 @@ class Messenger final : public TransportClient {
   /// Call when the application says that the peer has restarted. No message of its earlier incarnations is given back
   /// afterwards. If the endpoint may have met the new one, whose messages must stay, `ping` has to follow.
   void fence_returned_messages(PeerIndex peer, bool may_have_met_successor);
-  /// Which incarnation of a restarted peer the endpoint has last met.
-  enum class LastMet { unknown, old, successor };
+  /// Whether any message of the peer's waits for its receive, or has been put back.
+  bool keeps_messages_of(PeerIndex peer) const;
+  /// Which incarnation of a restarted peer the endpoint has last met. A `likely_successor` is taken for the successor
+  /// if it answers the `ping` that must follow, or if that finds its address vacant.
+  enum class LastMet { unknown, old, successor, likely_successor };
   /// Call when the application says that the peer has restarted. Drops the messages that were adopted in earlier
   /// sessions, but for the successor's. The present session's go with it if it is old, or is unknown and fails a
   /// `ping`.
@@ -83,6 +87,8 @@ class Messenger final : public TransportClient {
   void pin_accesses(PeerIndex peer, std::uint64_t incarnation);
   /// Call after `session_opened`, and after any `named_incarnation_sought` for that session.
   void incarnation_met(PeerIndex peer, const Acquaintance& met);
+  /// The peers of whose present incarnation the caller has been told by an access that failed with `peer_restarted`.
+  const std::set<PeerIndex>& warned_of_restart() const;
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);
@@ -93,6 +99,8 @@ class Messenger final : public TransportClient {
   /// it is, or the session has ended and all that came from it is gone. There is no completion.
   Status ping(PeerIndex peer);
   bool pinging() const;
+  /// Whether closing has begun, after which nothing can be posted, not even a ping.
+  bool closing() const;
 
   /// Whether the transport has been asked for anything since the last call, so that `transmit` should run.
   bool take_transmit_due();

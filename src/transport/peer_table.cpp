@@ -19,9 +19,18 @@ PeerIndex PeerTable::intern(const Address& address) {
 
 std::optional<PeerIndex> PeerTable::admit(const Address& address, std::size_t most) {
   if (const auto known = find(address)) return known;
-  if (admitted_ >= most) return std::nullopt;
-  ++admitted_;
-  return intern(address);
+  if (strangers_ >= most) return std::nullopt;
+  is_stranger_.resize(size_ + 1);
+  const PeerIndex peer = intern(address);
+  is_stranger_[number(peer)] = true;
+  ++strangers_;
+  return peer;
+}
+
+void PeerTable::note_listed(PeerIndex peer) {
+  if (number(peer) >= is_stranger_.size() || !is_stranger_[number(peer)]) return;
+  is_stranger_[number(peer)] = false;
+  --strangers_;
 }
 
 std::optional<PeerIndex> PeerTable::find(const Address& address) const {

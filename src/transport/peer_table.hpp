@@ -37,8 +37,10 @@ class PeerTable {
   /// The address's index, new if need be. Throws `Error` when the table is full.
   PeerIndex intern(const Address& address);
   /// Like `intern`, for an address that a peer claims as its own. Returns nothing if it is new and `most` such
-  /// addresses have been admitted already.
+  /// addresses have been admitted already, and never listed.
   std::optional<PeerIndex> admit(const Address& address, std::size_t most);
+  /// Call when the application names the address. If it was admitted, that makes room for another.
+  void note_listed(PeerIndex peer);
   std::optional<PeerIndex> find(const Address& address) const;
   /// The first peer with this short hash for which `matches(peer)` holds. A few other peers may be tried too.
   template <class Predicate>
@@ -66,7 +68,8 @@ class PeerTable {
   /// A hash table with open addressing, from addresses to peer indexes. Unused slots hold `kEmpty`.
   std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(16, kEmpty);
   std::uint32_t size_ = 0;
-  std::uint32_t admitted_ = 0;
+  std::vector<bool> is_stranger_;  ///< By index: whether it was admitted, and has never been listed.
+  std::uint32_t strangers_ = 0;
 };
 
 }  // namespace sennit

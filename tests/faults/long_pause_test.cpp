@@ -53,6 +53,57 @@ class LongPause : public testing::TestWithParam<const char*> {
     return value;
   }
 
+  /// Messages wait, and the receiver wakes to take each in a way that needs no more bytes. Returns how many succeed.
+  int taken_without_bytes_after_pause(bool sender_dies) {
+    constexpr Tag kEmpty = 1, kSeen = 2, kClaimed = 3, kDiscarded = 4;
+    Process sender([&](const Channel& test) {
+      Node node(settings);
+      meet(test, node);
+      node.endpoint.send(kOther, kEmpty, {}).check();
+      for (const Tag tag : {kSeen, kClaimed, kDiscarded}) node.endpoint.send(kOther, tag, bytes_of(kValue)).check();
+      node.finish(4);
+    });
+    Process receiver([&](const Channel& test) {
+      Node node(settings);
+      meet(test, node);
+      node.await_message(kOther, kDiscarded);
+      test.put();
+      test.get();
+      node.endpoint.receive(kAnyPeer, kEmpty, {}).check();
+      node.endpoint.peek(kAnyPeer, kSeen).check();
+      node.endpoint.peek(kOther, kClaimed, PeekAction::claim).check();
+      node.endpoint.peek(kAnyPeer, kDiscarded, PeekAction::discard).check();
+      int successes = 0;
+      Claim claim{};
+      for (int i = 0; i < 4; ++i) {
+        const auto done = node.queue.next(sender_dies ? 2s : kPatience);
+        if (!done || !done->status.ok()) continue;
+        ++successes;
+        if (done->tag == kClaimed) claim = done->claim;
+      }
+      if (!sender_dies) {
+        std::uint64_t seen = 0, claimed = 0;
+        node.finish(node.endpoint.receive(kOther, kSeen, bytes_of(seen)));
+        node.finish(node.endpoint.receive_claimed(claim, bytes_of(claimed)));
+        EXPECT_EQ(seen, kValue);
+        EXPECT_EQ(claimed, kValue);
+      }
+      test.put(successes);
+    });
+    introduce(sender, receiver);
+    receiver.channel().get();
+    receiver.pause();
+    sender_dies ? sender.kill() : sender.pause();
+    std::this_thread::sleep_for(kTimeout + 1s);
+    receiver.channel().put();
+    if (!sender_dies) sender.resume();
+    receiver.resume();
+    const int successes = receiver.channel().get<int>();
+    receiver.join();
+    if (!sender_dies) sender.join();
+    return successes;
+  }
+
   /// The sender writes while the receiver is paused, and then goes. Returns what the receiver finds in its memory.
   std::uint64_t written_during_pause(Duration pause, bool sender_closes) {
     Process sender([&](const Channel& test) {
@@ -99,6 +150,14 @@ TEST_P(LongPause, AWaitingMessageOfASenderThatHasDiedIsNotDelivered) {
 
 TEST_P(LongPause, AWaitingMessageOfASenderThatWasPausedTooIsDelivered) {
   for (const bool injects : {false, true}) EXPECT_EQ(receive_after_pause(false, injects), kValue) << injects;
+}
+
+TEST_P(LongPause, NoPeekOrEmptyReceiveGetsAMessageOfASenderThatHasDied) {
+  EXPECT_EQ(taken_without_bytes_after_pause(true), 0);
+}
+
+TEST_P(LongPause, PeeksAndEmptyReceivesGetThoseOfASenderThatWasPausedToo) {
+  EXPECT_EQ(taken_without_bytes_after_pause(false), 4);
 }
 
 TEST_P(LongPause, AWriteOfASenderThatHasDiedDoesNotLand) { EXPECT_EQ(written_during_pause(kTimeout + 1s, false), 0U); }

@@ -177,6 +177,12 @@ class Replaced : public testing::TestWithParam<const char*> {
     return from.outcome(from.endpoint.send(from.peers.insert(to.endpoint.address()), kOld, {}));
   }
 
+  static void inject_and_close(Node& from, Node& to, Tag tag) {
+    from.endpoint.inject(from.peers.insert(to.endpoint.address()), tag, {}).check();
+    EXPECT_TRUE(from.endpoint.hand_over(Sends::copied));
+    from.endpoint.close();
+  }
+
   const Settings settings = private_settings(GetParam());
   Node survivor{settings}, other_domain{settings}, old_incarnation{settings}, new_incarnation{settings};
 };
@@ -463,23 +469,106 @@ TEST_P(Replaced, WhatTheSuccessorHasLeftAtClosingStaysAndWhatCameFromThereEarlie
   for (const bool moves : {false, true}) {
     Node told(settings), first_life(settings), stranger(settings);
     told.peers.insert(first_life.endpoint.address(), first_life.endpoint.incarnation());
-    const auto inject_and_close = [&](Node& from, Tag tag) {
-      from.endpoint.inject(from.peers.insert(told.endpoint.address()), tag, {}).check();
-      EXPECT_TRUE(from.endpoint.hand_over(Sends::copied));
-      from.endpoint.close();
-    };
     Node& earlier = moves ? stranger : first_life;
     const Address address = earlier.endpoint.address();
-    inject_and_close(earlier, 1);
+    inject_and_close(earlier, told, 1);
     Node successor(settings, {address});
-    inject_and_close(successor, 2);
+    inject_and_close(successor, told, 2);
 
-    AddressVector names(told.domain);
-    const Endpoint its_endpoint(told.domain, names, told.queue);
-    if (!moves) names.insert(address, successor.endpoint.incarnation());
     told.peers.restarted(kOther, address).check();
     EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 1)), Errc::no_message) << moves;
     EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 2)), Errc::ok) << moves;
+  }
+}
+
+TEST_P(Replaced, WhatASecondLifeHasLeftAtClosingGoesIfAnythingShowsThatItIsOld) {
+  enum Sign { third_answers, third_is_named_before, third_is_named_now, is_said_twice };
+  for (const Sign sign : {third_answers, third_is_named_before, third_is_named_now, is_said_twice}) {
+    Node told(settings), first_life(settings);
+    const Address address = first_life.endpoint.address();
+    told.peers.insert(address);
+    inject_and_close(first_life, told, 1);
+    Node second_life(settings, {address});
+    inject_and_close(second_life, told, 2);
+
+    const std::uint64_t third = new_incarnation.endpoint.incarnation();
+    std::optional<Node> third_life;
+    if (sign == third_answers) third_life.emplace(settings, EndpointOptions{address});
+    if (sign == third_is_named_before) told.peers.insert(address, third);
+    if (sign == is_said_twice) told.peers.restarted(kOther, address).check();
+    told.peers.restarted(kOther, address, sign == third_is_named_now ? third : 0).check();
+    EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 0, PeekAction::look, {.ignore = kAnyTag})), Errc::no_message)
+        << sign;
+  }
+}
+
+TEST(Told, WhatASecondLifeHasLeftAtClosingGoesIfAThirdIsSilent) {
+  Settings settings = private_settings("udp");
+  settings.peer_timeout = 2s;
+  Process third_life([&](const Channel& test) {
+    const Node node(settings, {test.get<Address>()});
+    test.put();
+    test.get();
+  });
+  Node told(settings);
+  const Address address = Node(settings).endpoint.address();
+  told.peers.insert(address, 1);
+  Node second_life(settings, {address});
+  second_life.endpoint.inject(second_life.peers.insert(told.endpoint.address()), kOld, {}).check();
+  ASSERT_TRUE(second_life.endpoint.hand_over(Sends::copied));
+  second_life.endpoint.close();
+  third_life.channel().put(address);
+  third_life.channel().get();
+  third_life.pause();
+  told.peers.restarted(kOther, address).check();
+  EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, kOld)), Errc::no_message);
+}
+
+TEST_P(Replaced, WhatANamedSuccessorHasLeftAtClosingStaysThoughNoOtherLifeWasMet) {
+  const Address address = new_incarnation.endpoint.address();
+  const std::uint64_t successor = new_incarnation.endpoint.incarnation();
+  survivor.peers.insert(address);
+  inject_and_close(new_incarnation, survivor, kNew);
+  survivor.peers.restarted(kOther, address, successor).check();
+  EXPECT_EQ(survivor.outcome(survivor.endpoint.peek(kAnyPeer, kNew)), Errc::ok);
+  EXPECT_EQ(survivor.peers.incarnation_of(kOther), successor);
+}
+
+TEST_P(Replaced, TheStaleSessionOfAClosingEndpointGetsNoSuccessorRefused) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address);
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  for (int i = 0; i < 2; ++i) other_domain.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
+  ASSERT_TRUE(survivor.endpoint.hand_over(Sends::copied));
+  old_incarnation.endpoint.abort();
+  Node successor(settings, {address});
+  ASSERT_EQ(send_to(successor, other_domain), Errc::ok);
+  survivor.peers.restarted(kOther, address).check();
+  EXPECT_EQ(send_to(successor, other_domain), Errc::ok);
+}
+
+TEST_P(Replaced, AnEndpointThatIsOpenedAfterAnAccessHasFailedReachesTheSuccessorAndNoLaterLife) {
+  for (const bool is_named : {false, true}) {
+    Node client(settings), first_life(settings);
+    const Address address = first_life.endpoint.address();
+    client.peers.insert(address, is_named ? first_life.endpoint.incarnation() : 0);
+    client.endpoint.receive(kAnyPeer, kOld, {}).check();
+    ASSERT_EQ(send_to(first_life, client), Errc::ok);
+    client.next();
+    first_life.endpoint.close();
+    for (int life = 0; life < 2; ++life) {
+      SCOPED_TRACE(testing::Message() << "named " << is_named << ", life " << life);
+      Node successor(settings, {address});
+      std::uint64_t memory = 0;
+      const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
+      const auto write_anew = [&] {
+        client.endpoint = Endpoint(client.domain, client.peers, client.queue, {.reads_no_events = true});
+        return client.outcome(client.endpoint.write(kOther, region.remote(), bytes_of(kNew)));
+      };
+      EXPECT_EQ(write_anew(), Errc::peer_restarted);
+      for (int i = 0; i < 2; ++i) EXPECT_EQ(write_anew(), Errc::ok);
+    }
   }
 }
 

@@ -28,5 +28,13 @@ TEST(PeerTable, OnlyNewCallersCountAgainstTheLimit) {
   EXPECT_EQ(peers.size(), 2U);
 }
 
+TEST(PeerTable, ACallerThatIsListedMakesRoomForOneOther) {
+  PeerTable peers;
+  const PeerIndex listed = peers.intern(numbered(0)), first_caller = peers.admit(numbered(1), 1).value();
+  for (const PeerIndex peer : {listed, first_caller, first_caller}) peers.note_listed(peer);
+  EXPECT_TRUE(peers.admit(numbered(2), 1));
+  EXPECT_EQ(peers.admit(numbered(3), 1), std::nullopt);
+}
+
 }  // namespace
 }  // namespace sennit

@@ -104,6 +104,7 @@ void AddressVectorState::pin_accesses(PeerIndex index) {
 }
 
 void AddressVectorState::note_listed(PeerIndex index) {
+  table_.note_listed(index);
   readmit(index);
   const std::uint64_t first = first_met_at(index);
   if (first == 0) return;
@@ -192,18 +193,18 @@ std::vector<std::uint64_t> AddressVectorState::incarnations_before_move(Peer pee
   return incarnations;
 }
 
-// At the old address, another incarnation than the one that was meant may well be one more that has ended.
-bool AddressVectorState::has_met_successor(const Stack& stack, PeerIndex was_at, PeerIndex now_at,
-                                           const Replacements& earlier) const {
-  for (const Acquaintance& met : stack.acquaintances_at(now_at)) {
-    if (met.incarnation == 0) continue;
-    if (is_replaced(met.incarnation) || std::ranges::count(earlier.certain, met.incarnation) != 0) return false;
-    if (now_at == was_at && !is_named(met.incarnation)) return false;
-  }
-  return stack.has_met(now_at);
+LastMet AddressVectorState::judge_last_met(const Stack& stack, PeerIndex was_at, PeerIndex now_at,
+                                           std::uint64_t successor, const Replacements& earlier) const {
+  const std::uint64_t met = stack.last_met_at(now_at);
+  if (met == 0 || is_replaced(met)) return LastMet::unknown;
+  if (successor != 0) return met == successor ? LastMet::successor : LastMet::unknown;
+  if (std::ranges::count(earlier.certain, met) != 0) return LastMet::unknown;
+  if (now_at != was_at) return LastMet::successor;
+  // It has followed the one that was meant, unless it was met before that was. But it may have a successor of its own.
+  return stack.was_renamed(now_at) ? LastMet::unknown : LastMet::likely_successor;
 }
 
-Status AddressVectorState::restarted(Peer peer, const Address& address, bool keeps_adopted,
+Status AddressVectorState::restarted(Peer peer, const Address& address, std::uint64_t successor, bool keeps_adopted,
                                      std::vector<Meeting> meetings, Replacements& replaced) try {
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
@@ -218,8 +219,9 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
   for (Stack* stack : stacks) {
     if (&stack->peers() != this) continue;
     const PeerIndex now_at = table_.intern(address);
-    stack->fence_old_incarnation(*was_at, now_at, keeps_adopted,
-                                 !keeps_adopted && has_met_successor(*stack, *was_at, now_at, earlier));
+    stack->fence_old_incarnation(
+        *was_at, now_at, keeps_adopted,
+        keeps_adopted ? LastMet::unknown : judge_last_met(*stack, *was_at, now_at, successor, earlier));
   }
   progress().posted();
   progress().poll();
@@ -229,6 +231,7 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, bool kee
   for (Stack* stack : stacks) {
     if (&stack->peers() != this) continue;
     stack->relisted(table_.intern(address));
+    if (stack->messenger().closing()) continue;  // It could not ask, and its session may be with a dead incarnation.
     for (const Acquaintance& met : stack->acquaintances_at(table_.intern(address))) {
       if (!met.in_session) continue;
       is_certain = true;
@@ -339,7 +342,7 @@ Status AddressVector::replace(Peer peer, const Address& address) {
 }
 
 static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, const Address& address,
-                              bool keeps_adopted) {
+                              std::uint64_t successor, bool keeps_adopted) {
   if (state.inherited()) return Errc::closed;
   fabric::Replacements replaced;
   std::vector<Meeting> meetings;
@@ -350,7 +353,10 @@ static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, cons
     if (!try_allocating([&] { meetings = meetings_at(was_at); })) return Errc::out_of_resources;
     locked.lock();
   }
-  const Status status = state.restarted(peer, address, keeps_adopted, std::move(meetings), replaced);
+  Status status = state.restarted(peer, address, successor, keeps_adopted, std::move(meetings), replaced);
+  // Another thread may have removed or moved the peer meanwhile.
+  const bool names = status.ok() && successor != 0 && state.index_of(peer) == state.table().find(address);
+  if (names && !try_allocating([&] { state.insert(address, successor); })) status = Errc::out_of_resources;
   locked.unlock();
   const auto enforce = [&] {
     note_replaced(replaced.certain);
@@ -359,14 +365,16 @@ static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, cons
   return try_allocating(enforce) ? status : Errc::out_of_resources;
 }
 
-Status AddressVector::restarted(Peer peer, const Address& address) {
-  return tell_of_restart(*state_, peer, address, false);
+Status AddressVector::restarted(Peer peer, const Address& address) { return restarted(peer, address, 0); }
+
+Status AddressVector::restarted(Peer peer, const Address& address, std::uint64_t incarnation) {
+  return tell_of_restart(*state_, peer, address, incarnation, false);
 }
 
 Status AddressVector::may_have_restarted(Peer peer) {
   if (state_->inherited()) return Errc::closed;
   const std::optional<Address> address = address_of(peer);
-  return address ? tell_of_restart(*state_, peer, *address, true) : Errc::unknown_peer;
+  return address ? tell_of_restart(*state_, peer, *address, 0, true) : Errc::unknown_peer;
 }
 
 Status AddressVector::remove(Peer peer) {

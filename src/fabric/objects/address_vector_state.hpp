@@ -10,6 +10,7 @@
 
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/domain_state.hpp"
+#include "messaging/messenger.hpp"
 #include "paths/directory.hpp"
 #include "transport/peer_table.hpp"
 
@@ -21,6 +22,13 @@ struct Replacements {
   /// Those that came to the peer's old address after it. Each may be a later life of the peer's, or a stranger.
   std::vector<std::uint64_t> presumed{};
 };
+
+/// A restart of which a failed access has told the application.
+struct KnownRestart {
+  std::uint64_t meant = 0, successor = 0;
+};
+
+using LastMet = messaging::Messenger::LastMet;
 
 /// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
 /// ever sent to us, has an index and no number.
@@ -35,9 +43,9 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Peer insert(const Address& address, std::uint64_t incarnation);
   Status replace(Peer peer, const Address& address);
   /// The caller must note the `replaced` that are certain, and end the sessions with all of them.
-  /// `meetings` are the process's at the peer's old address.
-  Status restarted(Peer peer, const Address& address, bool keeps_adopted, std::vector<Meeting> meetings,
-                   Replacements& replaced);
+  /// `meetings` are the process's at the peer's old address. `successor` is the new incarnation, or 0 if it is unknown.
+  Status restarted(Peer peer, const Address& address, std::uint64_t successor, bool keeps_adopted,
+                   std::vector<Meeting> meetings, Replacements& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
@@ -72,6 +80,9 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void keep_first_met(PeerIndex index, std::uint64_t incarnation);
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
+
+  /// What an endpoint that is enabled need not tell of again.
+  std::map<PeerIndex, KnownRestart>& known_restarts() { return known_restarts_; }
 
   /// The addresses, old and new, of all peers that were said to have restarted.
   const std::set<PeerIndex>& restarts() const { return restarts_; }
@@ -117,8 +128,9 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Replacements incarnations_at(PeerIndex index, std::vector<Meeting> meetings) const;
   /// Those that a peer was known by before it moved, unless it is now known by another, or they are another peer's.
   std::vector<std::uint64_t> incarnations_before_move(Peer peer) const;
-  /// Whether the last incarnation that the endpoint has met at a restarted peer's address is taken for the new one.
-  bool has_met_successor(const Stack& stack, PeerIndex was_at, PeerIndex now_at, const Replacements& earlier) const;
+  /// Whether the last incarnation that the endpoint has met at a restarted peer's address is the new one.
+  LastMet judge_last_met(const Stack& stack, PeerIndex was_at, PeerIndex now_at, std::uint64_t successor,
+                         const Replacements& earlier) const;
   /// Whether an address vector of this domain gives the incarnation for any address.
   bool is_named(std::uint64_t incarnation) const;
 
@@ -139,6 +151,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   /// there shows which of them have been replaced.
   std::map<PeerIndex, Replacements> unconfirmed_;
   std::map<Peer, Origin> origins_;
+  std::map<PeerIndex, KnownRestart> known_restarts_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
   /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.

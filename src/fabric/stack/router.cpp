@@ -46,9 +46,9 @@ bool Router::has_route(PeerIndex peer) const try {
   return true;  // The operation's note will ask again, and can report the shortage.
 }
 
-bool Router::has_met(PeerIndex peer) const {
+Route Router::last_opened(PeerIndex peer) const {
   const Record* record = records_.find(peer);
-  return record != nullptr && record->last_opened != Route::none;
+  return record != nullptr ? record->last_opened : Route::none;
 }
 
 bool Router::may_turn_local(PeerIndex peer) const {

@@ -77,8 +77,9 @@ class Router final : public TransportNotes {
     if (PolledTransport* polled = in_use_for(peer)) polled->noted().loan_lost(peer, loan);
   }
   bool is_overdue(PeerIndex peer) override;
-  /// Whether there has ever been a session with the peer.
-  bool has_met(PeerIndex peer) const;
+  /// The route of the last session with the peer, or `none` if there has never been one.
+  Route last_opened(PeerIndex peer) const;
+  bool has_met(PeerIndex peer) const { return last_opened(peer) != Route::none; }
   /// Whether there is a session with the peer, or an attempt at one.
   bool in_contact(PeerIndex peer) const {
     const Record* record = records_.find(peer);

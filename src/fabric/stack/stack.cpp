@@ -48,6 +48,10 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
           messenger_, peers_->table(), port.address(), observer_,
           [this](PeerIndex peer, Router::Met met) { session_opened(peer, met); },
           [this](PeerIndex peer) { keep_acquaintance(peer); }) {
+  for (const Stack* sibling : peers_->domain().inspector.stacks()) {
+    if (sibling->peers_ == peers_) sibling->share_known_restarts();
+  }
+  known_restarts_ = peers_->known_restarts();
   messenger_.attach(router_);
   messenger_.apply(port.options());
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
@@ -109,27 +113,28 @@ void Stack::open_datagrams() {
   const auto on_bounce = [this](const Address& peer, std::uint64_t incarnation) {
     if (registration_ && peer.ip == port_.address().ip) registration_->neighbourhood().suspect(peer, incarnation);
   };
-  const reliable::Options options{.settings = port_.settings(),
-                                  .job_key = port_.key(),
-                                  .incarnation = port_.incarnation(),
-                                  .born = port_.born(),
-                                  .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer); },
-                                  .named_by = [this] { return peers_->named_by(); },
-                                  .is_replaced = is_replaced,
-                                  .time_suspended = [this] { return port_.time_suspended(); },
-                                  .time_reached = coarse_now,
-                                  .draws_keys = port_.options().draws_keys,
-                                  .peers_have_started = port_.peers_have_started(),
-                                  .epoch = port_.epoch(),
-                                  .open_shared_liveness = [this] { return open_shared_liveness(); },
-                                  .open_path_notes = [this] { return open_path_notes(); },
-                                  .observer = &observer_,
-                                  .directory = peers_.get(),
-                                  .interfaces = interfaces_of(port_.provider()->adapters()),
-                                  .on_reroute = on_reroute,
-                                  .witness_key = peers_->domain().fabric->key(),
-                                  .on_meeting = on_meeting,
-                                  .on_bounce = on_bounce};
+  const reliable::Options options{
+      .settings = port_.settings(),
+      .job_key = port_.key(),
+      .incarnation = port_.incarnation(),
+      .born = port_.born(),
+      .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer) != 0 ? meant_at(peer) : 0; },
+      .named_by = [this] { return peers_->named_by(); },
+      .is_replaced = is_replaced,
+      .time_suspended = [this] { return port_.time_suspended(); },
+      .time_reached = coarse_now,
+      .draws_keys = port_.options().draws_keys,
+      .peers_have_started = port_.peers_have_started(),
+      .epoch = port_.epoch(),
+      .open_shared_liveness = [this] { return open_shared_liveness(); },
+      .open_path_notes = [this] { return open_path_notes(); },
+      .observer = &observer_,
+      .directory = peers_.get(),
+      .interfaces = interfaces_of(port_.provider()->adapters()),
+      .on_reroute = on_reroute,
+      .witness_key = peers_->domain().fabric->key(),
+      .on_meeting = on_meeting,
+      .on_bounce = on_bounce};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
   register_with_witnesses();
@@ -201,6 +206,12 @@ std::array<Acquaintance, 2> Stack::acquaintances_at(PeerIndex peer) const {
           datagrams_ ? datagrams_->acquaintance_at(peer) : Acquaintance{}};
 }
 
+std::uint64_t Stack::last_met_at(PeerIndex peer) const {
+  const Route route = router_.last_opened(peer);
+  if (route == Route::none) return 0;
+  return (route == Route::shm ? shm_->acquaintance_at(peer) : datagrams_->acquaintance_at(peer)).incarnation;
+}
+
 std::optional<Acquaintance> Stack::present_at(PeerIndex peer) const {
   const std::array acquaintances = acquaintances_at(peer);
   const auto met = std::ranges::find_if(acquaintances, &Acquaintance::in_session);
@@ -216,7 +227,22 @@ void Stack::add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) cons
   }
 }
 
+void Stack::share_known_restarts() const {
+  for (const PeerIndex peer : messenger_.warned_of_restart()) {
+    const KnownRestart restart{peers_->meant_at(peer), last_met_at(peer)};
+    if (restart.meant != 0 && restart.successor != 0 && restart.meant != restart.successor && !was_renamed(peer))
+      peers_->known_restarts()[peer] = restart;
+  }
+}
+
+std::uint64_t Stack::meant_at(PeerIndex peer) const {
+  const std::uint64_t meant = peers_->meant_at(peer);
+  const auto known = known_restarts_.find(peer);
+  return known != known_restarts_.end() && known->second.meant == meant ? known->second.successor : meant;
+}
+
 void Stack::bequeath_acquaintances() {
+  share_known_restarts();
   std::vector<Meeting> meetings;
   for (std::uint32_t index = 0; index < peers_->table().size(); ++index) {
     const PeerIndex peer{index};
@@ -242,8 +268,7 @@ void Stack::keep_acquaintance(PeerIndex peer) {
 
 void Stack::pin_accesses(PeerIndex peer) {
   const bool name_is_unchecked = !router_.has_met(peer) || renamed_.contains(peer);
-  if (router_.in_contact(peer) && name_is_unchecked && !present_at(peer))
-    messenger_.pin_accesses(peer, peers_->meant_at(peer));
+  if (router_.in_contact(peer) && name_is_unchecked && !present_at(peer)) messenger_.pin_accesses(peer, meant_at(peer));
 }
 
 void Stack::renamed(PeerIndex peer) {
@@ -255,7 +280,7 @@ void Stack::relisted(PeerIndex peer) {
 }
 
 bool Stack::check_name(PeerIndex peer, bool restart_was_reported) {
-  const std::uint64_t meant = peers_->meant_at(peer);
+  const std::uint64_t meant = meant_at(peer);
   const std::optional<Acquaintance> met = present_at(peer);
   if (meant == 0 || !met) return false;
   messenger_.named_incarnation_sought(peer, meant, *met, restart_was_reported);
@@ -275,20 +300,23 @@ bool Stack::end_sessions_with_replaced() {
 }
 
 // The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
-void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, bool has_met_successor) {
-  using enum messaging::Messenger::LastMet;
+void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, LastMet last_met) {
+  // Only messages that would be lost are worth a call at an address that may be vacant.
+  const bool calls = last_met == LastMet::likely_successor && messenger_.keeps_messages_of(now_at);
+  const bool pings = calls || router_.in_contact(now_at);
+  if (last_met == LastMet::likely_successor && !pings) last_met = LastMet::unknown;
   if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
-  router_.forget_close(now_at);
+  if (!calls) router_.forget_close(now_at);
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
-    messenger_.fence_returned_messages(peer, peer == now_at && (has_met_successor || router_.in_contact(peer)));
+    messenger_.fence_returned_messages(peer, peer == now_at && (last_met == LastMet::successor || pings));
     if (keeps_adopted) {
       messenger_.restart_suspected(peer);
     } else {
-      messenger_.told_of_restart(peer, peer != now_at ? old : has_met_successor ? successor : unknown);
+      messenger_.told_of_restart(peer, peer != now_at ? LastMet::old : last_met);
     }
   }
-  if (router_.in_contact(now_at) && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
+  if (pings && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
 }
 
 bool Stack::hand_over(Sends which, Duration timeout) {

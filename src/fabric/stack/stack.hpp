@@ -36,12 +36,16 @@ class Stack {
 
   /// Starts to cut off a peer that the application says has restarted at `now_at`, having been at `was_at`. Nothing
   /// more comes from the old incarnation once `fencing` is false.
-  void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, bool has_met_successor);
+  void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, LastMet last_met);
   /// Whom each transport has last met at the peer's address.
   std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
   /// Adds those, and the first that the address vector has met there.
   void add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) const;
   bool has_met(PeerIndex peer) const { return router_.has_met(peer); }
+  /// The incarnation of the last session at the address, or 0 if there has been none.
+  std::uint64_t last_met_at(PeerIndex peer) const;
+  /// Whether the address has been named or listed anew since its last session opened.
+  bool was_renamed(PeerIndex peer) const { return renamed_.contains(peer); }
   /// Call before the address may come to mean another incarnation. The accesses that wait keep their meaning.
   void pin_accesses(PeerIndex peer);
   /// Call when the application has named another incarnation for the peer.
@@ -91,6 +95,11 @@ class Stack {
   void keep_acquaintance(PeerIndex peer);
   /// Leaves whom it has met with the address vector and the process, since the transports are about to go.
   void bequeath_acquaintances();
+  /// Leaves the restarts that it has told of with the address vector, for the endpoints that are enabled later.
+  void share_known_restarts() const;
+  /// The incarnation for which this endpoint's accesses are meant: the address vector's, or a successor that was known
+  /// when it was enabled.
+  std::uint64_t meant_at(PeerIndex peer) const;
   /// The peer of the open session, if there is one.
   std::optional<Acquaintance> present_at(PeerIndex peer) const;
   /// Tells the messenger whether the open session, if any, is with the incarnation that is meant. True if it is.
@@ -118,6 +127,7 @@ class Stack {
   std::map<Peer, Claim> renumbered_;
   /// The peers for which another incarnation may be meant than was last met, and which have not been found to have it.
   std::set<PeerIndex> renamed_;
+  std::map<PeerIndex, KnownRestart> known_restarts_;  ///< As of when this endpoint was enabled.
   std::optional<Registration> registration_;
   std::optional<MachineMemory> machine_memory_, path_notes_;
   std::optional<SharedLiveness> shared_liveness_;

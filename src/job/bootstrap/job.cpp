@@ -381,8 +381,7 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   std::vector<Address> old_members;
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
-    job.peers.restarted(Peer(member.rank), member.rank_address.address).check();
-    job.peers.insert(member.rank_address.address, member.rank_address.incarnation);
+    job.peers.restarted(Peer(member.rank), member.rank_address.address, member.rank_address.incarnation).check();
     // The server's list is bounded.
     if (rank_address.incarnation != member.rank_address.incarnation) note_replaced({&rank_address.incarnation, 1});
     old_members.push_back(rank_address.control());

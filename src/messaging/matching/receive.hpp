@@ -55,6 +55,9 @@ struct Delivery {
   std::uint32_t id = 0;
   bool lent = false;
   bool has_gap = false;  ///< Whether its sender has lost some of the bytes that `filled` counts.
+  bool in_doubt =
+      false;      ///< Whether it lacks no bytes, but only a sign that its sender lives. It may then be a peek's.
+  Claim claim{};  ///< For a peek that claims the message.
   /// While it is parked, where the bytes from `parked_from` to `wanted` go in place of the receive's buffer. Else null.
   std::byte* parked = nullptr;
   std::uint64_t parked_from = 0;

@@ -24,6 +24,9 @@ class ReturnedMessages {
   /// Keeps a copy of a message that has been received, so that it matches again. See `Endpoint::put_back`.
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore);
   bool empty() const { return messages_.empty(); }
+  bool has_any_of(PeerIndex peer) const {
+    return std::ranges::any_of(messages_, [&](const auto& each) { return each.second.header.envelope.peer == peer; });
+  }
   /// Completes a receive or peek with the earliest returned message that it matches and for which
   /// `is_next(sender, place)` holds. Returns false if there is none.
   template <class IsNext>

@@ -99,6 +99,10 @@ Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, con
 }
 
 void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected) {
+  const MessageHeader& message = unexpected.message;
+  if (!message.adopted && !message.orphaned && peer_states_.is_overdue(message.envelope.peer)) [[unlikely]] {
+    if (give_in_doubt(receive, unexpected)) return;
+  }
   if (receive.role == Role::peek_look && unexpected.lost == Errc::ok) return show(receive, unexpected.message, {});
   PeerState& peer_state = *peer_states_.find(unexpected.envelope().peer);
   if (unexpected.lost != Errc::ok) [[unlikely]] {
@@ -107,13 +111,28 @@ void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected
   } else if (receive.role == Role::peek_claim) {
     show(receive, unexpected.message, {}, unexpected_.claim(peer_state, unexpected));
   } else {
-    unexpected_.drop_bytes_if_sender_is_overdue(peer_state, unexpected);
     statistics_.unexpected_matched_in_flight += peer_state.unexpected.arriving == &unexpected;
     receiver_.begin(peer_state, receive, unexpected.message, unexpected.bytes());
     unexpected_.remove(peer_state, unexpected);
   }
   backpressure_.header_freed(peer_state);
   peer_states_.tidy(peer_state);
+}
+
+// The sender may have died long ago, unnoticed during our own pause (P5). The message matches as ever, but only its
+// sender's next record completes the receive. Returns false if the receive needs more bytes, and so waits anyway.
+[[gnu::noinline]] bool TagMatcher::give_in_doubt(Receive& receive, UnexpectedMessage& unexpected) {
+  PeerState& peer_state = *peer_states_.find(unexpected.envelope().peer);
+  if (std::min(unexpected.message.size, receive.buffer.size - receive.used) > unexpected.filled) return false;
+  Delivery* delivery = receiver_.begin_in_doubt(peer_state, receive, unexpected.message, unexpected.bytes());
+  if (delivery == nullptr || receive.role == Role::peek_look) return true;
+  if (receive.role == Role::peek_claim) {
+    delivery->claim = unexpected_.claim(peer_state, unexpected);
+  } else {
+    unexpected_.remove(peer_state, unexpected);
+  }
+  backpressure_.header_freed(peer_state);
+  return true;
 }
 
 bool TagMatcher::message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
@@ -268,8 +287,16 @@ void TagMatcher::eager_part_withdrawn(PeerState& peer_state) {
   }
 }
 
-void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
+void TagMatcher::fail_deliveries(PeerState& peer_state, Errc reason) {
+  // A peek that fails gives nobody its claim.
+  for (const Delivery* each = peer_state.deliveries.front(); each != nullptr; each = each->hook.next) {
+    if (UnexpectedMessage* claimed = unexpected_.find_claimed(each->claim)) unexpected_.remove(peer_state, *claimed);
+  }
   receiver_.fail_all(peer_state, reason);
+}
+
+void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
+  fail_deliveries(peer_state, reason);
   if (peer_state.backpressure) backpressure_.none_held_before(peer_state, receives_.next_claim());
   for (Receive* next = peer_state.posted.front(); next != nullptr;) {
     Receive& receive = *std::exchange(next, next->hook.next);
@@ -279,7 +306,7 @@ void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
 }
 
 void TagMatcher::drop_messages(PeerState& peer_state, Errc reason) {
-  receiver_.fail_all(peer_state, reason);
+  fail_deliveries(peer_state, reason);
   backpressure_.end(peer_state);
   unexpected_.session_ended(peer_state, reason);
 }

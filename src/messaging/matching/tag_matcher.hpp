@@ -86,9 +86,11 @@ class TagMatcher {
   bool fill_from_returned(Receive& receive);
   bool fill_from_unexpected(Receive& receive);
   void give_unexpected(Receive& receive, UnexpectedMessage& unexpected);
+  bool give_in_doubt(Receive& receive, UnexpectedMessage& unexpected);
   UnexpectedMessage* keep_in_order(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   UnexpectedMessage* keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   void show(Receive& peek, const MessageHeader& message, Status status, Claim claim = {});
+  void fail_deliveries(PeerState& peer_state, Errc reason);
   void refuse(PeerState& peer_state, const MessageHeader& message);
 
   PeerStates& peer_states_;

@@ -111,16 +111,7 @@ void UnexpectedMessages::landed(PeerState& peer_state, std::size_t size) {
 }
 
 void UnexpectedMessages::eager_part_withdrawn(PeerState& peer_state) {
-  keep_only_header(peer_state, *peer_state.unexpected.arriving);
-}
-
-void UnexpectedMessages::drop_bytes_if_sender_is_overdue(PeerState& peer_state, UnexpectedMessage& unexpected) {
-  if (unexpected.message.adopted || unexpected.message.orphaned || peer_state.unexpected.arriving == &unexpected)
-    return;
-  if (peer_states_.is_overdue(peer_state.peer)) keep_only_header(peer_state, unexpected);
-}
-
-void UnexpectedMessages::keep_only_header(PeerState& peer_state, UnexpectedMessage& unexpected) {
+  UnexpectedMessage& unexpected = *peer_state.unexpected.arriving;
   drop_payload(peer_state, unexpected);
   unexpected.payload = nullptr;
   unexpected.filled = unexpected.message.eager = 0;

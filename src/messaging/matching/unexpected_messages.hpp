@@ -44,9 +44,6 @@ class UnexpectedMessages {
   void landed(PeerState& peer_state, std::size_t size);
   /// Keeps only the header of the message that is arriving.
   void eager_part_withdrawn(PeerState& peer_state);
-  /// Call before a receive takes the message. If its sender may have died long ago, unnoticed during our own pause,
-  /// only the header is kept. The bytes are then pulled, which only a sender that lives can answer (P5).
-  void drop_bytes_if_sender_is_overdue(PeerState& peer_state, UnexpectedMessage& unexpected);
 
   /// The earliest unclaimed message that matches.
   UnexpectedMessage* find(const Pattern& pattern) {
@@ -82,7 +79,6 @@ class UnexpectedMessages {
   std::byte* take_block(PeerState& peer_state, std::size_t size);
   void adopt_if_due(PeerState& peer_state, UnexpectedMessage& unexpected);
   void lose(PeerState& peer_state, UnexpectedMessage& unexpected, Errc reason);
-  void keep_only_header(PeerState& peer_state, UnexpectedMessage& unexpected);
   void drop_payload(PeerState& peer_state, UnexpectedMessage& unexpected);
   void unlist(PeerState& peer_state, UnexpectedMessage& unexpected);
 

@@ -78,9 +78,9 @@ Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomi
   });
 }
 
-Status Initiator::ping(PeerIndex peer) {
+Status Initiator::ping(PeerIndex peer, Ping purpose) {
   const SendOptions options;
-  return requests_.post({.operation = Operation::read, .peer = peer, .pieces = {}, .options = options, .ping = true},
+  return requests_.post({.operation = Operation::read, .peer = peer, .pieces = {}, .options = options, .ping = purpose},
                         [](Request& request) { aim(request, {.key = RegionKey{0}, .offset = UINT64_MAX}); });
 }
 

@@ -25,7 +25,7 @@ class Initiator {
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options, bool injected);
   /// Posts an empty read beyond the end of any region. The peer's library refuses it without the application's
   /// knowledge, which proves that the session is with an incarnation that was alive after this call.
-  Status ping(PeerIndex peer);
+  Status ping(PeerIndex peer, Ping purpose = Ping::for_restart);
 
   /// The size in bytes of the next RMA operation to be sent to the peer, if that is a read. Otherwise 0.
   static std::uint32_t next_read_bytes(const PeerState& peer_state);

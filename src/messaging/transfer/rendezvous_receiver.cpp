@@ -1,6 +1,7 @@
 #include "messaging/transfer/rendezvous_receiver.hpp"
 
 #include "base/assert.hpp"
+#include "base/try_allocating.hpp"
 
 namespace sennit::messaging {
 
@@ -31,6 +32,29 @@ void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive,
   park(*delivery);
   copy_bytes(delivery->parked, first);
   landed(peer_state, *delivery, first.size());
+}
+
+Delivery* RendezvousReceiver::begin_in_doubt(PeerState& peer_state, Receive& receive, const MessageHeader& message,
+                                             ConstBytes bytes) {
+  Delivery* doubted = try_allocating([&] { doubted_.try_emplace(peer_state.peer); }) ? slab_.take() : nullptr;
+  if (doubted == nullptr) {
+    receives_.fail(receive, Errc::out_of_resources);
+    return nullptr;
+  }
+  const Receives::Share share = receives_.assign(receive, message);
+  receive.buffer.write(share.start, bytes.first(share.size));
+  *doubted = {{}, message, &receive, share.start, share.size, share.size, doubted->id, true};
+  doubted->in_doubt = true;
+  peer_state.deliveries.push_back(*doubted);
+  return doubted;
+}
+
+[[gnu::noinline]] void RendezvousReceiver::heard_from(PeerState& peer_state) {
+  if (doubted_.erase(peer_state.peer) == 0) return;
+  for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
+    Delivery& delivery = *std::exchange(next, next->hook.next);
+    if (delivery.in_doubt) complete(peer_state, delivery);
+  }
 }
 
 Delivery* RendezvousReceiver::find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const {
@@ -64,7 +88,9 @@ void RendezvousReceiver::landed(PeerState& peer_state, Delivery& delivery, std::
 
 void RendezvousReceiver::begin_parking() {
   parks_ = true;
-  slab_.for_each([this](Delivery& delivery) { park(delivery); });
+  slab_.for_each([this](Delivery& delivery) {
+    if (!delivery.in_doubt) park(delivery);
+  });
 }
 
 void RendezvousReceiver::park(Delivery& delivery) {
@@ -78,6 +104,7 @@ void RendezvousReceiver::end_parking() {
   peer_states_.for_each([this](PeerState& peer_state) {
     for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
       Delivery& delivery = *std::exchange(next, next->hook.next);
+      if (delivery.in_doubt) continue;
       const ConstBytes parked(std::exchange(delivery.parked, nullptr), delivery.filled - delivery.parked_from);
       if (!delivery.has_gap) delivery.receive->buffer.write(delivery.start + delivery.parked_from, parked);
       if (delivery.filled == delivery.wanted) complete(peer_state, delivery);
@@ -88,7 +115,12 @@ void RendezvousReceiver::end_parking() {
 }
 
 void RendezvousReceiver::complete(PeerState& peer_state, Delivery& delivery) {
-  finish(peer_state, *delivery.receive, delivery.message, {delivery.start, delivery.wanted});
+  Receive& receive = *delivery.receive;
+  if (receive.role == Role::peek_look || receive.role == Role::peek_claim) [[unlikely]] {
+    receives_.conclude(receive, delivery.message, {}, {}, delivery.claim);
+  } else {
+    finish(peer_state, receive, delivery.message, {delivery.start, delivery.wanted});
+  }
   remove(peer_state, delivery);
 }
 
@@ -107,6 +139,7 @@ void RendezvousReceiver::eager_part_withdrawn(PeerState& peer_state) {
 }
 
 void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
+  doubted_.erase(peer_state.peer);
   for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
     Delivery* delivery = std::exchange(next, next->hook.next);
     if (delivery->parked && delivery->filled == delivery->wanted && reason != Errc::canceled) {

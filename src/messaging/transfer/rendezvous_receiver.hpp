@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -39,6 +40,21 @@ class RendezvousReceiver {
     if (!message.orphaned) control_messages_.delivery_ack(peer_state, message);
     receives_.succeed(peer_state, receive, message);
   }
+
+  /// As `begin`, for a receive or peek that wants no more than `bytes`. It completes only at `heard_from`, and fails if
+  /// the session ends first. Returns null if memory has run out, and the receive has failed.
+  Delivery* begin_in_doubt(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes);
+  /// Whether a delivery is in doubt, or has been since its sender was last heard from.
+  bool has_doubts() const { return !doubted_.empty(); }
+  /// Calls `ask(peer)` once for each sender that is in doubt. It must make the peer send something.
+  template <class Ask>
+  void ask_doubted(Ask ask) {
+    for (auto& [peer, was_asked] : doubted_) {
+      if (!std::exchange(was_asked, true)) ask(peer);
+    }
+  }
+  /// Call when a record of the peer's arrives, if `has_doubts`.
+  void heard_from(PeerState& peer_state);
 
   /// The delivery that a `rendezvous_data` record names, or null unless it is this peer's and lacks at least `size`
   /// bytes.
@@ -80,6 +96,7 @@ class RendezvousReceiver {
   Statistics& statistics_;
   Receives& receives_;
   Slab<Delivery> slab_;
+  std::map<PeerIndex, bool> doubted_;  ///< The senders of deliveries in doubt, and whether each has been asked.
   bool parks_ = false;
   std::vector<std::unique_ptr<std::byte[]>> parking_;  ///< The memory of parked deliveries, until `end_parking`.
 };

@@ -29,6 +29,9 @@ enum class Stage : std::uint8_t {
 /// neither RMA operations, which end by themselves, nor injects may have to wait for copies that were optional.
 enum CopyQuota : std::uint8_t { kMessageCopies, kRmaCopies, kBufferedCopies, kCopyQuotas };
 
+/// Why the library tests that a peer is alive: the application has told of a restart, or only an answer is wanted.
+enum class Ping : std::uint8_t { no, for_restart, for_answer };
+
 /// A send, read, write or atomic of ours, from posting to completion.
 struct Request {
   ListHook<Request> hook;
@@ -51,7 +54,7 @@ struct Request {
   bool has_data = false;
   bool untagged = false;
   /// Whether it is the library's own test that the peer is alive, which has no completion: see `Initiator::ping`.
-  bool ping = false;
+  Ping ping = Ping::no;
   bool adopted = false;  ///< Whether its receiver keeps it whole, and will when we have closed: see `Closing`.
   bool owed = false;     ///< Whether a hand-over waits for it to be delivered or adopted.
   /// Whether the application's memory has gone. See `Disowning`.

@@ -52,7 +52,7 @@ inline std::size_t Requests::copy_cost(CopyQuota quota, const Request& request) 
 Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
   if (completions_.closing()) return Errc::closed;
   if (halted_ && draft.operation == Operation::send) return Errc::try_again;
-  if (!barred_.empty() && !draft.ping) [[unlikely]] {
+  if (!barred_.empty() && draft.ping == Ping::no) [[unlikely]] {
     if (draft.options.fence && barred_.contains(draft.peer)) stop_posts(peer_state);
     if (is_stopped(draft.peer)) return Errc::canceled;
   }
@@ -72,7 +72,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   std::uint32_t& pending = peer_state.requests.pending[is_rma];
   std::uint32_t& copied_bytes = peer_state.requests.copied_bytes[quota];
   const bool has_room = places.admits(pending, 1) && (cost == 0 || copies.admits(copied_bytes, cost));
-  if (!has_room && !draft.ping) [[unlikely]] {
+  if (!has_room && draft.ping == Ping::no) [[unlikely]] {
     ++statistics_.posts_backpressured;
     return Errc::try_again;
   }
@@ -99,7 +99,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->awaited = true;
   request->disowned = request->doubted = false;
   request->ping = draft.ping;
-  pings_ += draft.ping ? 1 : 0;
+  pings_ += draft.ping == Ping::for_restart ? 1 : 0;
   request->quiet = options.quiet;
   request->fence = options.fence;
   request->has_data = options.data.has_value();
@@ -129,7 +129,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
 [[gnu::flatten]] void Requests::start_or_fence(PeerState& peer_state, Request& request) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
-  if (request.ping || (fenced.empty() && !(request.fence && peer_state.requests.started != 0)))
+  if (request.ping != Ping::no || (fenced.empty() && !(request.fence && peer_state.requests.started != 0)))
     return start(peer_state, request);
   ++statistics_.posts_fenced;
   request.stage = Stage::fenced;
@@ -269,7 +269,8 @@ std::size_t Requests::fail_all(PeerState& peer_state, Errc reason) {
 
 bool Requests::is_pinging(PeerIndex peer) const {
   bool found = false;
-  if (pings_ != 0) all().for_each([&](const Request& request) { found |= request.ping && request.peer == peer; });
+  if (pings_ != 0)
+    all().for_each([&](const Request& request) { found |= request.ping == Ping::for_restart && request.peer == peer; });
   return found;
 }
 
@@ -292,8 +293,8 @@ inline void Requests::leave(PeerState& peer_state, Request& request) {
 void Requests::complete(Request& request) {
   SENNIT_ASSERT(request.lent && request.answered && request.stage == Stage::orphaned);
   if (request.injected) injects_.ended(request.flush_epoch, request.poster, request.status);
-  if (request.ping) [[unlikely]] {
-    --pings_;
+  if (request.ping != Ping::no) [[unlikely]] {
+    pings_ -= request.ping == Ping::for_restart ? 1 : 0;
     completions_.note_end({false, slot_of(request.id)}, {.operation = request.operation}, request.peer);
   } else if (!request.injected || request.counter || completions_.observed() ||
              (request.buffered && !request.status.ok())) {

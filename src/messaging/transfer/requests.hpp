@@ -38,7 +38,7 @@ class Requests {
     const SendOptions& options;
     bool copy = false;
     bool injected = false;
-    bool ping = false;  ///< Whether it is a ping, which passes fences and full queues, and has no completion.
+    Ping ping = Ping::no;  ///< Whether it is a ping, which passes fences and full queues, and has no completion.
     bool buffered = false;
   };
 
@@ -146,13 +146,14 @@ class Requests {
 
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
-  /// Fails the peer's requests that have no response yet, and removes all from its lists. Returns how many were pings.
+  /// Fails the peer's requests that have no response yet, and removes all from its lists. Returns how many `pings` end.
   std::size_t fail_all(PeerState& peer_state, Errc reason);
   /// Whether no part of any pending request to the peer has been given to the transport.
   static bool all_unsent(const PeerState& peer_state);
   /// Completes the requests that still wait for the transport to return their buffers, since it never will.
   void abandon();
 
+  /// This and `is_pinging` count only those for a restart.
   std::size_t pings() const { return pings_; }
   bool is_pinging(PeerIndex peer) const;
   const Slab<Request>& all() const { return slab_; }

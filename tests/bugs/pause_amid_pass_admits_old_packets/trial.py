@@ -1,17 +1,21 @@
-"""Receivers are paused, while a third process writes to them or while they are idle. Each one's peer posts, is killed and restarts.
-12 s later they wake. Exits 1 if an old life's operations take effect."""
+"""Receivers are paused: between reading the clock and reading the socket, while a third process writes to them, or while they are idle.
+Each one's peer posts, is killed and restarts. 12 s later they wake. Exits 1 if an old life's operations take effect."""
 import sys
 from drive import *
 providers, how, count = sys.argv[1], sys.argv[2], int(sys.argv[3])
-trios = []
+folder, trios = os.path.dirname(os.environ["node"]), []
 for i in range(count):
-    a, b, c = (Node(7001 + 3 * i + k, providers) for k in range(3))
+    stopper = ("env", f"LD_PRELOAD={folder}/stopper", f"STOP_FILE={folder}/stop")
+    a, b, c = (Node(7001 + 3 * i + k, providers, stopper if k == 1 else ()) for k in range(3))
     meet(a, b)
     b("receive", 99, 5)
     if how == "busy":
         c("insert", b.address), c.tell("stream", 0, b.key)
-    time.sleep(.03)
-    b.stop()
+        open(f"{folder}/stop", "w").close()
+        os.waitpid(b.process.pid, os.WUNTRACED)
+    else:
+        time.sleep(.03)
+        b.stop()
     a("send", 0, 5, 111), a("write", 0, b.key, 0, 111), a("add", 0, b.key, 1, 111)
     time.sleep(.02)
     a.kill()

@@ -44,6 +44,14 @@ int main(int, char** argv) {
       say(endpoint.write(peer, {RegionKey{b}, 8 * c}, holding(d, e ? e : 8)));  // peer key word value size
     if (what == "add")
       say(endpoint.fetch_add<std::uint64_t>(peer, {RegionKey{b}, 8 * c}, d, *reinterpret_cast<std::uint64_t*>(map(8))));
+    if (what == "peek") say(endpoint.peek(peer, b));
+    if (what == "reopen") endpoint = Endpoint(domain, peers, queue, {.address = Address::parse("127.0.0.1:0")});
+    if (what == "second") {  // Opens an endpoint on an address vector of its own, for ten messages with the tag 0.
+      auto* second = new Endpoint(domain, *new AddressVector(domain), *new CompletionQueue(domain),
+                                  {.address = Address::parse("127.0.0.1:0")});
+      for (int i = 0; i < 10; ++i) second->receive(kAnyPeer, 0, {map(8), 8}).check();
+      std::cout << second->address().to_string();
+    }
     if (what == "word") std::cout << words[a];
     if (what == "flush") say(endpoint.flush(a * 1ms));
     if (what == "hand_over") std::cout << endpoint.hand_over(Sends::copied, a * 1ms);

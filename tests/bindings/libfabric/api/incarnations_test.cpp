@@ -185,6 +185,22 @@ TEST_P(Incarnations, InsertingTheNameOfAClosedSenderAgainKeepsItsInjects) {
   }
 }
 
+TEST_P(Incarnations, InsertingTheNameOfAClosedSuccessorKeepsItsInjects) {
+  const Client client;
+  sockaddr_in name = Client().name();
+  const fi_addr_t peer = client.insert(name);
+  {
+    const Client successor({.port = ntohs(name.sin_port)});
+    name = successor.name();
+    must(fi_tinject(successor.ep(), "x", 1, successor.insert(client.name()), 1));
+  }
+  client.insert(name);
+  char received = 0;
+  must(fi_trecv(client.ep(), &received, 1, nullptr, peer, 1, 0, nullptr));
+  client.next();
+  EXPECT_EQ(received, 'x');
+}
+
 TEST_P(Incarnations, AStaticallyLinkedMpiDoesNotSucceedAfterALostMessage) {
   OtherProcess other(take_one_message_and_idle);
   other.pause();

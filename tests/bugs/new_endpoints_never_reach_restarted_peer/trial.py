@@ -1,0 +1,18 @@
+"""A server restarts at its address. Its client adds to the new life's region, by the new key, and after each failure tries again,
+with the same endpoint or with a new one. Exits 1 if ten tries fail."""
+import sys
+from drive import *
+providers, endpoint = sys.argv[1:3]
+client, server = Node(7001, providers), Node(7002, providers)
+meet(client, server)
+server.kill()
+server = Node(7002, providers)
+results = []
+while len(results) < 10 and "ok" not in results:
+    client("add", 0, server.key, 0, 1)
+    results.append(client("next", 11000))
+    if endpoint == "new": client("reopen")
+    time.sleep(.2)
+client.kill(), server.kill()
+print(f"{providers}, {endpoint} endpoint: the tries gave", *results)
+sys.exit("ok" not in results)
