@@ -5,7 +5,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 ## Reproduced in version 0.3
 
-Of these 103, 101 are fixed and 2 are open.
+Of these 103, 102 are fixed and 1 is open.
 
 | bug | kind | state | what happened |
 |---|---|---|---|
@@ -96,7 +96,7 @@ Of these 103, 101 are fixed and 2 are open.
 | [second_failure_delays_collective](second_failure_delays_collective.md) | another promise | fixed | A collective fails only 16 s after a rank fell silent, if a second does so meanwhile |
 | [paused_head_holds_news_back](paused_head_holds_news_back.md) | another promise | fixed | A short pause of a machine's first rank keeps a failure from the machine's other ranks |
 | [spare_relays_collapse_gather](spare_relays_collapse_gather.md) | another promise | fixed | Spare relays make a gather of 8,000 collapse: 4 of 7,999 messages arrive |
-| [slow_root_is_given_up](slow_root_is_given_up.md) | another promise | **open** | In an incast of 999 real senders, a root that is slow but running is given up |
+| [slow_root_is_given_up](slow_root_is_given_up.md) | another promise | fixed | In an incast of 999 real senders, a root that is slow but running is given up |
 | [overload_gives_up_live_peers](overload_gives_up_live_peers.md) | another promise | fixed | Machines that are slow for each packet give live peers up, with no fault injected |
 | [dead_peers_starve_live_ones](dead_peers_starve_live_ones.md) | another promise | fixed | Beside thousands of dead peers, a cut of 4 s gets live peers given up |
 | [lapsed_session_stays_awake](lapsed_session_stays_awake.md) | another promise | fixed | The first send after a partition fails, because stale packets kept a dead session from becoming dormant |
@@ -115,48 +115,60 @@ Of these 103, 101 are fixed and 2 are open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 171, 155 are fixed and 16 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 254, 234 are fixed and 20 are open.
 
 | bug | state |
 |---|---|
+| [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
+| [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md) | **open** |
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
+| [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
+| [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | **open** |
 | [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
 | [hub_trusts_any_answer](hub_trusts_any_answer.md) | **open** |
-| [marked_chosen_key_reaches_successor](marked_chosen_key_reaches_successor.md) | **open** |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
+| [mpi_truncated_ssend_hangs](mpi_truncated_ssend_hangs.md) | **open** |
+| [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
+| [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
-| [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | **open** |
-| [outage_fails_very_slow_root](outage_fails_very_slow_root.md) | **open** |
-| [python_counted_receive_passes_older](python_counted_receive_passes_older.md) | **open** |
-| [python_late_signal_reorders](python_late_signal_reorders.md) | **open** |
-| [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md) | **open** |
+| [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md) | **open** |
+| [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
+| [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
+| [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
-| [torch_stranger_serves_store](torch_stranger_serves_store.md) | **open** |
-| [torch_wrapped_file_stores_mix](torch_wrapped_file_stores_mix.md) | **open** |
+| [taken_port_hides_exit](taken_port_hides_exit.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |
 | [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | fixed |
 | [bootstrap_server_aborts_without_memory](bootstrap_server_aborts_without_memory.md) | fixed |
+| [c_cancel_misses_awaited_request](c_cancel_misses_awaited_request.md) | fixed |
 | [candidates_pile_up](candidates_pile_up.md) | fixed |
 | [child_hangs_in_exit_after_region](child_hangs_in_exit_after_region.md) | fixed |
 | [chosen_key_reaches_new_incarnation](chosen_key_reaches_new_incarnation.md) | fixed |
 | [chosen_key_reaches_unmet_successor](chosen_key_reaches_unmet_successor.md) | fixed |
+| [close_drops_empty_injects](close_drops_empty_injects.md) | fixed |
 | [close_is_clean_for_lost_inject](close_is_clean_for_lost_inject.md) | fixed |
 | [close_overruns_its_ten_seconds](close_overruns_its_ten_seconds.md) | fixed |
 | [closed_peer_reported_unreachable](closed_peer_reported_unreachable.md) | fixed |
+| [closing_endpoint_bans_successor](closing_endpoint_bans_successor.md) | fixed |
 | [collective_hides_loss_from_flusher](collective_hides_loss_from_flusher.md) | fixed |
 | [colliding_keys_hang_loading](colliding_keys_hang_loading.md) | fixed |
+| [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) | fixed |
 | [dissector_misses_padded_hello](dissector_misses_padded_hello.md) | fixed |
 | [drawn_key_is_refused_after_restart](drawn_key_is_refused_after_restart.md) | fixed |
+| [dying_rank_gives_survivors_bad_key](dying_rank_gives_survivors_bad_key.md) | fixed |
 | [early_name_reaches_successor](early_name_reaches_successor.md) | fixed |
 | [empty_restore_returns_too_early](empty_restore_returns_too_early.md) | fixed |
 | [end_report_keeps_memory_open](end_report_keeps_memory_open.md) | fixed |
 | [event_wait_outlives_epoch](event_wait_outlives_epoch.md) | fixed |
+| [exception_amid_save_kills_plain_job](exception_amid_save_kills_plain_job.md) | fixed |
+| [exception_amid_save_kills_survivors](exception_amid_save_kills_survivors.md) | fixed |
 | [exit_aborts_when_its_thread_ends](exit_aborts_when_its_thread_ends.md) | fixed |
 | [exit_feeds_collective_freed_memory](exit_feeds_collective_freed_memory.md) | fixed |
 | [exit_handler_waits_for_ever](exit_handler_waits_for_ever.md) | fixed |
 | [exit_handlers_free_served_memory](exit_handlers_free_served_memory.md) | fixed |
+| [exit_in_reduction_aborts](exit_in_reduction_aborts.md) | fixed |
 | [exit_loses_inject_behind_lost_packet](exit_loses_inject_behind_lost_packet.md) | fixed |
 | [exit_loses_inject_behind_send](exit_loses_inject_behind_send.md) | fixed |
 | [exit_loses_inject_behind_write](exit_loses_inject_behind_write.md) | fixed |
@@ -173,38 +185,68 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [flow_takes_port_of_restart](flow_takes_port_of_restart.md) | fixed |
 | [forged_shape_kills_rank](forged_shape_kills_rank.md) | fixed |
 | [forged_value_reads_memory](forged_value_reads_memory.md) | fixed |
+| [forgotten_life_is_not_refused](forgotten_life_is_not_refused.md) | fixed |
 | [former_hub_is_asked_without_end](former_hub_is_asked_without_end.md) | fixed |
+| [full_trace_disk_kills_survivors](full_trace_disk_kills_survivors.md) | fixed |
 | [fuzzers_skip_their_corpus](fuzzers_skip_their_corpus.md) | fixed |
 | [held_answer_joins_two_outages](held_answer_joins_two_outages.md) | fixed |
 | [hook_on_exit_serves_dead_stack](hook_on_exit_serves_dead_stack.md) | fixed |
+| [interrupt_lost_behind_completion](interrupt_lost_behind_completion.md) | fixed |
+| [join_hides_version_mismatch](join_hides_version_mismatch.md) | fixed |
 | [late_rank_joins_next_job](late_rank_joins_next_job.md) | fixed |
 | [lease_blocks_trace](lease_blocks_trace.md) | fixed |
 | [library_serves_while_plugin_lingers](library_serves_while_plugin_lingers.md) | fixed |
 | [life_met_elsewhere_is_not_refused](life_met_elsewhere_is_not_refused.md) | fixed |
+| [listed_callers_use_up_room](listed_callers_use_up_room.md) | fixed |
+| [log_without_reader_kills_survivors](log_without_reader_kills_survivors.md) | fixed |
+| [lone_rank_hides_lost_checkpoint](lone_rank_hides_lost_checkpoint.md) | fixed |
 | [long_pause_listens_too_briefly](long_pause_listens_too_briefly.md) | fixed |
 | [long_timeout_sends_no_keepalive](long_timeout_sends_no_keepalive.md) | fixed |
 | [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md) | fixed |
 | [lost_checkpoint_taken_for_new](lost_checkpoint_taken_for_new.md) | fixed |
+| [marked_chosen_key_reaches_successor](marked_chosen_key_reaches_successor.md) | fixed |
 | [mixed_job_takes_any_restart](mixed_job_takes_any_restart.md) | fixed |
+| [mpi_barrier_outlasts_silent_rank](mpi_barrier_outlasts_silent_rank.md) | fixed |
+| [mpi_epoch_at_exit_crashes](mpi_epoch_at_exit_crashes.md) | fixed |
+| [mpi_flush_outlasts_silent_target](mpi_flush_outlasts_silent_target.md) | fixed |
+| [mpi_get_succeeds_without_data](mpi_get_succeeds_without_data.md) | fixed |
 | [mpi_local_copy_drops_tail](mpi_local_copy_drops_tail.md) | fixed |
+| [mpi_lock_all_outlasts_silent_holder](mpi_lock_all_outlasts_silent_holder.md) | fixed |
 | [mpi_mrecv_drops_data](mpi_mrecv_drops_data.md) | fixed |
+| [mpi_old_watch_ends_later_probe](mpi_old_watch_ends_later_probe.md) | fixed |
+| [mpi_persistent_send_grows_with_threads](mpi_persistent_send_grows_with_threads.md) | fixed |
+| [mpi_preconnect_aborts_in_init](mpi_preconnect_aborts_in_init.md) | fixed |
+| [mpi_probe_never_sees_silence](mpi_probe_never_sees_silence.md) | fixed |
 | [mpi_recv_waits_for_finalized_rank](mpi_recv_waits_for_finalized_rank.md) | fixed |
+| [mpi_send_leaks_datatypes](mpi_send_leaks_datatypes.md) | fixed |
+| [mpi_send_stops_other_progress](mpi_send_stops_other_progress.md) | fixed |
 | [mpi_sends_from_wrong_offset](mpi_sends_from_wrong_offset.md) | fixed |
+| [mpi_small_sends_stop_other_progress](mpi_small_sends_stop_other_progress.md) | fixed |
+| [mpi_wait_waits_for_finalized_rank](mpi_wait_waits_for_finalized_rank.md) | fixed |
+| [mpi_win_free_succeeds_for_silent_rank](mpi_win_free_succeeds_for_silent_rank.md) | fixed |
 | [mpirun_sends_launchers_key](mpirun_sends_launchers_key.md) | fixed |
+| [new_endpoints_never_reach_restarted_peer](new_endpoints_never_reach_restarted_peer.md) | fixed |
 | [newcomer_starves_in_flood](newcomer_starves_in_flood.md) | fixed |
 | [newcomer_stays_refused](newcomer_stays_refused.md) | fixed |
 | [newcomer_waits_for_dead_job](newcomer_waits_for_dead_job.md) | fixed |
 | [next_job_joins_after_abrupt_exit](next_job_joins_after_abrupt_exit.md) | fixed |
 | [next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) | fixed |
 | [notice_lost_with_its_carrier](notice_lost_with_its_carrier.md) | fixed |
+| [old_life_returns_at_floating_address](old_life_returns_at_floating_address.md) | fixed |
+| [old_life_ring_applied](old_life_ring_applied.md) | fixed |
 | [old_trial_bounces](old_trial_bounces.md) | fixed |
+| [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | fixed |
 | [open_mpi_5_has_no_windows](open_mpi_5_has_no_windows.md) | fixed |
 | [open_mpi_5_keeps_faults](open_mpi_5_keeps_faults.md) | fixed |
+| [outage_fails_very_slow_root](outage_fails_very_slow_root.md) | fixed |
 | [own_pause_slows_hellos](own_pause_slows_hellos.md) | fixed |
 | [padding_request_floods](padding_request_floods.md) | fixed |
+| [pause_amid_pass_admits_old_packets](pause_amid_pass_admits_old_packets.md) | fixed |
 | [paused_contact_point_blocks_replacement](paused_contact_point_blocks_replacement.md) | fixed |
 | [paused_head_is_only_watcher](paused_head_is_only_watcher.md) | fixed |
 | [paused_rank_finds_server_gone](paused_rank_finds_server_gone.md) | fixed |
+| [paused_receiver_peeks_at_old_message](paused_receiver_peeks_at_old_message.md) | fixed |
+| [paused_receiver_takes_old_message](paused_receiver_takes_old_message.md) | fixed |
 | [pauses_in_turn_block_recovery](pauses_in_turn_block_recovery.md) | fixed |
 | [peer_at_reused_address_gets_back_in](peer_at_reused_address_gets_back_in.md) | fixed |
 | [port_check_error_is_late_after_pause](port_check_error_is_late_after_pause.md) | fixed |
@@ -212,48 +254,75 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [port_checks_overload_slow_hub](port_checks_overload_slow_hub.md) | fixed |
 | [python_blocking_coroutine_keeps_timers](python_blocking_coroutine_keeps_timers.md) | fixed |
 | [python_cancelled_gather_cuts_message](python_cancelled_gather_cuts_message.md) | fixed |
+| [python_checkpoint_resets_field](python_checkpoint_resets_field.md) | fixed |
+| [python_checkpoint_splits_shared_records](python_checkpoint_splits_shared_records.md) | fixed |
 | [python_counted_receive_overtakes](python_counted_receive_overtakes.md) | fixed |
+| [python_counted_receive_passes_older](python_counted_receive_passes_older.md) | fixed |
+| [python_counter_repeats_old_failure](python_counter_repeats_old_failure.md) | fixed |
 | [python_dropped_buffer_corrupts_message](python_dropped_buffer_corrupts_message.md) | fixed |
 | [python_failure_overtakes_last_message](python_failure_overtakes_last_message.md) | fixed |
 | [python_gather_believes_length](python_gather_believes_length.md) | fixed |
 | [python_gather_stalls_behind_large_message](python_gather_stalls_behind_large_message.md) | fixed |
+| [python_given_up_receive_counts_after_recovery](python_given_up_receive_counts_after_recovery.md) | fixed |
+| [python_given_up_receive_hides_gap](python_given_up_receive_hides_gap.md) | fixed |
 | [python_interrupt_swallows_truncation](python_interrupt_swallows_truncation.md) | fixed |
+| [python_late_signal_reorders](python_late_signal_reorders.md) | fixed |
+| [python_later_short_receive_cuts_message](python_later_short_receive_cuts_message.md) | fixed |
+| [python_message_follows_end_rarely](python_message_follows_end_rarely.md) | fixed |
 | [python_moved_claim_loses_message](python_moved_claim_loses_message.md) | fixed |
 | [python_moved_claim_swallows_truncation](python_moved_claim_swallows_truncation.md) | fixed |
+| [python_passed_receive_returns_after_end](python_passed_receive_returns_after_end.md) | fixed |
 | [python_pause_fails_waiting_turn](python_pause_fails_waiting_turn.md) | fixed |
 | [python_peek_shows_early_failure](python_peek_shows_early_failure.md) | fixed |
 | [python_polling_tasks_told_in_turn](python_polling_tasks_told_in_turn.md) | fixed |
 | [python_refused_collective_revokes](python_refused_collective_revokes.md) | fixed |
+| [python_saved_checkpoint_cannot_be_restored](python_saved_checkpoint_cannot_be_restored.md) | fixed |
 | [python_second_wait_shows_early_failure](python_second_wait_shows_early_failure.md) | fixed |
 | [python_shared_buffer_overwritten](python_shared_buffer_overwritten.md) | fixed |
 | [python_short_polls_starve](python_short_polls_starve.md) | fixed |
 | [python_signal_lets_thread_overtake](python_signal_lets_thread_overtake.md) | fixed |
 | [python_stale_failure_blames_live_peer](python_stale_failure_blames_live_peer.md) | fixed |
+| [python_stale_peek_shows_end](python_stale_peek_shows_end.md) | fixed |
 | [python_tasks_pass_message_around](python_tasks_pass_message_around.md) | fixed |
 | [python_tasks_see_messages_reordered](python_tasks_see_messages_reordered.md) | fixed |
+| [python_test_handler_takes_lock](python_test_handler_takes_lock.md) | fixed |
 | [python_thread_overtakes_task](python_thread_overtakes_task.md) | fixed |
 | [python_truncated_receive_stays_behind](python_truncated_receive_stays_behind.md) | fixed |
 | [python_truncation_swallowed](python_truncation_swallowed.md) | fixed |
+| [races_flood_slow_detour](races_flood_slow_detour.md) | fixed |
 | [rank_outwaits_dead_root](rank_outwaits_dead_root.md) | fixed |
 | [ranks_act_while_guard_searches](ranks_act_while_guard_searches.md) | fixed |
 | [ranks_encrypt_with_sent_key](ranks_encrypt_with_sent_key.md) | fixed |
 | [rare_probes_delay_error](rare_probes_delay_error.md) | fixed |
+| [refresh_cancels_others_save](refresh_cancels_others_save.md) | fixed |
+| [refresh_fails_in_link_flap](refresh_fails_in_link_flap.md) | fixed |
+| [refused_restart_mixes_later_jobs](refused_restart_mixes_later_jobs.md) | fixed |
 | [rejection_outgrows_packet](rejection_outgrows_packet.md) | fixed |
 | [relaunch_comes_too_late](relaunch_comes_too_late.md) | fixed |
 | [repeated_pauses_make_hub](repeated_pauses_make_hub.md) | fixed |
 | [replacement_admitted_twice](replacement_admitted_twice.md) | fixed |
 | [replacement_serves_earlier_loss](replacement_serves_earlier_loss.md) | fixed |
+| [restart_before_start_founds_next_job](restart_before_start_founds_next_job.md) | fixed |
+| [restart_founds_next_job](restart_founds_next_job.md) | fixed |
+| [restart_in_link_flap_takes_loopback](restart_in_link_flap_takes_loopback.md) | fixed |
+| [restart_in_place_lists_nobody](restart_in_place_lists_nobody.md) | fixed |
 | [restart_outwaits_its_server](restart_outwaits_its_server.md) | fixed |
 | [restart_takes_anothers_address](restart_takes_anothers_address.md) | fixed |
 | [restarted_bans_newcomer](restarted_bans_newcomer.md) | fixed |
+| [restarted_drops_new_lifes_messages](restarted_drops_new_lifes_messages.md) | fixed |
+| [restarted_in_place_drops_successors_messages](restarted_in_place_drops_successors_messages.md) | fixed |
+| [second_adapter_down_fails_ranks](second_adapter_down_fails_ranks.md) | fixed |
 | [second_endpoint_writes_to_successor](second_endpoint_writes_to_successor.md) | fixed |
 | [second_insert_drops_injects](second_insert_drops_injects.md) | fixed |
 | [second_life_gets_back_in](second_life_gets_back_in.md) | fixed |
+| [shared_mark_calls_checkpoint_lost](shared_mark_calls_checkpoint_lost.md) | fixed |
 | [shared_mark_hides_loss](shared_mark_hides_loss.md) | fixed |
 | [shared_numbers_collide](shared_numbers_collide.md) | fixed |
+| [short_outage_joins_last_job](short_outage_joins_last_job.md) | fixed |
 | [slow_exit_loses_parked_message](slow_exit_loses_parked_message.md) | fixed |
 | [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | fixed |
 | [slow_exit_takes_flag_without_data](slow_exit_takes_flag_without_data.md) | fixed |
+| [slow_link_gives_up_live_peers](slow_link_gives_up_live_peers.md) | fixed |
 | [slow_loading_is_refused](slow_loading_is_refused.md) | fixed |
 | [spared_root_delays_path_search](spared_root_delays_path_search.md) | fixed |
 | [sparse_reads_hold_the_lock](sparse_reads_hold_the_lock.md) | fixed |
@@ -269,22 +338,36 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [stranded_minority_strands_majority](stranded_minority_strands_majority.md) | fixed |
 | [stranger_stops_count_of_launches](stranger_stops_count_of_launches.md) | fixed |
 | [stray_outlives_killed_launcher](stray_outlives_killed_launcher.md) | fixed |
+| [survive_dies_of_shared_key](survive_dies_of_shared_key.md) | fixed |
+| [survive_keeps_half_a_step](survive_keeps_half_a_step.md) | fixed |
+| [survive_loses_state_that_cannot_be_loaded](survive_loses_state_that_cannot_be_loaded.md) | fixed |
 | [survive_loses_state_to_late_object](survive_loses_state_to_late_object.md) | fixed |
+| [survive_misjudges_changed_weights](survive_misjudges_changed_weights.md) | fixed |
+| [survive_repeats_change_of_frozen_weights](survive_repeats_change_of_frozen_weights.md) | fixed |
 | [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
+| [survive_takes_back_too_much](survive_takes_back_too_much.md) | fixed |
 | [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md) | fixed |
 | [table_has_commands_without_monitors](table_has_commands_without_monitors.md) | fixed |
+| [thread_end_taken_for_exit](thread_end_taken_for_exit.md) | fixed |
+| [throwing_rank_lingers](throwing_rank_lingers.md) | fixed |
 | [torch_crashed_rank_passes_for_finished](torch_crashed_rank_passes_for_finished.md) | fixed |
 | [torch_finished_lone_worker_fails_recv](torch_finished_lone_worker_fails_recv.md) | fixed |
 | [torch_inquiries_put_error_off](torch_inquiries_put_error_off.md) | fixed |
+| [torch_prefix_check_bypassed](torch_prefix_check_bypassed.md) | fixed |
 | [torch_rank_led_to_other_job](torch_rank_led_to_other_job.md) | fixed |
 | [torch_refuses_own_store](torch_refuses_own_store.md) | fixed |
+| [torch_shared_stores_mix](torch_shared_stores_mix.md) | fixed |
+| [torch_stranger_serves_store](torch_stranger_serves_store.md) | fixed |
 | [torch_unmet_worker_fails_recv](torch_unmet_worker_fails_recv.md) | fixed |
 | [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md) | fixed |
 | [torch_wrapped_backward_shows](torch_wrapped_backward_shows.md) | fixed |
+| [torch_wrapped_file_stores_mix](torch_wrapped_file_stores_mix.md) | fixed |
 | [trailing_packet_overruns_ring](trailing_packet_overruns_ring.md) | fixed |
 | [unannounced_life_still_writes](unannounced_life_still_writes.md) | fixed |
+| [unmapped_user_waits_for_ever](unmapped_user_waits_for_ever.md) | fixed |
 | [unrelated_counts_refuse_job](unrelated_counts_refuse_job.md) | fixed |
 | [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md) | fixed |
+| [waiting_access_reaches_successor](waiting_access_reaches_successor.md) | fixed |
 | [waits_for_core_empty_window](waits_for_core_empty_window.md) | fixed |
 | [witness_fills_neighbour_table](witness_fills_neighbour_table.md) | fixed |
 | [worker_takes_coordinators_failure](worker_takes_coordinators_failure.md) | fixed |
@@ -298,22 +381,30 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-bootstrap.md](review-bootstrap.md)
 - [review-collectives.md](review-collectives.md)
 - [review-core.md](review-core.md)
+- [review-ends.md](review-ends.md)
 - [review-exits.md](review-exits.md)
 - [review-guard.md](review-guard.md)
 - [review-handshake.md](review-handshake.md)
+- [review-incarnations.md](review-incarnations.md)
 - [review-jobs.md](review-jobs.md)
 - [review-launches.md](review-launches.md)
+- [review-launches-2.md](review-launches-2.md)
+- [review-leaving.md](review-leaving.md)
 - [review-lives.md](review-lives.md)
 - [review-marks.md](review-marks.md)
 - [review-membership.md](review-membership.md)
 - [review-mpi.md](review-mpi.md)
 - [review-overload.md](review-overload.md)
+- [review-plugin.md](review-plugin.md)
+- [review-plugin-2.md](review-plugin-2.md)
 - [review-ports.md](review-ports.md)
 - [review-python.md](review-python.md)
+- [review-queues.md](review-queues.md)
 - [review-receives.md](review-receives.md)
 - [review-second.md](review-second.md)
 - [review-security.md](review-security.md)
 - [review-security-2.md](review-security-2.md)
+- [review-survivors.md](review-survivors.md)
 - [review-suspension.md](review-suspension.md)
 - [review-tests.md](review-tests.md)
 - [review-timing.md](review-timing.md)

@@ -30,3 +30,5 @@ A peer that responded to a trial and was then lost is reported up to 1.25 s late
 **Attempts that failed.** Moving on the first response in a hurry made no difference in 2,500 runs with the worst loss (4 failures against 3). Pinging relays in jobs of any size took the failures of a paused hub of 8,000 at 200 µs a packet from 72 to 14,160.
 Pinging also while the machine is overloaded failed 17 of 300 overloaded all-to-alls, against 12.
 Racing the relay by which the peer's trial came, in place of guessing at it, left only 33 failures in that test. But races are not paced by the queue, and [slow links](slow_link_gives_up_live_peers.md) failed again.
+
+A later sweep of 60,000 had two more needless failures at 30% loss, with dead relays: 2000991015696 and 2000991018435. They have not been traced, and are among the test's seeds.

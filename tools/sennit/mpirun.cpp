@@ -36,6 +36,9 @@ constexpr std::pair<const char*, const char*> kParameters[] = {
     {"btl", "ofi,self"},
     // Otherwise Open MPI 4.1 asks btl/ofi for a one-element MPI_MAX, which that component cannot do, and aborts.
     {"osc_rdma_acc_use_amo", "0"},
+    // Recursive doubling. The linear barrier receives from any rank, and so would wait for a silent one for ever.
+    {"coll_tuned_use_dynamic_rules", "1"},
+    {"coll_tuned_barrier_algorithm", "3"},
 };
 
 /// Where the plug-in is: in `FI_PROVIDER_PATH`, or beside this program, as installed or as built.
