@@ -266,7 +266,7 @@ def wake_late(record):
 
 
 SLEEPERS = [(9, "a paused receiver takes a dead life's message", wake_late), (9, "it applies a dead life's atomic", apply_late)]
-LEAVERS = [(8, "a read is wrong", edit("read", right=0)), (19, "a survivor gives up", edit("finished", what="failed"))]
+LEAVERS = [(8, "a read is wrong", edit("read", right=0)), (19, "a survivor gives up", edit("finished", what="failed", code="bad_key"))]
 PLANTS = dict(sleepers=SLEEPERS, leavers=LEAVERS, details=DETAILS, partings=PARTINGS, suspensions=[(14, "a suspension fails a read", fail_in_turn)],
               tapped=TAPPED, turns=[(14, "two pauses in turn fail a read", fail_in_turn)], adapters=[(44, "a dead adapter ends an epoch", blame_adapter)],
               repeats=[(38, "another run has other bits", change_bits)], wide=WIDE, mpi=MPI, waits=WAITS, launches=LAUNCHES,
