@@ -12,4 +12,4 @@ In another, a module kept a growing table in a buffer that is not persistent, an
 
 **Test.** `tests/bugs/survive_takes_back_too_much`.
 
-**Cost.** Less is copied. A validation with neither `eval()` nor `no_grad()` is still the next step's first `forward` for training, as the documents define it.
+**Cost.** Less is copied. A validation with neither `eval()` nor `no_grad()` still passed for the next step's first `forward`: see [survive_takes_validation_for_step](survive_takes_validation_for_step.md).

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import weakref
 from typing import Any, Callable, Iterator
 
 import torch
@@ -79,13 +80,10 @@ class _Frozen:
     """Copies the frozen parameters that have been seen to change, as a momentum encoder's do. To copy all would double a frozen model."""
 
     def __init__(self, parameters: list[torch.Tensor], changing: set[int]):
-        self._parameters = [each for each in parameters if not each.requires_grad and each.layout is torch.strided and not each.is_quantized]
+        self._parameters = [each for each in parameters if each.layout is torch.strided and not each.is_quantized]
         self._changing = changing
         self._checksums: dict[int, _Checksum] = {}  # Of the others, by `id`.
         self._copies: list[tuple[torch.Tensor, torch.Tensor, torch.Tensor]] = []
-
-    def __bool__(self) -> bool:
-        return bool(self._parameters)
 
     def note(self) -> None:
         self._changing |= self.changed_without_copy()
@@ -115,12 +113,16 @@ class _BeforeForward:
         self._modules = {id(module): module for model in _instances_in(state, torch.nn.Module) for module in model.modules()}
         self._holders = [module for module in self._modules.values() if len(module._buffers)]
         self._noted_step: int | None = None
+        self._first_call: tuple[weakref.ref[torch.nn.Module], dict[str, int]] | None = None  # With the state's counts, until a `backward` follows.
         self._copies: list[tuple[Any, str, torch.Tensor, torch.Tensor]] = []
         # A hook for all modules precedes a module's own, such as that of `spectral_norm`, and is not copied with it.
-        self.hooks = [torch.nn.modules.module.register_module_forward_pre_hook(self._note)] if self._holders or frozen else []
+        self.hook = torch.nn.modules.module.register_module_forward_pre_hook(self._note)
 
     def has_begun(self) -> bool:
         return bool(self._noted_step == self._state.step)
+
+    def note_backward(self) -> None:
+        self._first_call = None
 
     def undo(self) -> None:
         if not self.has_begun():
@@ -137,9 +139,21 @@ class _BeforeForward:
         """A loss or a transform of the data is in training mode even while the models are validated."""
         return torch.is_grad_enabled() and any(id(part) in self._modules and getattr(part, "training", False) for part in module.modules())
 
+    def _counts(self) -> dict[str, int]:
+        return {name: value for name, value in vars(self._state).items() if type(value) is int}
+
+    def _begins_anew(self, module: torch.nn.Module) -> bool:
+        """The first call was no part of the step if it comes again, without a `backward`, once the loop has counted on, as to the next epoch."""
+        if self._first_call is None:
+            return False
+        first, counts = self._first_call
+        return counts != self._counts() and any(part is first() for part in module.modules())
+
     def _note(self, module: torch.nn.Module, _: object) -> None:
-        if self._noted_step != self._state.step and getattr(module, "training", False) and self._trains_models(module):
-            self._noted_step = int(self._state.step)
+        if not getattr(module, "training", False) or torch.jit.is_tracing():  # A trace would record the copying.
+            return
+        if (not self.has_begun() or self._begins_anew(module)) and self._trains_models(module):
+            self._noted_step, self._first_call = int(self._state.step), (weakref.ref(module), self._counts())
             self._frozen.note()
             self._copies = [(holder._buffers, name, buffer, buffer.detach().clone()) for holder in self._holders for name, buffer in holder._buffers.items()
                             if buffer is not None and name not in holder._non_persistent_buffers_set
@@ -165,7 +179,7 @@ class StepUndoer:
                        for parameter in self._watched if parameter.requires_grad]
 
     def close(self) -> None:
-        for hook in self._hooks + self._before_forward.hooks:
+        for hook in [*self._hooks, self._before_forward.hook]:
             hook.remove()
 
     def has_changed_weights(self) -> bool:
@@ -194,10 +208,11 @@ class StepUndoer:
         """An optimizer's moments change even at a learning rate of zero."""
         moments = [value for optimizer in self._optimizers for values in getattr(optimizer, "state", {}).values() if isinstance(values, dict)
                    for value in values.values() if isinstance(value, torch.Tensor)]
-        return {id(tensor): tensor._version for tensor in self._watched + moments}
+        return {id(tensor): tensor._version for tensor in self._watched + moments if not tensor.is_inference()}
 
     def _note(self, parameter: torch.Tensor, gradient: torch.Tensor | None) -> None:
         """It looks at all, since DistributedDataParallel also gives a gradient to what only other ranks have used."""
+        self._before_forward.note_backward()
         if self._noted_step != self._state.step:
             self._without_gradient = {id(each) for each in self._watched if each.grad is None}
             self._versions, self._checksums = self._present_versions(), {}

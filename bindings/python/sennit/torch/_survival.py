@@ -13,12 +13,13 @@ from datetime import timedelta
 from typing import Callable, TypeVar
 
 import numpy as np
+import torch
 import torch.distributed as dist
 
 from ..errors import Error, PeerFailed
 from ..job import Job, join
 from . import _joining
-from ._parameters import StepUndoer
+from ._parameters import StepUndoer, parameters_in
 from ._state import State
 from ._stores import NoStore
 
@@ -35,6 +36,7 @@ class _Sharing:
         self._first_step = 0  # The highest step that the ranks started with, once all of them have told theirs.
         self._was_chosen = False  # Whether this rank's state is the one that they then chose to start from.
         self.is_amid_step = False  # Whether this rank's weights hold part of an interrupted step.
+        self.changing: set[int] = set()  # The `id`s of the frozen parameters that some rank has seen a step change.
 
     def run(self) -> None:
         job, state = self._job, self._state
@@ -45,6 +47,9 @@ class _Sharing:
             saved = job.world.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), leader)
             state._load(saved, self._allow_pickle)  # The leader too, since loading need not give back just what was saved.
         self._is_up_to_date, self.is_amid_step = True, False
+        parameters = parameters_in(vars(state))
+        known = job.all_gather([path for path, each in parameters.items() if id(each) in self.changing])
+        self.changing |= {id(parameters[path]) for paths in known for path in paths if path in parameters}
 
     def _choose_leader(self) -> int:
         own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self.is_amid_step], np.int64)
@@ -87,14 +92,14 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
     state._check(allow_pickle)
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True, **_joining.SETTINGS), from_launcher=True, survives=True)
     job, store, sharing = joined.job, NoStore(), _Sharing(joined.job, state, allow_pickle)
-    changing: set[int] = set()
     while True:
         undoer = None
         try:
             sharing.run()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
-            undoer = StepUndoer(state, changing)
-            result = train(state)
+            undoer = StepUndoer(state, sharing.changing)
+            with torch.jit.optimized_execution(False):  # It sets in after some calls, and so later in a replacement, and changes last bits.
+                result = train(state)
             job.finish()
             return result
         except BaseException as error:

@@ -1,0 +1,108 @@
+"""Trains for three epochs of two steps. argv[1] names the loop's peculiarities, joined by `+`.
+The ranks from argv[3] on are killed in step 4, one for each attempt at it. Each leaves a file in the folder argv[2]."""
+import hashlib, os, sys
+from pathlib import Path
+import torch
+import torch.distributed as dist
+from torch import nn
+import sennit.torch
+
+has, marks, victims = sys.argv[1].split("+").__contains__, Path(sys.argv[2]), list(map(int, sys.argv[3:]))
+
+
+class Gated(nn.Linear):
+    def forward(self, inputs):
+        inputs = nn.functional.linear(inputs, self.weight, self.bias)
+        return inputs * torch.sigmoid(1.7 * inputs) + torch.tanh(inputs) * inputs
+
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.first = torch.jit.script(Gated(8, 8)) if has("script") else nn.Linear(8, 8)
+        self.student, self.teacher = nn.Linear(8, 8), nn.Linear(8, 8).requires_grad_(has("frozen_late"))
+        self.table = nn.Embedding(50, 8, max_norm=1.0 if has("max_norm") else None)
+        self.register_buffer("scale", torch.ones(()))
+        self.calls = 0
+
+    def move_teacher(self):
+        self.teacher.weight.data.lerp_(self.student.weight.data, 0.1)
+
+    def forward(self, inputs, row=0):
+        if has("momentum"):
+            self.move_teacher()
+        if has("parameter"):
+            self.student.weight.data.mul_(0.99)
+        if has("attribute"):
+            self.calls += 1
+        inputs = inputs + self.table(torch.arange(16) + row) + self.calls
+        with torch.no_grad():
+            target = self.teacher(inputs)
+        return (self.student(self.first(inputs)).tanh() * self.scale - target).square().mean()
+
+
+torch.manual_seed(0)
+model = Model()
+optimizer = torch.optim.Adam(model.parameters(), 0.02)
+
+
+def meet_failure():
+    attempt = len(list(marks.iterdir()))
+    dist.barrier()  # The failure must not reach the other rank earlier.
+    if victims[attempt:attempt + 1] == [dist.get_rank()]:
+        (marks / str(attempt)).touch()
+        os.kill(os.getpid(), 9)
+    dist.barrier()
+
+
+def step(state, ddp):
+    inputs = torch.randn(16, 8, generator=torch.Generator().manual_seed(state.step * 2 + dist.get_rank()))
+    optimizer.zero_grad()
+    if has("state"):
+        state.noise *= 0.9
+    if has("momentum_in_loop"):
+        model.move_teacher()
+    if has("accumulation"):
+        with ddp.no_sync():
+            ddp(-inputs, 16).backward()
+        state.samples += 16
+    loss = ddp(inputs * state.noise, state.step)
+    if state.step == 4 and not has("between_epochs"):
+        meet_failure()
+    loss.backward()
+    with torch.inference_mode(has("inference_mode")):
+        optimizer.step()
+
+
+def end_epoch():
+    if has("bare_validation"):
+        model(torch.ones(16, 8))
+    if has("saliency"):
+        model.eval()(torch.ones(16, 8, requires_grad=True)).backward()
+    if has("new_teacher"):
+        model.teacher.load_state_dict(model.student.state_dict())
+    if has("new_scale"):
+        model.scale /= 2
+    if has("pruning"):
+        model.student.weight.data *= model.student.weight.abs() > 0.1
+
+
+def train(state):
+    model.teacher.requires_grad_(False)
+    if has("trace"):
+        torch.jit.trace(model, torch.ones(16, 8))
+    ddp = nn.parallel.DistributedDataParallel(model)
+    while state.epoch < 3:
+        model.train()
+        if state.step == 4 and has("between_epochs"):
+            meet_failure()
+        while state.batch < 2:
+            step(state, ddp)
+            state.step, state.batch = state.step + 1, state.batch + 1
+        end_epoch()
+        state.epoch, state.batch = state.epoch + 1, 0
+
+
+sennit.torch.survive(train, sennit.torch.State(model=model, optimizer=optimizer, epoch=0, batch=0, samples=0, noise=1.0))
+if dist.get_rank() == 0:
+    print("weights", hashlib.sha256(nn.utils.parameters_to_vector(model.parameters()).detach().numpy().tobytes()).hexdigest()[:12])
