@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 254, 234 are fixed and 20 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 260, 238 are fixed and 22 are open.
 
 | bug | state |
 |---|---|
@@ -138,6 +138,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
+| [survive_refuses_repeatable_step](survive_refuses_repeatable_step.md) | **open** |
+| [survive_repeats_early_changes](survive_repeats_early_changes.md) | **open** |
 | [taken_port_hides_exit](taken_port_hides_exit.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |
 | [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | fixed |
@@ -338,14 +340,18 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [stranded_minority_strands_majority](stranded_minority_strands_majority.md) | fixed |
 | [stranger_stops_count_of_launches](stranger_stops_count_of_launches.md) | fixed |
 | [stray_outlives_killed_launcher](stray_outlives_killed_launcher.md) | fixed |
+| [survive_changes_torchscript_weights](survive_changes_torchscript_weights.md) | fixed |
 | [survive_dies_of_shared_key](survive_dies_of_shared_key.md) | fixed |
+| [survive_fails_without_fault](survive_fails_without_fault.md) | fixed |
 | [survive_keeps_half_a_step](survive_keeps_half_a_step.md) | fixed |
 | [survive_loses_state_that_cannot_be_loaded](survive_loses_state_that_cannot_be_loaded.md) | fixed |
 | [survive_loses_state_to_late_object](survive_loses_state_to_late_object.md) | fixed |
 | [survive_misjudges_changed_weights](survive_misjudges_changed_weights.md) | fixed |
+| [survive_misses_frozen_weights](survive_misses_frozen_weights.md) | fixed |
 | [survive_repeats_change_of_frozen_weights](survive_repeats_change_of_frozen_weights.md) | fixed |
 | [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
 | [survive_takes_back_too_much](survive_takes_back_too_much.md) | fixed |
+| [survive_takes_validation_for_step](survive_takes_validation_for_step.md) | fixed |
 | [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md) | fixed |
 | [table_has_commands_without_monitors](table_has_commands_without_monitors.md) | fixed |
 | [thread_end_taken_for_exit](thread_end_taken_for_exit.md) | fixed |
@@ -408,6 +414,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-suspension.md](review-suspension.md)
 - [review-tests.md](review-tests.md)
 - [review-timing.md](review-timing.md)
+- [review-training.md](review-training.md)
 - [review-turns.md](review-turns.md)
 - [review-values.md](review-values.md)
 - [suspected-bootstrap.md](suspected-bootstrap.md)

@@ -90,3 +90,6 @@ Beside a busy loop on one core, a thread that polls and naps for 100 µs makes 1
 A thread that works between its polls pays too, if it also blocks: with 300 µs of work and a nap of 50 µs it makes 197 turns a second and not 708 beside two busy loops, and 20 and not 168 beside sixteen. A silent peer is reported no later.
 
 **An attempt that was dropped.** An offer only once in 20 ms leaves that thread 5,000 and 420 turns. But the root on 4 cores then gets 30 to 70 ms in a second, and the gather takes from 11 to over 30 s.
+
+**The check's cores.** It is written for 8, as the first reproduction was, but `tests/bugs/run` gave it 4 and ran the open bugs beside it. It failed so once, on a machine with a load of 100, which is [the limit that remains](starved_root_is_given_up.md).
+It now runs alone, and takes its 8. The check itself is unchanged.
