@@ -89,6 +89,8 @@ class AwaitedReceive final : public Awaitable {
   std::unique_ptr<Awaitable> ask_holders() override {
     if (receive_->waits != 1 || receive_->keep_posted || owner().inherited() || !is_posted()) return nullptr;
     Requests& requests = owner().requests;
+    requests.record_now();  // If it has matched, the peek could use up the report of a later message that was lost.
+    if (!is_posted()) return nullptr;
     const auto [source, tag, ignore] = receive_->pattern;
     const auto peek = std::make_shared<PendingOperation>();
     requests.expect(peek);

@@ -399,6 +399,23 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
                 self.assertEqual(raised.exception.completion.message_size, 4)
                 self.assertEqual(self.receiver.receive(address, tag, bytearray(9)).wait(30).size, 3)
 
+    async def test_a_cancelled_task_does_not_use_up_the_report_of_a_later_lost_message(self):
+        self.sender.inject(self.receiver.address, 1, b"first")
+        self.send(b"lost")
+        self.sender.inject(self.receiver.address, 1, b"last")
+        self.sender.inject(self.receiver.address, 2, b"")
+        self.receiver.receive(ANY_PEER, 2, bytearray()).wait(30)
+        self.sender.close()
+        self.receiver.next_event(30)
+        task = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 1, bytearray(9)))
+        task.cancel()
+        with self.assertRaises(asyncio.CancelledError):
+            await task
+        self.assertEqual(await self.next_message(), b"first")
+        with self.assertRaises(sennit.PeerFailed):
+            await self.next_message()
+        self.assertEqual(await self.next_message(), b"last")
+
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
 

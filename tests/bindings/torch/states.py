@@ -100,6 +100,15 @@ class States(unittest.TestCase):
             self.assertIs(furthest.log[1], value)
             self.assertRaisesRegex(AttributeError, "not copied", getattr, replacement.log[1] if is_kept_apart else replacement.log, "pop")
 
+    def test_nothing_stands_in_for_what_is_trained(self):
+        """A loop has names of its own for these, and would never touch the stand-in."""
+        model, tree = torch.nn.Linear(1, 1), {}
+        tree["root"] = tree
+        optimizer = torch.optim.SGD([{"params": model.parameters(), "tree": tree}], 1)
+        for value in (optimizer, [tree, model], {"tree": tree, "weights": [model.weight]}):
+            with self.assertLogs("sennit"):
+                self.assertRaisesRegex(TypeError, "`parts`.*in place", State(parts=value)._save, has_trained=True)
+
     def test_tensors_keep_their_types_and_layouts(self):
         tensors = [torch.rand(2, 3, 4, 5).contiguous(memory_format=torch.channels_last), torch.rand(3, 2).T.bfloat16(),
                    torch.tensor(True), torch.empty(0, 2), torch.rand(2, dtype=torch.complex64).conj()]

@@ -23,6 +23,10 @@ def parameters_in(value: object) -> dict[str, torch.Tensor]:
     return {path: parameter for path, parameter in _found_in(value, "", ()) if not torch.nn.parameter.is_lazy(parameter)}
 
 
+def holds_what_is_trained(value: object) -> bool:
+    return any(_found_in(value, "", (), lambda part: is_in_place(part) or is_parameter(part)))
+
+
 def _found_in(value: Any, path: str, holders: tuple[int, ...], is_wanted: Callable[[Any], bool] = is_parameter) -> Iterator[tuple[str, Any]]:
     parts: Any
     if is_wanted(value):

@@ -18,7 +18,7 @@ import torch
 
 from .. import _values
 from ._not_copied import NotCopied
-from ._parameters import has_gradient, is_in_place, is_parameter, parameters_in, set_gradient
+from ._parameters import has_gradient, holds_what_is_trained, is_in_place, is_parameter, parameters_in, set_gradient
 from ._plain import from_plain, to_plain
 
 
@@ -69,6 +69,8 @@ class State:
                 _packed({**attributes, name: value}, screen, allow_pickle)
                 attributes[name] = value
             except Exception as error:
+                if holds_what_is_trained(value):  # A loop has its own names for that, and would never touch a stand-in.
+                    raise TypeError(f"the state's `{name}` cannot be copied, and must be restored in place: {error}") from None
                 attributes[name] = NotCopied.of(value, error)
         return _packed(attributes, screen, allow_pickle)
 
