@@ -10,5 +10,5 @@ With `survive`, the restart knew no member whose exit it could learn of. It wait
 
 **Tests.** `tests/bugs/refused_restart_mixes_later_jobs`, `RegistryTest.TheEndOfARankThatWasAdmitted*`.
 
-**Cost.** If the root's machine has been launched again while the job runs on, and no member reaches it or the restart for that long, one restart is used up.
+**Cost.** If the root's machine has been launched again while the job runs on, and no member reaches it or the restart for that long, one restart is used up. If it was the last, the job waits for a replacement.
 A machine that is later than `join`'s timeout [still mixes](mixed_commands_join_another_job.md).

@@ -12,8 +12,8 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   MPI_Win_create(&cell, sizeof cell, sizeof cell, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  const double start = MPI_Wtime();  // Before the pause can begin, however late this rank leaves the barrier.
   MPI_Barrier(MPI_COMM_WORLD);
-  const double start = MPI_Wtime();
   if (rank == size - 1) {
     char command[80];
     snprintf(command, sizeof command, "(sleep %s; kill -CONT %d) &", argv[1], getpid());

@@ -1,6 +1,7 @@
 """One job for each $SHOT. rank.py FOLDER none|plain|survive. Rank 1 of shot 1 is killed in `join`, and its restart comes in rank 0's next shot."""
-import os, signal, sys, threading, time
+import os, signal, sys, time
 import sennit
+from admission import when_admitted
 
 folder, fault = sys.argv[1:]
 rank, shot, life = (int(os.environ[name]) for name in ("SENNIT_JOB_RANK", "SHOT", "SENNIT_JOB_RESTARTS"))
@@ -17,7 +18,7 @@ if shot == 1 and fault != "none":
         wait_for(1, 1, 1)
     elif life == 0:
         wait_for(0, 1, 0)
-        threading.Timer(4, os.kill, (os.getpid(), signal.SIGKILL)).start()
+        when_admitted(lambda: os.kill(os.getpid(), signal.SIGKILL))
     else:
         wait_for(0, 2, 0)
 if (rank, shot) == (1, 2) and fault != "survive":

@@ -1,6 +1,7 @@
 """One job for each $SHOT. rank.py FOLDER none|quick|slow. Rank 1 of shot 1 is killed in `join`. Its restart comes before rank 0, or in rank 0's next shot."""
-import os, signal, sys, threading, time
+import os, signal, sys, time
 import sennit
+from admission import when_admitted
 
 folder, fault = sys.argv[1:]
 rank, shot, life = (int(os.environ[name]) for name in ("SENNIT_JOB_RANK", "SHOT", "SENNIT_JOB_RESTARTS"))
@@ -14,13 +15,14 @@ def wait_for(rank, shot, life):
 open(f"{folder}/at.{rank}.{shot}.{life}", "w").close()
 if shot == 1 and fault != "none":
     if rank == 0:
-        wait_for(1, 1, 1)
-        time.sleep(3 if fault == "quick" else 0)
+        wait_for(1, 1, "1.admitted" if fault == "quick" else 1)
     elif life == 0:
         wait_for(0, 1, 0)
-        threading.Timer(4, os.kill, (os.getpid(), signal.SIGKILL)).start()
+        when_admitted(lambda: os.kill(os.getpid(), signal.SIGKILL))
     elif fault == "slow":
         wait_for(0, 2, 0)
+    else:
+        when_admitted(lambda: open(f"{folder}/at.1.1.1.admitted", "w").close())
 with sennit.join(timeout=20) as job:
     os.write(1, f"rank {rank} of shot {shot} worked with shots {job.all_gather(shot)}\n".encode())
     job.barrier()
