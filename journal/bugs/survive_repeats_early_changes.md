@@ -8,6 +8,7 @@
 - or a buffer or a frozen parameter before its first `forward` with gradients, as by a momentum update in the loop, or a `forward` under `no_grad()`.
 
 The opposite happens after a validation with neither `eval()` nor `no_grad()`. What the loop then does to buffers and frozen parameters is taken back, if a failure comes before the next step's `forward`, or if no integer of `State` has changed by then.
+It also is if the next step reaches a `backward` before it calls the validated module, as a loop with two networks may. That is a regression of [survive_keeps_half_a_step](survive_keeps_half_a_step.md), found by [a third reviewer](review-loops.md).
 
 **Found by** [two](review-leaving.md) [reviewers](review-training.md).
 

@@ -16,10 +16,16 @@ class Gated(nn.Linear):
         return inputs * torch.sigmoid(1.7 * inputs) + torch.tanh(inputs) * inputs
 
 
+class Mixed(nn.Linear):
+    def forward(self, inputs):
+        with torch.cpu.amp.autocast():  # Without it the types do not match.
+            return nn.functional.linear(inputs.to(torch.bfloat16), self.weight, self.bias).float()
+
+
 class Model(nn.Module):
     def __init__(self):
         super().__init__()
-        self.first = torch.jit.script(Gated(8, 8)) if has("script") else nn.Linear(8, 8)
+        self.first = torch.jit.script((Mixed if has("autocast") else Gated)(8, 8)) if has("script") else nn.Linear(8, 8)
         self.student, self.teacher = nn.Linear(8, 8), nn.Linear(8, 8).requires_grad_(has("frozen_late"))
         self.table = nn.Embedding(50, 8, max_norm=1.0 if has("max_norm") else None)
         self.register_buffer("scale", torch.ones(()))
@@ -62,6 +68,8 @@ def step(state, ddp):
         state.noise *= 0.9
     if has("momentum_in_loop"):
         model.move_teacher()
+    if has("two_networks"):
+        model.student(inputs).sum().backward()
     if has("accumulation"):
         with ddp.no_sync():
             ddp(-inputs, 16).backward()
@@ -77,6 +85,8 @@ def step(state, ddp):
 def end_epoch():
     if has("bare_validation"):
         model(torch.ones(16, 8))
+    if has("two_networks"):
+        model.first(torch.ones(16, 8))
     if has("saliency"):
         model.eval()(torch.ones(16, 8, requires_grad=True)).backward()
     if has("new_teacher"):

@@ -8,9 +8,10 @@ more, such as end an epoch, and the failure may have stopped each rank at a diff
 
 from __future__ import annotations
 
+import contextlib
 import gc
 from datetime import timedelta
-from typing import Callable, TypeVar
+from typing import Callable, Iterator, TypeVar
 
 import numpy as np
 import torch
@@ -73,6 +74,18 @@ class _Sharing:
         return leader
 
 
+@contextlib.contextmanager
+def _unspecialized_scripts() -> Iterator[None]:
+    """TorchScript specializes a graph after some calls, and so later in a replacement, which changes last bits.
+
+    `optimized_execution(False)` would turn off too much: a script's `autocast` is one of its passes."""
+    before = torch.jit.set_fusion_strategy([("STATIC", 0)])
+    try:
+        yield
+    finally:
+        torch.jit.set_fusion_strategy(before)
+
+
 # `allow_pickle` copies a state that holds instances of any class; no gain in speed was measured. It is off because
 # loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key may run code in this
 # process. See journal/bugs/suspected-torch.md.
@@ -98,7 +111,7 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
             sharing.run()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             undoer = StepUndoer(state, sharing.changing)
-            with torch.jit.optimized_execution(False):  # It sets in after some calls, and so later in a replacement, and changes last bits.
+            with _unspecialized_scripts():
                 result = train(state)
             job.finish()
             return result
