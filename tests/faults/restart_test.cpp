@@ -572,6 +572,36 @@ TEST_P(Replaced, AnEndpointThatIsOpenedAfterAnAccessHasFailedReachesTheSuccessor
   }
 }
 
+TEST_P(Replaced, NewEndpointsReachANamedLifeThoughAnEarlierOneWasTakenForItsSuccessor) {
+  const Address address = old_incarnation.endpoint.address();
+  const std::uint64_t named = ~old_incarnation.endpoint.incarnation();
+  survivor.peers.insert(address, named);
+  const auto write_anew = [&] {
+    survivor.endpoint = Endpoint(survivor.domain, survivor.peers, survivor.queue);
+    return survivor.outcome(survivor.endpoint.write(kOther, {RegionKey{7}, 0}, bytes_of(kNew)));
+  };
+  ASSERT_EQ(write_anew(), Errc::peer_restarted);
+  survivor.endpoint = Endpoint(survivor.domain, survivor.peers, survivor.queue);
+  old_incarnation.endpoint.close();
+
+  Node named_life(settings, {.address = address, .incarnation = named});
+  std::uint64_t memory = 0;
+  const MemoryRegion region(named_life.domain, bytes_of(memory), {.key = RegionKey{7}});
+  static_cast<void>(write_anew());
+  EXPECT_EQ(write_anew(), Errc::ok);
+}
+
+TEST_P(Replaced, AnEndpointThatIsOpenedAfterTheWarnedOneHasClosedReachesTheSuccessor) {
+  survivor.peers.insert(new_incarnation.endpoint.address(), old_incarnation.endpoint.incarnation());
+  std::uint64_t memory = 0;
+  const MemoryRegion region(new_incarnation.domain, bytes_of(memory), {.key = RegionKey{7}});
+  for (const Errc expected : {Errc::peer_restarted, Errc::ok}) {
+    EXPECT_EQ(survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew))), expected);
+    survivor.endpoint.close();
+    survivor.endpoint = Endpoint(survivor.domain, survivor.peers, survivor.queue);
+  }
+}
+
 TEST_P(Replaced, OneThatWasKnownOnlyBeforeItMovedIsRefused) {
   Node moved(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
   survivor.peers.insert(old_incarnation.endpoint.address());

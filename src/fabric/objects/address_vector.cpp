@@ -135,6 +135,8 @@ void AddressVectorState::note_met(PeerIndex index, std::uint64_t incarnation) {
   } else {
     keep_first_met(index, find_met(index, [&](const Acquaintance& met) { return met.incarnation != incarnation; }));
   }
+  // Another that was met before the one that is meant was no successor of it.
+  if (known_restarts_.contains(index) && incarnation == meant_at(index)) known_restarts_.erase(index);
   confirm_restart(index, incarnation);
 }
 

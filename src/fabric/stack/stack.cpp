@@ -347,6 +347,7 @@ CloseReport Stack::close(Duration linger) {
   const Duration time_for_fins = std::min({(spent + linger) / 10, kTimeForFins, linger});
   const Time deadline = now() + linger;
   try {
+    share_known_restarts();  // They are forgotten when their sessions end.
     messenger_.begin_close();
     progress.posted();
     // A send that is never matched must leave time for the FINs.

@@ -1,5 +1,5 @@
 """A server restarts at its address. Its client adds to the new life's region, by the new key, and after each failure tries again,
-with the same endpoint or with a new one. Exits 1 if ten tries fail."""
+with the same endpoint, with a new one, or with a later one that it opens after closing. Exits 1 if ten tries fail."""
 import sys
 from drive import *
 providers, endpoint = sys.argv[1:3]
@@ -11,7 +11,8 @@ results = []
 while len(results) < 10 and "ok" not in results:
     client("add", 0, server.key, 0, 1)
     results.append(client("next", 11000))
-    if endpoint == "new": client("reopen")
+    if endpoint == "later": client("close", 2000)
+    if endpoint != "same": client("reopen")
     time.sleep(.2)
 client.kill(), server.kill()
 print(f"{providers}, {endpoint} endpoint: the tries gave", *results)

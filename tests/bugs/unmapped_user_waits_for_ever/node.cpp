@@ -1,6 +1,7 @@
 // One endpoint that obeys lines on its standard input, and answers each with one line.
 #include <sys/mman.h>
 #include <chrono>
+#include <cstdlib>
 #include <cstring>
 #include <iostream>
 #include <sennit/sennit.hpp>
@@ -18,7 +19,9 @@ int main(int, char** argv) {
   Domain domain(fabric);
   AddressVector peers(domain);
   CompletionQueue queue(domain);
-  Endpoint endpoint(domain, peers, queue, {.address = Address::parse(argv[1])});
+  const char* given = std::getenv("INCARNATION");
+  Endpoint endpoint(domain, peers, queue,
+                    {.address = Address::parse(argv[1]), .incarnation = given ? std::stoull(given) : 0});
   auto* words = reinterpret_cast<std::uint64_t*>(map(1 << 24));
   MemoryRegion region(domain, {words, 1 << 24});
   std::cout << std::uint64_t(region.key()) << ' ' << endpoint.incarnation() << std::endl;
