@@ -115,11 +115,12 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 260, 238 are fixed and 22 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 266, 242 are fixed and 24 are open.
 
 | bug | state |
 |---|---|
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
+| [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) | **open** |
 | [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md) | **open** |
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
 | [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
@@ -133,6 +134,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
+| [python_given_up_receive_hides_cut](python_given_up_receive_hides_cut.md) | **open** |
 | [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md) | **open** |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
@@ -152,11 +154,11 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [close_drops_empty_injects](close_drops_empty_injects.md) | fixed |
 | [close_is_clean_for_lost_inject](close_is_clean_for_lost_inject.md) | fixed |
 | [close_overruns_its_ten_seconds](close_overruns_its_ten_seconds.md) | fixed |
+| [closed_endpoint_forgets_restart](closed_endpoint_forgets_restart.md) | fixed |
 | [closed_peer_reported_unreachable](closed_peer_reported_unreachable.md) | fixed |
 | [closing_endpoint_bans_successor](closing_endpoint_bans_successor.md) | fixed |
 | [collective_hides_loss_from_flusher](collective_hides_loss_from_flusher.md) | fixed |
 | [colliding_keys_hang_loading](colliding_keys_hang_loading.md) | fixed |
-| [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) | fixed |
 | [dissector_misses_padded_hello](dissector_misses_padded_hello.md) | fixed |
 | [drawn_key_is_refused_after_restart](drawn_key_is_refused_after_restart.md) | fixed |
 | [dying_rank_gives_survivors_bad_key](dying_rank_gives_survivors_bad_key.md) | fixed |
@@ -227,6 +229,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_wait_waits_for_finalized_rank](mpi_wait_waits_for_finalized_rank.md) | fixed |
 | [mpi_win_free_succeeds_for_silent_rank](mpi_win_free_succeeds_for_silent_rank.md) | fixed |
 | [mpirun_sends_launchers_key](mpirun_sends_launchers_key.md) | fixed |
+| [new_endpoints_mean_life_before_named](new_endpoints_mean_life_before_named.md) | fixed |
 | [new_endpoints_never_reach_restarted_peer](new_endpoints_never_reach_restarted_peer.md) | fixed |
 | [newcomer_starves_in_flood](newcomer_starves_in_flood.md) | fixed |
 | [newcomer_stays_refused](newcomer_stays_refused.md) | fixed |
@@ -255,6 +258,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [port_check_gives_up_paused_waiter](port_check_gives_up_paused_waiter.md) | fixed |
 | [port_checks_overload_slow_hub](port_checks_overload_slow_hub.md) | fixed |
 | [python_blocking_coroutine_keeps_timers](python_blocking_coroutine_keeps_timers.md) | fixed |
+| [python_cancellation_swallows_gap](python_cancellation_swallows_gap.md) | fixed |
 | [python_cancelled_gather_cuts_message](python_cancelled_gather_cuts_message.md) | fixed |
 | [python_checkpoint_resets_field](python_checkpoint_resets_field.md) | fixed |
 | [python_checkpoint_splits_shared_records](python_checkpoint_splits_shared_records.md) | fixed |
@@ -343,6 +347,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_changes_torchscript_weights](survive_changes_torchscript_weights.md) | fixed |
 | [survive_dies_of_shared_key](survive_dies_of_shared_key.md) | fixed |
 | [survive_fails_without_fault](survive_fails_without_fault.md) | fixed |
+| [survive_ignores_torchscript_autocast](survive_ignores_torchscript_autocast.md) | fixed |
 | [survive_keeps_half_a_step](survive_keeps_half_a_step.md) | fixed |
 | [survive_loses_state_that_cannot_be_loaded](survive_loses_state_that_cannot_be_loaded.md) | fixed |
 | [survive_loses_state_to_late_object](survive_loses_state_to_late_object.md) | fixed |
@@ -350,6 +355,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_misses_frozen_weights](survive_misses_frozen_weights.md) | fixed |
 | [survive_repeats_change_of_frozen_weights](survive_repeats_change_of_frozen_weights.md) | fixed |
 | [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
+| [survive_stands_in_for_model](survive_stands_in_for_model.md) | fixed |
 | [survive_takes_back_too_much](survive_takes_back_too_much.md) | fixed |
 | [survive_takes_validation_for_step](survive_takes_validation_for_step.md) | fixed |
 | [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md) | fixed |
@@ -389,14 +395,17 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-core.md](review-core.md)
 - [review-ends.md](review-ends.md)
 - [review-exits.md](review-exits.md)
+- [review-gaps.md](review-gaps.md)
 - [review-guard.md](review-guard.md)
 - [review-handshake.md](review-handshake.md)
 - [review-incarnations.md](review-incarnations.md)
 - [review-jobs.md](review-jobs.md)
+- [review-last.md](review-last.md)
 - [review-launches.md](review-launches.md)
 - [review-launches-2.md](review-launches-2.md)
 - [review-leaving.md](review-leaving.md)
 - [review-lives.md](review-lives.md)
+- [review-loops.md](review-loops.md)
 - [review-marks.md](review-marks.md)
 - [review-membership.md](review-membership.md)
 - [review-mpi.md](review-mpi.md)
@@ -410,6 +419,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-second.md](review-second.md)
 - [review-security.md](review-security.md)
 - [review-security-2.md](review-security-2.md)
+- [review-successors.md](review-successors.md)
 - [review-survivors.md](review-survivors.md)
 - [review-suspension.md](review-suspension.md)
 - [review-tests.md](review-tests.md)

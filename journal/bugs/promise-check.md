@@ -132,3 +132,12 @@ A third person, who wrote none of the library, repeated it with six trials at a 
 | `details`, `partings` | What the headers say of fences, regions, atomics, counters and requests; `refresh`; slow exits; a lack of descriptors. | Not run. |
 
 Errors to plant were written for five of them, but have not been run. [The judges were also made stricter](review-timing.md#a-third-look-at-the-judges).
+
+## A chaos run of 1,000 faults at 2affb4cd
+
+    sennit chaos --seed 113821431 --hosts 12 --per-host 3 --faults 1000 --rate 200 --bindings cpp c python libfabric
+
+11.1 million operations had no loss, repeat or wrong result. An earlier run of this seed on four overloaded cores had 26 late errors, 10 needless failures and 2 stalls; on eight of its own it had none of the last two kinds, and these alarms:
+
+- **One late error, which has not been traced or repeated.** A Python worker's receives named a peer that was killed twice, and the worker's own packets were then cut for 12 s. One receive outlasted the failure that ended the others, and ended after 12.8 s of the worker's running time.
+- Two workers died without a word. They were the only two that were stopped at one moment, and the kernel logged no fault, so they were probably killed from outside.

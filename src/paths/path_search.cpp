@@ -265,12 +265,9 @@ bool PathSearch::may_guess(const Address& peer, Guess turn, std::uint64_t subjec
   // In a small job there are too few to guess for it to matter.
   const Duration usual = std::min(2 * kTrialGapPerProcess * options_.job_size(), kGuessGap);
   const Duration quick = std::max(kLeastPatience / 2, search.at_risk ? Duration::zero() : usual / kGuessesAtOnce);
-  const Duration pace = is_quick(search) ? quick : usual, wait = client_.queueing_delay(peer, now);
-  // Where a queue makes guesses scarce, no machine gets more than half, or a dead one's processes would take them all.
-  const std::uint64_t share = ~static_cast<std::uint64_t>(machine_of(peer));
+  const Duration machines_gap = std::max(is_quick(search) ? quick : usual, client_.queueing_delay(peer, now));
   return notes_.take_turn(turn, subject, gap, now) &&
-         (wait <= pace || notes_.take_turn(turn, share, 2 * wait, now, kGuessesAtOnce)) &&
-         notes_.take_turn(turn, kAllPeers, std::max(pace, wait), now, kGuessesAtOnce);
+         notes_.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
 }
 
 bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
