@@ -246,6 +246,8 @@ void Messenger::incarnation_met(PeerIndex peer, const Acquaintance& met) {
 
 const std::set<PeerIndex>& Messenger::warned_of_restart() const { return parts_->warned_of_restart; }
 
+void Messenger::forget_warning(PeerIndex peer) { parts_->warned_of_restart.erase(peer); }
+
 void Messenger::named_incarnation_sought(PeerIndex peer, std::uint64_t named, const Acquaintance& met,
                                          bool restart_was_reported) {
   if (met.incarnation == named) return parts_->forget_unseen(peer);

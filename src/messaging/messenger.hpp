@@ -89,6 +89,7 @@ class Messenger final : public TransportClient {
   void incarnation_met(PeerIndex peer, const Acquaintance& met);
   /// The peers of whose present incarnation the caller has been told by an access that failed with `peer_restarted`.
   const std::set<PeerIndex>& warned_of_restart() const;
+  void forget_warning(PeerIndex peer);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

@@ -602,6 +602,42 @@ TEST_P(Replaced, AnEndpointThatIsOpenedAfterTheWarnedOneHasClosedReachesTheSucce
   }
 }
 
+TEST_P(Replaced, NewEndpointsReachTheSuccessorAfterAnAccessHasFailedDuringClosing) {
+  survivor.peers.insert(new_incarnation.endpoint.address(), old_incarnation.endpoint.incarnation());
+  std::uint64_t memory = 0;
+  const MemoryRegion region(new_incarnation.domain, bytes_of(memory), {.key = RegionKey{7}});
+  const auto write_and_close = [&] {
+    survivor.endpoint = Endpoint(survivor.domain, survivor.peers, survivor.queue);
+    const Status posted = survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew));
+    survivor.endpoint.close();
+    return survivor.outcome(posted);
+  };
+  EXPECT_EQ(write_and_close(), Errc::peer_restarted);
+  EXPECT_EQ(memory, 0);
+  static_cast<void>(write_and_close());
+  EXPECT_EQ(write_and_close(), Errc::ok);
+}
+
+TEST_P(Replaced, AnIdleEndpointThatKnowsOnlyAnEarlierSuccessorKeepsNoNewOneFromTheLatest) {
+  const Address address = new_incarnation.endpoint.address();
+  survivor.peers.insert(address, old_incarnation.endpoint.incarnation());
+  Endpoint idle(survivor.domain, survivor.peers, survivor.queue);
+  ASSERT_EQ(survivor.outcome(idle.write(kOther, {RegionKey{7}, 0}, bytes_of(kNew))), Errc::peer_restarted);
+  ASSERT_EQ(survivor.outcome(idle.write(kOther, {RegionKey{7}, 0}, bytes_of(kNew))), Errc::bad_key);
+  new_incarnation.endpoint.abort(Errc::canceled);
+
+  Node latest(settings, {.address = address});
+  std::uint64_t memory = 0;
+  const MemoryRegion region(latest.domain, bytes_of(memory), {.key = RegionKey{7}});
+  const auto write_anew = [&] {
+    survivor.endpoint = Endpoint(survivor.domain, survivor.peers, survivor.queue);
+    return survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew)));
+  };
+  EXPECT_EQ(write_anew(), Errc::peer_restarted);
+  survivor.endpoint.close();
+  EXPECT_EQ(write_anew(), Errc::ok);
+}
+
 TEST_P(Replaced, OneThatWasKnownOnlyBeforeItMovedIsRefused) {
   Node moved(settings, {.incarnation = old_incarnation.endpoint.incarnation()});
   survivor.peers.insert(old_incarnation.endpoint.address());

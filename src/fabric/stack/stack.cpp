@@ -48,7 +48,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
           messenger_, peers_->table(), port.address(), observer_,
           [this](PeerIndex peer, Router::Met met) { session_opened(peer, met); },
           [this](PeerIndex peer) { keep_acquaintance(peer); }) {
-  for (const Stack* sibling : peers_->domain().inspector.stacks()) {
+  for (Stack* sibling : peers_->domain().inspector.stacks()) {
     if (sibling->peers_ == peers_) sibling->share_known_restarts();
   }
   known_restarts_ = peers_->known_restarts();
@@ -227,12 +227,18 @@ void Stack::add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) cons
   }
 }
 
-void Stack::share_known_restarts() const {
-  for (const PeerIndex peer : messenger_.warned_of_restart()) {
-    const KnownRestart restart{peers_->meant_at(peer), last_met_at(peer)};
-    if (restart.meant != 0 && restart.successor != 0 && restart.meant != restart.successor && !was_renamed(peer))
-      peers_->known_restarts()[peer] = restart;
-  }
+// Each is shared once, or an idle endpoint would keep overwriting what others have learnt since.
+void Stack::share_known_restart(PeerIndex peer) {
+  if (!messenger_.warned_of_restart().contains(peer) || was_renamed(peer)) return;
+  const KnownRestart restart{peers_->meant_at(peer), last_met_at(peer)};
+  if (restart.meant == 0 || restart.successor == 0 || restart.meant == restart.successor) return;
+  peers_->known_restarts()[peer] = restart;
+  messenger_.forget_warning(peer);
+}
+
+void Stack::share_known_restarts() {
+  const std::set<PeerIndex>& warned = messenger_.warned_of_restart();
+  for (auto each = warned.begin(); each != warned.end();) share_known_restart(*each++);
 }
 
 std::uint64_t Stack::meant_at(PeerIndex peer) const {
@@ -259,6 +265,7 @@ void Stack::session_opened(PeerIndex peer, Router::Met met) {
   if (present) peers_->note_met(peer, present->incarnation);
   if (renamed_.erase(peer) != 0 || met == Router::Met::first) check_name(peer, met == Router::Met::successor);
   if (present) messenger_.incarnation_met(peer, *present);
+  share_known_restart(peer);
 }
 
 void Stack::keep_acquaintance(PeerIndex peer) {

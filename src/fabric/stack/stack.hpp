@@ -96,7 +96,8 @@ class Stack {
   /// Leaves whom it has met with the address vector and the process, since the transports are about to go.
   void bequeath_acquaintances();
   /// Leaves the restarts that it has told of with the address vector, for the endpoints that are enabled later.
-  void share_known_restarts() const;
+  void share_known_restarts();
+  void share_known_restart(PeerIndex peer);
   /// The incarnation for which this endpoint's accesses are meant: the address vector's, or a successor that was known
   /// when it was enabled.
   std::uint64_t meant_at(PeerIndex peer) const;
