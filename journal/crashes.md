@@ -54,7 +54,7 @@ and the notice carries those last words. If none of the dead has left the presen
 living have accepted, as when a leader exits right after `finish`, they may complete it. The rule needs no clock and nothing from the agreement but
 its ballots. The mutation `woken_rank_goes_on_alone` ignores the last words, and the simulator catches it.
 
-Last words can be lost, with a machine that reboots or a port that gets a new owner. A minority then gives up, which is always safe. Bounces
+Last words can be lost, with a machine that reboots or a port that gets a new owner ([now seldom](bugs/taken_port_hides_exit.md)). A minority then gives up, which is always safe. Bounces
 that outlast the timeout have the same effect, so that a rank which wakes after its job has left the machines does not wait for ever.
 
 ## The traps

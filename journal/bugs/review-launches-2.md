@@ -7,7 +7,7 @@ By a reviewer who had written none of them. They are the three that [the review 
 | bug | | |
 |---|---|---|
 | [refused_restart_mixes_later_jobs](refused_restart_mixes_later_jobs.md) | Turning a restart away failed the next job, which then mixed with the third. | fixed |
-| [taken_port_hides_exit](taken_port_hides_exit.md) | A cause that gives the same log as that review's one `written_off`. It is older than these fixes. | open |
+| [taken_port_hides_exit](taken_port_hides_exit.md) | A cause that gives the same log as that review's one `written_off`. It is older than these fixes. | fixed |
 | [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | What the fix for a destroyed checkpoint leaves. | open |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | Its page and the known issues lacked the cases with one command line. Three were shown, and its check has one more. | open |
 

@@ -1,4 +1,7 @@
 // An exit is reported at once if another process is left on its machine to prove it, and a firewall proves nothing.
+#include <arpa/inet.h>
+
+#include <fstream>
 #include <thread>
 
 #include "faults/scene.hpp"
@@ -12,6 +15,12 @@ constexpr const char* kRejectUdp =
 constexpr const char* kDropIcmp =
     "nft 'add table ip wall; add chain ip wall out { type filter hook output priority 0; };"
     " add rule ip wall out meta l4proto icmp drop'";
+
+/// Binds a UDP socket that stays open until the process ends.
+void occupy(const std::string& ip, int port) {
+  const sockaddr_in local{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(ip.c_str())}};
+  EXPECT_EQ(bind(socket(AF_INET, SOCK_DGRAM, 0), reinterpret_cast<const sockaddr*>(&local), sizeof local), 0);
+}
 
 class TwoMachines : public testing::TestWithParam<const char*> {
  protected:
@@ -115,6 +124,77 @@ TEST_P(TwoMachines, APausedWitnessKeepsNoReplacementFromItsAddress) {
   neighbour.resume();
   survivor.channel().put();
   survivor.join();
+}
+
+TEST_P(TwoMachines, LastWordsReachAPeerThoughAnotherSocketGetsThePortBeforeTheWitness) {
+  constexpr std::uint64_t kWords = 77;
+  Process neighbour(bystander());
+  neighbour.channel().get<Address>();
+  Process victim([&](const Channel& test) {
+    lab_->enter(1);
+    Node node(settings_);
+    node.endpoint.leave_last_words(kWords);
+    node.endpoint.receive(kAnyPeer, 1, {}).check();
+    test.put(node.endpoint.address());
+    test.get();
+  });
+  const auto address = victim.channel().get<Address>();
+  Process survivor([&](const Channel& test) {
+    lab_->enter(0);
+    Node node(settings_);
+    node.finish(node.endpoint.send(node.peers.insert(address), 1, {}));
+    node.endpoint.receive(kOther, 2, {}).check();
+    test.put();
+    EXPECT_EQ(node.next().status, Errc::peer_exited);
+    EXPECT_EQ(node.endpoint.last_words_of(kOther), kWords);
+  });
+  survivor.channel().get();
+  neighbour.pause();
+  victim.kill();
+  Process stranger([&](const Channel& test) {
+    lab_->enter(1);
+    occupy(Netlab::ip_of(1), address.port);
+    test.put();
+    test.get();
+  });
+  stranger.channel().get();
+  neighbour.resume();
+  survivor.join();
+}
+
+TEST_P(TwoMachines, LastWordsAreFinalOnlyWithTheirProcessAndNoNewEndpointIsGivenTheirPort) {
+  constexpr std::uint64_t kWords = 77;
+  Process neighbour([&](const Channel& test) {
+    lab_->enter(1);
+    Node node(settings_);
+    test.put();
+    const auto address = test.get<Address>();
+    node.peers.insert(address);
+    // A witness needs its port to be free at every address, and an endpoint does not.
+    for (int i = 0; i < 4; ++i) occupy("127.0.0.1", address.port + i);
+    EXPECT_EQ(node.endpoint.last_words_of(kOther), std::nullopt);
+    test.put();
+    test.get();
+    std::ofstream("/proc/sys/net/ipv4/ip_local_port_range") << address.port << ' ' << address.port + 3;
+    for (int i = 0; i < 100; ++i) ASSERT_NE(Endpoint(node.domain, node.peers, node.queue).address(), address);
+    EXPECT_EQ(node.endpoint.last_words_of(kOther), kWords);
+  });
+  neighbour.channel().get();
+  Process victim([&](const Channel& test) {
+    lab_->enter(1);
+    settings_.port = 20000;  // Below those that have been drawn so far.
+    Node node(settings_);
+    node.endpoint.leave_last_words(kWords);
+    test.put(node.endpoint.address());
+    test.get();
+  });
+  const auto address = victim.channel().get<Address>();
+  victim.pause();
+  neighbour.channel().put(address);
+  neighbour.channel().get();
+  victim.kill();
+  neighbour.channel().put();
+  neighbour.join();
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ Secret key_of(const FabricState& fabric, std::uint32_t epoch) {
 
 }  // namespace
 
-Port::Port(const FabricState& fabric, const EndpointOptions& options)
+Port::Port(FabricState& fabric, const EndpointOptions& options)
     : selection_(fabric.select()),
       options_(options),
       epoch_(options.epoch),
@@ -43,6 +43,13 @@ Port::Port(const FabricState& fabric, const EndpointOptions& options)
   if (options.address) settings_.port = options.address->port;
   if (options.deepest_queues) settings_.send_queue = settings_.receive_queue = Limits::queue_depth;
   sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
+  // The kernel may give out the port of an endpoint that has just died, before a witness has passed on its last words.
+  const bool may_draw_again = settings_.port == 0 && selection_.datagrams && binds_kernel_port();
+  std::vector<std::unique_ptr<Sockets>> passed_over;
+  while (may_draw_again && fabric.neighbourhood().keeps_last_words_at(sockets_->address())) {
+    passed_over.push_back(std::move(sockets_));
+    sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
+  }
   address_ = sockets_->address();
 }
 

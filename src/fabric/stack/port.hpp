@@ -14,7 +14,7 @@ namespace sennit::fabric {
 class Port {
  public:
   /// Binds the endpoint's sockets. Throws `Error` with the cause and the remedy.
-  Port(const FabricState& fabric, const EndpointOptions& options);
+  Port(FabricState& fabric, const EndpointOptions& options);
   /// Takes the predecessor's address into another epoch. It has no sockets until `take_sockets`.
   Port(const FabricState& fabric, const Port& predecessor, std::uint32_t epoch);
 

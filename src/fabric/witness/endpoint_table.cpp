@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/byte_order.hpp"
+#include "fabric/witness/process_name.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -35,6 +36,8 @@ Time time_of(std::uint64_t word) { return Time(Duration(word)); }
 
 struct EndpointTable::Place {
   Word ticket, incarnation, last_words, closed, gone, tended_at, peers_added;
+  Word process;  ///< The name of the process that has left last words, or 0.
+  Word announcements;
   SharedAddress address;
   std::array<SharedAddress, kRecentPeers> peers;
 };
@@ -45,7 +48,7 @@ struct EndpointTable::Layout {
 };
 
 EndpointTable::EndpointTable(const Secret& job_key)
-    : memory_(job_key.derive("endpoint table 2"), sizeof(Layout) / sizeof(Word)),
+    : memory_(job_key.derive("endpoint table 3"), sizeof(Layout) / sizeof(Word)),
       layout_(reinterpret_cast<Layout*>(memory_.words().data())) {}
 
 std::uint64_t EndpointTable::identity() {
@@ -63,6 +66,8 @@ std::optional<EndpointTable::Entry> EndpointTable::add(const Address& address, s
     place.address.set(address);
     place.incarnation = incarnation;
     place.last_words = 0;
+    place.process = 0;
+    place.announcements = 0;
     place.tended_at = 0;
     place.peers_added = 0;
     const std::uint64_t ticket = unguessable_number() | 2;
@@ -112,7 +117,14 @@ void EndpointTable::forget_peers(const Entry& entry) {
 }
 
 void EndpointTable::set_last_words(const Entry& entry, std::uint64_t words) {
-  if (holds(entry)) layout_->places[entry.place].last_words = words;
+  if (!holds(entry)) return;
+  Place& place = layout_->places[entry.place];
+  place.last_words = words;
+  if (place.process == 0) place.process = own_process_name();
+}
+
+bool EndpointTable::has_last_words(const Entry& entry) const {
+  return layout_->places[entry.place].last_words != 0 && holds(entry);
 }
 
 void EndpointTable::mark_closed(const Entry& entry) {
@@ -130,6 +142,17 @@ std::vector<Address> EndpointTable::peers(const Entry& entry) const {
 
 void EndpointTable::mark_gone(const Entry& entry) {
   if (holds(entry)) layout_->places[entry.place].gone = entry.ticket;
+}
+
+bool EndpointTable::mark_if_ended(const Entry& entry) {
+  const std::uint64_t process = layout_->places[entry.place].process;
+  if (!holds(entry) || !has_ended(process)) return false;
+  mark_gone(entry);
+  return true;
+}
+
+bool EndpointTable::claim_announcement(const Entry& entry, std::uint64_t most) {
+  return holds(entry) && layout_->places[entry.place].announcements++ < most;
 }
 
 std::optional<std::uint64_t> EndpointTable::last_words(const Entry& entry) const {

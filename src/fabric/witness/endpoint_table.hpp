@@ -40,6 +40,7 @@ class EndpointTable {
   bool holds(const Entry& entry) const;
   std::vector<Entry> entries() const;
   std::optional<Entry> find(const Address& address) const;
+  bool has_last_words(const Entry& entry) const;
 
   // For the endpoint itself.
   void add_peer(const Entry& entry, const Address& peer);
@@ -53,6 +54,10 @@ class EndpointTable {
   std::vector<Address> peers(const Entry& entry) const;
   /// Records that a witness has seen the entry's address vacant, so that its last words are final.
   void mark_gone(const Entry& entry);
+  /// Marks the entry as gone, and returns true, if a process has left last words in it and has ended since.
+  bool mark_if_ended(const Entry& entry);
+  /// Returns true to the first `most` callers, of all processes.
+  bool claim_announcement(const Entry& entry, std::uint64_t most);
   /// The number that the endpoint left for its peers, or nothing unless the entry is marked as gone.
   std::optional<std::uint64_t> last_words(const Entry& entry) const;
   /// When a witness last recorded that it is answering at the exited endpoint's address.

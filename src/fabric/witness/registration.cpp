@@ -16,7 +16,14 @@ void Neighbourhood::suspect(const Address& address, std::uint64_t incarnation) {
 
 std::optional<std::uint64_t> Neighbourhood::last_words_at(const Address& address) {
   const auto entry = table_.find(address);
-  return entry ? table_.last_words(*entry) : std::nullopt;
+  if (!entry) return std::nullopt;
+  table_.mark_if_ended(*entry);
+  return table_.last_words(*entry);
+}
+
+bool Neighbourhood::keeps_last_words_at(const Address& address) const {
+  const auto entry = table_.find(address);
+  return entry && table_.has_last_words(*entry);
 }
 
 Registration::Registration(Neighbourhood& neighbourhood, const Address& address, std::uint64_t incarnation,

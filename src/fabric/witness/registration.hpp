@@ -18,8 +18,10 @@ class Neighbourhood {
   /// met there, or 0.
   void suspect(const Address& address, std::uint64_t incarnation);
   /// The number that an exited endpoint of this machine left for its peers. Nothing unless a witness has seen the
-  /// address vacant.
+  /// address vacant, or its process has ended.
   std::optional<std::uint64_t> last_words_at(const Address& address);
+  /// Whether a new endpoint at this address would wipe out another's last words.
+  bool keeps_last_words_at(const Address& address) const;
 
  private:
   EndpointTable table_;

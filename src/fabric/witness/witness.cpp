@@ -71,7 +71,10 @@ void Witness::sweep(Time now) {
   for (const EndpointTable::Entry& entry : table_.entries()) {
     if (now - table_.tended_at(entry) < 2 * kPeriod) continue;
     std::optional<udp::VacantPort> port = finder.try_to_take(entry.address);
-    if (!port) continue;
+    if (!port) {
+      if (table_.mark_if_ended(entry) && table_.claim_announcement(entry, kAnnouncements)) announce_without_port(entry);
+      continue;
+    }
     table_.tend(entry, now);
     StandIn& stand_in = stand_ins_.emplace_back(StandIn{entry, std::move(*port), now});
     stand_in.port.send(entry.address, wire::make_exit_query(0, entry.address.port));
@@ -122,7 +125,7 @@ void Witness::serve(StandIn& stand_in) {
     const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_);
     if (!reply || answers_pile_up(stand_in)) continue;
     if (takes_another_flow(*reply, random_)) {
-      stand_in.port.send_from_fresh_port(reply->to, reply->packet);
+      udp::VacantPort::send_from_fresh_port(entry.address, reply->to, reply->packet);
     } else {
       stand_in.port.send(reply->to, reply->packet);
     }
@@ -142,6 +145,13 @@ void Witness::announce(StandIn& stand_in) {
   ++stand_in.announcements;
   const wire::ExitNotice::Packet packet = wire::sign(*notice, key_);
   for (const Address& peer : table_.peers(stand_in.entry)) stand_in.port.send(peer, packet);
+}
+
+void Witness::announce_without_port(const EndpointTable::Entry& entry) {
+  const auto notice = notice_of(entry);
+  if (!notice) return;
+  const wire::ExitNotice::Packet packet = wire::sign(*notice, key_);
+  for (const Address& peer : table_.peers(entry)) udp::VacantPort::send_from_fresh_port(entry.address, peer, packet);
 }
 
 std::optional<wire::ExitNotice> Witness::notice_of(const EndpointTable::Entry& entry) const {

@@ -5,13 +5,16 @@
 // answers any packet that arrives there with the same. So nobody needs to know where a witness is, and none is sent a
 // packet while all is well.
 //
+// Another socket may get the port first. If the endpoint has left last words, the end of its process is then the proof.
+// Its latest peers are still told, but nobody can answer the others.
+//
 // Under `sennit run` the launcher is the witness for all who share its table. Otherwise every process is one, on a
 // thread of its own, and they take turns. Nobody holds a role and nobody waits for anybody, so a pause only delays a
 // notice.
 //
 // Invariant: a notice is signed only after the kernel has shown the address vacant at a time when its entry had been
-// read already. An entry is made after its address is bound. So the incarnation that a notice names is gone for
-// the rest of its epoch.
+// read already, or has shown that its process has ended. An entry is made after its address is bound. So the
+// incarnation that a notice names is gone for the rest of its epoch.
 #pragma once
 
 #include <atomic>
@@ -70,6 +73,7 @@ class Witness {
   /// Whether too many earlier answers have yet to leave the machine for this stand-in to give another.
   bool answers_pile_up(StandIn& stand_in);
   void announce(StandIn& stand_in);
+  void announce_without_port(const EndpointTable::Entry& entry);
   /// The notice of this endpoint's exit, or nothing if its entry is no longer in the table.
   std::optional<wire::ExitNotice> notice_of(const EndpointTable::Entry& entry) const;
 

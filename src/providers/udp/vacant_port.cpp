@@ -88,8 +88,8 @@ std::optional<VacantPort::Packet> VacantPort::receive() {
   return Packet{to_address(from.generic), std::span(start_).first(was_sent_to(address_, message) ? size : 0)};
 }
 
-void VacantPort::send_from_fresh_port(const Address& to, ConstBytes packet) const {
-  if (FileDescriptor fresh = open_unbound(address_.is_ipv4())) VacantPort(std::move(fresh), address_).send(to, packet);
+void VacantPort::send_from_fresh_port(const Address& host, const Address& to, ConstBytes packet) {
+  if (FileDescriptor fresh = open_unbound(host.is_ipv4())) VacantPort(std::move(fresh), host).send(to, packet);
 }
 
 void VacantPort::send(const Address& to, ConstBytes packet) const {

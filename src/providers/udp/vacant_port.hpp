@@ -36,8 +36,8 @@ class VacantPort {
   std::optional<Packet> receive();
   /// Sends from the vacant address, or drops the packet.
   void send(const Address& to, ConstBytes packet) const;
-  /// Sends a packet from a port that the kernel picks, and so by another flow each time.
-  void send_from_fresh_port(const Address& to, ConstBytes packet) const;
+  /// Sends a packet from a port of `host` that the kernel picks, and so by another flow each time.
+  static void send_from_fresh_port(const Address& host, const Address& to, ConstBytes packet);
   /// The memory that the kernel holds for packets from `send` that have yet to leave, as while it looks for a
   /// neighbour.
   std::size_t unsent_bytes() const;

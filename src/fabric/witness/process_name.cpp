@@ -1,0 +1,34 @@
+#include "fabric/witness/process_name.hpp"
+
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <cerrno>
+
+#include "base/file_descriptor.hpp"
+#include "base/uncancelable.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+constexpr int kIdBits = 32;
+
+}  // namespace
+
+std::uint64_t own_process_name() {
+  struct stat space{};
+  if (stat("/proc/self/ns/pid", &space) != 0) return 0;
+  return std::uint64_t{space.st_ino} << kIdBits | static_cast<std::uint32_t>(getpid());
+}
+
+bool has_ended(std::uint64_t process_name) {
+  if (process_name == 0 || process_name >> kIdBits != own_process_name() >> kIdBits) return false;
+  const Uncancelable uncancelable;
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, static_cast<pid_t>(process_name), 0)));
+  if (!process) return errno == ESRCH;
+  pollfd ended{process.get(), POLLIN, 0};  // It may still wait for its parent.
+  return poll(&ended, 1, 0) == 1 && (ended.revents & POLLIN) != 0;
+}
+
+}  // namespace sennit::fabric
