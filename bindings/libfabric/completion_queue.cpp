@@ -60,6 +60,17 @@ bool mpi_may_ignore(const Completion& failure) {
   return failure.operation == Operation::send || is_peer_failure(failure.status.code());
 }
 
+/// Open MPI's `mtl/ofi` answers a synchronous send only from a receive that has succeeded. It finds out by itself that
+/// the message was longer than the buffer, except in MPI_Mrecv.
+Completion as_mtl_needs(Completion completion) {
+  if (completion.operation == Operation::receive && completion.status == Errc::truncated &&
+      (completion.label & (FI_TAGGED | label::kClaiming)) == FI_TAGGED && completion.message_size > completion.size) {
+    completion.status = Errc::ok;
+    completion.size = completion.message_size;
+  }
+  return completion;
+}
+
 template <class Entry>
 void deliver_one(const Completion& completion, Entry* entries, fi_addr_t* sources, std::size_t index) {
   fill(entries[index], completion);
@@ -224,7 +235,7 @@ void CompletionQueue::hold(std::span<const Completion> polled) {
     }
     if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
     if (!is_receivers_affair(completion) || !is_anonymous(completion, domain_->serves_mpi()))
-      held_.push_back(completion);
+      held_.push_back(is_of_mtl_ ? as_mtl_needs(completion) : completion);
   }
   held_changed();
 }

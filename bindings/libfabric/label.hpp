@@ -14,7 +14,7 @@ inline constexpr std::uint32_t kFlags =
 inline constexpr std::uint32_t kInjected = 1;
 /// A receive of the plug-in's own: see probed_peers.hpp.
 inline constexpr std::uint32_t kWatching = 1 << 6;
-/// A peek that reserves its message.
+/// A peek that reserves its message, or the receive that takes that.
 inline constexpr std::uint32_t kClaiming = 1 << 7;
 /// The bits from here up tell the endpoints of one queue apart.
 inline constexpr int kEndpointShift = 12;

@@ -110,15 +110,16 @@ ssize_t receive_described_tagged(Endpoint& endpoint, const fi_msg_tagged* messag
   check_flags(flags);
   const bool claim = (flags & FI_CLAIM) != 0;
   require(!claim || message->context != nullptr, FI_EINVAL, "FI_CLAIM needs a struct fi_context");
-  const ReceiveOptions options = endpoint.receive_options(FI_TAGGED, message->context, flags, message->ignore);
+  ReceiveOptions options = endpoint.receive_options(FI_TAGGED, message->context, flags, message->ignore);
   if ((flags & FI_PEEK) != 0) return peek(endpoint, *message, flags, options);
   if ((flags & FI_DISCARD) != 0) {
     require(claim, FI_EBADFLAGS, "FI_DISCARD goes with FI_PEEK or FI_CLAIM");
     return posted(endpoint.native().discard(stored_claim(message->context), options));
   }
   const ScatterVector buffer(message->msg_iov, message->iov_count);
-  if (claim) return posted(endpoint.native().receive_claimed(stored_claim(message->context), buffer.list(), options));
-  return post_receive(endpoint, message->addr, message->tag, buffer.list(), options);
+  if (!claim) return post_receive(endpoint, message->addr, message->tag, buffer.list(), options);
+  options.label |= label::kClaiming;
+  return posted(endpoint.native().receive_claimed(stored_claim(message->context), buffer.list(), options));
 }
 
 template <class Table, class Send, class Receive, auto kSendDescribed, auto kReceiveDescribed>

@@ -1,10 +1,15 @@
-# Open MPI's MPI_Ssend waits for ever if its receive is too small
+# Open MPI's MPI_Ssend waited for ever if its receive was too small
 
-**This bug is open.** The receiver gets `MPI_ERR_TRUNCATE`, which by default ends the job. With `MPI_ERRORS_RETURN` it goes on, and the sender never returns. MPI calls the program erroneous.
+**How it showed.** The receiver got `MPI_ERR_TRUNCATE`, which by default ends the job. With `MPI_ERRORS_RETURN` it went on, and the sender never returned. MPI calls the program erroneous.
 **Found by** a tester of the clients as a lead, and shown by a tester of the plug-in.
 
 **Cause.** `mtl/ofi` answers a synchronous send only from a receive that has succeeded. It hangs in the same way on libfabric's `tcp;ofi_rxm`.
 
-**Why it is not fixed.** The plug-in would have to send that answer itself. The bits that mark it depend on which layout of tags Open MPI has chosen, which it does not tell the provider. No attempt was made.
+**Fix.** On that path `mtl/ofi` also compares the entry's length with its buffer's, and sets `MPI_ERR_TRUNCATE` itself. So its queue now gets a truncated receive as an ordinary entry with the message's whole length, and Open MPI sends the answer.
+`MPI_Mrecv` makes no such comparison, and keeps its error entry. So does every other client. Open MPI 5 has the same comparison in its source; only 4.1.4 was run.
 
-**Test.** `tests/bugs/mpi_truncated_ssend_hangs`, which is expected to fail.
+**A way that was weighed** was for the plug-in to send the answer. The bits that mark it depend on which layout of tags Open MPI has chosen.
+
+**Test.** `tests/bugs/mpi_truncated_ssend_hangs` crosses three ways of sending with five of receiving, at three sizes. Each receive must give `MPI_ERR_TRUNCATE`, and write as many bytes as it has room for. It hung before the fix.
+
+**Cost.** None in time. After `MPI_ERR_TRUNCATE`, `MPI_Get_count` gives the size of the message, and a buffer that is not contiguous now gets the part that fits.
