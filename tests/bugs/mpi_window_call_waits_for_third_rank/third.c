@@ -31,6 +31,9 @@ static void call(MPI_Group others) {
   if (is("unlock")) MPI_Win_lock(MPI_LOCK_SHARED, 1, 0, window), MPI_Win_unlock(1, window);
   if (is("flush")) MPI_Win_lock_all(0, window), put(2, 1), put(1, 1), MPI_Win_flush(1, window);
   if (is("put")) MPI_Win_start(others, 0, window), put(1, sizeof data);
+  if (is("get") || is("swap")) MPI_Win_lock_all(0, window), put(2, 1);
+  if (is("get")) MPI_Get(data, 1, MPI_BYTE, 0, 0, 1, MPI_BYTE, window);
+  if (is("swap")) MPI_Compare_and_swap(data, data + 8, data + 16, MPI_INT, 0, 0, window);
 }
 
 int main(int argc, char** argv) {
@@ -44,7 +47,7 @@ int main(int argc, char** argv) {
   MPI_Group_excl(world, 1, &origin, &others);
   MPI_Win_create(memory, sizeof memory, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   mode = argv[1];
-  if (rank == 2 && !is("flush") && !is("put")) hold_lock(is("unlock") ? 1 : 0);
+  if (rank == 2 && (is("lock") || is("lock_all") || is("unlock"))) hold_lock(is("unlock") ? 1 : 0);
   if (rank == 1 && is("put")) MPI_Win_post(origins, 0, window);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 0) sleep(1), alarm(22), call(others);
