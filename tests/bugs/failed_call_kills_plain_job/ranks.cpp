@@ -1,5 +1,6 @@
 // A job without `survive` that saves, and reads rank 2's region. At step 3 rank 2 fails, once:
-// ranks kill | on_wait | memory | region | lives. In the last it catches its `bad_alloc`, and nobody saves again.
+// ranks kill | on_wait | memory | region | lives | stops | stale. In the last three every rank catches its error.
+// After the `bad_alloc`, nobody saves again in `lives`, and all exit at once in `stops`. `stale` is `region`, caught.
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -48,6 +49,15 @@ int main(int, char** argv) try {
       while (step < 6) {
         const bool is_time = ++step == 3 && job.epoch() == 0, fails = is_time && job.rank() == 2;
         if (is_time && fault == "region") read_leaving_rank(job, fails);
+        if (is_time && fault == "stale") {
+          try {
+            read_leaving_rank(job, fails);
+          } catch (const sennit::PeerFailed&) {
+            throw;
+          } catch (const std::exception&) {
+            break;
+          }
+        }
         if (is_time && !fails) usleep(500000);
         if (fails && fault == "kill") std::raise(SIGKILL);
         if (fails && fault == "on_wait") checkpoint.save(state, [] { throw std::runtime_error("interrupted"); });
@@ -57,6 +67,7 @@ int main(int, char** argv) try {
         } catch (const sennit::PeerFailed&) {
           throw;
         } catch (const std::exception&) {
+          if (fault == "stops") return std::puts("finished"), 0;
           if (fault != "lives") throw;
           break;
         }
