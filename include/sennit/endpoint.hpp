@@ -163,6 +163,7 @@ class SENNIT_API Endpoint {
   /// endpoint or epoch, or if the completion has no address and its peer has been removed or replaced since.
   /// Give that receive's `ignore`, so that another like it gets the message at once even under backpressure.
   /// A receive or peek that failed in the place of a lost message goes back too, without bytes, and fails the next.
+  /// One that was cut off while it landed gets `no_message`, unless a later message of that incarnation is waiting.
   Status put_back(const Completion& received, ConstBytes bytes, Tag ignore = 0);
   /// Whether the receive with this context is still taking in a message of the sender whose later message was
   /// `received`. If it is put back, the two have been seen out of order.

@@ -1,15 +1,20 @@
 # What happened
 
-**Open.** Two tasks awaited messages of one sender. The first matched a large message, and the second a small one, whose send succeeded. The sender was killed while the large one landed, and the first task was cancelled.
-The second was given the small message, and nothing had said that one was missing before it. It shows in every run, from a named peer and from any. Without the cancellation the first task raises `PeerFailed`.
+Two tasks awaited messages of one sender. The first matched a large message, and the second a small one, whose send succeeded. The sender was killed while the large one landed, and the first task was cancelled.
+The second was given the small message, and nothing had said that one was missing before it. It showed in every run, from a named peer and from any. Without the cancellation the first task raised `PeerFailed`.
 
-No confirmed message is lost, repeated or reordered. But [api.md](../../docs/api.md#python) says that it is as if the receive had never been posted, and then the second would have had the failure.
+No confirmed message was lost, repeated or reordered. But [api.md](../../docs/api.md#python) says that it is as if the receive had never been posted, and then the second would have had the failure.
 
 **Found by** the author of [python_given_up_receive_hides_gap](python_given_up_receive_hides_gap.md), and shown by its reviewer.
 
-**Cause.** Only a failure ahead of an adopted message goes back to its place. The binding takes that of a message which was cut off for the sender's end, and keeps it for a later poll.
+**Cause.** Only a failure ahead of an adopted message went back to its place. The binding took that of a message which was cut off for the sender's end, and kept it for a later poll.
+The gap was also hidden if the later message had gone back or had been adopted, or if the receive that was cut off had to move up behind another.
 
-**Attempts.** Giving every such failure back was rejected: it would fail a later receive from any peer whenever a sender died amid a message, even after its restart.
-Not tried: to give it back only if a later message of that sender has matched and is unseen, or has gone back. Later receives would also have to wait for it, as they do for a gap.
+**Fix.** A cut goes back like any other gap, but only if a later message of its sender is still to be shown. The binding knows those that unseen receives have, and `put_back` those that wait in the library.
+A receive with a later message waits for the one that was cut off, as it does for one with a message.
 
-**Test.** `tests/bugs/python_given_up_receive_hides_cut`, an expected failure.
+**Rejected.** Giving every such failure back would fail a later receive from any peer whenever a sender died amid a message.
+
+**Tests.** `tests/bindings/python/cut_messages.py`, where five of six cases fail without the fix, and the sixth shows that a last message fails no other receive. Also `tests/bugs/python_given_up_receive_hides_cut`, and a case of `PutBack`.
+
+**Cost.** None in speed. The binding does not tell a sender's lives apart. So if an unseen receive already has a message of the next life, the loss is reported ahead of that too, though it need not be.

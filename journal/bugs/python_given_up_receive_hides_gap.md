@@ -13,5 +13,4 @@ The next receive got the inject, and nothing said that a message was missing bef
 
 **Cost.** None in speed. The completion of a peek that meets such a gap has a `claim`, and that of such a `receive_claimed` has the message's size.
 
-**Not changed,** and [an open bug](python_given_up_receive_hides_cut.md). A receive whose message is cut off while it lands, and which is given up, gives nothing back. Later messages that had matched still come, and a receive that names the sender learns of its failure after them.
-Giving that failure back too would fail a later receive from any peer whenever a sender died amid a message, even after its restart.
+**Fixed later:** [the same for a message that is cut off while it lands](python_given_up_receive_hides_cut.md).

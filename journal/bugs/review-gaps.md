@@ -8,7 +8,7 @@ A reviewer who had not written them attacked the fixes of [python_given_up_recei
 |---|---|---|
 | [survive_stands_in_for_model](survive_stands_in_for_model.md) | a wrong answer that came with the fix | fixed |
 | [python_cancellation_swallows_gap](python_cancellation_swallows_gap.md) | wrong answer | fixed |
-| [python_given_up_receive_hides_cut](python_given_up_receive_hides_cut.md) | wrong answer | open |
+| [python_given_up_receive_hides_cut](python_given_up_receive_hides_cut.md) | wrong answer | fixed later |
 
 The reviewer wrote the two fixes, and nobody else has attacked them.
 

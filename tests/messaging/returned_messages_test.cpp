@@ -198,6 +198,23 @@ TEST_F(PutBack, AMessageOutlivesItsSendersFailureAndRestart) {
   EXPECT_TRUE(nothing_is_left());
 }
 
+TEST_F(PutBack, AMessageThatWasCutOffKeepsItsPlaceOnlyAheadOfALaterOneOfTheSameIncarnation) {
+  for (const std::uint64_t value : {1, 2}) send(value);
+  Completion cut = receive();
+  cut.status = {Errc::peer_exited, Outcome::may_have_happened};
+  const Completion later = receive();
+  world().cut(kA, kB, Errc::peer_exited);
+  b()->session_opened(kA, true);
+  send(3);
+  world().settle();
+  EXPECT_EQ(b()->put_back(kA, cut, {}), Errc::no_message);
+
+  ASSERT_OK(put_back(later));
+  ASSERT_OK(b()->put_back(kA, cut, {}));
+  EXPECT_STATUS(receive().status, peer_exited, did_not_happen);
+  for (const std::uint64_t value : {2, 3}) EXPECT_EQ(receive().data, value);
+}
+
 TEST_F(PutBack, AWithdrawnReceiveHasNoCompletionAndTakesNoMessage) {
   ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {.context = context(1)}));
   EXPECT_TRUE(b()->withdraw(context(1)));

@@ -19,12 +19,19 @@ bool has_message(const Receive& receive) {
   return receive.completion && receive.completion->status.ok() && receive.kind != Kind::looking_peek;
 }
 
+/// Whether it has matched a message that was then lost with its sender.
+bool has_lost_message(const Receive& receive) {
+  return receive.completion && receive.completion->claim != Claim{} &&
+         is_peer_failure(receive.completion->status.code());
+}
+
 /// Whether it has failed in the place of a lost message, which later ones of that sender follow.
 bool has_met_gap(const Receive& receive) {
-  if (!receive.completion || receive.completion->claim == Claim{}) return false;
-  const Status status = receive.completion->status;
-  return is_peer_failure(status.code()) && status.outcome() == Outcome::did_not_happen;
+  return has_lost_message(receive) && receive.completion.value().status.outcome() == Outcome::did_not_happen;
 }
+
+/// Whether its message was lost while it landed. That is its sender's end, and also a gap if a later message follows.
+bool was_cut_off(const Receive& receive) { return has_lost_message(receive) && !has_met_gap(receive); }
 
 /// The program must hear of a truncation, since the message may have been put back before, and its send have succeeded.
 /// It must hear of a gap before it is given what follows.
@@ -33,9 +40,12 @@ bool has_something_to_return(const Receive& receive) {
          (receive.completion && receive.completion->status == Errc::truncated);
 }
 
+/// A cut goes back only if it turns out to be a gap.
+bool may_go_back(const Receive& receive) { return has_something_to_return(receive) || was_cut_off(receive); }
+
 /// Whether it has ended with a message of the same sender.
 bool has_same_sender(const Receive& other, const Completion& message) {
-  return has_something_to_return(other) && other.completion.value().address == message.address;
+  return may_go_back(other) && other.completion.value().address == message.address;
 }
 
 /// Whether a predecessor leads its follower whatever the program does, and goes on without a look.
@@ -417,7 +427,7 @@ void Receives::offer(Receive& receive, Completion completion) {
 void Receives::accept(Receive& receive) {
   if (!std::exchange(receive.offered, false)) return;
   ++shown_;
-  if (!receive.is_peek() || has_met_gap(receive)) uncut_.erase(receive.result.value().claim);
+  if (!receive.is_peek()) uncut_.erase(receive.result.value().claim);
   if (receive.counted_by != nullptr) receive.counted_by->count(receive.result.value().status);
   if (!receive.returning) leave(receive);
 }
@@ -539,6 +549,18 @@ bool Receives::return_messages() {
   return returning_.size() != before;
 }
 
+/// Whether it was cut off, and another receive has a later message of that sender. A peek's claim tells no order.
+bool Receives::is_cut_ahead_of_unseen(const Receive& receive) const {
+  if (!was_cut_off(receive)) return false;
+  const Completion& cut = receive.completion.value();
+  return std::ranges::any_of(unseen_, [&](const auto& each) {
+    const Receive& other = *each.second;
+    if (other.epoch != receive.epoch || !has_something_to_return(other)) return false;
+    const Completion& message = other.completion.value();
+    return message.address == cut.address && (other.is_peek() || message.claim > cut.claim);
+  });
+}
+
 /// Returns false if it has to wait for a completion.
 bool Receives::try_to_return(Receive& given_up) {
   if (given_up.stage != Stage::ended || start_unclaiming(given_up)) return false;
@@ -546,18 +568,17 @@ bool Receives::try_to_return(Receive& given_up) {
     set_aside(given_up);
     owner_.requests.wake_all();
   }
-  const std::vector<Receive*> affected = affected_by(given_up);
-  // Even without a message, for a receive may have overtaken one that was left unposted.
-  if (has_something_to_return(given_up) || std::ranges::count(affected, Stage::unposted, &Receive::stage) != 0) {
-    if (has_something_to_return(given_up)) {
-      for (Receive* other : affected) start_unclaiming(*other);
-    }
-    if (!unpost_all(affected)) return false;
-    if (has_something_to_return(given_up)) put_back(given_up);
-    for (Receive* other : affected) start_over(*other);
-    post_all(affected);
+  std::vector<Receive*> affected = affected_by(given_up);
+  if (has_something_to_return(given_up) || is_cut_ahead_of_unseen(given_up)) {
+    for (Receive* other : affected) start_unclaiming(*other);
+  } else if (std::ranges::count(affected, Stage::unposted, &Receive::stage) == 0) {
+    affected.clear();  // None has overtaken one that was left unposted.
   }
+  if (!unpost_all(affected)) return false;
   pass_failure_on(given_up);
+  if (may_go_back(given_up)) put_back(given_up);
+  for (Receive* other : affected) start_over(*other);
+  post_all(affected);
   // If it still has a message, the program has had the library discard that.
   if (has_message(given_up) || has_ended_empty(given_up)) given_up.completion.reset();
   given_up.returning = false;
@@ -610,11 +631,16 @@ bool Receives::start_unclaiming(Receive& peek) {
 }
 
 bool Receives::put_back(Receive& receive) {
-  const Completion received = receive.completion.value();
-  const ConstBytes in_room = message_of(receive);
-  if (!uncut_.contains(received.claim)) uncut_[received.claim] = {received, {in_room.begin(), in_room.end()}};
-  const auto& [message, bytes] = uncut_.at(received.claim);
-  const Status status = owner_.endpoint().put_back(message, bytes, receive.pattern.ignore);
+  Completion received = receive.completion.value();
+  ConstBytes bytes;
+  if (!has_lost_message(receive)) {
+    const ConstBytes in_room = message_of(receive);
+    if (!uncut_.contains(received.claim)) uncut_[received.claim] = {received, {in_room.begin(), in_room.end()}};
+    std::tie(received, bytes) = uncut_.at(received.claim);
+  } else if (is_cut_ahead_of_unseen(receive)) {  // The library knows only of the later messages that it still has.
+    received.status = {received.status.code(), Outcome::did_not_happen};
+  }
+  const Status status = owner_.endpoint().put_back(received, bytes, receive.pattern.ignore);
   // No message may vanish in silence. This is what the library does when a pass runs out of memory.
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
   if (!status.ok()) {
@@ -639,11 +665,12 @@ void Receives::pass_failure_on(const Receive& receive) {
 void Receives::start_over(Receive& receive) {
   if (has_ended_empty(receive)) {
     pass_failure_on(receive);
+    if (was_cut_off(receive)) put_back(receive);
     receive.completion.reset();
   } else if (is_unclaiming(receive) || receive.kind == Kind::looking_peek || has_met_gap(receive)) {
-    if (has_something_to_return(receive)) put_back(receive);
+    if (may_go_back(receive)) put_back(receive);
     receive.completion.reset();
-  } else if (receive.completion && (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive))) {
+  } else if (receive.completion && (receive.is_peek() || !may_go_back(receive) || !put_back(receive))) {
     return;
   }
   if (receive.counted_by != nullptr) receive.counted_by->forget(receive);

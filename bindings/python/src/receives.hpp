@@ -148,6 +148,7 @@ class Receives {
   bool must_wait(const Receive& receive) const;
   bool is_withheld(const Receive& receive) const;
   std::vector<Receive*> affected_by(const Receive& given_up) const;
+  bool is_cut_ahead_of_unseen(const Receive& receive) const;
   bool try_to_return(Receive& given_up);
   bool unpost_all(const std::vector<Receive*>& receives);
   void post_all(const std::vector<Receive*>& receives);

@@ -10,13 +10,14 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
   const bool truncated = received.status == Errc::truncated;
   const bool whole =
       received.operation == Operation::receive && (received.status.ok() || truncated) && bytes.size() == received.size;
-  const bool is_lost =
-      is_peer_failure(received.status.code()) && received.status.outcome() == Outcome::did_not_happen && bytes.empty();
+  const bool is_lost = is_peer_failure(received.status.code()) && bytes.empty();
   if (!(whole || is_lost) || received.untagged || !receives_.has_issued(received.claim) ||
       messages_.contains(received.claim)) {
     return Errc::invalid_argument;
   }
   if (is_fenced(from, received.claim)) return Errc::peer_restarted;
+  const bool was_cut_off = is_lost && received.status.outcome() != Outcome::did_not_happen;
+  if (was_cut_off && !is_followed(from, received.claim)) return Errc::no_message;
 
   const MessageHeader header{.envelope = {received.tag, from},
                              .size = truncated || is_lost ? received.message_size : bytes.size(),
@@ -33,6 +34,22 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
   if (kept) offer(*peer_state, entry);
   peer_states_.tidy(*peer_state);
   return kept ? Errc::ok : Errc::out_of_resources;
+}
+
+bool ReturnedMessages::is_followed(PeerIndex from, Claim place) const {
+  const Claim restart = first_of_latest(from);
+  const auto follows = [&](const MessageHeader& other) {
+    return other.envelope.peer == from && other.place > place && (other.place < restart || place >= restart);
+  };
+  if (std::ranges::any_of(messages_, [&](const auto& each) { return follows(each.second.header); })) return true;
+  const PeerState* peer_state = peer_states_.find(from);
+  if (peer_state == nullptr) return false;
+  for (const PeerUnexpectedList* list : {&peer_state->unexpected.unclaimed, &peer_state->unexpected.claimed}) {
+    for (const UnexpectedMessage* each = list->front(); each != nullptr; each = each->peer_hook.next) {
+      if (follows(each->message)) return true;
+    }
+  }
+  return false;
 }
 
 bool ReturnedMessages::is_claimed(Claim claim) const {

@@ -75,6 +75,8 @@ class ReturnedMessages {
   };
 
   bool is_fenced(PeerIndex peer, Claim claim) const;
+  /// Whether a message waits that the same incarnation sent after the one at this place.
+  bool is_followed(PeerIndex from, Claim place) const;
   /// Gives the message to the earliest posted receive that matches, unless its sender may hold an older match.
   void offer(const PeerState& peer_state, Messages::iterator entry);
   /// Completes the receive or peek with a returned message. Returns whether that consumed it: a plain peek does not.

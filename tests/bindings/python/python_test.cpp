@@ -73,6 +73,11 @@ TEST(Python, EndpointsWorkWithoutAJob) {
   }
 }
 
+TEST(Python, AMessageThatWasCutOffIsReportedBeforeALaterOneThoughItsReceiveIsGivenUp) {
+  const ShellResult result = python("-n 1", "tests/bindings/python/cut_messages.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Python, CancellingAReceiveLosesNoMessage) {
   for (const std::string providers : {"shm", "udp"}) {
     const ShellResult result = python("-n 1 --providers " + providers, "tests/bindings/python/cancellation.py");
