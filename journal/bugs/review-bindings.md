@@ -10,7 +10,7 @@ By a reviewer who had written none of them.
 | [python_counter_repeats_old_failure](python_counter_repeats_old_failure.md) | A regression: endless recoveries. | fixed |
 | [survive_dies_of_shared_key](survive_dies_of_shared_key.md) | A regression: a failure costs the training. | fixed |
 | [torch_prefix_check_bypassed](torch_prefix_check_bypassed.md) | A stranger still leads a rank into another job. | fixed |
-| [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md) | A holder of the key keeps a rank busy for years. | open |
+| [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md) | A holder of the key keeps a rank busy for years. | fixed later |
 
 SECURITY.md had lost its sentence on those who overhear a store's connections. By reading, they can still copy the mark if jobs share a store under prefixes, so that is said again.
 Three regressions of [survive_keeps_half_a_step](survive_keeps_half_a_step.md) were found here too, and are left to its own review.

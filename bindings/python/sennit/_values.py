@@ -11,6 +11,7 @@ import collections
 import dataclasses
 import enum
 import functools
+import gc
 import itertools
 import json
 import math
@@ -64,7 +65,7 @@ def loads(data: Any, allow_pickle: bool = False, from_plain: Translation | None 
         return pickle.loads(view[1:])
     try:
         end = _HEADER.size + _HEADER.unpack_from(view)[1]
-        return _Reader(view[end:], from_plain).read(json.loads(bytes(view[_HEADER.size:end])))
+        return _Reader(view[end:], from_plain, end).read(json.loads(bytes(view[_HEADER.size:end])))
     except (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, RuntimeError, SyntaxError,
             SystemError, struct.error) as error:
         raise ValueError(f"another rank has sent a value that cannot be read here: {error}") from error
@@ -163,6 +164,25 @@ def _is_small(record: Any) -> bool:
     return count + len(parts) <= _MOST_PARTS_IN_KEY
 
 
+def _cost_of_comparing(keys: list[Any], mapping: Any, most: int) -> int:
+    """Counts as `_is_small` does, all that `==` may come to, until that is more than `most`.
+
+    The `mapping` that the keys are to go into is too much, since it would grow between the comparisons."""
+    parts, count = list(keys), 0
+    while parts and count + len(parts) <= most:
+        part = parts.pop()
+        if mapping is not None and part is mapping:
+            return most + 1
+        count += 1 + (part.nbytes if isinstance(part, np.ndarray) else sys.getsizeof(part)) // 64
+        if isinstance(part, dict):
+            parts += itertools.chain(part, part.values())
+        elif isinstance(part, np.ndarray) and part.dtype == object:
+            parts += part.flat
+        elif type(part).__eq__ is not object.__eq__:
+            parts += (each for each in gc.get_referents(part) if not isinstance(each, type))
+    return count + len(parts)
+
+
 class _Writer:
     def __init__(self, to_plain: Translation | None):
         self.blobs: list[Any] = []
@@ -247,13 +267,15 @@ class _Writer:
 
 
 class _Reader:
-    def __init__(self, blobs: memoryview, from_plain: Translation | None):
+    def __init__(self, blobs: memoryview, from_plain: Translation | None, document_size: int):
         self._blobs, self._from_plain = blobs, from_plain
         self._seen: dict[int, Any] = {}
         self._numbers = itertools.count()  # They come in order. Others could be chosen to collide in `_seen`.
         self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
         self._bytes: dict[bytes, bytes] = {}  # Equal ones become one, or keys that share them would be slow to compare.
         self._open_keys = 0  # As in `_Writer`.
+        self._references = 0  # How many have been read.
+        self._parts_to_compare = document_size + len(blobs) // 64  # See `_check_comparisons`.
 
     def read(self, node: Any, number: int | None = None) -> Any:
         """`number` is that by which later nodes refer to this one. So may its own parts, if it is a list or a mapping."""
@@ -275,6 +297,8 @@ class _Reader:
                 return value
             case ["same", int(first)]:
                 value = self._seen[first]
+                self._references += 1
+                self._parts_to_compare += _MOST_PARTS_IN_KEY
                 if self._open_keys and _is_slow_to_hash(type(value)) and not _is_small(value):
                     raise ValueError(f"a large {type(value).__name__} is shared with a key")
                 return value
@@ -288,7 +312,9 @@ class _Reader:
             case ["tuple", *parts]:
                 return tuple(map(self.read, parts))
             case ["set" | "frozenset", *parts]:
-                members = list(map(self._read_key, parts))
+                referring: list[Any] = []
+                members = [self._read_key(part, referring) for part in parts]
+                self._check_comparisons(referring)
                 check_for_set(members)
                 return _SETS[node[0]](members)
             case [_, items, attributes] if node[0] in _MAPPINGS:
@@ -333,11 +359,25 @@ class _Reader:
                         return self._set(remember(object.__new__(record)), attributes)
         raise ValueError("it is of no known kind")
 
-    def _read_key(self, node: Any) -> Any:
+    def _read_key(self, node: Any, referring: list[Any]) -> Any:
+        """Adds it to `referring` if it has a reference, and so may be far larger than its bytes."""
+        references = self._references
         self._open_keys += 1
         key = self.read(node)
         self._open_keys -= 1
+        if self._references != references:
+            referring.append(key)
         return key
+
+    def _check_comparisons(self, keys: list[Any], mapping: Any = None) -> None:
+        """Keys with one hash are compared, also by the lists and other shared parts that a dataclass leaves out of its hash.
+
+        All such keys together may be only as large as the data, and a small value for each reference."""
+        for _, group in itertools.groupby(sorted(keys, key=hash), hash):
+            if len(colliding := list(group)) > 1:
+                self._parts_to_compare -= _cost_of_comparing(colliding, mapping, self._parts_to_compare)
+                if self._parts_to_compare < 0:
+                    raise ValueError("keys with the same hash share too much to be compared")
 
     def _shallow(self, holder: Any, parts: Any) -> Any:
         """A part that is not finished yet holds the holder, and its depth is not known."""
@@ -350,7 +390,9 @@ class _Reader:
         return holder
 
     def _fill(self, mapping: Any, items: Any) -> Any:
-        pairs = [(self._read_key(key), self.read(value)) for key, value in items]
+        referring: list[Any] = []
+        pairs = [(self._read_key(key, referring), self.read(value)) for key, value in items]
+        self._check_comparisons(referring, mapping)
         check_for_dict([key for key, _ in pairs])
         for key, value in pairs:
             mapping[key] = value

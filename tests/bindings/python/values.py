@@ -51,6 +51,17 @@ class WithDict(Slotted):
     pass
 
 
+@dataclasses.dataclass(frozen=True)
+class Account:
+    number: object
+    entries: object = dataclasses.field(hash=False)
+
+
+@dataclasses.dataclass(eq=False)
+class Node:
+    neighbours: list
+
+
 @dataclasses.dataclass
 class Slow:
     """It stands for a collection of a large heap, or a signal's handler, while a key is inserted."""
@@ -182,6 +193,31 @@ class Values(unittest.TestCase):
                          ["list", frozen, ["set", ["same", 59]]], ["record", __name__, "Pair", ["range", 0, 1 << 20, 1], []]):
             self.assertRaises(ValueError, _values.loads, forged(document))
         self.assertRaises(ValueError, _values.array_of, bytearray(1), np.dtype("u1"), range(1, 1 << 60))
+
+    def test_keys_with_one_hash_are_refused_if_they_would_take_years_to_compare(self):
+        def account(entries):
+            return ["record", __name__, "Account", None, [["number", 1], ["entries", entries]]]
+
+        def two_chains(link):
+            return [["first", at, link(["same", at - 1] if at % 60 else 0)] for at in range(120)]
+
+        keys = account(["same", 59]), account(["same", 119])
+        for link in (lambda last: ["list", last, last], lambda last: ["dict", [["a", last], ["b", last]], []],
+                     lambda last: ["namespace", [["a", last], ["b", last]]], lambda last: ["objects", [1], ["list", last, last]],
+                     lambda last: ["record", __name__, "Slotted", None, [["held", ["tuple", last, last]]]]):
+            for table in ["set", *keys], ["dict", [[["tuple", key], 0] for key in keys], []]:
+                self.assertRaisesRegex(ValueError, "same hash", _values.loads, forged(["list", *two_chains(link), table]))
+        # This mapping is empty until the keys go into it.
+        items = [[0, ["same", 59]], [account(["same", 120]), 0], [account(["list", ["same", 120]]), 0]]
+        self.assertRaisesRegex(ValueError, "same hash", _values.loads,
+                               forged(["list", *two_chains(lambda last: ["list", last, last]), ["first", 120, ["dict", items, []]]]))
+
+    def test_other_keys_may_share_lists(self):
+        node, entries = Node([]), list(range(1000))
+        node.neighbours.append(node)
+        for keys in ([Account(number, entries) for number in range(-2, 1000)], [(node, -1), (node, -2), (Colour.red, 1j, node)],
+                     [Account(1, [number, node]) for number in range(100)]):
+            self.assertEqual(len(self.job.all_gather([node, entries, set(keys)])[0][2]), len(keys))
 
     def test_keys_that_collide_are_refused_and_as_many_others_are_not(self):
         for kind in "set", "frozenset", "dict":

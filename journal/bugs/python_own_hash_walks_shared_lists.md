@@ -1,0 +1,13 @@
+# What happened
+
+**Open.** A holder of the key forges a key that holds a list which doubles 60 times, by references. Its class's `__hash__` walks that list, as `hash(repr(self))` would, so `all_gather` or `restore` never returns.
+It takes a dataclass that the rank has imported, with a hand-written `__hash__` that walks nested containers, or such an `__eq__` that looks into objects which compare by identity. Those that `dataclasses` writes are safe.
+
+**Found by** [a reviewer](review-bindings.md), by reading, as part of [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md).
+
+**Cause.** The program's own code runs on a peer's data, and the loader cannot know what that code reads.
+
+**Attempts.** None was built. To count every key, and not only those that collide, would refuse honest keys that share a long list and hash by a name. To limit each key by itself would still allow a time that grows with the square of the size.
+A time limit cannot end a `repr` or a comparison that runs in C.
+
+**Test.** `tests/bugs/python_own_hash_walks_shared_lists`, an expected failure.
