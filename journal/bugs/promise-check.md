@@ -115,7 +115,7 @@ A third person, who wrote none of the library, repeated it with six trials at a 
 
 | alarm | what is known |
 |---|---|
-| `echoes` | A new bug, which is open: [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md). |
+| `echoes` | A new bug, since fixed: [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md). |
 | `idle` | Reads took up to 6.5 s behind the backlog of a cut, at 20% loss. Data kept arriving meanwhile. |
 | `turns` | Accesses took up to 6.4 s while the cores were overloaded, and several pairs slowed down together. It was not traced further. |
 | `wide` | The hub of 8,000 never served 212 of its peers, whose operations failed; those count under 4 too. That fits [starved_root_is_given_up](starved_root_is_given_up.md). The same seed passed with the cores to itself. |

@@ -143,6 +143,12 @@ bool Liveness::is_overdue(PeerIndex peer, Time now) {
   return silence(peer, now) >= deadline_ && now - best_proof(peer, time_of(proofs_[peer], now), now) >= deadline_;
 }
 
+// A proof is due within the longest interval, and a second such interval allows for loss.
+bool Liveness::missing_since_pause(PeerIndex peer, Time now) {
+  return clock_.woke_since(now - silence(peer, now), Duration::zero()) &&
+         time_against(peer, now) > 2 * contract_.longest_interval();
+}
+
 Duration Liveness::scaled(Duration span) const {
   return std::chrono::duration_cast<Duration>(span * (1.0 * deadline_ / kDefaultDeadline));
 }

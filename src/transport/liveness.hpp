@@ -80,6 +80,9 @@ class Liveness {
   Duration time_against(PeerIndex peer, Time now);
   /// Whether a watched peer's last proof, counting what others have vouched, is a whole deadline old.
   bool is_overdue(PeerIndex peer, Time now);
+  /// Whether this process has been paused since a watched peer's last proof, and the next is too late to be merely
+  /// lost.
+  bool missing_since_pause(PeerIndex peer, Time now);
   /// Says that packets which arrived in the last `span` are still unread. That time does not count against any peer.
   void set_unread(Duration span) { unread_ = span; }
   /// Sends the keepalives that are due, and gives up the peers whose deadline has passed. Call it after reading

@@ -108,12 +108,13 @@ class Side final : public test::Mailbox, public TransportClient {
   bool aborts_next_session = false;  ///< Whether it will call `abort` from within `session_ended`, once.
   bool keeps_backlog_at_lapse = false;
   bool met_new_incarnation = false;
+  bool checks_bytes = true;  ///< It can check the stream of one sender only.
 
  private:
   static constexpr std::size_t kLargestRecord = 20000;
 
   void check(ConstBytes bytes) {
-    EXPECT_TRUE(std::ranges::equal(bytes, test::stream_bytes(received, bytes.size())));
+    EXPECT_TRUE(!checks_bytes || std::ranges::equal(bytes, test::stream_bytes(received, bytes.size())));
     received += bytes.size();
   }
 

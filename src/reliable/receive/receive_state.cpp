@@ -92,7 +92,7 @@ void ReceiveState::settle(bool progressed, GrantScheduler& grants) {
     credit.stalled = false;
     grant_timer_.answered();
   }
-  if (progressed || credit.active || credit.demand > credit.arrived) grants.update(credit);
+  if (progressed || credit.active || has_backlog()) grants.update(credit);
 }
 
 void ReceiveState::time_gap(Time now) {
@@ -166,15 +166,19 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now) {
 ReceiveState::Grant ReceiveState::run_timers(Time now, GrantScheduler& grants) {
   acks.run_timer(now);
   if (!grant_timer_.expire(now)) return Grant::in_time;
-  if (grant_timer_.level() < kLevelOfStall || credit.stalled) return Grant::overdue;
+  return grant_timer_.level() >= kLevelOfStall && take_grant_back(grants) ? Grant::taken_back : Grant::overdue;
+}
+
+bool ReceiveState::take_grant_back(GrantScheduler& grants) {
+  if (credit.stalled) return false;
   credit.stalled = true;
   grants.update(credit);
-  return Grant::taken_back;
+  return true;
 }
 
 bool ReceiveState::idle() const {
   return acks.urgency() == AckUrgency::none && reassembly.ranges().empty() && position.between_records() &&
-         credit.demand <= credit.arrived;
+         !has_backlog();
 }
 
 }  // namespace sennit::reliable

@@ -83,11 +83,16 @@ class ReceiveState {
   /// Runs the grant's timer while granted bytes are outstanding, and stops it otherwise. `afresh` restarts it.
   void expect(bool afresh, Duration pto, Time now);
   Grant run_timers(Time now, GrantScheduler& grants);
+  /// Gives the sender's share of the window to others until it sends again. Returns false if that has been done
+  /// already.
+  bool take_grant_back(GrantScheduler& grants);
   Time next_deadline() const { return std::min(acks.deadline(), grant_timer_.deadline()); }
 
   ProbeTimeout& grant_timeout() { return grant_timer_; }
 
   bool idle() const;
+  /// Whether the peer has said that it has more to send than has arrived.
+  bool has_backlog() const { return credit.demand > credit.arrived; }
   /// Whether bytes are missing from the stream that the peer needs no further grant to send.
   bool expects_bytes() const {
     return !reassembly.ranges().empty() || !position.between_records() || credit.expected() != 0;

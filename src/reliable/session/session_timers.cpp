@@ -33,6 +33,7 @@ void SessionTimers::on_timeout(ActiveSession& active, Time now) {
 void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
   if (!active.out.has_fixed_policy()) {
     obey_contract(active.out.probe_timeout(), active.peer, now);
+    take_back_after_pause(active, now);
     obey_contract(active.in.grant_timeout(), active.peer, now);
   }
   if (active.out.run_timers(now, active.mtu.lone_payload())) {
@@ -51,6 +52,15 @@ void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
   if (active.out.must_probe() && proof_of_life_.in_doubt(active, now)) active.padding.owe_probe();
   const bool must_send = active.is_urgent() || active.in.acks.urgency() == AckUrgency::soon;
   if (must_send) ready_list_.mark_ready(active);
+}
+
+// Our own pause has used up the time in which the grant would have been repeated and taken back. Now the contract's
+// back-off is longer than the keepalives leave room for. But taking a grant back sends nothing.
+void SessionTimers::take_back_after_pause(ActiveSession& active, Time now) {
+  if (!active.in.has_backlog() || !liveness_.missing_since_pause(active.peer, now)) return;
+  // A sender that still waits for its grant is passed over until it answers. But a hub may not ask it for a long time.
+  if (liveness_.contract().may_be_overloaded(active.peer) && now < active.in.grant_timeout().deadline()) return;
+  if (active.in.take_grant_back(grants_)) ++statistics_.grants_taken_back;
 }
 
 void SessionTimers::repeating_hello(const ProbeTimeout& timer, Time now) {

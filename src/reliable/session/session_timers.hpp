@@ -34,6 +34,8 @@ class SessionTimers {
  private:
   void on_timeout(ActiveSession& active, Time now);
   void run_stream_timers(ActiveSession& active, Time now);
+  /// Gives a sender's share of the window to others, without repeating its grant, if it is missing since our pause.
+  void take_back_after_pause(ActiveSession& active, Time now);
   void repeating_hello(const ProbeTimeout& timer, Time now);
   /// Postpones a timer that is due, unless the contract admits its probe.
   void obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now);
