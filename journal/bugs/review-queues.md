@@ -5,7 +5,7 @@ It found no lost data, no wrong answer and no late error.
 
 **Found.**
 
-- [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) came with those fixes, and its fix was later undone.
+- [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) came with those fixes, and has been fixed.
 - [races_flood_slow_detour](races_flood_slow_detour.md) is older, and is fixed.
 - [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) is older too, and open.
 

@@ -44,6 +44,19 @@ std::optional<Address> relay_that_served(const Search& search, const Path& prese
   return search.relay_that_arrives != present.next_hop ? search.relay_that_arrives : std::nullopt;
 }
 
+/// The machine for which more than half of several searches are, if any. It is found by Boyer and Moore's majority
+/// vote.
+std::optional<Machine> most_sought(const std::unordered_map<Address, Search, AddressHash>& searches) {
+  Address leader;
+  int lead = 0;
+  for (const auto& [peer, search] : searches) {
+    if (lead == 0) leader = peer;
+    lead += peer.ip == leader.ip ? 1 : -1;
+  }
+  const auto votes = std::ranges::count_if(searches, [&](const auto& each) { return each.first.ip == leader.ip; });
+  return votes > 1 && 2 * votes > std::ssize(searches) ? std::optional(machine_of(leader)) : std::nullopt;
+}
+
 }  // namespace
 
 bool PathSearch::paths_are_breaking(Time now) const {
@@ -190,6 +203,7 @@ void PathSearch::run(Time now) {
   auto& searches = peers_.searches();
   // Reliability has stopped asking, so nothing waits for that peer.
   std::erase_if(searches, [&](const auto& each) { return now - each.second.probed_at > options_.deadline / 2; });
+  most_sought_ = most_sought(searches);
   next_deadline_ = kNever;
   for (auto& [peer, search] : searches) {
     if (now >= search.due) take_step(peer, search, now);
@@ -265,9 +279,13 @@ bool PathSearch::may_guess(const Address& peer, Guess turn, std::uint64_t subjec
   // In a small job there are too few to guess for it to matter.
   const Duration usual = std::min(2 * kTrialGapPerProcess * options_.job_size(), kGuessGap);
   const Duration quick = std::max(kLeastPatience / 2, search.at_risk ? Duration::zero() : usual / kGuessesAtOnce);
-  const Duration machines_gap = std::max(is_quick(search) ? quick : usual, client_.queueing_delay(peer, now));
+  const Duration pace = is_quick(search) ? quick : usual, wait = client_.queueing_delay(peer, now);
+  // Where a queue makes guesses scarce, the many searches for a dead machine's processes would take them all.
+  const bool gets_half = wait > pace && machine_of(peer) == most_sought_;
+  const std::uint64_t half = ~static_cast<std::uint64_t>(machine_of(peer));
   return notes_.take_turn(turn, subject, gap, now) &&
-         notes_.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
+         (!gets_half || notes_.take_turn(turn, half, 2 * wait, now, kGuessesAtOnce)) &&
+         notes_.take_turn(turn, kAllPeers, std::max(pace, wait), now, kGuessesAtOnce);
 }
 
 bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {

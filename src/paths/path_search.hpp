@@ -103,6 +103,7 @@ class PathSearch {
   Statistics& statistics_;
   Random random_;
   Time next_deadline_ = kNever;
+  std::optional<Machine> most_sought_;  ///< The machine for which most of several searches were at the last `run`.
   std::uint32_t pings_ = 0;  ///< How many relays all searches have pinged, to learn whether they run. It wraps.
   std::uint32_t pongs_ = 0;  ///< How many of our pings have been answered. It wraps.
   Address last_ponged_;      ///< Who answered the latest of them.

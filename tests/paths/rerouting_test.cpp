@@ -107,7 +107,7 @@ TEST(PausedPeer, IsSoughtByTheRelayThatItsOwnTrialsCameBy) {
 }
 
 // A search hurries after 2.1 s, and a move then takes about 3 s.
-TEST(CutBehindALongQueue, DISABLED_IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought) {
+TEST(CutBehindALongQueue, IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought) {
   for (Duration later = 500ms; later < 2500ms; later += 250ms) {
     Mesh mesh(4);
     auto& seeker = mesh[0].client;
