@@ -121,8 +121,9 @@ class SENNIT_API Job {
   /// emptied; memory regions keep their keys; groups must be split again. No other thread may use the job meanwhile.
   /// Throws `Errc::written_off` if the job has gone on without this process. An `OnWait` may not call it.
   Recovery recover(const RecoveryOptions& options = {});
-  /// Ends the epoch for all, as a failure would. On return nothing is pending here, so buffers may be freed. `recover`
-  /// begins with this. Any thread may call it, except during `recover`.
+  /// Ends the epoch for all, as a failure would. On return nothing is pending here, so buffers may be freed: it
+  /// waits for a custom reduction that another thread is running. `recover` begins with this. Any thread may call it,
+  /// except during `recover`.
   void revoke();
   /// Waits until every rank has called it. Either it returns on all survivors, and the job is over, or it throws on
   /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, and ignores a

@@ -3,9 +3,14 @@
 
 #include <fmt/core.h>
 
+#include <string_view>
+
 #include "sennit/settings.hpp"
 
 namespace sennit {
+
+/// Drops the line if the stream takes no output, as a held terminal or a full pipe: a job must not wait for its reader.
+void write_to_stderr(std::string_view line) noexcept;
 
 class Log {
  public:

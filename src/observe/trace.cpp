@@ -5,7 +5,12 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <cstdio>
+#include <thread>
+
 #include "base/clock.hpp"
+#include "base/log.hpp"
 #include "base/naming.hpp"
 #include "base/without_write_signals.hpp"
 
@@ -17,24 +22,41 @@ constexpr std::string_view kClosing = "\n],\"otherData\":{\"writer\":\"sennit\"}
 constexpr std::string_view kHeading = R"({"ph":"M","name":"process_name",)";
 constexpr std::size_t kWriteBytes = 64 << 10;
 constexpr off_t kMostLineBytes = 4096;
+constexpr Duration kLongestHold = std::chrono::milliseconds(500), kLockPeriod = std::chrono::milliseconds(5);
 
 constexpr const char* kEventNames[] = {"gap",           "retransmission", "probe",         "cwnd reduction",
                                        "MTU reduction", "session opened", "session ended", "rerouted",
                                        "grant",         "read late"};
 
+std::string read_at(int file, off_t at, off_t most_bytes) {
+  std::string text(std::max<off_t>(most_bytes, 0), ' ');
+  text.resize(std::max<ssize_t>(pread(file, text.data(), text.size(), at), 0));
+  return text;
+}
+
+/// It needs no lock, since writers only add to the beginning that it compares.
+bool holds_trace(int file) {
+  const std::string beginning = fmt::format("{}\n{}", kOpening, kHeading);
+  return beginning.starts_with(read_at(file, 0, std::ssize(beginning)));
+}
+
+/// Waits for as long as others add to the file. A holder that adds nothing is paused, and must not hold this rank up.
+void lock(int file) {
+  const Uncancelable uncancelable;
+  off_t size = -1;
+  for (Time grew; flock(file, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;) {
+    if (const off_t new_size = lseek(file, 0, SEEK_END); std::exchange(size, new_size) != new_size) grew = now();
+    if (now() - grew > kLongestHold) throw Error(Errc::timed_out, "another process holds its lock");
+    std::this_thread::sleep_for(kLockPeriod);
+  }
+}
+
 /// Holds the file's lock, and adds to its list of events.
 class Appender {
  public:
-  explicit Appender(int file) : file_(file) {
-    while (flock(file_, LOCK_EX) != 0 && errno == EINTR) continue;
-  }
+  explicit Appender(int file) : file_(file) { lock(file_); }
   Appender(const Appender&) = delete;
   ~Appender() { flock(file_, LOCK_UN); }
-
-  bool holds_trace() const {
-    const std::string beginning = fmt::format("{}\n{}", kOpening, kHeading);
-    return beginning.starts_with(read(0, std::ssize(beginning)));
-  }
 
   /// Appends the events, and closes the list so that the file is valid JSON again, even if they do not fit.
   void add(std::string_view events) const {
@@ -51,16 +73,10 @@ class Appender {
   /// A writer that was killed has left part of an event in place of the closing text. Each event is a line.
   off_t end_of_events() const {
     const off_t size = lseek(file_, 0, SEEK_END), from = std::max<off_t>(size - kMostLineBytes, 0);
-    const std::string tail = read(from, size - from);
+    const std::string tail = read_at(file_, from, size - from);
     if (tail.ends_with(kClosing)) return size - std::ssize(kClosing);
     const std::size_t last_comma = tail.rfind(",\n");
     return last_comma != std::string::npos ? from + static_cast<off_t>(last_comma) : from;
-  }
-
-  std::string read(off_t at, off_t most_bytes) const {
-    std::string text(std::max<off_t>(most_bytes, 0), ' ');
-    text.resize(std::max<ssize_t>(pread(file_, text.data(), text.size(), at), 0));
-    return text;
   }
 
   /// Makes this text the end of the file. Sets `errno` if it cannot.
@@ -77,7 +93,7 @@ class Appender {
   int file_;
 };
 
-// Whoever can open the file can hold its lock, and so keep an endpoint from closing. Its owner can hold a lease,
+// Whoever can open the file can hold its lock, and so keep traces out of it. Its owner can hold a lease,
 // for which a blocking `open` would wait.
 FileDescriptor open_private(const std::string& path) {
   constexpr int kFlags = O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
@@ -98,8 +114,9 @@ std::string detail_of(TraceEvent event, std::uint64_t detail) {
 }  // namespace
 
 void report_incomplete_trace(const std::exception& error) noexcept {
-  const WithoutWriteSignals without_signals;
-  std::fprintf(stderr, "sennit: the trace is incomplete: %s\n", error.what());
+  std::array<char, 256> line{};  // It may be memory that was lacking.
+  std::snprintf(line.data(), line.size(), "sennit: the trace is incomplete: %.200s\n", error.what());
+  write_to_stderr(line.data());
 }
 
 Trace::Trace(const std::string& path, const Address& self, PeerNamer name_peer)
@@ -109,7 +126,7 @@ Trace::Trace(const std::string& path, const Address& self, PeerNamer name_peer)
       place_(fmt::format(R"("pid":{0},"tid":{0})", 1 + std::hash<std::string>{}(title_) % 0x7ffffffe)),
       name_peer_(std::move(name_peer)),
       to_wall_clock_(std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch()) {
-  if (!Appender(file_.get()).holds_trace()) {
+  if (!holds_trace(file_.get())) {
     throw Error(Errc::bad_setting, fmt::format("SENNIT_TRACE={}: the file is not a trace; name another", path));
   }
   ring_.reserve(kMostEntries);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cfenv>
 #include <limits>
 
 namespace sennit::messaging {
@@ -15,6 +16,14 @@ T applied(AtomicOp op, T target, T operand, T compare = {}) {
                bytes_of(result).data());
   EXPECT_EQ(result, before);
   return target;
+}
+
+TEST(FloatAtomics, IgnoreTheModeOfTheThreadThatServesThem) {
+  std::fesetround(FE_UPWARD);
+  const float sum = applied(AtomicOp::sum, 1.0F, 1e-9F);
+  EXPECT_EQ(std::fegetround(), FE_UPWARD);
+  std::fesetround(FE_TONEAREST);
+  EXPECT_EQ(sum, 1.0F);
 }
 
 template <class T>

@@ -1,10 +1,13 @@
 #include "observe/trace.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -86,6 +89,18 @@ TEST_F(Trace, MendsWhatAKilledWriterLeft) {
   std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 50);
   std::optional<Node>(std::in_place, settings).reset();
   EXPECT_TRUE(nlohmann::json::accept(std::ifstream(path_)));
+}
+
+TEST_F(Trace, AWriterThatIsPausedWithTheLockHoldsNobodyUp) {
+  Settings settings = private_settings("udp");
+  settings.trace = path_;
+  std::optional<Node>(std::in_place, settings).reset();
+  const FileDescriptor paused(open(path_.c_str(), O_RDONLY));
+  ASSERT_EQ(flock(paused.get(), LOCK_EX), 0);
+  const auto other = std::async(std::launch::async, [&] { const Node node(settings); });
+  EXPECT_EQ(other.wait_for(std::chrono::seconds(10)), std::future_status::ready);
+  flock(paused.get(), LOCK_UN);
+  validate();
 }
 
 TEST_F(Trace, AFileThatGoesBadFailsNoLaterEndpoint) {

@@ -291,6 +291,7 @@ void Survival::revoke() {
     if (membership.view()->epoch == epoch) membership.revoke(failed);
   });
   prepare(epoch + 1);
+  if (job_.collectives) job_.collectives->revoke_calls(revocation());
 }
 
 Recovery Survival::recover(const RecoveryOptions& options) {

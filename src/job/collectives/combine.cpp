@@ -5,6 +5,7 @@
 #include <array>
 #include <tuple>
 
+#include "base/default_float_mode.hpp"
 #include "job/collectives/half_kernels.hpp"
 #include "sennit/status.hpp"
 
@@ -118,6 +119,7 @@ Reduction built_in(ReduceOp op, ElementType element) {
 
 void finish_reduction(const Reduction& reduction, Bytes combined, std::uint32_t ranks) {
   if (reduction.op != ReduceOp::average) return;
+  const DefaultFloatMode default_mode;
   const DataType type = reduction.element.type;
   if (type == DataType::f32 || type == DataType::complex64) return divide<float>(combined, ranks);
   if (type == DataType::f64 || type == DataType::complex128) return divide<double>(combined, ranks);

@@ -89,6 +89,17 @@ void Engine::fail_groups_of_restarted(const Address& member) {
   tidy();
 }
 
+void Engine::revoke_calls(Status revocation) {
+  for (auto& [context, group] : groups_) {
+    if (group.idle()) continue;
+    group.fail({.sequence = group.oldest_sequence(),
+                .culprit = group.rank(),
+                .code = Errc::revoked,
+                .revocation = revocation});
+  }
+  tidy();
+}
+
 void Engine::fail_all() {
   for (auto& [context, group] : groups_) group.fail(missed_notices(group));
 }

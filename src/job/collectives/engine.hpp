@@ -39,6 +39,8 @@ class Engine {
   void fail(Communicator& group, const Failure& failure);
   /// Fails every group that has this member, from the oldest call that this rank has not finished.
   void fail_groups_of_restarted(const Address& member);
+  /// Fails every group that has a call under way, because the endpoint's epoch has ended.
+  void revoke_calls(Status revocation);
   /// Takes the completion of a transfer that was posted on the channel.
   void completed(const Completion& completion);
   /// Takes a deferred computation that has been run, and what it threw.

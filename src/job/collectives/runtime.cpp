@@ -223,6 +223,17 @@ void Runtime::fail_groups_of_restarted(const Address& member) {
   wake_waiters();
 }
 
+// Completions that came in time may still be queued, and would take their calls a step further.
+void Runtime::revoke_calls(Status revocation) {
+  const Uncancelable uncancelable;
+  Lock lock = enter();
+  if (closed_) return;
+  // A call stops before its failure is spread, which is what takes memory, and which an ended epoch cannot do anyway.
+  try_allocating([&] { engine_.revoke_calls(revocation); });
+  wake_waiters();
+  driver_left_.wait(lock, [this] { return !computing_ || computing_ == std::this_thread::get_id(); });
+}
+
 std::pair<std::optional<Failure>, std::exception_ptr> Runtime::failure_of(const Communicator& group) {
   const Lock lock = enter();
   return {group.failure(), group.exception()};
@@ -336,7 +347,7 @@ void Runtime::destroy_ended_operations(Lock& lock) {
 }
 
 void Runtime::run_computations(Lock& lock) {
-  computing_ = true;
+  computing_ = std::this_thread::get_id();
   while (!computations_.empty()) {
     const Computation computation = std::move(computations_.front());
     computations_.pop_front();
@@ -352,7 +363,7 @@ void Runtime::run_computations(Lock& lock) {
       resources_.endpoint.close(Duration::zero());
     wake_waiters();
   }
-  computing_ = false;
+  computing_.reset();
 }
 
 std::exception_ptr Runtime::compute(const Computation& computation, Exceptions& thrown) try {

@@ -63,6 +63,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   static void leave(const Group& group);
   void fail(Communicator& group, const Failure& failure);
   void fail_groups_of_restarted(const Address& member);
+  /// Call once the endpoint's epoch has ended. On return no call touches its arrays, unless a custom operation made
+  /// this call and so is still running.
+  void revoke_calls(Status revocation);
   /// Fails every group, by closing the endpoint. It is for a rank that lacks the memory to fail just one.
   void break_down();
   /// Why the group has failed, and what this rank threw if that is the cause.
@@ -112,8 +115,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Our copies of the custom operations of nonblocking calls: those in use, and those to be destroyed outside the
   /// mutex.
   std::list<Reduction::Combine> operations_, ended_operations_;
-  Exceptions exceptions_;   ///< What operations have thrown, each until nothing else refers to it.
-  bool computing_ = false;  ///< Whether a thread is running the queued computations, without the mutex.
+  Exceptions exceptions_;  ///< What operations have thrown, each until nothing else refers to it.
+  std::optional<std::thread::id>
+      computing_;  ///< The thread that is running the queued computations, without the mutex.
   bool closed_ = false;
   bool exiting_ = false;  ///< Whether the process is exiting, so that the application's objects must be left alone.
   bool has_lost_completions_ = false;  ///< Whether the queue has dropped one. All that come later are ignored.

@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "base/byte_order.hpp"
+#include "base/default_float_mode.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -89,6 +90,8 @@ void apply_atomic(AtomicOp op, AtomicType type, Bytes target, const std::byte* o
       apply_all<std::int8_t>,  apply_all<std::uint8_t>,  apply_all<std::int16_t>, apply_all<std::uint16_t>,
       apply_all<std::int32_t>, apply_all<std::uint32_t>, apply_all<std::int64_t>, apply_all<std::uint64_t>,
       apply_all<float>,        apply_all<double>};
+  std::optional<DefaultFloatMode> default_mode;
+  if (type >= AtomicType::f32) default_mode.emplace();
   kByType[static_cast<std::size_t>(type)](op, target, operand, compare, result);
 }
 

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/clock.hpp"
+#include "base/log.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool {
@@ -22,8 +23,7 @@ std::string describe(int wait_status) {
   return fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status), strsignal(WTERMSIG(wait_status)));
 }
 
-// Unlike `fmt::print`, it does not throw. A log that is full, or whose reader has gone, is no reason to end the ranks.
-void say(const std::string& text) { (void)std::fprintf(stderr, "sennit run: %s\n", text.c_str()); }
+void say(const std::string& text) { write_to_stderr("sennit run: " + text + '\n'); }
 
 }  // namespace
 

@@ -1,5 +1,7 @@
 #include "job/collectives/algorithms/subtree.hpp"
 
+#include "base/default_float_mode.hpp"
+
 namespace sennit::collectives {
 
 void Operands::combine(Batch& batch, const Reduction& reduction, Bytes running, Bytes result) const {
@@ -8,6 +10,7 @@ void Operands::combine(Batch& batch, const Reduction& reduction, Bytes running, 
 }
 
 void Operands::combine_now(const Reduction& reduction, Bytes running, Bytes result) const {
+  const DefaultFloatMode default_mode;
   const std::size_t elements = result.size() / reduction.element.size_bytes;
   const std::byte* left = operands_[0];
   for (std::size_t i = 1; i < count_; ++i) {
