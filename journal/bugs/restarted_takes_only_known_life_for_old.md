@@ -5,9 +5,27 @@ It also goes if the old life was known, but nothing shows the address to be vaca
 
 **Found by** [a reviewer](review-incarnations.md), as what is left of [restarted_in_place_drops_successors_messages](restarted_in_place_drops_successors_messages.md).
 
-**Cause.** One life has been met, and has closed. Every packet and every call is the same as when that was the old life, and its successor has not started yet. Then the message must be dropped (P5).
-Likewise, silence at the address is the same as from a later life that is paused.
+**Cause.** One life has been met, and has closed. The call does not say whether that was the old one or the new.
 
-**No fix is possible** from what the library is told. The program can tell it: by the incarnation of either life, given to `insert` for the old one or to `restarted` for the new one. A `Job` always does, and so does a libfabric name that holds one. C cannot name an incarnation.
+**No fix is possible,** with any protocol. A second reviewer checked this. Take two runs in which the receiver inserts the address, a life X then starts there, hands a message over and closes, and the receiver says `restarted`.
 
-**Test.** `tests/bugs/restarted_takes_only_known_life_for_old`, an expected failure.
+1. Before X, another life ran there and died without a word. X is the successor, and its message must stay.
+2. After X, another life ran there and died without a word. X is the old one, and P5 says that its message must go.
+
+The silent life does not know the receiver, and need leave nothing on its machine, which may reboot. So the receiver and X get the same calls and packets in both runs, at the same times, and whatever the library does is wrong in one.
+`twins.py`, in the test's folder, makes both runs. The silent address is the same: a successor whose machine has gone looks like an old life whose successor is cut off.
+
+**Weighed, and not built.**
+
+| idea | why it fails |
+|---|---|
+| The hello gives the life's age, and one that is younger than the `insert` is the successor. | X is as old in both runs. Any program that lists fixed addresses before its peers start would get old messages. |
+| The hello says that the life has had a predecessor, from the machine's table of endpoints. | The table goes with its last process, as when the only process there dies. And that predecessor may be from an earlier job. |
+| `insert` asks who is there. | The first life may start later, and inserting would cost a packet for each peer. |
+| The message is kept in doubt. | Run 2 then delivers an old life's message after `restarted`. |
+| `restarted` waits until somebody answers. | Nobody need ever come, in either run. |
+
+The program can say which it is: by the incarnation of either life, given to `insert` for the old one or to `restarted` for the new one. A `Job` always does, and so does a libfabric name that holds one.
+C cannot name an incarnation. It can take the waiting messages before it calls `sennit_restarted`.
+
+**Test.** `tests/bugs/restarted_takes_only_known_life_for_old`, an expected failure. It now also fails if the message of run 2 is kept.
