@@ -234,8 +234,9 @@ void CompletionQueue::hold(std::span<const Completion> polled) {
       continue;
     }
     if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
-    if (!is_receivers_affair(completion) || !is_anonymous(completion, domain_->serves_mpi()))
-      held_.push_back(is_of_mtl_ ? as_mtl_needs(completion) : completion);
+    if (is_receivers_affair(completion) && is_anonymous(completion, domain_->serves_mpi())) continue;
+    held_.push_back(is_of_mtl_ ? as_mtl_needs(completion) : completion);
+    if (is_peer_failure(held_.back().status.code())) ++held_peer_failures_;
   }
   held_changed();
 }
@@ -258,6 +259,7 @@ std::size_t CompletionQueue::hold_a_batch() {
 
 void CompletionQueue::held_changed() {
   holding_ = !held_.empty();
+  native_.set_holding_failures(held_peer_failures_ != 0);
   if (wait_object_) wait_object_->set_holding(holding_);
   if (holding_) native_.interrupt();  // A reader that sleeps in the library cannot see these.
 }
@@ -268,6 +270,7 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
   const Completion failure = held_.front();
   held_.pop_front();
+  if (is_peer_failure(failure.status.code())) --held_peer_failures_;
   held_changed();
   // Open MPI would crash on the entry, and ends the job in good order for this.
   if (failure.context == nullptr && domain_->serves_mpi() && open_mpi_is_client())

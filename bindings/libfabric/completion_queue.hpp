@@ -74,6 +74,7 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   std::atomic<std::uint64_t> heeded_signals_ = 0;  ///< `signals_`, as of the last wait that one of them ended.
   std::mutex mutex_;
   std::deque<Completion> held_;
+  std::size_t held_peer_failures_ = 0;
   std::optional<QueueWaitObject> wait_object_;  ///< Made when the client first asks for the descriptor.
   std::array<char, kErrorTextBytes> error_text_{};
 };

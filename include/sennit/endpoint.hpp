@@ -55,7 +55,7 @@ struct EndpointOptions {
   /// other programs go on after a failure. The plug-in turns it on for MPI. See
   /// journal/bugs/mpi_goes_on_after_lost_messages.md.
   bool halts_at_lost_message = false;
-  /// Whether the caller never reads `next_event`. If a peer then restarts and no operation has failed to say so, the
+  /// Whether the caller never reads `next_event`. If a peer then restarts and it has read no failure to say so, the
   /// first reads, writes or atomics for its new incarnation fail, since that may have chosen the old keys again.
   /// It keeps an access out of the wrong life's memory; no gain in speed was measured. It is off because a program that
   /// reads events knows of the restart, and would get a needless failure. The plug-in turns it on, since libfabric has

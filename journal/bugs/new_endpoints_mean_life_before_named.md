@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Limit.** Incarnations have no order. So until the named life is there, an access that follows the failed one reaches the earlier life, on a new endpoint as on the same. `insert` asks for the incarnation of an endpoint that is enabled, which rules this out.
+**Limit.** Incarnations have no order. So until the named life is there, an access that follows the failed one reaches the earlier life, on a new endpoint as on the same. `insert` asks for the incarnation of an endpoint that is enabled, which rules this out:
+`Replaced.ANamedLifeCannotBeEnabled*` shows that no endpoint gets the address while the earlier life has it, with any providers on either side.

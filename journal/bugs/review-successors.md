@@ -32,3 +32,4 @@ Not tried: lossy links, libfabric and Python beyond their own tests, and threads
 ## Seen and left
 
 From reading: an access that fails counts as having told of a restart, even if nobody has taken its completion yet. A new endpoint then reaches the successor, as a second access on the same endpoint does.
+Both have since been [reproduced and fixed](unread_failure_counts_as_told.md). A review of the two fixes above found [two more cases](shared_restart_is_missed_or_stale.md).

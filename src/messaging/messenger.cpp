@@ -99,6 +99,7 @@ struct Messenger::Parts : Mechanisms {
     }
     restarted_unseen.erase(peer);
     warned_of_restart.insert(peer);
+    if (reads_no_events) queued_failures[peer].has_restarted = true;
     PeerState& peer_state = *peer_states.find(peer);
     const bool was_pinged = requests.fail_all(peer_state, Errc::peer_restarted) != 0;
     peer_states.tidy(peer_state);
@@ -107,9 +108,34 @@ struct Messenger::Parts : Mechanisms {
 
   /// Whether an access must be refused, since nothing has told the caller of the peer's restart. The refusal does.
   bool take_unseen_restart(PeerIndex peer) {
-    if (restarted_unseen.empty() || !restarted_unseen.contains(peer)) return false;
+    if (restarted_unseen.empty() || !restarted_unseen.contains(peer))
+      return !queued_failures.empty() && take_unread_restart(peer);
     warned_of_restart.insert(restarted_unseen.extract(peer));
+    queued_failures.erase(peer);
     return true;
+  }
+
+  /// The same, for a peer whose failure was to tell the caller. Until it has been read, it is as if nothing had failed.
+  [[gnu::noinline]] bool take_unread_restart(PeerIndex peer) {
+    forget_read_failure(peer);
+    const auto failure = queued_failures.find(peer);
+    if (failure == queued_failures.end()) return false;
+    if (!failure->second.has_restarted) {
+      ended_unseen.insert(peer);
+      return false;
+    }
+    queued_failures.erase(failure);
+    sink.restart_told(peer);
+    return true;
+  }
+
+  void forget_read_failure(PeerIndex peer) {
+    if (queued_failures.contains(peer) && !sink.has_unread_failure(peer)) queued_failures.erase(peer);
+  }
+
+  void needs_no_refusal(PeerIndex peer) {
+    restarted_unseen.erase(peer);
+    queued_failures.erase(peer);
   }
 
   void forget_unseen(PeerIndex peer) {
@@ -122,6 +148,11 @@ struct Messenger::Parts : Mechanisms {
   std::set<PeerIndex> ended_unseen;
   /// With `reads_no_events`, the peers at which a new incarnation has been met without anything failing.
   std::set<PeerIndex> restarted_unseen;
+  struct QueuedFailure {
+    bool has_restarted = false;
+  };
+  /// The peers that are in neither of those sets only because of a failure, which the caller may not have read yet.
+  std::map<PeerIndex, QueuedFailure> queued_failures;
   /// The peers to which an access has failed since the incarnation that is there now had replaced another.
   std::set<PeerIndex> warned_of_restart;
   /// For accesses that wait for a session, the incarnation that was meant when they were posted, if that has changed.
@@ -241,18 +272,22 @@ void Messenger::incarnation_met(PeerIndex peer, const Acquaintance& met) {
   const auto pinned = parts_->pinned_accesses.extract(peer);
   if (pinned && pinned.mapped() != met.incarnation && parts_->has_unsent_accesses(peer))
     parts_->fail_accesses_to_old_incarnation(peer);
-  if (met.draws_keys) parts_->restarted_unseen.erase(peer);
+  if (met.draws_keys) parts_->needs_no_refusal(peer);
 }
 
 const std::set<PeerIndex>& Messenger::warned_of_restart() const { return parts_->warned_of_restart; }
 
 void Messenger::forget_warning(PeerIndex peer) { parts_->warned_of_restart.erase(peer); }
 
+void Messenger::await_reading_of_restart(PeerIndex peer) { parts_->queued_failures[peer].has_restarted = true; }
+
+void Messenger::forget_queued_failure(PeerIndex peer) { parts_->queued_failures.erase(peer); }
+
 void Messenger::named_incarnation_sought(PeerIndex peer, std::uint64_t named, const Acquaintance& met,
                                          bool restart_was_reported) {
   if (met.incarnation == named) return parts_->forget_unseen(peer);
   if (parts_->just_restarted != peer) parts_->fail_accesses_to_old_incarnation(peer);
-  if (met.draws_keys) parts_->restarted_unseen.erase(peer);
+  if (met.draws_keys) parts_->needs_no_refusal(peer);
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
   if (!restart_was_reported) parts_->sink.peer_changed(event, peer);
 }
@@ -441,6 +476,7 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
   parts_->just_restarted.reset();
   const bool was_unseen = parts_->ended_unseen.erase(peer) != 0;
   if (!new_incarnation) return;
+  if (parts_->queued_failures.contains(peer)) await_reading_of_restart(peer);
   if (was_unseen) parts_->fail_accesses_to_old_incarnation(parts_->just_restarted.emplace(peer));
   parts_->matcher.returned().note_restart(peer);
   if (parts_->requests.is_pinging(peer)) {
@@ -459,6 +495,8 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
       return peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
     };
     if (parts_->peer_states.inspect(peer, fails_something)) {
+      parts_->forget_read_failure(peer);
+      parts_->queued_failures[peer].has_restarted |= parts_->restarted_unseen.contains(peer);
       parts_->forget_unseen(peer);
     } else {
       parts_->ended_unseen.insert(peer);

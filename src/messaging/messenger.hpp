@@ -90,6 +90,10 @@ class Messenger final : public TransportClient {
   /// The peers of whose present incarnation the caller has been told by an access that failed with `peer_restarted`.
   const std::set<PeerIndex>& warned_of_restart() const;
   void forget_warning(PeerIndex peer);
+  /// Makes the next access be refused if the failure that tells of the peer's restart is still unread by then.
+  void await_reading_of_restart(PeerIndex peer);
+  /// Call when the application has shown that it knows of the peer's new incarnation, whatever it has read.
+  void forget_queued_failure(PeerIndex peer);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

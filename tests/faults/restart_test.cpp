@@ -1,4 +1,6 @@
 // P5: a process that comes back on the same address is a new incarnation, also when it comes back on another route.
+#include <poll.h>
+
 #include <thread>
 
 #include "faults/scene.hpp"
@@ -636,6 +638,93 @@ TEST_P(Replaced, AnIdleEndpointThatKnowsOnlyAnEarlierSuccessorKeepsNoNewOneFromT
   EXPECT_EQ(write_anew(), Errc::peer_restarted);
   survivor.endpoint.close();
   EXPECT_EQ(write_anew(), Errc::ok);
+}
+
+/// A caller that reads no events, and a successor that has chosen its predecessor's key.
+class UnreadFailure : public testing::TestWithParam<const char*> {
+ protected:
+  Status write(Endpoint& endpoint) { return endpoint.write(kOther, region.remote(), bytes_of(kNew)); }
+
+  void await_unread_completion() {
+    pollfd readable{client.queue.descriptor(), POLLIN, 0};
+    ASSERT_EQ(poll(&readable, 1, 60'000), 1);
+  }
+
+  void fail_a_write_unread() {
+    client.peers.insert(successor.endpoint.address(), ~successor.endpoint.incarnation());
+    write(client.endpoint).check();
+    await_unread_completion();
+  }
+
+  const Settings settings = private_settings(GetParam());
+  Node client{settings, {.reads_no_events = true}}, successor{settings};
+  std::uint64_t memory = 0;
+  const MemoryRegion region{successor.domain, bytes_of(memory), {.key = RegionKey{7}}};
+};
+INSTANTIATE_TEST_SUITE_P(Over, UnreadFailure, testing::Values("shm", "udp"),
+                         [](const auto& each) { return each.param; });
+
+TEST_P(UnreadFailure, TheNextAccessIsRefusedOnce) {
+  fail_a_write_unread();
+  EXPECT_EQ(write(client.endpoint), Errc::peer_restarted);
+  write(client.endpoint).check();
+  EXPECT_EQ(client.next().status, Errc::peer_restarted);
+  EXPECT_EQ(client.next().status, Errc::ok);
+}
+
+TEST_P(UnreadFailure, ANewEndpointsAccessIsRefusedOnce) {
+  fail_a_write_unread();
+  client.endpoint.close();
+  CompletionQueue queue(client.domain);
+  Endpoint second(client.domain, client.peers, queue);
+  EXPECT_EQ(write(second), Errc::peer_restarted);
+  second = Endpoint(client.domain, client.peers, queue);
+  write(second).check();
+  EXPECT_EQ(queue.next(kPatience).value().status, Errc::ok);
+}
+
+TEST_P(UnreadFailure, NothingIsRefusedOnceItHasBeenRead) {
+  fail_a_write_unread();
+  Endpoint second(client.domain, client.peers, client.queue);
+  EXPECT_EQ(client.next().status, Errc::peer_restarted);
+  for (Endpoint* endpoint : {&client.endpoint, &second}) EXPECT_EQ(client.outcome(write(*endpoint)), Errc::ok);
+}
+
+TEST_P(UnreadFailure, NothingIsRefusedOnceTheProgramHasSaidRestarted) {
+  fail_a_write_unread();
+  Endpoint earlier(client.domain, client.peers, client.queue);
+  client.peers.restarted(kOther, successor.endpoint.address()).check();
+  Endpoint later(client.domain, client.peers, client.queue);
+  for (Endpoint* endpoint : {&client.endpoint, &earlier, &later}) EXPECT_EQ(write(*endpoint), Errc::ok);
+  EXPECT_EQ(client.next().status, Errc::peer_restarted);
+  client.finish(3);
+}
+
+TEST_P(UnreadFailure, OneThatCameWithTheOldLifesEndLetsNoAccessThroughEither) {
+  const Address address = successor.endpoint.address();
+  client.peers.insert(address);
+  for (const bool speaks_first : {false, true}) {
+    client.finish(write(client.endpoint));
+    client.endpoint.receive(kOther, kOld, {}).check();
+    successor.endpoint.close();
+    await_unread_completion();
+    successor.endpoint = Endpoint(successor.domain, successor.peers, successor.queue, {.address = address});
+    if (speaks_first) {
+      client.endpoint.receive(kAnyPeer, kNew, {}, {.quiet = true}).check();
+      successor.finish(successor.endpoint.send(successor.peers.insert(client.endpoint.address()), kNew, {}));
+    }
+    const Status posted = write(client.endpoint);
+    EXPECT_EQ(client.next().status, Errc::peer_closed);
+    EXPECT_EQ(client.outcome(posted), Errc::peer_restarted) << "speaks first: " << speaks_first;
+  }
+}
+
+TEST_P(Replaced, ANamedLifeCannotBeEnabledWhileAnEarlierOneHasItsAddress) {
+  for (const char* providers : {"shm", "udp", "shm,udp"}) {
+    Settings other = settings;
+    other.providers = providers;
+    EXPECT_THROW(Node(other, {.address = old_incarnation.endpoint.address()}), Error) << providers;
+  }
 }
 
 TEST_P(Replaced, OneThatWasKnownOnlyBeforeItMovedIsRefused) {

@@ -233,6 +233,7 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, std::uin
   for (Stack* stack : stacks) {
     if (&stack->peers() != this) continue;
     stack->relisted(table_.intern(address));
+    if (!keeps_adopted) stack->messenger().forget_queued_failure(table_.intern(address));
     if (stack->messenger().closing()) continue;  // It could not ask, and its session may be with a dead incarnation.
     for (const Acquaintance& met : stack->acquaintances_at(table_.intern(address))) {
       if (!met.in_session) continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <queue>
 #include <set>
@@ -23,9 +24,12 @@ struct Replacements {
   std::vector<std::uint64_t> presumed{};
 };
 
+class QueueState;
+
 /// A restart of which a failed access has told the application.
 struct KnownRestart {
   std::uint64_t meant = 0, successor = 0;
+  std::weak_ptr<QueueState> failed_in{};  ///< Where that failure may still lie unread.
 };
 
 using LastMet = messaging::Messenger::LastMet;

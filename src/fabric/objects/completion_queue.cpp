@@ -50,6 +50,12 @@ inline std::size_t QueueState::take(std::span<Completion> out) {
   return count;
 }
 
+bool QueueState::has_unread_failure(const Address& peer) const {
+  return holding_failures_ || std::ranges::any_of(std::span(entries_).subspan(first_), [&](const Completion& entry) {
+           return is_peer_failure(entry.status.code()) && entry.address == peer;
+         });
+}
+
 std::size_t QueueState::take_lost(std::span<Completion> out) {
   const std::size_t count = std::min(out.size(), lost_);
   std::ranges::fill(out.first(count), Completion{.status = {Errc::out_of_resources, Outcome::may_have_happened}});
@@ -112,6 +118,8 @@ void CompletionQueue::interrupt() {
   const auto locked = state_->lock();
   state_->interrupt();
 }
+
+void CompletionQueue::set_holding_failures(bool holding) { state_->set_holding_failures(holding); }
 
 int CompletionQueue::descriptor() {
   const auto locked = state_->lock();

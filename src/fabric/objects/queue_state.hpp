@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 #include <vector>
 
@@ -33,6 +34,9 @@ class QueueState : public InDomain {
     if (size_ == 0) ready_.lower();
   }
   std::size_t size() const { return size_; }
+  bool has_unread_failure(const Address& peer) const;
+  /// Needs no lock.
+  void set_holding_failures(bool holding) { holding_failures_ = holding; }
 
  private:
   [[gnu::noinline]] void push_when_full(const Completion& completion) noexcept;
@@ -51,6 +55,7 @@ class QueueState : public InDomain {
   std::uint32_t waiters_ = 0;
   std::uint32_t interrupts_ = 0;
   bool interrupt_next_ = false;
+  std::atomic<bool> holding_failures_ = false;
 };
 
 }  // namespace sennit::fabric

@@ -147,6 +147,20 @@ bool Reporter::completions_piled_up() const {
   return receive_queue_ && receive_queue_->size() >= Limits::unread_completions;
 }
 
+bool Reporter::has_unread_failure(PeerIndex peer) const {
+  const auto has_one = [&](const std::shared_ptr<QueueState>& queue) {
+    return queue && queue->has_unread_failure(peers_.table().address_of(peer));
+  };
+  if (has_one(send_queue_) || has_one(receive_queue_)) return true;
+  const auto known = peers_.known_restarts().find(peer);
+  return known != peers_.known_restarts().end() && has_one(known->second.failed_in.lock());
+}
+
+void Reporter::restart_told(PeerIndex peer) {
+  const auto known = peers_.known_restarts().find(peer);
+  if (known != peers_.known_restarts().end()) known->second.failed_in.reset();
+}
+
 std::optional<PeerEvent> Reporter::take_event() {
   if (events_.empty()) return std::nullopt;
   const PeerEvent event = events_.front();

@@ -24,6 +24,8 @@ class Reporter final : public messaging::Sink {
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   bool completions_piled_up() const override;
+  bool has_unread_failure(PeerIndex peer) const override;
+  void restart_told(PeerIndex peer) override;
   void needs_caller() override;
 
   /// Sets the error with which operations complete from now on, in place of `canceled`.
@@ -47,6 +49,7 @@ class Reporter final : public messaging::Sink {
   void count_remote_accesses(const Counter* reads, const Counter* writes);
   void count_late_failures(const Counter* counter);
 
+  const std::shared_ptr<QueueState>& send_queue() const { return send_queue_; }
   const Log& log() const { return log_; }
   bool has_event() const { return !events_.empty(); }
   std::optional<PeerEvent> take_event();

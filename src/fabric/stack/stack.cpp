@@ -52,6 +52,10 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
     if (sibling->peers_ == peers_) sibling->share_known_restarts();
   }
   known_restarts_ = peers_->known_restarts();
+  for (const auto& [peer, restart] : known_restarts_) {
+    if (restart.meant == peers_->meant_at(peer) && !restart.failed_in.expired())
+      messenger_.await_reading_of_restart(peer);
+  }
   messenger_.attach(router_);
   messenger_.apply(port.options());
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
@@ -230,8 +234,9 @@ void Stack::add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) cons
 // Each is shared once, or an idle endpoint would keep overwriting what others have learnt since.
 void Stack::share_known_restart(PeerIndex peer) {
   if (!messenger_.warned_of_restart().contains(peer) || was_renamed(peer)) return;
-  const KnownRestart restart{peers_->meant_at(peer), last_met_at(peer)};
+  KnownRestart restart{peers_->meant_at(peer), last_met_at(peer)};
   if (restart.meant == 0 || restart.successor == 0 || restart.meant == restart.successor) return;
+  if (!present_at(peer).value_or(Acquaintance{}).draws_keys) restart.failed_in = reporter_.send_queue();
   peers_->known_restarts()[peer] = restart;
   messenger_.forget_warning(peer);
 }
@@ -279,6 +284,7 @@ void Stack::pin_accesses(PeerIndex peer) {
 }
 
 void Stack::renamed(PeerIndex peer) {
+  messenger_.forget_queued_failure(peer);
   if (router_.has_met(peer) && !check_name(peer, false)) renamed_.insert(peer);
 }
 

@@ -327,6 +327,27 @@ TEST_P(Incarnations, AWriteForAnOldIncarnationDoesNotLandInANewOneThatChoseTheSa
   }
 }
 
+TEST_P(Incarnations, AFailureThatIsStillHeldForTheClientLetsNoWriteLandInASuccessor) {
+  constexpr std::uint64_t kKey = 7;
+  OtherProcess other(take_one_message_and_idle);
+  const Client client;
+  const fi_addr_t peer = client.insert(other.name());
+  other.kill();
+  const Client successor({.port = ntohs(other.name().sin_port)});
+  successor.insert(client.name());  // For `settled`.
+  std::uint64_t memory = 0;
+  const auto region = successor.expose(&memory, sizeof(memory), kKey);
+  const std::uint64_t one = 1;
+  const auto write = [&] { return fi_write(client.ep(), &one, sizeof(one), nullptr, peer, 0, kKey, nullptr); };
+  must(write());
+  while (fi_cq_read(client.queue.get(), nullptr, 0) == -FI_EAGAIN) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(write(), -FI_ECONNRESET);
+  EXPECT_EQ(client.next_failure().err, FI_ECONNRESET);
+  EXPECT_EQ(successor.settled(memory), 0U);
+  must(write());
+  client.next();
+}
+
 /// A successor at the old one's port, with a region under the key that every incarnation chooses.
 struct Successor {
   explicit Successor(const sockaddr_in& old_name) : client({.port = ntohs(old_name.sin_port)}) {}
