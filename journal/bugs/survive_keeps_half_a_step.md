@@ -16,3 +16,5 @@ If that leaves no rank, `survive` raises an error.
 **Rejected.** A copy of the weights and the optimizer at each step would undo that too, but would double every job's memory.
 
 **This fix was not whole:** see [survive_misjudges_changed_weights](survive_misjudges_changed_weights.md), [survive_repeats_change_of_frozen_weights](survive_repeats_change_of_frozen_weights.md) and [survive_takes_back_too_much](survive_takes_back_too_much.md).
+
+**Since then** [a snapshot of the whole state](survive_repeats_early_changes.md) has taken the place of this fix.

@@ -16,3 +16,5 @@ and now for the optimizers' own tensors, which change even at a learning rate of
 **Cost.** Each step reads the trained weights once more. For a network of 40 tiny tensors, all of `survive`'s hooks together make a step take 2.0 ms and not 1.3. With 25 million weights two runs on a busy machine gave 8% less and 7% more.
 
 **Rejected.** torch 1.13 has no hooks for optimizers, and they would miss a loop that updates the weights itself.
+
+**Since then** [a snapshot of the whole state](survive_repeats_early_changes.md) has taken the place of this fix.

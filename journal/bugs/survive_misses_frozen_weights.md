@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/survive_misses_frozen_weights`.
 
 **Cost.** One more all-gather at each start and recovery. Models without buffers now have the hook at each call of a module too. A network that is frozen as a step begins, and trained later in it, is copied at each step.
+
+**Since then** [a snapshot of the whole state](survive_repeats_early_changes.md) has taken the place of this fix.

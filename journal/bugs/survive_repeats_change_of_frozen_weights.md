@@ -18,3 +18,5 @@ the rank's weights count as holding half a step, which is an error unless anothe
 **What is not put back** is whatever else a step changes before its first `backward`: a trained parameter, a plain attribute, a value of `State`. The repeated step changes those again: see [survive_repeats_early_changes](survive_repeats_early_changes.md).
 
 **This fix was not whole:** see [survive_misses_frozen_weights](survive_misses_frozen_weights.md).
+
+**Since then** [a snapshot of the whole state](survive_repeats_early_changes.md) has taken the place of this fix.

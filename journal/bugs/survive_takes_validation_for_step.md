@@ -14,3 +14,5 @@ At the teacher's first change the job ended with an error instead. Both had work
 **Cost.** Until a step's first `backward`, each call of a module compares those integers. A step that changes one between two calls of its model, before any `backward`, is put back only as far as the second.
 
 **What remains** is a failure that a rank meets before that second call, a step that begins with another network's `backward`, and a loop that keeps no count but the step: see [survive_repeats_early_changes](survive_repeats_early_changes.md).
+
+**Since then** [a snapshot of the whole state](survive_repeats_early_changes.md) has taken the place of this fix.

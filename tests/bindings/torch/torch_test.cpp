@@ -118,6 +118,11 @@ TEST(Torch, AStateIsTakenWholeAndInPlaceOrRefused) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST(Torch, ALoopOfAnyShapeGoesBackToTheStartOfItsStep) {
+  const ShellResult result = script("$python $here/loops.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Torch, TrainingGoesOnWithFewerRanks) {
   expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/surviving.py shrink || true"), 2);
 }

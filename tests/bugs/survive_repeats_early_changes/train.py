@@ -31,6 +31,12 @@ class Model(nn.Module):
         self.register_buffer("scale", torch.ones(()))
         self.calls = 0
 
+    def get_extra_state(self):
+        return self.calls if has("extra_state") else None
+
+    def set_extra_state(self, calls):
+        self.calls = self.calls if calls is None else calls
+
     def move_teacher(self):
         self.teacher.weight.data.lerp_(self.student.weight.data, 0.1)
 
@@ -66,6 +72,9 @@ def step(state, ddp):
     optimizer.zero_grad()
     if has("state"):
         state.noise *= 0.9
+    if has("count"):
+        state.samples += 16
+        inputs += state.samples / 100
     if has("momentum_in_loop"):
         model.move_teacher()
     if has("two_networks"):

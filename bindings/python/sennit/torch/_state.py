@@ -8,6 +8,7 @@ import functools
 import io
 import logging
 import pickle
+import sys
 import types
 import weakref
 from itertools import chain, repeat
@@ -20,6 +21,9 @@ from .. import _values
 from ._not_copied import NotCopied
 from ._parameters import has_gradient, holds_what_is_trained, is_in_place, is_parameter, parameters_in, set_gradient
 from ._plain import from_plain, to_plain
+
+# By a state's `id`: who is told the frame that sets its `step`. As an attribute, that would get into a pickle of the state.
+step_watchers: dict[int, Callable[[types.FrameType], None]] = {}
 
 
 class State:
@@ -45,6 +49,8 @@ class State:
         if getattr(self, "_is_plain", False) and not isinstance(value, (int, float, str, list, dict, torch.Tensor, np.ndarray)):
             _values.dumps(_saved(value, name, whole=False), to_plain=to_plain)
         object.__setattr__(self, name, value)
+        if name == "step" and id(self) in step_watchers:
+            step_watchers[id(self)](sys._getframe(1))
 
     def _check(self, allow_pickle: bool) -> None:
         values = [_saved(value, name, whole=False) for name, value in vars(self).items()]
@@ -128,7 +134,7 @@ def _if_copyable(value: Any, name: str, allow_pickle: bool) -> Any:
     shell = _mapped(value, repeat(None)) if isinstance(value, dict) else value
     try:
         if not isinstance(shell, torch.Tensor):
-            _Inspector(name).dump(shell)
+            Inspector(name).dump(shell)
         data = _values.dumps(shell, allow_pickle, to_plain)
         if not allow_pickle:
             _values.check_loadable(data, from_plain)
@@ -153,17 +159,17 @@ def _saved(value: Any, name: str, whole: bool = True, screen: _Screen = _unchang
     if not whole and (is_in_place(value) or is_parameter(value)):
         return None
     if is_in_place(value):
-        return _InPlace(_without_code(value.state_dict(), name, screen), _switches_of(value))
+        return _InPlace(_without_code(value.state_dict(), name, screen), switches_of(value))
     if is_parameter(value):
         return _Parameter(value.detach(), value.requires_grad)
     value = screen(value, name)
     if isinstance(value, dict):
-        _Inspector(name).dump(list(value))
+        Inspector(name).dump(list(value))
         return _mapped(value, [_saved(each, name, whole, screen) for each in value.values()])
     if type(value) in (list, tuple):
         return _mapped(value, [_saved(each, name, whole, screen) for each in value])
     if type(value) not in (int, float, str):  # A history may have millions.
-        _Inspector(name).dump(value)
+        Inspector(name).dump(value)
     return value
 
 
@@ -173,7 +179,7 @@ def _restored(own: Any, given: Any, name: str) -> Any:
         if not is_in_place(own):
             raise TypeError(f"this rank's `{name}` lacks what the others restore in place: make it before calling `survive`")
         _load_state_dict(own, given.state_dict)
-        _set_switches(own, given.switches)
+        set_switches(own, given.switches)
         return own
     if type(given) is _Parameter:
         if not is_parameter(own):
@@ -225,8 +231,10 @@ def _load_state_dict(own: Any, state_dict: Any) -> None:
     def has_code(value: Any) -> bool:
         return type(value) in (_Code, NotCopied) or any(has_code(each) for _, each in _paired(None, value) or ())
 
-    if has_code(state_dict):
-        state_dict = _with_code(own.state_dict(), state_dict)
+    load_in_place(own, _with_code(own.state_dict(), state_dict) if has_code(state_dict) else state_dict)
+
+
+def load_in_place(own: Any, state_dict: Any) -> None:
     own.load_state_dict(state_dict)
     if getattr(type(own), "load_state_dict", None) is torch.optim.Optimizer.load_state_dict:
         # That has cast each tensor to its parameter's dtype, which a run without faults would not have done.
@@ -236,7 +244,7 @@ def _load_state_dict(own: Any, state_dict: Any) -> None:
                     own.state[parameter] = state_dict["state"][number]
 
 
-class _Inspector(pickle.Pickler):
+class Inspector(pickle.Pickler):
     """Refuses an attribute whose copy would bring copies of what is trained, in place of this rank's own."""
 
     def __init__(self, name: str):
@@ -250,7 +258,7 @@ class _Inspector(pickle.Pickler):
         return "tensor" if isinstance(value, torch.Tensor) else None  # Its bytes are of no interest.
 
 
-def _switches_of(value: object) -> dict[str, bool]:
+def switches_of(value: object) -> dict[str, bool]:
     """What a model's `state_dict` leaves out: which of its modules are in training mode, and which parameters learn.
     A frozen TorchScript module has no mode."""
     if not isinstance(value, torch.nn.Module):
@@ -259,7 +267,7 @@ def _switches_of(value: object) -> dict[str, bool]:
             **{name: parameter.requires_grad for name, parameter in value.named_parameters()}}
 
 
-def _set_switches(value: object, switches: dict[str, bool]) -> None:
+def set_switches(value: object, switches: dict[str, bool]) -> None:
     if isinstance(value, torch.nn.Module):
         for name, module in value.named_modules():
             if name in switches:

@@ -1,8 +1,8 @@
 """A training loop that outlives its ranks.
 
-Every rank of a data-parallel job holds the whole state. A failure leaves each survivor at the end of some step, since
-the optimizer runs only once the gradients have all arrived. So the one that has come furthest gives its state to all the
-others, and nothing needs to be saved beforehand. Even those at the same step take it: between two steps a loop may do
+Every rank of a data-parallel job holds the whole state. After a failure each survivor goes back to the start of the
+interrupted step, and the one that has come furthest gives its state to all the others.
+Even those at the same step take it: between two steps a loop may do
 more, such as end an epoch, and the failure may have stopped each rank at a different point of that.
 """
 
@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import sys
 from datetime import timedelta
 from typing import Callable, Iterator, TypeVar
 
@@ -20,8 +21,8 @@ import torch.distributed as dist
 from ..errors import Error, PeerFailed
 from ..job import Job, join
 from . import _joining
-from ._parameters import StepUndoer, parameters_in
 from ._state import State
+from ._step_start import StepStart
 from ._stores import NoStore
 
 T = TypeVar("T")
@@ -36,8 +37,7 @@ class _Sharing:
         self._is_up_to_date = False  # Whether this rank has ever had the job's state, and not only the one it started with.
         self._first_step = 0  # The highest step that the ranks started with, once all of them have told theirs.
         self._was_chosen = False  # Whether this rank's state is the one that they then chose to start from.
-        self.is_amid_step = False  # Whether this rank's weights hold part of an interrupted step.
-        self.changing: set[int] = set()  # The `id`s of the frozen parameters that some rank has seen a step change.
+        self.is_at_start = True  # Whether this rank's state is as a step starts, and not amid what a loop does between two steps.
 
     def run(self) -> None:
         job, state = self._job, self._state
@@ -47,20 +47,13 @@ class _Sharing:
             size = job.world.broadcast(saved.size, leader)
             saved = job.world.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), leader)
             state._load(saved, self._allow_pickle)  # The leader too, since loading need not give back just what was saved.
-        self._is_up_to_date, self.is_amid_step = True, False
-        parameters = parameters_in(vars(state))
-        known = job.all_gather([path for path, each in parameters.items() if id(each) in self.changing])
-        self.changing |= {id(parameters[path]) for paths in known for path in paths if path in parameters}
+        self._is_up_to_date, self.is_at_start = True, True
 
     def _choose_leader(self) -> int:
-        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self.is_amid_step], np.int64)
-        steps, up_to_date, first_sizes, first_steps, chosen, amid_step = self._job.world.all_gather(own).T
+        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self.is_at_start], np.int64)
+        steps, up_to_date, first_sizes, first_steps, chosen, at_start = self._job.world.all_gather(own).T
         if up_to_date.any():
-            if not (whole := np.flatnonzero(up_to_date > amid_step)).size:
-                raise Error("a rank failed amid a step that had already changed the weights, which cannot be undone: nothing may "
-                            "communicate between an optimizer's first update and adding one to `state.step`; or else it was the first step "
-                            "to change a frozen parameter")
-            return int(max(whole, key=lambda rank: steps[rank]))
+            return int(max(np.flatnonzero(up_to_date), key=lambda rank: (steps[rank], at_start[rank])))
         if not first_sizes.any():
             raise Error("every rank that held the training state has been lost")
         # This is still the start, so a replacement's state counts as much as that of the rank before it did.
@@ -106,11 +99,11 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True, **_joining.SETTINGS), from_launcher=True, survives=True)
     job, store, sharing = joined.job, NoStore(), _Sharing(joined.job, state, allow_pickle)
     while True:
-        undoer = None
+        start = None
         try:
             sharing.run()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
-            undoer = StepUndoer(state, sharing.changing)
+            start = StepStart(state, allow_pickle, sys._getframe())
             with _unspecialized_scripts():
                 result = train(state)
             job.finish()
@@ -122,13 +115,12 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
             if not recovers:
                 raise
         finally:
-            if undoer is not None:
-                undoer.close()
+            if start is not None:
+                start.close()
         joined.close_groups()
         if dist.is_initialized():
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.
-        if undoer is not None:
-            sharing.is_amid_step = undoer.has_changed_weights()
-            undoer.undo()
+        if start is not None:
+            sharing.is_at_start = start.go_back()
         job.recover(wait_for_replacements)

@@ -1,0 +1,156 @@
+"""Finds where each step of a training loop starts, and keeps a snapshot of the state as it was there.
+
+`train` can only be called again from its first line, so a recovery must go back to the top of the loop. The moment at which
+`state.step` changes is too early, since the loop may still count its batch or end an epoch. The first `forward` is too late, since
+the loop may have changed the state by then. So the frames that were running as the step was counted are traced: when one of
+them comes to code that lies before all that it has run since, a loop around the count has begun its next round.
+
+The step starts only at its first `forward` or `backward` if the loop has changed its position by then, as `for state.epoch in ...`
+does: at the top, the state did not yet say where to go on. So it does if no jump back was seen, as in a second loop's first round.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+from types import FrameType
+from typing import Any
+
+import torch
+from torch.utils.hooks import unserializable_hook
+
+from ._parameters import drop_reducers, has_gradient, modules_in, parameters_in, set_gradient
+from ._snapshot import Snapshot, position_of
+from ._state import State, step_watchers
+
+
+class StepStart:
+    """Serves one call of `train`, which the frame `caller` makes."""
+
+    def __init__(self, state: State, allow_pickle: bool, caller: FrameType):
+        self._state, self._allow_pickle, self._caller = state, allow_pickle, caller
+        self.step = int(state.step)  # As it was last counted.
+        self._parameters = self._present_parameters()
+        self._modules = {id(module): module for module in modules_in(vars(state))}
+        self._snapshot: Snapshot | None = None
+        self._position_at_top: list[Any] | None = None  # From a snapshot at the top of the loop until the step begins to train.
+        self._position_at_forward: list[Any] | None = None  # From a snapshot with no top before it until a `backward`.
+        self.note_top()
+        # A hook for all modules precedes a module's own, such as that of `spectral_norm`, and is not copied with it.
+        self._hooks = [torch.nn.modules.module.register_module_forward_pre_hook(self._before_forward)]
+        self._hooks += [each.register_hook(unserializable_hook(lambda _: self._before_gradient())) for each in self._parameters if each.requires_grad]
+        step_watchers[id(state)] = self._trace_loops
+
+    def close(self) -> None:
+        del step_watchers[id(self._state)]
+        del self._caller  # The cycle would keep the snapshot.
+        _stop_tracing()
+        for hook in self._hooks:
+            hook.remove()
+
+    def note_top(self) -> None:
+        self._take_snapshot()
+        self._position_at_top = position_of(self._state)
+
+    def note_way_out(self) -> None:
+        """A round that has trained nothing has left the loop. A new call of `train` might skip what follows, so that must stay."""
+        if not self._is_settled():
+            self._forget()
+
+    def go_back(self) -> bool:
+        """Returns whether a step had started. What the loop has done between two steps stays."""
+        if self._position_at_forward not in (None, position_of(self._state)):
+            self._forget()  # The loop has counted on with no `backward`, so that `forward` may have been the last step's.
+        snapshot = self._valid_snapshot()
+        if snapshot is not None:
+            snapshot.restore()
+        self._forget()
+        for parameter in self._present_parameters():
+            set_gradient(parameter, has_gradient(parameter))
+            drop_reducers(parameter)
+        return snapshot is not None
+
+    def _present_parameters(self) -> list[torch.Tensor]:
+        return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
+
+    def _forget(self) -> None:
+        self._snapshot = self._position_at_top = self._position_at_forward = None
+
+    def _take_snapshot(self) -> None:
+        self._forget()  # Or there would be two copies for a moment.
+        self._snapshot = Snapshot(self._state, self._parameters, self._allow_pickle)
+
+    def _valid_snapshot(self) -> Snapshot | None:
+        """A step that has been counted is never taken back."""
+        if self._snapshot is None or self._snapshot.step != self._state.step:
+            return None
+        return self._snapshot if self._position_at_top in (None, position_of(self._state)) else None
+
+    def _is_settled(self) -> bool:
+        return self._position_at_top is None and self._snapshot is not None and bool(self._snapshot.step == self._state.step)
+
+    def _settle(self) -> None:
+        """The step has begun to train, so from now on all that it changes is taken back."""
+        if not self._is_settled() and self._valid_snapshot() is None:
+            self._take_snapshot()
+        self._position_at_top = None
+
+    def _before_forward(self, module: torch.nn.Module, _: object) -> None:
+        """A loss or a transform of the data is in training mode even while the models are validated. A trace would record the copying."""
+        if (not self._is_settled() and getattr(module, "training", False) and torch.is_grad_enabled() and not torch.jit.is_tracing()
+                and any(id(part) in self._modules and getattr(part, "training", False) for part in module.modules())):
+            has_seen_top = self._position_at_top is not None
+            self._settle()
+            self._position_at_forward = None if has_seen_top else position_of(self._state)
+
+    def _before_gradient(self) -> None:
+        self._settle()
+        self._position_at_forward = None
+
+    def _trace_loops(self, frame: FrameType | None) -> None:
+        """`frame` has just set `state.step`."""
+        if self.step == self._state.step:
+            return
+        self.step = int(self._state.step)
+        frames = []
+        while frame is not None and frame is not self._caller:
+            frames.append(frame)
+            frame = frame.f_back
+        if frame is not None and sys.gettrace() in (None, _trace_no_new_frame):  # Neither another thread's, nor a debugger's.
+            for each in frames:
+                each.f_trace = _LoopTracer(self, each.f_lasti)
+            sys.settrace(_trace_no_new_frame)
+
+
+class _LoopTracer:
+    """The trace function of one frame, from one count of a step to the next. Positions are offsets in its bytecode."""
+
+    def __init__(self, start: StepStart, counted_at: int):
+        self._start, self._step, self._counted_at = start, start.step, counted_at
+        self._earliest = counted_at  # Rounds that come no further back, as those that accumulate gradients, start no step.
+        self._has_jumped = False
+
+    def __call__(self, frame: FrameType, event: str, argument: Any) -> _LoopTracer:
+        if self._step != self._start.step or (event == "exception" and issubclass(argument[0], StopIteration)):
+            return self
+        if event == "exception":  # The way to its handler is not the end of the loop.
+            self._has_jumped = False
+        elif event == "line" and frame.f_lasti < self._earliest:
+            self._earliest, self._has_jumped = frame.f_lasti, True
+            self._start.note_top()
+        elif self._has_jumped and frame.f_lasti > self._counted_at:
+            self._has_jumped = False
+            self._start.note_way_out()
+        return self
+
+
+def _trace_no_new_frame(*_: Any) -> None:
+    """A frame's own trace function is called only while its thread has one too."""
+
+
+def _stop_tracing() -> None:
+    if sys.gettrace() is _trace_no_new_frame:
+        sys.settrace(None)
+
+
+os.register_at_fork(after_in_child=_stop_tracing)  # It would slow a data loader's workers.

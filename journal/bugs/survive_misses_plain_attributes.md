@@ -1,0 +1,14 @@
+# `survive` misses the plain attributes of modules
+
+**How it shows.** A model counts its calls in `self.calls`, and its output depends on that. After a recovery the weights silently differ from those of a run without faults.
+
+**Found by** a reviewer, as a case of [survive_repeats_early_changes](survive_repeats_early_changes.md).
+
+**Cause.** A model's state is its `state_dict`, as for torch's own checkpoints. A replacement gets nothing else, and nothing else is taken back.
+
+**Open.** Nothing tells such a count from an attribute that must not be copied. A module may hold its rank's number, or the length of a cache in a buffer that is not persistent. To restore half of such a pair
+[killed every survivor](survive_takes_back_too_much.md). No fix was built.
+
+**To avoid it,** keep the value in a buffer, or give the module `get_extra_state` and `set_extra_state`.
+
+**Test.** `tests/bugs/survive_misses_plain_attributes`. The case `extra_state` of `tests/bugs/survive_repeats_early_changes` shows the remedy.

@@ -1,0 +1,285 @@
+"""Loops of many shapes are interrupted wherever they could communicate, go back, and start again. Each must end as a run in one piece does."""
+
+import collections
+import copy
+import dataclasses
+import itertools
+import pickle
+import random
+import sys
+import unittest
+import warnings
+
+import numpy as np
+import torch
+from torch import nn
+
+from sennit.torch import State
+from sennit.torch._step_start import StepStart
+
+EPOCHS, BATCHES = 3, 2
+STEPS = EPOCHS * BATCHES
+torch.set_num_threads(1)
+
+
+class Failure(Exception):
+    pass
+
+
+@dataclasses.dataclass
+class Progress:
+    epoch: int = 0
+    weight: float = 1.0
+
+
+class Holder:
+    epoch = 0
+
+    def state_dict(self):
+        return {"epoch": self.epoch}
+
+    def load_state_dict(self, saved):
+        self.epoch = saved["epoch"]
+
+
+def fresh_state():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.utils.spectral_norm(nn.Linear(4, 4)), nn.BatchNorm1d(4), nn.Linear(4, 1))
+    optimizer = torch.optim.Adam(model.parameters(), 0.05)
+    return State(model=model, optimizer=optimizer, schedule=torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9), epoch=0, batch=0, noise=1.0,
+                 second=torch.optim.LBFGS(model.parameters(), 0.1, max_iter=3), progress=Progress(), holder=Holder(), is_reset=False, losses=[],
+                 average=torch.zeros(1), seen=collections.Counter(), array=np.ones(2), recent=collections.deque(maxlen=3), dice=random.Random(0))
+
+
+def gradients(state, *seeds):
+    inputs = torch.randn(8, 4, generator=torch.Generator().manual_seed(hash((state.step, *seeds))))
+    loss = (state.model(inputs * state.noise) - 1).square().mean()
+    loss.backward()
+    communicate()
+    return loss
+
+
+def update(state, *seeds):
+    state.optimizer.zero_grad()
+    gradients(state, *seeds)
+    state.optimizer.step()
+
+
+def change_early(state):
+    state.noise *= 0.9
+    state.progress.weight /= 2
+    state.average += state.noise
+    state.array *= 3
+    state.recent.append(state.noise)
+    state.losses.append(state.noise)
+    state.model[2].weight.data *= 0.9
+    with torch.no_grad():
+        state.model(torch.eye(4))
+    communicate()
+
+
+def over_steps(state):
+    while state.step < STEPS:
+        change_early(state)
+        state.schedule.step()
+        update(state)
+        state.step += 1
+        state.losses.append(0.5)
+
+
+def over_epochs(state):
+    while state.epoch < EPOCHS:
+        if state.batch == 0:
+            state.noise += 1
+        for batch in itertools.islice(range(BATCHES), state.batch, None):
+            change_early(state)
+            update(state, state.epoch, batch)
+            state.step += 1
+            state.batch += 1
+        communicate()
+        state.schedule.step()
+        state.epoch, state.batch = state.epoch + 1, 0
+
+
+def with_epochs_from_the_step(state):
+    def run_epoch(epoch):
+        for batch in range(state.step % BATCHES, BATCHES):
+            change_early(state)
+            update(state, epoch, batch)
+            state.step += 1
+
+    for epoch in range(state.step // BATCHES, EPOCHS):
+        run_epoch(epoch)
+        state.schedule.step()
+        communicate()
+
+
+def breaking_out(state):
+    for epoch in range(state.step // BATCHES, EPOCHS):
+        for batch in itertools.count(state.step % BATCHES):
+            if batch == BATCHES:
+                break
+            change_early(state)
+            update(state, epoch, batch)
+            state.step += 1
+        state.schedule.step()
+        communicate()
+
+
+def with_the_state_as_loop_variables(state):
+    for state.epoch in range(state.epoch, EPOCHS):
+        for state.batch in range(state.batch, BATCHES):
+            communicate()
+            update(state, state.epoch, state.batch)
+            state.step += 1
+        state.schedule.step()
+        state.batch = 0
+
+
+def with_the_step_as_loop_variable(state):
+    for state.step in range(state.step, STEPS):
+        update(state)
+
+
+def noting_the_epoch_in(name):
+    def loop(state):
+        for epoch in range(getattr(state, name).epoch, EPOCHS):
+            getattr(state, name).epoch = epoch
+            while state.batch < BATCHES:
+                update(state, epoch)
+                state.step, state.batch = state.step + 1, state.batch + 1
+            state.batch = 0
+    return loop
+
+
+def noting_the_random_state(state):
+    torch.set_rng_state(getattr(state, "random", torch.get_rng_state()))
+    while state.step < STEPS:
+        state.random = torch.get_rng_state()
+        update(state, torch.randint(1000, ()).item())
+        state.step += 1
+
+
+def with_a_forward_between_its_counts(state):
+    while state.batch < STEPS:
+        update(state)
+        state.step += 1
+        state.model[2](torch.ones(4))
+        state.batch += 1
+        communicate()
+
+
+def with_a_flag(state):
+    while state.step < STEPS:
+        if state.step == 3 and not state.is_reset:
+            state.is_reset = True
+            state.model[2].weight.data /= 2
+        update(state)
+        state.step += 1
+
+
+def accumulating(state):
+    for batch in range(state.step * 3, STEPS * 3):
+        state.model[2].weight.data *= 0.9
+        gradients(state, batch)
+        state.seen["samples"] += state.dice.randrange(100)
+        if batch % 3 == 2:
+            state.optimizer.step()
+            state.optimizer.zero_grad()
+            state.step += 1
+
+
+def in_two_phases(state):
+    while state.step < 3:
+        update(state)
+        state.step += 1
+    while state.step < STEPS:
+        state.second.step(lambda: (state.second.zero_grad(), gradients(state))[1])
+        state.step += 1
+
+
+def with_two_updates(state):
+    def step():
+        update(state, 0)
+        update(state, 1)
+        state.step += 1
+
+    with torch.enable_grad():
+        while state.step < STEPS:
+            step()
+
+
+def counted_by_a_generator(state):
+    def steps():
+        while state.step < STEPS:
+            yield
+            state.step += 1
+
+    for _ in steps():
+        change_early(state)
+        update(state)
+
+
+def outcome(loop, failures=(), tracer=None):
+    """`failures` are the numbers of the communications that fail. Also returns how many there were."""
+    global communicate
+    numbers, state = itertools.count(), fresh_state()
+
+    def communicate():
+        if next(numbers) in failures:
+            raise Failure
+
+    while True:
+        sys.settrace(tracer)
+        start = StepStart(state, True, sys._getframe())
+        try:
+            loop(state)
+            break
+        except Failure:
+            pass
+        finally:
+            start.close()
+            assert sys.gettrace() is tracer
+            sys.settrace(None)
+        counted = state.step
+        start.go_back()
+        assert state.step == counted
+    tensors = [each.tolist() for each in (*state.model.state_dict().values(), state.average, state.array)]
+    return (tensors, state.losses, state.progress, state.seen, state.recent, state.schedule.last_epoch), next(numbers)
+
+
+class Loops(unittest.TestCase):
+    def expect_exact(self, loop, **options):
+        warnings.filterwarnings("ignore", "Detected call of `lr_scheduler")
+        expected, communications = outcome(loop)
+        for first in range(communications):
+            for failures in {first}, {first, first + 1}:
+                with self.subTest(loop=loop.__name__, failures=failures):
+                    self.assertEqual(outcome(loop, failures, **options)[0], expected)
+
+    def test_what_a_step_changes_before_its_forward_is_taken_back(self):
+        for loop in over_steps, over_epochs, with_epochs_from_the_step, breaking_out, accumulating, counted_by_a_generator:
+            self.expect_exact(loop)
+
+    def test_a_position_that_is_noted_at_the_top_stays(self):
+        for loop in (with_the_state_as_loop_variables, with_the_step_as_loop_variable, noting_the_epoch_in("progress"), noting_the_epoch_in("holder"),
+                     noting_the_random_state, with_a_flag):
+            self.expect_exact(loop)
+
+    def test_a_forward_after_a_step_is_not_the_next_step(self):
+        self.expect_exact(with_a_forward_between_its_counts)
+
+    def test_updates_within_a_step_are_taken_back(self):
+        for loop in in_two_phases, with_two_updates:
+            self.expect_exact(loop)
+
+    def test_a_debugger_keeps_its_trace_function(self):
+        self.expect_exact(with_two_updates, tracer=lambda *_: None)
+
+    def test_the_loop_may_copy_its_state(self):
+        start = StepStart(state := State(noise=1.0), False, sys._getframe())
+        self.addCleanup(start.close)
+        self.assertEqual((pickle.loads(pickle.dumps(state)).noise, copy.deepcopy(state).noise), (1, 1))
+
+
+unittest.main()
