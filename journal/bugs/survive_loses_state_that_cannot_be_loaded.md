@@ -13,4 +13,4 @@ A rank that has the very same value keeps it, as before.
 **Test.** `test_what_could_not_be_loaded_does_not_cost_the_rest` in `tests/bindings/torch/states.py`. A job of two ranks with such a set, of which one was killed, failed before and finishes now.
 
 **Cost.** The furthest rank loads the state twice at each start and recovery. In the last resort it writes and loads it once for each attribute.
-If a list that holds a cycle also holds a model, [the training still ends with an error](survive_stands_in_for_model.md).
+If a list that is nested too deeply also holds a model, [the training still ends with an error](survive_stands_in_for_model.md).

@@ -89,7 +89,7 @@ class States(unittest.TestCase):
         tables = functools.reduce(lambda inner, _: collections.defaultdict(list, inner=inner), range(20), 0)
         lists = functools.reduce(lambda inner, _: [inner], range(150), 0)
         for is_kept_apart, value in ((True, queue), (True, colliding), (True, dict.fromkeys(colliding)),
-                                     (False, tables), (False, lists), (False, tree), (False, {key: 1})):
+                                     (False, tables), (False, lists), (True, tree), (False, {key: 1})):
             furthest = State(7, key=key, log=[1, value], model=torch.nn.Linear(1, 1))
             self.assertRaises(Exception, furthest._save)
             with self.assertLogs("sennit"):
@@ -102,12 +102,34 @@ class States(unittest.TestCase):
 
     def test_nothing_stands_in_for_what_is_trained(self):
         """A loop has names of its own for these, and would never touch the stand-in."""
-        model, tree = torch.nn.Linear(1, 1), {}
-        tree["root"] = tree
+        model, tree = torch.nn.Linear(1, 1), functools.reduce(lambda inner, _: [inner], range(150), 0)
         optimizer = torch.optim.SGD([{"params": model.parameters(), "tree": tree}], 1)
         for value in (optimizer, [tree, model], {"tree": tree, "weights": [model.weight]}):
             with self.assertLogs("sennit"):
                 self.assertRaisesRegex(TypeError, "`parts`.*in place", State(parts=value)._save, has_trained=True)
+
+    def test_a_cycle_does_not_cost_what_is_trained(self):
+        def state_with(has_cycles):
+            model, tree = torch.nn.Linear(1, 1), {}
+            optimizer = torch.optim.SGD(model.parameters(), 1 + has_cycles)
+            parts = {"model": model, "inner": [optimizer]}
+            if has_cycles:
+                tree["root"] = optimizer.param_groups[0]["tree"] = parts["tree"] = tree
+                optimizer.param_groups[0]["group"] = optimizer.param_groups[0]
+                parts["child"] = {"parent": parts}
+                parts["inner"].append(parts)
+            return State(parts=parts), model, optimizer
+
+        (furthest, trained, _), (replacement, model, optimizer) = state_with(True), state_with(False)
+        child = furthest.parts["child"]
+        with self.assertLogs("sennit"):
+            saved = furthest._save(has_trained=True)
+        for state in replacement, furthest:
+            state._load(saved)
+        self.assertEqual((model.weight, optimizer.param_groups[0]["lr"]), (trained.weight, 2))
+        self.assertIs(furthest.parts["child"], child)
+        for stand_in in optimizer.param_groups[0]["tree"], replacement.parts["child"], replacement.parts["inner"][1]:
+            self.assertRaisesRegex(AttributeError, "not copied.*cycle", getattr, stand_in, "pop")
 
     def test_tensors_keep_their_types_and_layouts(self):
         tensors = [torch.rand(2, 3, 4, 5).contiguous(memory_format=torch.channels_last), torch.rand(3, 2).T.bfloat16(),

@@ -2,7 +2,7 @@
 
 optimizer  a tree with a cycle gets into the optimizer's settings
 beside     it gets into the dictionary that holds the model
-apart      it gets into an attribute of its own, which may not cost the training
+apart      it gets into an attribute of its own
 """
 import os, sys
 import torch

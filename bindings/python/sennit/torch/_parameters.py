@@ -24,8 +24,9 @@ def modules_in(value: object) -> list[torch.nn.Module]:
     return [module for _, model in _found_in(value, "", (), lambda part: isinstance(part, torch.nn.Module)) for module in model.modules()]
 
 
-def holds_what_is_trained(value: object) -> bool:
-    return any(_found_in(value, "", (), lambda part: is_in_place(part) or is_parameter(part)))
+def holds_what_is_trained(value: object, holders: tuple[int, ...] = ()) -> bool:
+    """Other than through the containers with these `id`s."""
+    return any(_found_in(value, "", holders, lambda part: is_in_place(part) or is_parameter(part)))
 
 
 def _found_in(value: Any, path: str, holders: tuple[int, ...], is_wanted: Callable[[Any], bool] = is_parameter) -> Iterator[tuple[str, Any]]:

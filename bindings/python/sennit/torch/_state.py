@@ -68,7 +68,7 @@ class State:
         screen = functools.partial(_if_copyable, allow_pickle=allow_pickle)
         with contextlib.suppress(Exception):
             return _packed(vars(self), screen, allow_pickle)
-        # Each part can be copied, but not all together: they form a cycle, say. That costs a whole attribute.
+        # Each part can be copied, but not all together: they are nested too deeply, say. That costs a whole attribute.
         attributes: dict[str, Any] = {}
         for name, value in vars(self).items():
             try:
@@ -119,16 +119,31 @@ def _mapped(container: Any, values: Any) -> Any:
     return result
 
 
-_Screen = Callable[[Any, str], Any]
-"""Is given a part of the attribute with this name, and returns what is to be saved in its place."""
+_Screen = Callable[[Any, str, tuple[int, ...]], Any]
+"""Is given a part of the attribute with this name, and the `id`s of the containers around it. Returns what is to be saved in its place."""
 
 
-def _unchanged(value: Any, _: str) -> Any:
+def _unchanged(value: Any, *_: object) -> Any:
     return value
 
 
-def _if_copyable(value: Any, name: str, allow_pickle: bool) -> Any:
-    """The elements of a list or tuple, and the values of a dictionary, are screened by themselves."""
+def _leads_to(value: Any, containers: set[int]) -> bool:
+    unread, seen = [value], set()
+    while unread:
+        for _, part in _paired(None, unread.pop()) or ():
+            if id(part) in containers:
+                return True
+            if id(part) not in seen:
+                seen.add(id(part))
+                unread.append(part)
+    return False
+
+
+def _if_copyable(value: Any, name: str, holders: tuple[int, ...], allow_pickle: bool) -> Any:
+    """The elements of a list or tuple, and the values of a dictionary, are screened by themselves.
+    A cycle is left out as a whole, or else cut where it comes back, so that what is trained is still restored in place."""
+    if id(value) in holders or (_leads_to(value, {*holders, id(value)}) and not holds_what_is_trained(value, holders)):
+        return NotCopied.of(value, TypeError("it is part of a cycle"))
     if type(value) in (int, float, str, list, tuple):
         return value
     shell = _mapped(value, repeat(None)) if isinstance(value, dict) else value
@@ -154,7 +169,7 @@ def _packed(attributes: dict[str, Any], screen: _Screen, allow_pickle: bool) -> 
     return np.frombuffer(data, np.uint8)
 
 
-def _saved(value: Any, name: str, whole: bool = True, screen: _Screen = _unchanged) -> Any:
+def _saved(value: Any, name: str, whole: bool = True, screen: _Screen = _unchanged, holders: tuple[int, ...] = ()) -> Any:
     """Unless it is `whole`, this leaves out what is restored in place."""
     if not whole and (is_in_place(value) or is_parameter(value)):
         return None
@@ -162,12 +177,12 @@ def _saved(value: Any, name: str, whole: bool = True, screen: _Screen = _unchang
         return _InPlace(_without_code(value.state_dict(), name, screen), switches_of(value))
     if is_parameter(value):
         return _Parameter(value.detach(), value.requires_grad)
-    value = screen(value, name)
+    value, holders = screen(value, name, holders), (*holders, id(value))
     if isinstance(value, dict):
         Inspector(name).dump(list(value))
-        return _mapped(value, [_saved(each, name, whole, screen) for each in value.values()])
+        return _mapped(value, [_saved(each, name, whole, screen, holders) for each in value.values()])
     if type(value) in (list, tuple):
-        return _mapped(value, [_saved(each, name, whole, screen) for each in value])
+        return _mapped(value, [_saved(each, name, whole, screen, holders) for each in value])
     if type(value) not in (int, float, str):  # A history may have millions.
         Inspector(name).dump(value)
     return value
@@ -210,10 +225,10 @@ def _code_of(value: Any) -> _Code | None:
     return _Code(function.__qualname__) if is_code else None
 
 
-def _without_code(value: Any, name: str, screen: _Screen) -> Any:
-    value = _code_of(value) or screen(value, name)
+def _without_code(value: Any, name: str, screen: _Screen, holders: tuple[int, ...] = ()) -> Any:
+    value, holders = _code_of(value) or screen(value, name, holders), (*holders, id(value))
     pairs = _paired(None, value)
-    return value if pairs is None else _mapped(value, [_without_code(each, name, screen) for _, each in pairs])
+    return value if pairs is None else _mapped(value, [_without_code(each, name, screen, holders) for _, each in pairs])
 
 
 def _with_code(own: Any, given: Any) -> Any:
