@@ -1,0 +1,13 @@
+# A receive that matches a dead sender's message after its own pause fails late
+
+**Open.** A process posts a receive from any peer, and is paused for 4.8 s. Meanwhile the first packets of a message arrive, whose sender has crashed. The receive matches when the process wakes, and is still pending 11.6 s after the crash,
+when a restart ends it. Its deadline would have run out after 13.3 s. That is within 10 s of the match, but a process's own pause is to add nothing to the bound. Nothing is lost or wrong.
+
+**Found by** a sweep of 40,000 simulator seeds, in `sennit sim faults --seed 7105556`. It was the only violation. It has not been reproduced on real processes.
+
+**Cause.** The receive waited for nobody in particular, so the sender was not watched during the pause. The watch begins when its packet is read, and the silence is counted from then.
+
+**Attempt.** The watch began when the packet had arrived, if that was over 1.25 s ago, and left at least 1.5 s to listen. It broke nothing in 4,000 seeds, and did not mend this one, whose provider does not say when a packet arrived.
+It was not kept, since it would also shorten the deadlines of [a starved root](starved_root_is_given_up.md), which reads every packet late. Without arrival times, a process that watches nobody has no timer to tell it that it was paused.
+
+**Test.** `tests/bugs/unread_message_delays_error`, an expected failure.
