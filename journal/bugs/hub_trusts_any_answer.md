@@ -10,3 +10,6 @@ for 6 s, and from 4 s on drops all questions. The two look the same up to 10 s, 
 **Test.** `tests/bugs/hub_trusts_any_answer`, an expected failure.
 
 **Attempts that failed.** Ending a session whose data was stuck for a deadline, hub or not, failed 15 to 85 operations of an overloaded all-to-all that has no fault: see [the table](rare_probes_delay_error.md).
+
+Trusting a lone answer only while the hub has said that it is behind, or this side is behind or overloaded, mends the test: its error comes after 9.8 s. But the peers of a healthy hub are rightly silent for long, so nearly every answer then needs a second.
+2,000 idle waiters cost 2,339 packets a second in place of 1,170, and the gather of 8,000 strangers at 150 µs has 1,080 failures in place of none.
