@@ -100,6 +100,18 @@ class States(unittest.TestCase):
             self.assertIs(furthest.log[1], value)
             self.assertRaisesRegex(AttributeError, "not copied", getattr, replacement.log[1] if is_kept_apart else replacement.log, "pop")
 
+    def test_neither_does_a_graph_or_a_long_chain(self):
+        nodes = [{} for _ in range(30)]
+        for node in nodes:
+            node.update(enumerate(nodes))
+        for value in nodes, nodes[0], {"nodes": nodes}, functools.reduce(lambda inner, _: [inner], range(3000), 0):
+            furthest = State(7, log=value, model=torch.nn.Linear(1, 1))
+            with self.assertLogs("sennit"):
+                saved = furthest._save(has_trained=True)
+            for state in furthest, State(log=[], model=torch.nn.Linear(1, 1)):
+                state._load(saved)
+                self.assertEqual((state.step, state.model.weight), (7, furthest.model.weight))
+
     def test_nothing_stands_in_for_what_is_trained(self):
         """A loop has names of its own for these, and would never touch the stand-in."""
         model, tree = torch.nn.Linear(1, 1), functools.reduce(lambda inner, _: [inner], range(150), 0)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterable, Iterator
 
 import torch
 
@@ -17,36 +17,50 @@ def is_parameter(value: object) -> bool:
 
 def parameters_in(value: object) -> dict[str, torch.Tensor]:
     """By their paths, which are the same on every rank. A parameter may have several."""
-    return {path: parameter for path, parameter in _found_in(value, "", ()) if not torch.nn.parameter.is_lazy(parameter)}
+    return {path: parameter for path, parameter in _found_in(value) if not torch.nn.parameter.is_lazy(parameter)}
 
 
 def modules_in(value: object) -> list[torch.nn.Module]:
-    return [module for _, model in _found_in(value, "", (), lambda part: isinstance(part, torch.nn.Module)) for module in model.modules()]
+    return [module for _, model in _found_in(value, lambda part: isinstance(part, torch.nn.Module)) for module in model.modules()]
 
 
 def holds_what_is_trained(value: object, holders: tuple[int, ...] = ()) -> bool:
     """Other than through the containers with these `id`s."""
-    return any(_found_in(value, "", holders, lambda part: is_in_place(part) or is_parameter(part)))
+    return any(_found_in(value, lambda part: is_in_place(part) or is_parameter(part), holders))
 
 
-def _found_in(value: Any, path: str, holders: tuple[int, ...], is_wanted: Callable[[Any], bool] = is_parameter) -> Iterator[tuple[str, Any]]:
-    parts: Any
-    if is_wanted(value):
-        yield path, value
-        return
+def _parts_of(value: Any) -> Iterable[tuple[Any, Any]]:
     if isinstance(value, torch.nn.Module):
-        parts = value.named_parameters()
-    elif isinstance(value, torch.optim.Optimizer):
-        parts = enumerate(group["params"] for group in value.param_groups)
-    elif isinstance(value, dict):
-        parts = value.items()
-    elif isinstance(value, (list, tuple)):
-        parts = enumerate(value)
-    else:
-        parts = getattr(value, "__dict__", {}).items() if is_in_place(value) else ()
-    for key, part in parts:
-        if type(part) not in (int, float, str) and id(part) not in holders:
-            yield from _found_in(part, f"{path}/{key}", (*holders, id(value)), is_wanted)
+        return value.named_parameters()
+    if isinstance(value, torch.optim.Optimizer):
+        return enumerate(group["params"] for group in value.param_groups)
+    if isinstance(value, dict):
+        return value.items()
+    if isinstance(value, (list, tuple)):
+        return enumerate(value)
+    return getattr(value, "__dict__", {}).items() if is_in_place(value) else ()
+
+
+def _found_in(value: Any, is_wanted: Callable[[Any], bool] = is_parameter, holders: tuple[int, ...] = ()) -> Iterator[tuple[str, Any]]:
+    """A loop's own data may be nested deeply, or be a graph with countless paths. So a container without a find is entered only once."""
+    way: list[tuple[Any, Any, int, Iterator[tuple[Any, Any]]]] = [("", None, 0, iter([("", value)]))]
+    closed: dict[int, Any] = {holder: None for holder in holders if holder != id(value)}  # By `id`: the holders on the way, and those containers.
+    finds = 0
+    while way:
+        _, holder, finds_before, parts = way[-1]
+        for key, part in parts:
+            if type(part) in (int, float, str) or id(part) in closed:
+                continue
+            if not is_wanted(part):
+                closed[id(part)] = part
+                way.append((key, part, finds, iter(_parts_of(part))))
+                break
+            finds += 1
+            yield "".join(f"{step[0]}/" for step in way[1:]) + f"{key}", part
+        else:
+            way.pop()
+            if finds != finds_before or not isinstance(holder, (dict, list, tuple)):
+                closed.pop(id(holder), None)
 
 
 def has_gradient(parameter: torch.Tensor) -> bool:
