@@ -104,10 +104,15 @@ class States(unittest.TestCase):
         nodes = [{} for _ in range(30)]
         for node in nodes:
             node.update(enumerate(nodes))
-        for value in nodes, nodes[0], {"nodes": nodes}, functools.reduce(lambda inner, _: [inner], range(3000), 0):
+
+        def save(state, depth):  # It matters which call meets the recursion limit.
+            return save(state, depth - 1) if depth else state._save(has_trained=True)
+
+        chain = functools.reduce(lambda inner, _: [inner], range(3000), 0)
+        for value, depth in (chain, 0), *((nodes, depth) for depth in range(4)):
             furthest = State(7, log=value, model=torch.nn.Linear(1, 1))
             with self.assertLogs("sennit"):
-                saved = furthest._save(has_trained=True)
+                saved = save(furthest, depth)
             for state in furthest, State(log=[], model=torch.nn.Linear(1, 1)):
                 state._load(saved)
                 self.assertEqual((state.step, state.model.weight), (7, furthest.model.weight))
