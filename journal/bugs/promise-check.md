@@ -140,4 +140,5 @@ Errors to plant were written for five of them, but have not been run. [The judge
 11.1 million operations had no loss, repeat or wrong result. An earlier run of this seed on four overloaded cores had 26 late errors, 10 needless failures and 2 stalls; on eight of its own it had none of the last two kinds, and these alarms:
 
 - **One late error, which has not been traced or repeated.** A Python worker's receives named a peer that was killed twice, and the worker's own packets were then cut for 12 s. One receive outlasted the failure that ended the others, and ended after 12.8 s of the worker's running time.
+  [A bug that was found later](python_handed_back_message_hides_death.md) would explain it, since that worker hands messages back all the time. That it was the cause has not been shown.
 - Two workers died without a word. They were the only two that were stopped at one moment, and the kernel logged no fault, so they were probably killed from outside.

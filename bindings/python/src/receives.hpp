@@ -114,6 +114,8 @@ class Receives {
   void count_dropped();
   /// Call when the program has had the library discard messages, some of which may have gone back.
   void note_discarded(const std::function<bool(const Completion&)>& is_discarded);
+  /// Whether this is of a message that an earlier receive has had and given back.
+  bool has_gone_back(const Completion& message) const { return uncut_.contains(message.claim); }
   /// Gives it the result `canceled`, and returns true, unless it has matched.
   bool cancel(Receive& receive);
   /// The first step of `give_up`. Afterwards the receive is `landing` if it is too late for that.

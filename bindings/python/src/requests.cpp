@@ -96,8 +96,10 @@ void Requests::record(Completion& completion) {
     wake(completion.context);
     let_go(std::move(entry.mapped()));
   }
-  // A peek may find the same message for as long as its sender is dead.
-  if (completion.status.ok() && completion.operation != Operation::peek) owner_.polled_peers.forget(completion.peer);
+  // A message that is peeked at, or has gone back, may be had again for as long as its sender is dead.
+  if (completion.status.ok() && completion.operation != Operation::peek && !owner_.receives.has_gone_back(completion)) {
+    owner_.polled_peers.forget(completion.peer);
+  }
   if (completion.status == Errc::revoked) {
     revocation_ = Status(Errc::revoked).caused_by(completion.status.failed_rank());
     wake(&writes_);
