@@ -64,7 +64,7 @@ class AwaitedReceive final : public Awaitable {
   void end_wait() override {
     if (--receive_->waits != 0 || owner().inherited()) return;
     owner().receives.retract(*receive_);
-    if (receive_->keep_posted) return;
+    if (receive_->keep_posted && !is_unseen_look()) return;
     receive_->waiter.reset();
     give_up();
   }
@@ -120,6 +120,12 @@ class AwaitedReceive final : public Awaitable {
     owner().receives.stop_matching(*receive_);
     owner().requests.wait(kForever, [&] { return receive_->stage != Receive::Stage::landing; });
     return look();
+  }
+  /// A peek that only looks stays posted only while it awaits holders, since it can take the report of a lost message.
+  bool is_unseen_look() {
+    if (receive_->kind != Receive::Kind::looking_peek || receive_->result) return false;
+    if (is_posted()) owner().requests.record_now();
+    return !is_posted();
   }
   bool is_posted() const {
     return receive_->stage == Receive::Stage::posted && receive_->epoch == owner().requests.epoch();

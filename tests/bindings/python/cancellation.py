@@ -416,6 +416,20 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             await self.next_message()
         self.assertEqual(await self.next_message(), b"last")
 
+    async def test_a_cancelled_peek_does_not_keep_the_report_of_a_lost_message(self):
+        self.send(b"lost")
+        self.sender.inject(self.receiver.address, 1, b"last")
+        self.sender.inject(self.receiver.address, 2, b"")
+        self.receiver.receive(ANY_PEER, 2, bytearray()).wait(30)
+        self.sender.close()
+        self.receiver.next_event(30)
+        peek = self.receiver.peek(ANY_PEER, 1)
+        with self.assertRaises(asyncio.TimeoutError):
+            await asyncio.wait_for(peek, 0)
+        with self.assertRaises(sennit.PeerFailed):
+            await self.next_message()
+        self.assertEqual(await self.next_message(), b"last")
+
     def test_threads_that_poll_for_the_same_messages_get_each_once(self):
         count, got = 3000, []
 
