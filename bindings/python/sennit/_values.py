@@ -12,6 +12,7 @@ import dataclasses
 import enum
 import functools
 import gc
+import io
 import itertools
 import json
 import math
@@ -46,37 +47,55 @@ _PICKLE_IT = "To pickle it, give every rank `allow_pickle=True`, which lets the 
 Translation = Callable[[Any], Any]
 
 
-def dumps(value: object, allow_pickle: bool = False, to_plain: Translation | None = None) -> bytearray:
-    """`to_plain` gives plain data in place of a value of another type, or else `None`. Raises `TypeError` for the rest."""
+def dumps(value: object, allow_pickle: bool = False, to_plain: Translation | None = None, apart: dict[int, Any] | None = None) -> bytearray:
+    """`to_plain` gives plain data in place of a value of another type, or else `None`. Raises `TypeError` for the rest.
+    `apart` has, by their `id`s, the arrays and `bytearray`s that travel by themselves, and what to write in their places."""
     if allow_pickle:
-        return bytearray(_PICKLED) + pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-    writer = _Writer(to_plain)
+        return bytearray(_PICKLED) + (_pickled(value, apart) if apart else pickle.dumps(value, pickle.HIGHEST_PROTOCOL))
+    writer = _Writer(to_plain, apart or {})
     document = json.dumps(writer.write(value), separators=(",", ":")).encode()
     return bytearray().join([_HEADER.pack(_PLAIN, len(document)), document, *writer.blobs])
 
 
-def loads(data: Any, allow_pickle: bool = False, from_plain: Translation | None = None) -> Any:
-    """`from_plain` undoes `to_plain`. Bytes after the value are ignored. Raises `ValueError`, which is none of the
+def loads(data: Any, allow_pickle: bool = False, from_plain: Translation | None = None, from_apart: Translation | None = None) -> Any:
+    """`from_plain` undoes `to_plain`, and `from_apart` undoes `apart`. Bytes after the value are ignored. Raises `ValueError`, which is none of the
     library's errors, since the other ranks know nothing of it."""
     view = memoryview(data)
     if view[:1] == _PICKLED:
         if not allow_pickle:
             raise ValueError("another rank has sent a pickle: give every rank the same `allow_pickle`")
-        return pickle.loads(view[1:])
+        return _unpickled(view[1:], from_apart) if from_apart else pickle.loads(view[1:])
     try:
         end = _HEADER.size + _HEADER.unpack_from(view)[1]
-        return _Reader(view[end:], from_plain, end).read(json.loads(bytes(view[_HEADER.size:end])))
+        return _Reader(view[end:], from_plain, from_apart, end).read(json.loads(bytes(view[_HEADER.size:end])))
     except (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, RuntimeError, SyntaxError,
             SystemError, struct.error) as error:
         raise ValueError(f"another rank has sent a value that cannot be read here: {error}") from error
 
 
-def check_loadable(data: Any, from_plain: Translation | None = None) -> None:
+def check_loadable(data: Any, from_plain: Translation | None = None, from_apart: Translation | None = None) -> None:
     """Raises `ValueError` if `loads` would refuse this plain data, as it does whatever looks like an attack."""
     try:
-        loads(data, from_plain=from_plain)
+        loads(data, from_plain=from_plain, from_apart=from_apart)
     except ValueError as error:
         raise ValueError(f"a value could not be loaded again: {error.__cause__}. {_PICKLE_IT}") from None
+
+
+def _pickled(value: object, apart: dict[int, Any]) -> bytes:
+    class Pickler(pickle.Pickler):
+        def persistent_id(self, part: object) -> Any:
+            return apart.get(id(part))
+
+    Pickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(value)
+    return stream.getvalue()
+
+
+def _unpickled(data: memoryview, from_apart: Translation) -> Any:
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, description: Any) -> Any:
+            return from_apart(description)
+
+    return Unpickler(io.BytesIO(data)).load()
 
 
 def _is_record(kind: Any) -> bool:
@@ -184,9 +203,9 @@ def _cost_of_comparing(keys: list[Any], mapping: Any, most: int) -> int:
 
 
 class _Writer:
-    def __init__(self, to_plain: Translation | None):
+    def __init__(self, to_plain: Translation | None, apart: dict[int, Any]):
         self.blobs: list[Any] = []
-        self._to_plain = to_plain
+        self._to_plain, self._apart = to_plain, apart
         self._seen: dict[int, tuple[int, object]] = {}  # By `id`: its number, and the object, so that the `id` stays its own.
         self._levels_left = sys.getrecursionlimit() // _FRAMES_PER_LEVEL
         self._open_keys = 0  # How many keys, or members of sets, the present value lies in.
@@ -222,6 +241,8 @@ class _Writer:
 
     def _contents_of(self, value: Any) -> list[Any]:
         kind = type(value)
+        if id(value) in self._apart:
+            return ["apart", self.write(self._apart[id(value)])]
         if kind in (list, tuple):
             return [kind.__name__, *map(self.write, value)]
         if kind in _SETS.values():
@@ -267,8 +288,8 @@ class _Writer:
 
 
 class _Reader:
-    def __init__(self, blobs: memoryview, from_plain: Translation | None, document_size: int):
-        self._blobs, self._from_plain = blobs, from_plain
+    def __init__(self, blobs: memoryview, from_plain: Translation | None, from_apart: Translation | None, document_size: int):
+        self._blobs, self._from_plain, self._from_apart = blobs, from_plain, from_apart
         self._seen: dict[int, Any] = {}
         self._numbers = itertools.count()  # They come in order. Others could be chosen to collide in `_seen`.
         self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
@@ -343,6 +364,9 @@ class _Reader:
             case ["array" | "scalar", dtype, shape, size]:
                 array = array_of(bytearray(self._blob(size)), self.read(dtype), shape)
                 return array if node[0] == "array" else array[()]
+            case ["apart", description] if self._from_apart is not None:
+                self._references += 1
+                return self._from_apart(self.read(description))
             case ["translated", plain] if self._from_plain is not None:
                 return self._from_plain(self.read(plain))
             case ["record", str(module), str(name), value, attributes]:

@@ -108,20 +108,29 @@ class Checkpoint:
             self._core.abort()  # It has a group of its own.
 
     def _values_of(self, part: int, filled: dict[str, Any]) -> dict[str, Any]:
-        values = {}
-        for name, description in _values.loads(self._core.read(part, _CONTENTS), self._allow_pickle).items():
+        values, read = {}, dict(filled)
+
+        def buffer_of(description: Any) -> Any:
+            """Gives one object for all references to it. It may have been saved under several names."""
+            names, kind, *details = description
+            if not names or any(type(name) is not str for name in names):
+                raise ValueError("a buffer has no name")
+            name = next((name for name in names if name in read), names[0])
+            if name not in read:
+                data = self._core.read(part, name)
+                read[name] = _values.array_of(data, *details) if kind == "array" else bytes(data) if kind == "bytes" else data
+            return read[name]
+
+        for name, description in _values.loads(self._core.read(part, _CONTENTS), self._allow_pickle, from_apart=buffer_of).items():
             if type(name) is not str or type(description) is not tuple:
                 raise ValueError("another rank has sent a checkpoint that cannot be read here")
             kind, *details = description
             if name in filled:
                 values[name] = filled[name]
-            elif kind == "array":
-                values[name] = _values.array_of(self._core.read(part, name), *details)
             elif kind == "object":
                 values[name] = details[0]
             else:
-                data = self._core.read(part, name)
-                values[name] = bytes(data) if kind == "bytes" else data
+                values[name] = buffer_of(([name], *description))
         return values
 
 
@@ -143,6 +152,7 @@ def _buffers_to_save(values: dict[str, Any], allow_pickle: bool) -> list[tuple[s
         raise InvalidArgument("a checkpoint's value needs a name")
     contents: dict[str, tuple[Any, ...]] = {}
     buffers: list[tuple[str, Any]] = []
+    apart: dict[int, tuple[Any, ...]] = {}  # By `id`, the buffers that can change: their names, and their description.
     for name, value in values.items():
         if type(value) is np.ndarray and not value.dtype.hasobject and value.dtype.itemsize:
             contents[name] = ("array", value.dtype, value.shape)
@@ -152,9 +162,15 @@ def _buffers_to_save(values: dict[str, Any], allow_pickle: bool) -> list[tuple[s
             buffers += _buffers_of(name, value)
         else:
             contents[name] = ("object", value)
-    data = _values.dumps(contents, allow_pickle)
+        if contents[name][0] in ("array", "bytearray"):
+            apart.setdefault(id(value), ([], *contents[name]))[0].append(name)
+    for names, *_ in apart.values():
+        if len(names) > 1:
+            contents.update((name, ("object", values[name])) for name in names)
+    data = _values.dumps(contents, allow_pickle, apart=apart)
     if not allow_pickle:
-        _values.check_loadable(data)  # Now, while the last version is still there.
+        # Now, while the last version is still there.
+        _values.check_loadable(data, from_apart=lambda description: values[description[0][0]])
     return [(_CONTENTS, data), *buffers]
 
 

@@ -118,6 +118,16 @@ class Values(unittest.TestCase):
         got = self.job.all_gather(value)[0]
         self.assertTrue(got[0] is got[1] and got[2] is got)
 
+    def test_so_does_a_buffer_that_is_saved_under_a_name(self):
+        for allow_pickle, make in itertools.product((False, True), (lambda: np.arange(6.0).reshape(2, 3), lambda: bytearray(b"abc"))):
+            checkpoint, buffer = sennit.Checkpoint(self.job, allow_pickle=allow_pickle), make()
+            for names in ["a"], ["a", "b"]:
+                checkpoint.save(holder=Slotted([buffer, buffer]), other=make(), **dict.fromkeys(names, buffer))
+                for into in {}, *({name: make()} for name in names):
+                    got = checkpoint.restore(**into)
+                    self.assertEqual(len({*map(id, [*got["holder"].held, *map(got.get, names), *into.values()])}), 1)
+                    self.assertTrue(np.array_equal(got["a"], buffer) and type(got["a"]) is type(buffer) and got["other"] is not got["a"])
+
     def test_so_does_a_dataclass_that_has_a_hash_and_can_change(self):
         record, member = Hashed(1), Hashed(2)
         record.right = [record]

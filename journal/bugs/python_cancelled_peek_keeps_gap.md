@@ -1,0 +1,16 @@
+# A cancelled peek kept the report of a lost message
+
+**How it showed.** A message was lost ahead of an adopted one. A task that awaited a peek for it was cancelled before it had seen the result, and the program still referred to the request.
+The next receive got the adopted message, and nothing had said that one was missing before it.
+
+**Found by** [a reviewer](review-python-last.md) of [python_cancellation_swallows_gap](python_cancellation_swallows_gap.md). About a third of its random runs differed from their model.
+
+**Cause.** A peek that only looks takes no message, so it was never withdrawn when its wait gave up. But it does take the report of a lost one, also when it is posted again behind another that was given up.
+
+**Fix.** It stays only while it awaits the answers of senders that hold messages. Otherwise it is withdrawn like a receive, and the report goes back.
+
+**Test.** `test_a_cancelled_peek_does_not_keep_the_report_of_a_lost_message` in `tests/bindings/python/cancellation.py`.
+
+**Cost.** None seen.
+
+**Not covered,** by reading. Such a peek delays no other receive. So one on another thread can be shown the later message while the peek still has the report.
