@@ -7,7 +7,7 @@
 
 **Cause.** The search for parameters was recursive, and followed every path without a repeat. The copying left a cycle to the recursion limit, where the screen caught the error and let it go on to the next path.
 
-**Fix.** The search keeps its own stack, and enters a container in which it has found nothing only once. The copying refuses a container that holds itself as soon as it meets it.
+**Fix.** The search keeps its own stack, and enters a container in which it has found nothing only once. The copying was mended at the same time by [another fix](survive_stands_in_for_model.md), which leaves a cycle out as soon as it meets it.
 
 **Test.** `test_neither_does_a_graph_or_a_long_chain` in `tests/bindings/torch/states.py`. Both jobs now end with the weights of a run without faults.
 
