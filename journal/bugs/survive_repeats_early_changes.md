@@ -15,7 +15,7 @@ That was a regression of [survive_keeps_half_a_step](survive_keeps_half_a_step.m
 
 **Fix.** Each step starts with a snapshot of the whole state (`_snapshot.py`), and a recovery goes back to it. The start is seen and not guessed (`_step_start.py`): the frames that were running as `state.step` changed
 are traced, and one that jumps back to before that place has come to the top of the loop. The checksums, the versions, the list of changing parameters and the error for half a step are gone.
-So a failure amid `LBFGS`, or between two optimizers, is now outlived too. Of the ranks at the highest step, one that had started the next step is preferred to one that was between two.
+So a failure amid `LBFGS`, or between two optimizers, is now outlived too.
 
 The snapshot is taken at the step's first `forward` or `backward`, the moment used before, in three cases: the loop has [changed its position](survive_repeats_early_counts.md) since the top, it is a second loop's first round,
 or a debugger has the thread's trace function.

@@ -44,6 +44,12 @@ class Snapshot:
         for parameter, had_gradient in self._gradients:
             set_gradient(parameter, had_gradient)
 
+    def unchanged_buffers(self, model: torch.nn.Module) -> list[tuple[torch.Tensor, torch.Tensor]]:
+        """Each with its copy, which the caller may update."""
+        places = {each.data_ptr() for each in model.buffers() if each.layout is torch.strided}
+        tensors = [contents[:2] for put_back, _, contents in self._contents if put_back is _put_back_tensor]
+        return [(data, values) for data, values in tensors if data.layout is torch.strided and data.data_ptr() in places and torch.equal(data, values)]
+
     def _keep(self, value: Any) -> Any:
         """Returns what is to take its place: the value itself, unless only a pickle can tell what it holds."""
         if type(value) in _IMMUTABLE:

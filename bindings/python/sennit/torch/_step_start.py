@@ -17,6 +17,7 @@ from types import FrameType
 from typing import Any
 
 import torch
+from torch.nn.parallel import DistributedDataParallel
 from torch.utils.hooks import unserializable_hook
 
 from ._parameters import drop_reducers, has_gradient, modules_in, parameters_in, set_gradient
@@ -35,9 +36,11 @@ class StepStart:
         self._snapshot: Snapshot | None = None
         self._position_at_top: list[Any] | None = None  # From a snapshot at the top of the loop until the step begins to train.
         self._position_at_forward: list[Any] | None = None  # From a snapshot with no top before it until a `backward`.
+        self._wrappers: set[int] = set()  # The `id`s of the DistributedDataParallels that have been called since the snapshot.
+        self._awaited: list[tuple[torch.Tensor, torch.Tensor]] = []  # The buffers that the latest is broadcasting, and their copies.
         self.note_top()
         # A hook for all modules precedes a module's own, such as that of `spectral_norm`, and is not copied with it.
-        self._hooks = [torch.nn.modules.module.register_module_forward_pre_hook(self._before_forward)]
+        self._hooks = [torch.nn.modules.module.register_module_forward_pre_hook(each) for each in (self._before_forward, self._follow_broadcast)]
         self._hooks += [each.register_hook(unserializable_hook(lambda _: self._before_gradient())) for each in self._parameters if each.requires_grad]
         step_watchers[id(state)] = self._trace_loops
 
@@ -57,24 +60,23 @@ class StepStart:
         if not self._is_settled():
             self._forget()
 
-    def go_back(self) -> bool:
-        """Returns whether a step had started. What the loop has done between two steps stays."""
+    def go_back(self) -> None:
+        """What the loop has done between two steps stays."""
         if self._position_at_forward not in (None, position_of(self._state)):
             self._forget()  # The loop has counted on with no `backward`, so that `forward` may have been the last step's.
-        snapshot = self._valid_snapshot()
-        if snapshot is not None:
+        if (snapshot := self._valid_snapshot()) is not None:
             snapshot.restore()
         self._forget()
         for parameter in self._present_parameters():
             set_gradient(parameter, has_gradient(parameter))
             drop_reducers(parameter)
-        return snapshot is not None
 
     def _present_parameters(self) -> list[torch.Tensor]:
         return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
 
     def _forget(self) -> None:
         self._snapshot = self._position_at_top = self._position_at_forward = None
+        self._wrappers, self._awaited = set(), []
 
     def _take_snapshot(self) -> None:
         self._forget()  # Or there would be two copies for a moment.
@@ -102,6 +104,16 @@ class StepStart:
             has_seen_top = self._position_at_top is not None
             self._settle()
             self._position_at_forward = None if has_seen_top else position_of(self._state)
+
+    def _follow_broadcast(self, module: torch.nn.Module, _: object) -> None:
+        """DistributedDataParallel gives every rank the buffers of rank 0 before it calls its model. Only those count, and rank 0 may be lost."""
+        while self._awaited:
+            buffer, copy = self._awaited.pop()
+            with torch.inference_mode(copy.is_inference()):
+                copy.copy_(buffer)
+        if isinstance(module, DistributedDataParallel) and self._snapshot is not None and id(module) not in self._wrappers and not torch.jit.is_tracing():
+            self._wrappers.add(id(module))
+            self._awaited = self._snapshot.unchanged_buffers(module)
 
     def _before_gradient(self) -> None:
         self._settle()

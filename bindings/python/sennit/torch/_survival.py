@@ -37,7 +37,6 @@ class _Sharing:
         self._is_up_to_date = False  # Whether this rank has ever had the job's state, and not only the one it started with.
         self._first_step = 0  # The highest step that the ranks started with, once all of them have told theirs.
         self._was_chosen = False  # Whether this rank's state is the one that they then chose to start from.
-        self.is_at_start = True  # Whether this rank's state is as a step starts, and not amid what a loop does between two steps.
 
     def run(self) -> None:
         job, state = self._job, self._state
@@ -47,13 +46,13 @@ class _Sharing:
             size = job.world.broadcast(saved.size, leader)
             saved = job.world.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), leader)
             state._load(saved, self._allow_pickle)  # The leader too, since loading need not give back just what was saved.
-        self._is_up_to_date, self.is_at_start = True, True
+        self._is_up_to_date = True
 
     def _choose_leader(self) -> int:
-        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self.is_at_start], np.int64)
-        steps, up_to_date, first_sizes, first_steps, chosen, at_start = self._job.world.all_gather(own).T
+        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen], np.int64)
+        steps, up_to_date, first_sizes, first_steps, chosen = self._job.world.all_gather(own).T
         if up_to_date.any():
-            return int(max(np.flatnonzero(up_to_date), key=lambda rank: (steps[rank], at_start[rank])))
+            return int(max(np.flatnonzero(up_to_date), key=lambda rank: steps[rank]))
         if not first_sizes.any():
             raise Error("every rank that held the training state has been lost")
         # This is still the start, so a replacement's state counts as much as that of the rank before it did.
@@ -122,5 +121,5 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.
         if start is not None:
-            sharing.is_at_start = start.go_back()
+            start.go_back()
         job.recover(wait_for_replacements)
