@@ -8,21 +8,22 @@ That machine's speed drifts by up to a third, so small differences mean little.
     sudo bench/run mpi solver -s 4x2 -n NETWORK -r 3 -c sennit-mpi sennit-mpirun
     sudo bench/run survive --faults COUNT --kinds KIND --seed 1 --gap 0.25 --step-bytes 100KB
 
-| | 0.3 | with the fixes | at |
-|---|---|---|---|
-| the night on `clean`, s | 0.394 (0.382-0.408) | 0.523 (0.414-0.576) | f65c834 |
-| the night on `lossy`, s | 1.11 (1.08-1.17) | 1.23 (1.21-1.30) | f65c834 |
-| half a round trip of 8 bytes over `shm`, µs | 0.37 (0.37-0.37) | 0.37 (0.24-0.37) | f65c834 |
-| the same over `udp`, µs | 6.16 (5.78-6.32) | 5.58 (5.53-6.30) | f65c834 |
-| an iteration of the MPI solver on `clean`, µs | 169 (158-178) | 163 (160-175) | 7dd88cb |
-| the same with buffered sends | 146 (139-147) | 146 (145-148) | 7dd88cb |
-| an iteration on `lossy`, µs | 264 (260-270) | 273 (265-310) | 7dd88cb |
-| the same with buffered sends | 219 (211-236) | 220 (216-238) | 7dd88cb |
-| a recovery from a killed process, s (10 in a run) | 0.08 (0.07-0.11) | 0.08 (0.08-0.08) | 9e92177 |
-| a recovery from a silent machine, s (2 in a run) | 8.69 (8.42-8.82) | 10.56 (10.49-10.58) | 9e92177 |
+| | 0.3 | with the fixes, at 962aafe |
+|---|---|---|
+| the night on `clean`, s | 0.435 (0.411-0.455) | 0.478 (0.467-0.488) |
+| the night on `lossy`, s | 1.12 (1.09-1.20) | 1.19 (1.12-1.23) |
+| half a round trip of 8 bytes over `shm`, µs | 0.36 (0.33-0.41) | 0.35 (0.27-0.37) |
+| the same over `udp`, µs | 6.55 (6.10-7.49) | 6.24 (5.45-6.51) |
+| an iteration of the MPI solver on `clean`, µs | 168 (148-177) | 177 (175-193) |
+| the same with buffered sends | 148 (127-154) | 150 (139-159) |
+| an iteration on `lossy`, µs | 264 (243-271) | 282 (282-295) |
+| the same with buffered sends | 226 (214-232) | 237 (227-254) |
+| a recovery from a killed process, s (10 in a run) | 0.09 (0.08-0.09) | 0.08 (0.08-0.08) |
+| a recovery from a silent machine, s (2 in a run) | 8.78 (8.76-8.93) | 10.56 (10.45-10.58) |
 
-- The night on `clean` took a third longer in this set, and 17 and 21% longer in two earlier ones. The likely cause is that [a read's reply is now copied](bugs/reads_take_effect_out_of_order.md); that has not been measured apart.
-- The solver is as fast as it was in each mode. But `sennit mpirun` no longer buffers by default, so with default settings an iteration takes 12% longer on `clean`, and 25% on `lossy`.
+- The night on `clean` took a tenth longer in this set, and 17 to 33% longer in three earlier ones. The likely cause is that [a read's reply is now copied](bugs/reads_take_effect_out_of_order.md); that has not been measured apart.
+- The solver takes up to 7% longer in each mode. And `sennit mpirun` no longer buffers by default, so with default settings an iteration takes 20% longer on `clean`, and 25% on `lossy`.
 - A silent machine is written off later, since a quorum must now find it silent.
+- In these runs the launchers of the other machines ended a second after the root's.
 
 Each page in [bugs](bugs/README.md) has the cost of its own fix.

@@ -83,8 +83,8 @@ class SENNIT_API Job {
   Group& world();
 
   /// A barrier of `world`. Like the `all_gather` calls below, it also waits until this rank's last messages are
-  /// delivered, which takes a round trip longer. After a barrier the process may exit in any way, even without
-  /// destroying the job. If `on_wait` throws, `world` is aborted.
+  /// delivered, which takes a round trip longer, and for its earlier calls of `world`. After a barrier the process may
+  /// exit in any way, even without destroying the job. If `on_wait` throws, `world` is aborted.
   void barrier(const OnWait& on_wait = {});
   /// Gathers bytes from every rank, and returns them all in rank order. Every rank gives the same number.
   std::vector<std::byte> all_gather_bytes(ConstBytes mine, const OnWait& on_wait = {});

@@ -89,10 +89,9 @@ Time ContactPoints::run(Time now) {
   if (membership_.standing() != Membership::Standing::member) return kNever;
 
   const membership::View& view = *membership_.view();
-  const bool speaks_for_job = view.members.front() == membership_.self();
   if (announced_view_ != view.number) enter_view();
   announced_view_ = view.number;
-  if (!speaks_for_job || view.vacant.empty()) return kNever;
+  if (view.vacant.empty() || !calls_for_replacements()) return kNever;
   if (now < next_round_) return next_round_;
   next_round_ = now + kRoundGap;
   for (const membership::Slot slot : view.vacant) {
@@ -100,6 +99,14 @@ Time ContactPoints::run(Time now) {
     if (!busy_.contains(machine)) announce(machine);
   }
   return next_round_;
+}
+
+// No detour leads to a contact point, so two machines call, of which one may be cut off from it.
+bool ContactPoints::calls_for_replacements() const {
+  const std::vector<membership::Member>& members = membership_.view()->members;
+  const auto second =
+      std::ranges::find_if(members, [&](const auto& each) { return !each.shares_machine(members.front()); });
+  return members.front() == membership_.self() || (second != members.end() && *second == membership_.self());
 }
 
 void ContactPoints::try_to_open() try {

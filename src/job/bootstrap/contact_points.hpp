@@ -56,6 +56,7 @@ class ContactPoints {
   /// has.
   bool follow(const Rejoined& referral);
   void enter_view();
+  bool calls_for_replacements() const;
   void try_to_open();
   bool has_root_machine() const;
   void watch_root();

@@ -35,7 +35,7 @@ struct CallOptions {
   /// Whether the caller goes on without waiting for the call, so that its completions must wake the driver.
   bool background = false;
   /// Whether the call ends only once all of its messages are known to be delivered, so that the process may then exit
-  /// in any way.
+  /// in any way. So it begins only once the group's earlier calls have ended here: they may still need that process.
   bool confirmed = false;
   /// If not null, a reduction's custom operation is not run at once but is added to this queue, for the driver to run.
   Computations* deferred = nullptr;
@@ -92,6 +92,7 @@ class Call final : public Listener {
 
   static Rank peer_of(const Completion& completion);
   Sequence sequence() const { return sequence_; }
+  bool confirmed() const { return options_.confirmed; }
   bool begun() const { return begun_; }
   void begin();
   const PendingTransfers& transfers() const { return transfers_; }

@@ -88,7 +88,7 @@ void Communicator::settle() {
   for (std::size_t i = 0; i < std::min(calls_.size(), kCallWindow);) {
     Call& call = *calls_[i];
     SENNIT_ASSERT(call.sequence() < oldest_sequence() + kCallWindow);
-    if (!call.begun()) call.begin();
+    if (!call.begun() && (i == 0 || !call.confirmed())) call.begin();
     if (call.stopped() && !call.done()) record(Failure(*call.failure()));
     call.finish_if_idle();
     if (i == 0 && call.done()) {
