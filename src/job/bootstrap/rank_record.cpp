@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <sstream>
@@ -24,9 +25,19 @@ struct Page {
 static_assert(sizeof(Page) == 4096);
 
 /// Tells the file from any other that may have its descriptor's number in a rank.
+std::string identity_of(const struct stat& status) { return fmt::format("{}:{}", status.st_dev, status.st_ino); }
+
 std::string identity_of(int descriptor) {
   struct stat status{};
-  return fstat(descriptor, &status) == 0 ? fmt::format("{}:{}", status.st_dev, status.st_ino) : "";
+  return fstat(descriptor, &status) == 0 ? identity_of(status) : "";
+}
+
+/// In another PID namespace the path may lead to anything, such as a device, so nothing else is opened.
+FileDescriptor open_at_launcher(pid_t launcher, int descriptor, const std::string& identity) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", launcher, descriptor);
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || identity_of(status) != identity) return {};
+  return FileDescriptor(open(path.c_str(), O_RDWR | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
 }
 
 }  // namespace
@@ -37,14 +48,21 @@ FileDescriptor RankRecord::make_file() {
 }
 
 std::string RankRecord::location(const FileDescriptor& file, int index) {
-  return fmt::format("{} {} {}", file.get(), identity_of(file.get()), index);
+  return fmt::format("{} {} {} {}", file.get(), identity_of(file.get()), index, getpid());
 }
 
 RankRecord::RankRecord(const std::string& location) {
   int descriptor = -1;
   std::string identity;
   unsigned index = 0;
-  if (!(std::istringstream(location) >> descriptor >> identity >> index) || identity != identity_of(descriptor)) return;
+  pid_t launcher = 0;
+  if (!(std::istringstream(location) >> descriptor >> identity >> index >> launcher)) return;
+  FileDescriptor reopened;
+  if (identity != identity_of(descriptor)) {
+    reopened = open_at_launcher(launcher, descriptor, identity);
+    descriptor = reopened.get();
+  }
+  if (identity != identity_of(descriptor)) return;
   offset_ = static_cast<off_t>(index * sizeof(Page));
   rlimit limit{};  // Writing beyond it would raise a signal.
   if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < offset_ + sizeof(Page)) return;

@@ -1,8 +1,9 @@
 // What a rank leaves for the process that restarts it: which job it was in, and where that can be found. With it, a
 // restart needs no name server, bootstrap server or contact point, and cannot take another job for its own.
 //
-// `sennit run` keeps the records of its ranks, a page for each, in a file in memory that they inherit. A rank that has
-// not inherited it, or that has another launcher, does without.
+// `sennit run` keeps the records of its ranks, a page for each, in a file in memory that they inherit. If a program in
+// between has closed it, the rank opens the launcher's through /proc. One that cannot, or that has another launcher,
+// does without.
 #pragma once
 
 #include <string>

@@ -239,7 +239,7 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
     take(Notice{Reason::other_job, {self_}}, wait);
     return std::nullopt;
   }
-  job_.launch.succession.note_start(table.name.attempts.last());
+  job_.launch.succession.note_start(table.name.attempts.last(), lists_us && !options_.on_running ? table.job : 0);
   note_adapters(table.adapters);
   if (table.pass_on) pass_on(table, transfer.message);
   if (lists_us) mailbox_.endpoint().close(kLinger);

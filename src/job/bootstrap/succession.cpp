@@ -31,6 +31,7 @@ struct LastLaunch {
   std::uint64_t command = 0;
   Attempts attempts;
   std::uint64_t was_admitted = 0, has_started = 0;
+  JobId started_job = 0;
   JobId left_job = 0;  ///< It is kept from launch to launch.
 };
 
@@ -117,9 +118,9 @@ void Succession::note_admission(const JobName& name) const {
   if (pwrite(open_own(place_, 0).get(), &own, offsetof(LastLaunch, has_started), 0) < 0) return;
 }
 
-void Succession::note_start(std::uint32_t number) const {
+void Succession::note_start(std::uint32_t number, JobId job) const {
   if (!is_counted()) return;
-  const LastLaunch own{.attempts = {.first = number}, .was_admitted = 1, .has_started = 1};
+  const LastLaunch own{.attempts = {.first = number}, .was_admitted = 1, .has_started = 1, .started_job = job};
   // If this fails, the next launch follows a failure.
   if (pwrite(open_own(place_, 0).get(), &own, offsetof(LastLaunch, left_job), 0) < 0) return;
 }
@@ -128,6 +129,11 @@ bool Succession::has_started() const {
   LastLaunch last;
   return is_counted() && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last &&
          last.has_started != 0;
+}
+
+JobId Succession::started_job() const {
+  LastLaunch last;
+  return is_counted() && pread(open_own(place_, 0).get(), &last, sizeof last, 0) == sizeof last ? last.started_job : 0;
 }
 
 void Succession::note_orderly_end(JobId job) const {

@@ -31,10 +31,13 @@ class Succession {
   Attempts attempts_of_restart() const;
   /// Call when the launch has been admitted, with its own command and the server's attempts.
   void note_admission(const JobName& name) const;
-  /// Call when the job has started, with the number that this launch is to have had.
-  void note_start(std::uint32_t number) const;
+  /// Call when the job has started, with the number that this launch is to have had. Give the job if the
+  /// rank has its place in one without `survive`.
+  void note_start(std::uint32_t number, JobId job = 0) const;
   /// Whether any process has called that since this launch was counted.
   bool has_started() const;
+  /// The job that it gave, or 0.
+  JobId started_job() const;
   /// Call when a rank has exited with status 0 from a job without `survive`. The server may never hear of that.
   void note_orderly_end(JobId job) const;
   /// Whether this launch or an earlier one has last called that for this job, so that no later one is a restart in it.

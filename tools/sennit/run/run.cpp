@@ -102,15 +102,18 @@ class EndReporter {
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
     // A rank that has failed may be restarted by another launcher. A job that survives failures announces its own end.
     if (record && (!succeeded || !record->referral.members.empty())) return;
-    if (record) options_.succession.note_orderly_end(record->referral.job);
-    // Its job has started, though it has left no record. The next job would take the report for its own.
-    if (!record && options_.succession.has_started()) return;
+    // A rank may be unable to reach its record, as from a PID namespace of its own.
+    bootstrap::JobId job = succeeded ? options_.succession.started_job() : 0;
+    if (record) job = record->referral.job;
+    if (job != 0) options_.succession.note_orderly_end(job);
+    // The next job would take a report that names no job for its own.
+    if (job == 0 && options_.succession.has_started()) return;
     if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
     if (!departures_) return;
     bootstrap::JobName name = options_.job_name();
     name.attempts = options_.succession.attempts_of_restart();
-    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}},
-                        record ? record->referral.job : 0, name);
+    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}}, job,
+                        name);
   } catch (const Error&) {
     return;  // The root is out of reach.
   }
