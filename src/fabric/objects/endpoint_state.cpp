@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/library_epoch.hpp"
 #include "base/on_wait.hpp"
 #include "fabric/objects/thread_number.hpp"
 
@@ -178,7 +179,8 @@ void EndpointState::end_epoch(Status reason) {
 
 std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<AddressVectorState>& peers,
                                                         const Bindings& bindings, std::uint32_t epoch) {
-  if (epoch <= port_.epoch()) throw Error(Errc::invalid_argument, "an endpoint's successor needs a later epoch");
+  if (epoch <= port_.epoch() && port_.epoch() != kWaitingEpoch)
+    throw Error(Errc::invalid_argument, "an endpoint's successor needs a later epoch");
   end_epoch(Errc::revoked);
   auto next = make_process_bound<EndpointState>(*this, epoch);
   const auto locked = lock();

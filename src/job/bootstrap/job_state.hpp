@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/library_epoch.hpp"
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
@@ -28,6 +29,12 @@ struct JobState {
     if (!server) server.emplace(fabric, root, size, launch.name, launch.naming);
   } catch (const Error&) {
     return;
+  }
+  /// Whether the ranks of an earlier job know the application's address, and may still be sending to it.
+  bool has_known_address() const { return size > 1 && fabric.settings().port != 0; }
+  /// Lets the application's endpoint answer. Call it once, when the rank has found its job.
+  void end_waiting_epoch() {
+    if (has_known_address()) endpoint = endpoint.successor(peers, queue, 0);
   }
   /// Inserts the next rank in both address vectors, with its incarnation, so that its first session needs no round
   /// trip.
@@ -59,8 +66,9 @@ struct JobState {
   std::shared_ptr<collectives::Runtime> collectives;
   std::optional<Group> world;
   /// The application's endpoint. It is enabled before its address is given out, since a faster rank may post to it
-  /// while this one still awaits the address table.
-  Endpoint endpoint{domain, peers, queue, {.peers_have_started = true}};
+  /// while this one still awaits the address table. At a known address it is silent so long, and that rank repeats.
+  Endpoint endpoint{
+      domain, peers, queue, {.peers_have_started = true, .epoch = has_known_address() ? kWaitingEpoch : 0}};
   Address address = endpoint.address();
   const std::uint64_t incarnation = endpoint.incarnation();
   Address root;  ///< The bootstrap server. It has only a port if its name did not resolve.

@@ -81,6 +81,7 @@ Survival::Survival(JobState& job)
 
 void Survival::join(const JoinWait& wait) {
   find_job(wait);
+  job_.end_waiting_epoch();
   job_.joining.reset();
   joined_ = true;
   throw_if_broken();
