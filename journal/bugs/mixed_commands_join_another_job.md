@@ -6,6 +6,7 @@
 
 **Attempts.** All that can be known is used: see [late_rank_joins_next_job](late_rank_joins_next_job.md), [mixed_job_takes_any_restart](mixed_job_takes_any_restart.md),
 [next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) and [failed_root_tells_no_latecomer](failed_root_tells_no_latecomer.md).
+For jobs with one command line, see [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md).
 
 **Why the rest cannot be told apart.** Take two histories.
 
@@ -18,19 +19,23 @@ The second is how ranks are given their roles or their numbers, and has always w
 The same holds wherever a failed launch leaves no count that the next one can see, as when each has a container of its own, or where an earlier failure on the other machine alone has evened the counts.
 `SENNIT_JOB_NAME` puts the difference into the variables, and so does a port for each job.
 
-**Jobs with one command line,** whose inputs differ by a variable or a file, are kept apart only if the root has started the first and the late process can show that it belonged to it. They mix in these cases:
+**Jobs with one command line,** whose inputs differ by a variable or a file, are kept apart if the root has started the first and the late process can show that it belonged to it,
+or if the next launch of a machine that failed has changed a variable of the root's. They mix in these cases:
 
-| the process of job A that begins job B | why |
+| the process that enters the wrong job | why |
 |---|---|
 | A rank or a restart that comes after the root has given A up, as after `join`'s timeout. Many slow restarts that are turned away can make a machine that late. | It is the history of a root that is simply launched again, which must work. |
 | The restart of a rank that died in `join` before the root's answer reached its machine. | Nothing there knows that it was admitted. |
 | The restart of a rank that died in `join`, where /tmp cannot be written, or the root's next launch has another. | [The number of its launch](restart_before_start_founds_next_job.md) is kept there. |
 | A restart by hand, with `SENNIT_JOB_RESTARTS`. | It has neither a record nor a number. |
+| The next launch after a rank has failed before `join`, if the jobs differ only in a file, or in variables whose values the machines do not share. | It is the history of `sennit run P \|\| sennit run P`, which must work. |
+| The next launch after a rank has failed in a job that is still running. | It is the history of a restart by another launcher, which may well change a variable, such as the one that caused the failure. |
+| The next launch after an orderly end, if the rank could reach [neither its record nor /tmp](wrapped_rank_joins_last_job.md). | Its launcher cannot know which job it was in, if any. |
 
-The first, the third with a read-only /tmp, and the fourth were shown with programs.
+The first, the third with a read-only /tmp, the fourth and the fifth were shown with programs.
 
 **A rank that has loaded the library** before it fails could be counted as it exits. That was tried, by a `join` that gives up at once. It keeps A and B apart. But a user who mistypes one rank's arguments,
 and starts it again, has made the same history, and that job of mixed commands then failed. Every failing helper that inherits the rank's variables and loads the library would be counted too, on each launch.
 And an uncaught exception or a signal runs no exit handler. So it was not built in.
 
-**Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure, has the first history, and the first case of the table. With `NAMED=1` it passes.
+**Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure, has the first history, and the first and fifth cases of the table. With `NAMED=1` it passes.

@@ -1,5 +1,6 @@
-// stage NAME END HOW: one job of a script. Rank 0 injects its stage's name to rank 1 three times, and rank 1 prints what it gets.
-// In stage A rank 1 ends early (END is `exit` or `crash`), while rank 0 computes for 9 s. If HOW is `receive`, it then waits for rank 1.
+// stage NAME END HOW: one job of a script. Rank 0 injects its stage's name to rank 1 three times, and rank 1 prints
+// what it gets. In stage A rank 1 ends early (END is `exit` or `crash`), while rank 0 computes for 9 s. If HOW is
+// `receive`, it then waits for rank 1.
 #include <unistd.h>
 
 #include <csignal>
@@ -30,7 +31,8 @@ int main(int, char** argv) try {
   }
   job.endpoint().receive(other, 7, sennit::bytes_of(got)).check();
   const auto done = job.queue().next(20s);
-  std::printf("stage A: rank 0's %s: %s\n", how.c_str(), done ? done->status.describe().c_str() : "still pending after 20 s");
+  std::printf("stage A: rank 0's %s: %s\n", how.c_str(),
+              done ? done->status.describe().c_str() : "still pending after 20 s");
 } catch (const sennit::Error& error) {
   std::printf("stage %s failed: %s\n", argv[1], error.what());
   return 1;

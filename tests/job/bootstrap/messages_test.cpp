@@ -23,7 +23,9 @@ TEST(Messages, SurviveTheRoundTrip) {
 
 TEST(Messages, HaveRoomForTheMostAdapters) {
   const std::vector<Ip> ips(kMostAdapters, kMember.rank_address.address.ip);
-  const Request request{.members = std::vector(Request::kMaxMembers, kMember), .adapters = ips};
+  const Request request{.members = std::vector(Request::kMaxMembers, kMember),
+                        .adapters = ips,
+                        .former_variables = Variables(Request::kMaxFormerVariables, 7)};
   EXPECT_EQ(decode_request(encode(request)), request);
   EXPECT_LE(encode(request).size(), Request::kMaxBytes);
 
