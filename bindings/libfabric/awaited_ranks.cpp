@@ -32,10 +32,10 @@ std::vector<int> AwaitedRanks::ranks_in_world() const {
   MpiGroup group = group_, of_world = nullptr;
   if (group_ == nullptr) call("PMPI_Win_get_group", window_, &group);
   call("PMPI_Comm_group", world(), &of_world);
-  int count = 0;
-  call("PMPI_Group_size", group, &count);
+  int count = 1;
+  if (rank_ == kAll) call("PMPI_Group_size", group, &count);
   std::vector<int> ranks(count), translated(count);
-  std::iota(ranks.begin(), ranks.end(), 0);
+  std::iota(ranks.begin(), ranks.end(), rank_ == kAll ? 0 : rank_);
   call("PMPI_Group_translate_ranks", group, count, ranks.data(), of_world, translated.data());
   call("PMPI_Group_free", &of_world);
   if (group_ == nullptr) call("PMPI_Group_free", &group);
@@ -55,10 +55,11 @@ void AwaitedRanks::post_receives() {
   }
 }
 
-// All are canceled first, since on a crowded machine each wait that has to poll gives the core away.
 void AwaitedRanks::cancel_receives() {
-  for (void*& request : receives_) call("PMPI_Cancel", &request);
-  for (void*& request : receives_) call("ompi_request_default_wait", &request, nullptr);
+  for (void*& request : receives_) {
+    call("PMPI_Cancel", &request);
+    call("ompi_request_default_wait", &request, nullptr);
+  }
 }
 
 }  // namespace sennit::plugin

@@ -16,8 +16,9 @@ using MpiGroup = struct OpenMpiGroup*;
 /// Lasts for one such call. osc/pt2pt refuses MPI_THREAD_MULTIPLE, so no other thread is in MPI meanwhile.
 class AwaitedRanks {
  public:
-  /// Even a call that names one rank may wait for any: for the holder of a lock, or for all the grants of its epoch.
-  explicit AwaitedRanks(MpiWindow window) : window_(window) { current_ = this; }
+  static constexpr int kAll = -1;
+
+  explicit AwaitedRanks(MpiWindow window, int rank = kAll) : window_(window), rank_(rank) { current_ = this; }
   /// The group must last while the call waits.
   explicit AwaitedRanks(MpiGroup group) : group_(group) { current_ = this; }
   AwaitedRanks(const AwaitedRanks&) = delete;
@@ -42,6 +43,7 @@ class AwaitedRanks {
 
   MpiWindow window_ = nullptr;
   MpiGroup group_ = nullptr;  ///< Null for the window's.
+  int rank_ = kAll;
   std::optional<Time> since_;
   std::vector<void*> receives_;
 };

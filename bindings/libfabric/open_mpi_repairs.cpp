@@ -12,7 +12,6 @@
 #include <new>
 #include <optional>
 #include <span>
-#include <tuple>
 #include <unordered_map>
 #include <utility>
 
@@ -205,7 +204,7 @@ template <class... Request>
 struct Accumulate {
   static int repaired(const void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
                       Datatype type, void* op, MpiWindow window, Request... request) {
-    const AwaitedRanks awaited(window);
+    const AwaitedRanks awaited(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
       return original(origin, origin_count, origin_type, target, at, count, bounded, op, window, request...);
     });
@@ -234,7 +233,7 @@ struct GetAccumulate {
   static int repaired(const void* origin, int origin_count, Datatype origin_type, void* result, int result_count,
                       Datatype result_type, int target, Offset at, int count, Datatype type, void* op, MpiWindow window,
                       Request... request) {
-    const AwaitedRanks awaited(window);
+    const AwaitedRanks awaited(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
       if (!is_predefined(bounded) && !fits_one_fragment(op == mpi().no_op ? 0 : count, bounded)) {
         return refuse_call(
@@ -248,18 +247,37 @@ struct GetAccumulate {
   static inline decltype(&repaired) original;
 };
 
-/// A call that may wait for a lock, or until access is granted. `Call` tells apart those with the same arguments.
-template <class Call, class... Arguments>
-struct WindowCall {
-  static int repaired(Arguments... arguments) {
-    const AwaitedRanks awaited(std::get<MpiWindow>(std::tuple(arguments...)));
-    return original(arguments...);
+/// MPI_Put, MPI_Rput and MPI_Rget, which may wait until the target has granted access. `Call` tells them apart.
+template <class Call, class... Request>
+struct Transfer {
+  static int repaired(void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
+                      Datatype type, MpiWindow window, Request... request) {
+    const AwaitedRanks awaited(window, target);
+    return original(origin, origin_count, origin_type, target, at, count, type, window, request...);
   }
   static inline decltype(&repaired) original;
 };
 
-template <class Call, class... Request>
-using Transfer = WindowCall<Call, void*, int, Datatype, int, Offset, int, Datatype, MpiWindow, Request...>;
+/// A flush or an unlock. `Target` is empty for one of all ranks.
+template <class Call, class... Target>
+struct Flush {
+  static int repaired(Target... target, MpiWindow window) {
+    const AwaitedRanks awaited(window, target...);
+    return original(target..., window);
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// MPI_Win_lock and MPI_Win_lock_all wait until the earlier locks are granted, and on the rank's own window for whoever
+/// holds it. `KindAndTarget` is empty for the second.
+template <class... KindAndTarget>
+struct Lock {
+  static int repaired(KindAndTarget... kind_and_target, int assertions, MpiWindow window) {
+    const AwaitedRanks awaited(window);
+    return original(kind_and_target..., assertions, window);
+  }
+  static inline decltype(&repaired) original;
+};
 
 /// MPI_Win_start and MPI_Win_complete, or MPI_Win_post and MPI_Win_wait. Open MPI keeps the group in between.
 template <class Kind>
@@ -404,18 +422,15 @@ void repair_osc_pt2pt(void** first) {
   install_for<GetAccumulate<void*>>("ompi_osc_pt2pt_rget_accumulate", table);
   install_for<Transfer<struct Put>>("ompi_osc_pt2pt_put", table);
   install_for<Transfer<struct Put, void*>>("ompi_osc_pt2pt_rput", table);
-  install_for<Transfer<struct Get>>("ompi_osc_pt2pt_get", table);
   install_for<Transfer<struct Get, void*>>("ompi_osc_pt2pt_rget", table);
-  install_for<WindowCall<struct Swap, void*, void*, void*, Datatype, int, Offset, MpiWindow>>(
-      "ompi_osc_pt2pt_compare_and_swap", table);
-  install_for<WindowCall<struct Flush, int, MpiWindow>>("ompi_osc_pt2pt_flush", table);
-  install_for<WindowCall<struct Flush, MpiWindow>>("ompi_osc_pt2pt_flush_all", table);
-  install_for<WindowCall<struct LocalFlush, int, MpiWindow>>("ompi_osc_pt2pt_flush_local", table);
-  install_for<WindowCall<struct LocalFlush, MpiWindow>>("ompi_osc_pt2pt_flush_local_all", table);
-  install_for<WindowCall<struct Unlock, int, MpiWindow>>("ompi_osc_pt2pt_unlock", table);
-  install_for<WindowCall<struct Unlock, MpiWindow>>("ompi_osc_pt2pt_unlock_all", table);
-  install_for<WindowCall<struct Lock, int, int, int, MpiWindow>>("ompi_osc_pt2pt_lock", table);
-  install_for<WindowCall<struct Lock, int, MpiWindow>>("ompi_osc_pt2pt_lock_all", table);
+  install_for<Flush<struct Remote, int>>("ompi_osc_pt2pt_flush", table);
+  install_for<Flush<struct Remote>>("ompi_osc_pt2pt_flush_all", table);
+  install_for<Flush<struct Local, int>>("ompi_osc_pt2pt_flush_local", table);
+  install_for<Flush<struct Local>>("ompi_osc_pt2pt_flush_local_all", table);
+  install_for<Flush<struct Unlock, int>>("ompi_osc_pt2pt_unlock", table);
+  install_for<Flush<struct Unlock>>("ompi_osc_pt2pt_unlock_all", table);
+  install_for<Lock<int, int>>("ompi_osc_pt2pt_lock", table);
+  install_for<Lock<>>("ompi_osc_pt2pt_lock_all", table);
   install_for<Epoch<struct Access>::Begin>("ompi_osc_pt2pt_start", table);
   install_for<Epoch<struct Access>::End>("ompi_osc_pt2pt_complete", table);
   install_for<Epoch<struct Exposure>::Begin>("ompi_osc_pt2pt_post", table);
