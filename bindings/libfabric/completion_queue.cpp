@@ -60,9 +60,9 @@ bool mpi_may_ignore(const Completion& failure) {
   return failure.operation == Operation::send || is_peer_failure(failure.status.code());
 }
 
-/// Open MPI's `mtl/ofi` answers a synchronous send only from a receive that has succeeded. It finds out by itself that
-/// the message was longer than the buffer, except in MPI_Mrecv.
-Completion as_mtl_needs(Completion completion) {
+/// Open MPI 4's `mtl/ofi` answers a synchronous send only from a receive that has succeeded. It finds out by itself
+/// that the message was longer than the buffer, except in MPI_Mrecv. Later versions exit when they find that.
+Completion as_mtl_4_needs(Completion completion) {
   if (completion.operation == Operation::receive && completion.status == Errc::truncated &&
       (completion.label & (FI_TAGGED | label::kClaiming)) == FI_TAGGED && completion.message_size > completion.size) {
     completion.status = Errc::ok;
@@ -111,7 +111,7 @@ CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, v
       domain_(domain),
       native_(domain.native()),
       client_reads_until_empty_(open_mpi_is_client()),
-      is_of_mtl_(calling_open_mpi("mtl") != 0) {
+      mtl_version_(calling_open_mpi("mtl")) {
   ops = table_for(attributes.format);
   check_wait_object(attributes.wait_obj);
   require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
@@ -153,7 +153,7 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
 
 template <class Entry>
 ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
-  if (is_of_mtl_) OpenMpiPolls::note();
+  if (mtl_version_ != 0) OpenMpiPolls::note();
   if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
   auto* const out = static_cast<Entry*>(entries);
   if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);
@@ -235,7 +235,7 @@ void CompletionQueue::hold(std::span<const Completion> polled) {
     }
     if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
     if (is_receivers_affair(completion) && is_anonymous(completion, domain_->serves_mpi())) continue;
-    held_.push_back(is_of_mtl_ ? as_mtl_needs(completion) : completion);
+    held_.push_back(mtl_version_ == 4 ? as_mtl_4_needs(completion) : completion);
     if (is_peer_failure(held_.back().status.code())) ++held_peer_failures_;
   }
   held_changed();

@@ -67,7 +67,7 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   /// Open MPI follows each read that finds something with another, before it lets the program reply. If the first has
   /// emptied the queue, the second is answered at once. Other clients may not come back so soon, and get a real poll.
   const bool client_reads_until_empty_;
-  const bool is_of_mtl_;  ///< Whether it is the queue of Open MPI's `mtl/ofi`.
+  const int mtl_version_;  ///< Open MPI's major version, if this is the queue of its `mtl/ofi`, or else 0.
   std::atomic<bool> just_emptied_ = false;
   std::atomic<bool> holding_ = false;  ///< Whether `held_` has anything, for reading without the lock.
   std::atomic<std::uint64_t> signals_ = 0;

@@ -6,10 +6,11 @@
 **Cause.** `mtl/ofi` answers a synchronous send only from a receive that has succeeded. It hangs in the same way on libfabric's `tcp;ofi_rxm`.
 
 **Fix.** On that path `mtl/ofi` also compares the entry's length with its buffer's, and sets `MPI_ERR_TRUNCATE` itself. So its queue now gets a truncated receive as an ordinary entry with the message's whole length, and Open MPI sends the answer.
-`MPI_Mrecv` makes no such comparison, and keeps its error entry. So does every other client. Open MPI 5 has the same comparison in its source; only 4.1.4 was run.
+`MPI_Mrecv` makes no such comparison, and keeps its error entry. So does every other client. Only 4.1.4 was run.
+[Open MPI 5 would exit on such an entry](open_mpi_5_exits_at_truncation.md), so it keeps its error entry too, and by its source its sender still waits.
 
 **A way that was weighed** was for the plug-in to send the answer. The bits that mark it depend on which layout of tags Open MPI has chosen.
 
-**Test.** `tests/bugs/mpi_truncated_ssend_hangs` crosses three ways of sending with five of receiving, at three sizes. Each receive must give `MPI_ERR_TRUNCATE`, and write as many bytes as it has room for. It hung before the fix.
+**Test.** `tests/bugs/mpi_truncated_ssend_hangs` crosses three ways of sending with five of receiving, at four sizes. Each receive must give `MPI_ERR_TRUNCATE`, and write as many bytes as it has room for. It hung before the fix.
 
 **Cost.** None in time. After `MPI_ERR_TRUNCATE`, `MPI_Get_count` gives the size of the message, and a buffer that is not contiguous now gets the part that fits.

@@ -257,6 +257,19 @@ TEST_P(Incarnations, AnOpenMpiThatCannotBeRepairedGetsNoDomain) {
   EXPECT_EXIT(open_a_domain(), testing::ExitedWithCode(3), "Link it with the shared libmpi");
 }
 
+// From version 5 on, Open MPI exits if an ordinary entry is longer than its receive.
+TEST_P(Incarnations, ALaterOpenMpiGetsAnErrorEntryForAReceiveThatIsTooSmall) {
+  const auto receive_too_little = [] {
+    link_open_mpi_statically(6);
+    const Pair pair;
+    char got = 0;
+    must(fi_trecv(pair.b.ep(), &got, 1, nullptr, FI_ADDR_UNSPEC, 1, 0, &got));
+    must(fi_tinject(pair.a.ep(), "xy", 2, 0, 1));
+    std::_Exit(pair.b.next_failure().err == FI_ETRUNC ? 0 : 3);
+  };
+  EXPECT_EXIT(receive_too_little(), testing::ExitedWithCode(0), "");
+}
+
 TEST_P(Incarnations, ClosingWaitsForAsLongAsALiveReceiverHasNoRoom) {
   setenv("SENNIT_UNEXPECTED_BYTES", "65536", 1);
   Pair pair;
