@@ -1,7 +1,7 @@
 # What happened
 
 **Open.** A holder of the key forges a key that holds a list which doubles 60 times, by references. Its class's `__hash__` walks that list, as `hash(repr(self))` would, so `all_gather` or `restore` never returns.
-It takes a dataclass that the rank has imported, with a hand-written `__hash__` that walks nested containers, or such an `__eq__` that looks into objects which compare by identity. Those that `dataclasses` writes are safe.
+It takes a dataclass that the rank has imported, with a hand-written `__hash__` that walks nested containers, or such an `__eq__` that looks into objects which compare by identity, or fields with `compare=False`. Those that `dataclasses` writes are safe.
 
 **Found by** [a reviewer](review-bindings.md), by reading, as part of [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md).
 

@@ -183,6 +183,14 @@ def _is_small(record: Any) -> bool:
     return count + len(parts) <= _MOST_PARTS_IN_KEY
 
 
+def _compared_parts_of(value: Any) -> list[Any]:
+    """A record on a cycle may not have its fields yet."""
+    fields = dataclasses.fields(value) if dataclasses.is_dataclass(value) else ()
+    if all(field.compare for field in fields):
+        return [part for part in gc.get_referents(value) if not isinstance(part, type)]
+    return [getattr(value, field.name, None) for field in fields if field.compare]
+
+
 def _cost_of_comparing(keys: list[Any], mapping: Any, most: int) -> int:
     """Counts as `_is_small` does, all that `==` may come to, until that is more than `most`.
 
@@ -198,7 +206,7 @@ def _cost_of_comparing(keys: list[Any], mapping: Any, most: int) -> int:
         elif isinstance(part, np.ndarray) and part.dtype == object:
             parts += part.flat
         elif type(part).__eq__ is not object.__eq__:
-            parts += (each for each in gc.get_referents(part) if not isinstance(each, type))
+            parts += _compared_parts_of(part)
     return count + len(parts)
 
 

@@ -57,6 +57,12 @@ class Account:
     entries: object = dataclasses.field(hash=False)
 
 
+@dataclasses.dataclass
+class Remarked:
+    held: object
+    remark: object = dataclasses.field(compare=False)
+
+
 @dataclasses.dataclass(eq=False)
 class Node:
     neighbours: list
@@ -214,6 +220,7 @@ class Values(unittest.TestCase):
         keys = account(["same", 59]), account(["same", 119])
         for link in (lambda last: ["list", last, last], lambda last: ["dict", [["a", last], ["b", last]], []],
                      lambda last: ["namespace", [["a", last], ["b", last]]], lambda last: ["objects", [1], ["list", last, last]],
+                     lambda last: ["record", __name__, "Remarked", None, [["held", ["tuple", last, last]]]],
                      lambda last: ["record", __name__, "Slotted", None, [["held", ["tuple", last, last]]]]):
             for table in ["set", *keys], ["dict", [[["tuple", key], 0] for key in keys], []]:
                 self.assertRaisesRegex(ValueError, "same hash", _values.loads, forged(["list", *two_chains(link), table]))
