@@ -112,6 +112,8 @@ class Checkpoint:
 
         def buffer_of(description: Any) -> Any:
             """Gives one object for all references to it. It may have been saved under several names."""
+            if type(description) is not tuple or type(description[0]) is not tuple:  # Only tuples are as long as their bytes.
+                raise ValueError("a buffer has no description")
             names, kind, *details = description
             if not names or any(type(name) is not str for name in names):
                 raise ValueError("a buffer has no name")
@@ -130,7 +132,7 @@ class Checkpoint:
             elif kind == "object":
                 values[name] = details[0]
             else:
-                values[name] = buffer_of(([name], *description))
+                values[name] = buffer_of(((name,), *description))
         return values
 
 
@@ -163,7 +165,8 @@ def _buffers_to_save(values: dict[str, Any], allow_pickle: bool) -> list[tuple[s
         else:
             contents[name] = ("object", value)
         if contents[name][0] in ("array", "bytearray"):
-            apart.setdefault(id(value), ([], *contents[name]))[0].append(name)
+            earlier_names = apart[id(value)][0] if id(value) in apart else ()
+            apart[id(value)] = ((*earlier_names, name), *contents[name])
     for names, *_ in apart.values():
         if len(names) > 1:
             contents.update((name, ("object", values[name])) for name in names)
