@@ -272,11 +272,11 @@ class _Writer:
         if isinstance(value, np.dtype):
             return ["dtype", _description_of(value)]
         if kind is np.ndarray and value.dtype == object:
-            return ["objects", value.shape, *map(self.write, value.flat)]
+            return ["fortran objects" if value.flags.fnc else "objects", value.shape, *map(self.write, value.flat)]
         if (kind is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject:
             array = np.asarray(value, order="C")
-            return ["array" if kind is np.ndarray else "scalar", self.write(array.dtype), array.shape,
-                    self._blob(array.reshape(-1).view(np.uint8).data if array.nbytes else b"")]
+            return ["scalar" if kind is not np.ndarray else "fortran array" if value.flags.fnc else "array", self.write(array.dtype),
+                    array.shape, self._blob(array.reshape(-1).view(np.uint8).data if array.nbytes else b"")]
         if self._to_plain is not None and (plain := self._to_plain(value)) is not None:
             return ["translated", self.write(plain)]
         if _record_class(kind.__module__, kind.__qualname__) is kind:
@@ -366,12 +366,12 @@ class _Reader:
                 return self._set(remember(types.SimpleNamespace()), attributes)
             case ["dtype", description]:
                 return _dtype_of(description)
-            case ["objects", shape, *parts]:
+            case ["objects" | "fortran objects", shape, *parts]:
                 value = np.fromiter(map(self.read, parts), object, len(parts))
-                return self._shallow(value.reshape(shape), value)
-            case ["array" | "scalar", dtype, shape, size]:
-                array = array_of(bytearray(self._blob(size)), self.read(dtype), shape)
-                return array if node[0] == "array" else array[()]
+                return self._shallow(np.asarray(value.reshape(shape), order="C" if node[0] == "objects" else "F"), value)
+            case ["array" | "fortran array" | "scalar", dtype, shape, size]:
+                array = array_of(bytearray(self._blob(size)), self.read(dtype), shape, node[0] == "fortran array")
+                return array[()] if node[0] == "scalar" else array
             case ["apart", description] if self._from_apart is not None:
                 self._references += 1
                 return self._from_apart(self.read(description))
@@ -447,9 +447,10 @@ class _Reader:
         return blob
 
 
-def array_of(data: bytearray, dtype: Any, shape: Any) -> np.ndarray:
-    """The array with these bytes, all three from a peer. NumPy would take them for pointers if the dtype said so."""
+def array_of(data: bytearray, dtype: Any, shape: Any, is_fortran: bool = False) -> np.ndarray:
+    """The array with these bytes, which are always in C's order. All is from a peer. NumPy would take the bytes for pointers if the dtype said so."""
     is_shape = type(shape) in (list, tuple) and len(shape) <= 64 and all(type(length) is int and length >= 0 for length in shape)
     if not is_shape or not isinstance(dtype, np.dtype) or dtype.hasobject or math.prod(shape) * dtype.itemsize != len(data):
         raise ValueError("an array's bytes do not fit its dtype and shape")
-    return np.ndarray(shape, dtype, data)
+    array: np.ndarray = np.ndarray(shape, dtype, data)
+    return np.asfortranarray(array) if is_fortran and data else array  # Without bytes, it may have any number of elements to copy.

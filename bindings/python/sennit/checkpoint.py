@@ -84,7 +84,7 @@ class Checkpoint:
     @guarded
     def restore(self, /, **into: Any) -> Restored:
         """The latest complete version. Arrays come back as new ones, except those that you give here under their names,
-        which must be contiguous and of the saved dtype and shape.
+        which must be C-contiguous and of the saved dtype and shape.
         Every rank raises `DataLost` if too much has failed."""
         with _refused_on_all_ranks(self._core.restore):
             arrays = [buffer for name, value in into.items() for buffer in _buffers_of(name, value)]
@@ -157,7 +157,7 @@ def _buffers_to_save(values: dict[str, Any], allow_pickle: bool) -> list[tuple[s
     apart: dict[int, tuple[Any, ...]] = {}  # By `id`, the buffers that can change: their names, and their description.
     for name, value in values.items():
         if type(value) is np.ndarray and not value.dtype.hasobject and value.dtype.itemsize:
-            contents[name] = ("array", value.dtype, value.shape)
+            contents[name] = ("array", value.dtype, value.shape, value.flags.fnc)
             buffers += _buffers_of(name, np.asarray(value, order="C"))
         elif type(value) in (bytes, bytearray, memoryview):
             contents[name] = ("bytearray" if type(value) is bytearray else "bytes",)

@@ -229,6 +229,16 @@ class Values(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "same hash", _values.loads,
                                forged(["list", *two_chains(lambda last: ["list", last, last]), ["first", 120, ["dict", items, []]]]))
 
+    def test_an_array_keeps_the_order_of_c_or_of_fortran(self):
+        for allow_pickle, order, dtype in itertools.product((False, True), "CF", ("f8", "O", "i1,>f4")):
+            checkpoint, array = sennit.Checkpoint(self.job, allow_pickle=allow_pickle), np.arange(24).reshape(2, 3, 4).astype(dtype, order)
+            checkpoint.save(named=array, held=[array, array.copy(order)])
+            got = checkpoint.restore()
+            for each in got["named"], *got["held"], self.job.all_gather(array)[0]:
+                self.assertEqual((each.strides, each.tolist(), each.flags.writeable), (array.strides, array.tolist(), True))
+            if dtype != "O":
+                self.assertEqual(checkpoint.restore(named=np.empty(array.shape, dtype))["named"].tolist(), array.tolist())
+
     def test_other_keys_may_share_lists(self):
         node, entries = Node([]), list(range(1000))
         node.neighbours.append(node)
