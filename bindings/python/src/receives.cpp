@@ -667,10 +667,11 @@ void Receives::start_over(Receive& receive) {
     pass_failure_on(receive);
     if (was_cut_off(receive)) put_back(receive);
     receive.completion.reset();
-  } else if (is_unclaiming(receive) || receive.kind == Kind::looking_peek || has_met_gap(receive)) {
+  } else if (is_unclaiming(receive) || receive.kind == Kind::looking_peek || has_lost_message(receive)) {
+    // A last message that was cut off does not go back. Its failure must not stay either, ahead of an older message.
     if (may_go_back(receive)) put_back(receive);
     receive.completion.reset();
-  } else if (receive.completion && (receive.is_peek() || !may_go_back(receive) || !put_back(receive))) {
+  } else if (receive.completion && (receive.is_peek() || !has_something_to_return(receive) || !put_back(receive))) {
     return;
   }
   if (receive.counted_by != nullptr) receive.counted_by->forget(receive);

@@ -104,6 +104,14 @@ class CutMessages(unittest.IsolatedAsyncioTestCase):
             await asyncio.gather(task, return_exceptions=True)
             self.assertEqual(outcomes.result(), [("lost", LARGE)])
 
+    def test_the_failure_of_a_last_message_does_not_pass_one_that_goes_back(self):
+        for named in (False, True):
+            address = self.start(1, LARGE)
+            first, second = (self.receive(address if named else ANY_PEER) for _ in range(2))
+            self.kill()
+            first.close()
+            self.assertEqual(self.outcomes([second]), [1])
+
     def test_a_last_message_fails_no_receive_from_any_peer(self):
         self.start(LARGE)
         first, second = self.receive(), self.receive()
