@@ -10,4 +10,4 @@
 
 **Tests.** `tests/bugs/python_checkpoint_splits_shared_arrays`, and `test_so_does_a_buffer_that_is_saved_under_a_name` in `tests/bindings/python/values.py`.
 
-**Cost.** Plain data has one more kind of node. With `allow_pickle` and any named array, pickling calls Python once for each object; that was not measured. Different views of one array still come back as separate arrays.
+**Cost.** Plain data has one more kind of node. With `allow_pickle` and any named array, pickling calls Python once for each object: in one run, saving a list of five million floats took 1.5 s and not 0.3, and restoring it 0.7 s and not 0.3. Different views of one array still come back as separate arrays.

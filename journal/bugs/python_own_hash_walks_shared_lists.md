@@ -7,7 +7,11 @@ It takes a dataclass that the rank has imported, with a hand-written `__hash__` 
 
 **Cause.** The program's own code runs on a peer's data, and the loader cannot know what that code reads.
 
-**Attempts.** None was built. To count every key, and not only those that collide, would refuse honest keys that share a long list and hash by a name. To limit each key by itself would still allow a time that grows with the square of the size.
+**Attempts.** One was built, and failed. The loader hashed a copy of each such key that lacked its large fields. If that raised `AttributeError`, the hash reads them, and all of them were counted.
+It refused the forged key whose hash was `hash(repr(self))`. But it missed the same key if the field had a default, and one whose hash was `hash(repr(vars(self)))`.
+It also refused 200 honest keys that hash the name of a table which they share.
+
+To count every key, and not only those that collide, would refuse honest keys that share a long list and hash by a name. To limit each key by itself would still allow a time that grows with the square of the size.
 A time limit cannot end a `repr` or a comparison that runs in C.
 
 **Test.** `tests/bugs/python_own_hash_walks_shared_lists`, an expected failure.
