@@ -5,6 +5,7 @@
 #include "bindings/libfabric/address_vector.hpp"
 #include "bindings/libfabric/entry.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_mpi_lock.hpp"
 #include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/probed_peers.hpp"
 #include "bindings/libfabric/provider.hpp"
@@ -153,7 +154,16 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
 
 template <class Entry>
 ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
-  if (mtl_version_ != 0) OpenMpiPolls::note();
+  if (mtl_version_ == 0) return take<Entry>(entries, count, sources);
+  OpenMpiLock::note_read();
+  OpenMpiPolls::note();
+  const ssize_t result = take<Entry>(entries, count, sources);
+  if (result != -FI_EAGAIN) OpenMpiLock::hold_until_next_read();
+  return result;
+}
+
+template <class Entry>
+ssize_t CompletionQueue::take(void* entries, std::size_t count, fi_addr_t* sources) {
   if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
   auto* const out = static_cast<Entry*>(entries);
   if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);

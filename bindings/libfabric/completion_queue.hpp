@@ -31,6 +31,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   int descriptor();
   /// Drops the completions of what closing an endpoint canceled: libfabric promises that there are none.
   void forget_canceled(std::uint32_t endpoint_label);
+  /// Takes in new entries for later reads, and returns their number.
+  std::size_t hold_a_batch();
 
  private:
   template <class Entry>
@@ -41,6 +43,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   ssize_t read(void* entries, std::size_t count);
   template <class Entry>
   ssize_t read_from(void* entries, std::size_t count, fi_addr_t* sources);
+  template <class Entry>
+  ssize_t take(void* entries, std::size_t count, fi_addr_t* sources);
   template <class Entry>
   ssize_t wait_and_read(void* entries, std::size_t count, const void* threshold, int timeout_ms);
   template <class Entry>
@@ -57,7 +61,6 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   void hold(std::span<const Completion> polled);
   /// Logs a failure, and prints it or ends the job where the client would pass it over.
   void tell_of(const Completion& failure) const;
-  std::size_t hold_a_batch();
   /// Tells every kind of reader whether entries are held now. Call it with the lock, after changing `held_`.
   void held_changed();
   void attach_description(fi_cq_err_entry& entry, const Completion& failure);

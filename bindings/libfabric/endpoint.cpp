@@ -32,11 +32,10 @@ bool exposes_chosen_keys(const Domain& domain, std::uint64_t caps) {
 /// A client may have put any address in its `fi_info`; the wildcard leaves the choice to the settings.
 EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, std::uint64_t caps) {
   const bool tagged = (caps & FI_TAGGED) != 0;  // As every MPI's endpoint for messages is.
-  // MPI retries what is refused for ever, while the room may be held by operations that wait for its later calls. Only
-  // Open MPI 4 injects no nonblocking send, so its injects may wait for room.
+  // MPI retries what is refused for ever, while the room may be held by operations that wait for its later calls.
   EndpointOptions options{.address = read_address(name, size),
                           .deepest_queues = tagged,
-                          .unlimited_copies = tagged && !open_mpi_is_client(),
+                          .unlimited_copies = tagged && !injects_may_wait(),
                           .halts_at_lost_message = domain.serves_mpi(),
                           .reads_no_events = true,
                           .draws_keys = domain.provider_keys()};

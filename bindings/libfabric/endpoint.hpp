@@ -89,6 +89,11 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     if (serves_mpi() && from != kAnyPeer) probed_.note_peek(native(), from, label_);
   }
 
+  /// Has the queue of sends take in new entries, and act on any failure among them, without handing them out.
+  void look_for_failed_sends() {
+    if (transmit_.queue) transmit_.queue->hold_a_batch();
+  }
+
  private:
   static constexpr std::uint64_t kStrongerThanInject =
       FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE | FI_COMMIT_COMPLETE;

@@ -6,6 +6,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -124,6 +125,14 @@ int calling_open_mpi(const char* framework) {
 // It unloads the components that it has not chosen.
 bool open_mpi_is_client() {
   return std::ranges::any_of(libraries_of_mpi(), [](const auto& path) { return path.ends_with("/mca_mtl_ofi.so"); });
+}
+
+bool injects_may_wait() {
+  if (!open_mpi_is_client()) return false;
+  const auto* const mtl = static_cast<const Component*>(find_in_mpi("mca_mtl_ofi_component"));
+  const auto* const thread_multiple = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
+  return mtl != nullptr && std::to_array(mtl->project_version) < std::array{4, 1, 6} && thread_multiple != nullptr &&
+         !*thread_multiple;
 }
 
 bool is_of_blocking_call(const void* context) {

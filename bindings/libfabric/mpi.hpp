@@ -18,6 +18,10 @@ int calling_open_mpi(const char* framework);
 /// though libfabric gives an inject's none.
 bool open_mpi_is_client();
 
+/// Whether a safe MPI program needs no inject to pass those that wait for their receives. That is so if only blocking
+/// sends are injected, as by Open MPI before 4.1.6, and only one thread at a time can make them.
+bool injects_may_wait();
+
 /// Whether an operation with this context must end before the MPI call that posts it returns, so that the program
 /// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
 bool is_of_blocking_call(const void* context);

@@ -20,6 +20,7 @@
 #include "bindings/libfabric/imports.hpp"
 #include "bindings/libfabric/mpi.hpp"
 #include "bindings/libfabric/open_endpoints.hpp"
+#include "bindings/libfabric/open_mpi_lock.hpp"
 #include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "sennit/time.hpp"
@@ -32,6 +33,7 @@ using Offset = std::ptrdiff_t;
 
 constexpr int kNotSupported = 52;         ///< MPI_ERR_UNSUPPORTED_OPERATION.
 constexpr int kNoMemory = 39;             ///< MPI_ERR_NO_MEM.
+constexpr int kSynchronousMode = 0;       ///< MCA_PML_BASE_SEND_SYNCHRONOUS.
 constexpr int kBufferedMode = 2;          ///< MCA_PML_BASE_SEND_BUFFERED.
 constexpr int kNamedCombiner = 0;         ///< MPI_COMBINER_NAMED.
 constexpr std::size_t kHeaderBytes = 64;  ///< More than osc/pt2pt puts ahead of a datatype and its data.
@@ -94,33 +96,77 @@ int refuse_call(const char* reason) {
   return kNotSupported;
 }
 
+template <class Repair>
+void install(void*& slot) {
+  if (slot == reinterpret_cast<void*>(&Repair::repaired)) return;
+  Repair::original = reinterpret_cast<decltype(Repair::original)>(slot);
+  slot = reinterpret_cast<void*>(&Repair::repaired);
+}
+
+/// A call that must not run beside the callbacks of completions. `Call` tells apart those with the same arguments.
+template <class Call, class... Arguments>
+struct Locked {
+  static int repaired(Arguments... arguments) {
+    const OpenMpiLock::Guard guard;
+    return original(arguments...);
+  }
+  static inline decltype(&repaired) original;
+};
+
 /// MPI_Start. The thread that polls calls a persistent send complete before it has made the request ready to start
 /// again. A start in between makes a new request, and takes the size in bytes for the count of elements.
-struct Start {
-  static int repaired(std::size_t count, void* requests) {
-    OpenMpiPolls::await_callbacks(mpi().opal_progress);
-    return original(count, requests);
+using Start = Locked<struct Starting, std::size_t, void*>;
+
+/// Frees a request, as MPI_Wait and MPI_Test do too. If the thread that polls has not finished with it, both may put it
+/// on the free list, and two later calls then share it. `Kind` is that of sends or of receives.
+template <class Kind>
+using Free = Locked<Kind, void*>;
+
+/// A call that makes a request. MPI starts and frees that by pointers in the request, and not by the table.
+/// MPI_Issend needs the lock for the reason that MPI_Ssend does, and MPI_Ibsend for that of MPI_Bsend.
+template <class Call, class Kind, class... Arguments>
+struct MakeRequest {
+  static int repaired(Arguments... arguments, void*** request) {
+    const OpenMpiLock::Guard guard;
+    const int error = original(arguments..., request);
+    if (error != 0) return error;
+    constexpr std::size_t kSlots = 20;  // `ompi_request_t`, in which `req_free` follows `req_start`.
+    void** const end = *request + kSlots - 1;
+    // A request from the free list may have been repaired before.
+    if (void** const start = std::find(*request, end, reinterpret_cast<void*>(Start::original)); start != end) {
+      install<Start>(start[0]);
+      install<Free<Kind>>(start[1]);
+    }
+    return 0;
   }
-  /// MPI_Start goes by a pointer in the request, and not by the table.
-  static void install_in(void** request) {
-    constexpr std::size_t kSlots = 20;  // `ompi_request_t`.
-    if (original == nullptr) return;
-    std::replace(request, request + kSlots, reinterpret_cast<void*>(original), reinterpret_cast<void*>(&repaired));
+  static inline decltype(&repaired) original;
+};
+
+template <class Call>
+using MakeSend = MakeRequest<Call, struct Sending, const void*, std::size_t, Datatype, int, int, int, void*>;
+
+template <class Call, class... Source>
+using MakeReceive = MakeRequest<Call, struct Receiving, void*, std::size_t, Datatype, Source...>;
+
+/// MPI_Bsend completes its request unless the thread that polls has, and both may. MPI_Ssend posts a receive for the
+/// answer and then its message. Answers differ only by their order, so both postings must have the same.
+struct LockedSend {
+  static int repaired(const void* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group) {
+    std::optional<OpenMpiLock::Guard> guard;
+    if (mode == kBufferedMode) guard.emplace();
+    if (mode == kSynchronousMode) OpenMpiLock::hold_until_next_send();
+    const int error = original(buffer, count, type, to, tag, mode, group);
+    OpenMpiLock::note_send();  // It may have failed without one.
+    return error;
   }
-  static inline decltype(&repaired) original;  ///< Null if the repair is not needed.
+  static inline decltype(&repaired) original;
 };
 
 /// Makes the request of a persistent send. osc/pt2pt sends all its data by those.
 struct SendInit {
+  // Before 4.1.6 one run of bytes is sent from the buffer's address, wherever the datatype puts it.
   static int repaired(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
                       void*** request) {
-    const int error = make(buffer, count, type, to, tag, mode, group, request);
-    if (error == 0) Start::install_in(*request);
-    return error;
-  }
-  // Before 4.1.6 one run of bytes is sent from the buffer's address, wherever the datatype puts it.
-  static int make(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
-                  void*** request) {
     if (mode == kBufferedMode)
       return refuse_call("in this Open MPI, MPI_Bsend_init would send its first data at every start. Use MPI_Ibsend.");
     const Layout layout(type);
@@ -375,25 +421,31 @@ struct WaitForAll {
 };
 
 template <class Repair>
-void install(void*& slot) {
-  if (slot == reinterpret_cast<void*>(&Repair::repaired)) return;
-  Repair::original = reinterpret_cast<decltype(Repair::original)>(slot);
-  slot = reinterpret_cast<void*>(&Repair::repaired);
-}
-
-template <class Repair>
 void install_for(const char* name, std::span<void*> table) {
   const void* const original = find_in_mpi(name);
   if (const auto slot = std::ranges::find(table, original); original && slot != table.end()) install<Repair>(*slot);
 }
 
+// In `mca_pml_base_module_t`.
+constexpr std::size_t kRecvInitSlot = 6, kIrecvSlot = 7, kSendInitSlot = 9, kIsendSlot = 10, kSendSlot = 11,
+                      kStartSlot = 14, kImrecvSlot = 17, kMrecvSlot = 18;
+
+void lock_requests(void** table) {
+  OpenMpiLock::enable();
+  install<MakeReceive<struct Persistent, int, int, void*>>(table[kRecvInitSlot]);
+  install<MakeReceive<struct Immediate, int, int, void*>>(table[kIrecvSlot]);
+  install<MakeReceive<struct Matched, void*>>(table[kImrecvSlot]);
+  install<MakeSend<struct Persistent>>(table[kSendInitSlot]);
+  install<MakeSend<struct Immediate>>(table[kIsendSlot]);
+  install<LockedSend>(table[kSendSlot]);
+  install<Start>(table[kStartSlot]);
+}
+
 void repair_pml_cm(void** table, int version) {
-  constexpr std::size_t kSendInitSlot = 9, kSendSlot = 11, kStartSlot = 14, kImrecvSlot = 17,
-                        kMrecvSlot = 18;  // In `mca_pml_base_module_t`.
-  if (version == 5) ++table;              // It has `pml_revoke_comm` ahead of them.
+  if (version == 5) ++table;  // It has `pml_revoke_comm` ahead of those slots.
+  if (table[kSendSlot] == reinterpret_cast<void*>(&Send::repaired)) return;
+  if (version == 4 && *mpi().thread_multiple) lock_requests(table);
   install<SendInit>(table[kSendInitSlot]);
-  if (version == 4 && *mpi().thread_multiple)
-    Start::original = reinterpret_cast<decltype(Start::original)>(table[kStartSlot]);
   install<Send>(table[kSendSlot]);
   install<StartMatchedReceive>(table[kImrecvSlot]);
   install<MatchedReceive>(table[kMrecvSlot]);
@@ -401,7 +453,6 @@ void repair_pml_cm(void** table, int version) {
 
 // Only in Open MPI 4, whose series has ended: a later one might keep the context outside the request.
 void watch_waits(void** messages) {
-  constexpr std::size_t kIrecvSlot = 7;  // In `mca_pml_base_module_t`.
   constexpr std::size_t kWaitSlots = 8;  // `ompi_request_fns_t`.
   auto** const waits = static_cast<void**>(find_in_mpi("ompi_request_functions"));
   auto* const add_poller = function_of_mpi<int(int (*)())>("opal_progress_register_lp");

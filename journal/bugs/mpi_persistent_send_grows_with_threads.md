@@ -5,11 +5,11 @@
 **Cause.** Open MPI 4's `pml/cm` calls the request complete, and only then marks it as free to start and rewinds it. If another thread did the polling, the owner can start it in between.
 That makes a new request with the size in bytes as its count, or sends from a position that has not been rewound.
 
-**Fix.** With threads, `MPI_Start` of a send first waits until Open MPI has begun another read of its queue, unless this thread made the last one. Reads and their callbacks run under one lock, so the callback has then returned.
+**Fix.** With threads, `MPI_Start` takes [the lock that the callbacks hold](mpi_threads_send_anothers_data.md). The first fix waited until Open MPI had begun another read of its queue, which served only this call.
 
 **An attempt that failed** wrapped the call in the component's table. `MPI_Start` goes by a pointer in each request.
 
 **Test.** `tests/bugs/mpi_persistent_send_grows_with_threads`. The finder's program took up to a minute to meet the race, so this one holds the polling thread up at the second of the two places. Without the fix it fails in its first rounds.
 With the fix, the finder's program passes too.
 
-**Cost.** At most one poll for each such start. Open MPI 5 is left as it is, since none was at hand to try.
+**Cost.** That of the lock. Open MPI 5 is left as it is, since none was at hand to try.

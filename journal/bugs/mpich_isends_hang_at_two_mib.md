@@ -4,7 +4,7 @@ On MPICH a safe exchange hung once a rank had started 2 MiB of small `MPI_Isend`
 
 **Cause.** MPICH injects nonblocking sends too, and the room for copies was fixed.
 
-**Fix.** Endpoints with `FI_TAGGED` have no limit on copies, except under Open MPI 4, which injects only blocking sends. This does not depend on recognising MPICH. MPICH itself has not been run again; the check makes its calls.
+**Fix.** Endpoints with `FI_TAGGED` have no limit on copies, except [where Open MPI 4 injects only the blocking sends of one thread](mpi_threads_send_starves.md). This does not depend on recognising MPICH. MPICH itself has not been run again; the check makes its calls.
 
 **Tests.** `tests/bugs/mpich_isends_hang_at_two_mib`.
 
