@@ -136,8 +136,8 @@ class SENNIT_API Job {
  private:
   friend class Checkpoint;
   std::shared_ptr<checkpoint::Ledger> ledger() const;
-  /// The size that the job began with.
-  int first_size() const;
+  /// The ranks that the job has gone on without, as the launcher numbered them, in ascending order.
+  std::vector<std::uint32_t> dropped_ranks() const;
 
   struct __attribute__((visibility("hidden"))) State;
   explicit Job(std::shared_ptr<State> state);

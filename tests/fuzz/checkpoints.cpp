@@ -28,7 +28,7 @@ void write_and_damage(Input& input) {
   }
   CopyWriter writer(buffers);
   Data copy(writer.size_bytes());
-  writer.label(1, 0);
+  writer.label(1, 0, 0);
   writer.write_until(copy, copy.size());
   require(is_intact(copy, 1, 0) && buffers_in(copy).value().size() == buffers.size(), "a copy reads as it was written");
   const Data before = copy;
@@ -44,15 +44,12 @@ void plan_a_repair(Input& input) try {
   const Placement placement(addresses, static_cast<int>(input.below(4)));
   const std::uint32_t parts = 1 + input.below(10);
   std::vector<Holding> holdings;
-  while (!input.empty())
-    holdings.push_back({input.below(9), input.below(11), input.below(4) != 0, input.below(4) == 1});
+  while (!input.empty()) holdings.push_back({input.below(9), input.below(11), input.below(4) == 1});
 
   const RepairPlan plan(placement, parts, holdings);
   if (!plan.lost.empty()) return;
   std::vector<std::set<Rank>> holders(parts);
-  for (const Holding& holding : holdings) {
-    if (holding.is_intact) holders[holding.part].insert(holding.rank);
-  }
+  for (const Holding& holding : holdings) holders[holding.part].insert(holding.rank);
   for (const auto& move : plan.moves) require(holders[move.part].contains(move.from), "a copy comes from its holder");
   for (const auto& move : plan.moves) require(holders[move.part].insert(move.to).second, "no rank gets a copy twice");
   for (Part part = 0; part < parts; ++part) {

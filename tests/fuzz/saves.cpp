@@ -36,7 +36,11 @@ class Job {
     for (const Process& survivor : ranks_)
       told = std::max(told, &survivor == &*lost ? 0 : survivor.ledger->met_since());
     *lost = {lost->address, test::newcomer(epoch_, told)};
-    if (deed == 5) ranks_.erase(lost);
+    if (deed != 5) return;
+    auto slot = static_cast<Slot>(lost - ranks_.begin());
+    for (const Slot gone : dropped_) slot += gone <= slot;
+    dropped_.insert(std::ranges::lower_bound(dropped_, slot), slot);
+    ranks_.erase(lost);
   }
 
  private:
@@ -55,7 +59,8 @@ class Job {
     std::vector<std::unique_ptr<Procedure>> procedures;
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
       auto& [address, ledger, store, state] = ranks_[rank];
-      const Seat& seat = seats.emplace_back(epoch_, rank, Placement(addresses, static_cast<int>(copies_)), first_size_);
+      const Seat& seat =
+          seats.emplace_back(epoch_, rank, Placement(addresses, static_cast<int>(copies_)), first_size_, dropped_);
       const NamedBuffers buffers{{"state", state}};
       state.assign(saves ? 1 + input_.get() : 0, rank);
       if (saves) {
@@ -107,6 +112,7 @@ class Job {
   Input& input_;
   const std::uint32_t first_size_, copies_;
   std::vector<Process> ranks_;
+  std::vector<Slot> dropped_;
   std::uint32_t epoch_ = 0;
   std::uint64_t saved_ = 0;          ///< The latest version whose save has returned.
   unsigned results_until_deed_ = 0;  ///< How many results arrive before the next is meddled with. 0 means all.

@@ -10,6 +10,7 @@
 #include <sennit/sennit.hpp>
 #include <sstream>
 #include <thread>
+#include <utility>
 
 #include "rank_support.hpp"
 
@@ -63,6 +64,7 @@ class Rank {
   }
 
   Job job = Job::join({.settings = settings_for_machine(), .survive = true});
+  bool shrinks_next = false;  ///< Whether the next recovery takes no replacements.
 
  private:
   void act(const std::string& word) {
@@ -75,6 +77,9 @@ class Rank {
     if (word == "anew") stamp_.version = 1;  // A replacement has not learned the number of a version that is lost.
     if (word == "barrier") job.barrier();
     if (word == "kill") std::raise(SIGKILL);
+    if (word == "quit") ::_exit(0);  // The launcher does not restart it.
+    if (word == "shrink") shrinks_next = true;
+    if (word == "abort") checkpoint_->abort();
     if (word == "pause") pause_for(6s);
     if (word == "revoke") job.revoke();
     if (word == "close") checkpoint_.reset();
@@ -104,6 +109,7 @@ class Rank {
     part_ = restored.part;
     require(!restored || field_ == field_of(stamp_, part_), "the data");
     require(restored.parts != job.size() || part_ == job.rank(), "the part");
+    require(!restored || stamp_.epoch != 0 || part_ == number_in("SENNIT_JOB_RANK", 0), "another rank's part");
     std::vector<int> readers(restored.parts);
     if (restored) readers[part_] = 1;
     for (const int part : restored.inherited) {
@@ -182,7 +188,8 @@ int main(int count, char** scripts) try {
       rank.run(scripts[std::min<int>(rank.job.epoch() + 1, count - 1)]);
       break;
     } catch (const PeerFailed&) {
-      rank.job.recover({.wait_for_replacements = timeout_from_seconds(wait_seconds)});
+      const bool shrinks = std::exchange(rank.shrinks_next, false);
+      rank.job.recover({.wait_for_replacements = timeout_from_seconds(shrinks ? 0 : wait_seconds)});
     }
   }
   fmt::print("ok {} of {}\n", rank.job.rank(), rank.job.size());

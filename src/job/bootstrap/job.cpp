@@ -318,12 +318,16 @@ Job::~Job() = default;
 int Job::rank() const { return static_cast<int>(state_->rank); }
 int Job::size() const { return static_cast<int>(state_->size); }
 std::shared_ptr<checkpoint::Ledger> Job::ledger() const { return state_->ledger; }
-int Job::first_size() const { return static_cast<int>(state_->first_size); }
 const Settings& Job::settings() const { return state_->fabric.settings(); }
 Domain& Job::domain() { return state_->domain; }
 Endpoint& Job::endpoint() { return state_->endpoint; }
 CompletionQueue& Job::queue() { return state_->queue; }
 AddressVector& Job::peers() { return state_->peers; }
+
+std::vector<std::uint32_t> Job::dropped_ranks() const {
+  if (!state_->survival) return {};
+  return state_->survival->view().empty_slots(state_->first_size);
+}
 
 Group& Job::world() { return *state_->world; }
 

@@ -37,6 +37,7 @@ class Survival {
   void leave() noexcept;
   bool has_finished() { return monitor_.wait_until(&membership::Membership::finished, now()); }
   std::uint32_t epoch() const { return view_->epoch; }
+  const membership::View& view() const { return *view_; }
 
  private:
   /// Waits until the monitor has a view: the job's first, from the address table, or a later one from a member.

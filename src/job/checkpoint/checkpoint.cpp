@@ -29,8 +29,8 @@ Placement placement_of(Job& job, int copies) {
 /// All that a checkpoint holds for one epoch, and that goes with it.
 class Epoch {
  public:
-  Epoch(Job& job, int first_size, int copies, const OnWait& on_wait)
-      : seat(job.epoch(), job.rank(), placement_of(job, copies), first_size),
+  Epoch(Job& job, const std::vector<Slot>& dropped, int copies, const OnWait& on_wait)
+      : seat(job.epoch(), job.rank(), placement_of(job, copies), job.size() + dropped.size(), dropped),
         group_(job.world().split(0, 0, on_wait)) {}
   Epoch(const Epoch&) = delete;
   // A rank that leaves `main` destroys its checkpoint before its job.
@@ -65,6 +65,9 @@ class Epoch {
     save.reset();
   }
 
+  /// Throws the failure of the checkpoint's group, if it has one.
+  void check() { group_.check(); }
+
   const Seat seat;
   std::unique_ptr<Save> save;  ///< The save that is under way, from `begin_save` until `end_save`.
   bool has_saved = false;
@@ -98,14 +101,21 @@ struct Checkpoint::State {
   Epoch& enter(const OnWait& on_wait) {
     end_save(on_wait);
     readable.clear();
-    if (!epoch) epoch.emplace(job, job.first_size(), copies, on_wait);
+    if (!epoch) epoch.emplace(job, job.dropped_ranks(), copies, on_wait);
     return *epoch;
   }
 
   /// Call when this rank cannot go on with a call. The others would otherwise take its next call for that one.
   void give_up() {
+    gave_up_in = job.epoch();
     if (epoch) epoch->give_up();
     if (!epoch || epoch->seat.epoch != job.epoch()) job.world().abort();
+  }
+
+  void throw_if_given_up() {
+    owner.check();
+    if (gave_up_in != job.epoch()) return;
+    epoch && epoch->seat.epoch == gave_up_in ? epoch->check() : job.world().check();
   }
 
   std::uint64_t end_save(const OnWait& on_wait) {
@@ -151,6 +161,7 @@ struct Checkpoint::State {
   Store store;
   /// The state for the present epoch. It is destroyed before the store, into which its collectives may be writing.
   std::optional<Epoch> epoch;
+  std::optional<std::uint32_t> gave_up_in;  ///< The epoch of the last `give_up`.
   /// The parts that this rank may read: those that the last call gave it, if that was a `restore`.
   std::vector<int> readable;
 };
@@ -181,7 +192,10 @@ void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) 
   throw;
 }
 
-std::uint64_t Checkpoint::end_save(const OnWait& on_wait) { return state_->end_save(on_wait); }
+std::uint64_t Checkpoint::end_save(const OnWait& on_wait) {
+  state_->throw_if_given_up();
+  return state_->end_save(on_wait);
+}
 
 Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait) try {
   Epoch& epoch = state_->enter(on_wait);

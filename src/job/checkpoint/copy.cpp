@@ -13,7 +13,8 @@ namespace {
 struct Header {
   std::uint64_t version;
   Part part;
-  std::uint32_t buffers;
+  Slot saver;
+  std::uint64_t buffers;
 };
 
 struct TableEntry {
@@ -60,6 +61,8 @@ bool is_intact(ConstBytes copy, std::uint64_t version, Part part) {
          extend_checksum(0, body) == load<std::uint64_t>(copy.data() + body.size());
 }
 
+Slot saver_of(ConstBytes copy) { return load<Header>(copy.data()).saver; }
+
 std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy) {
   if (copy.size() < sizeof(Header) + kChecksumBytes) return std::nullopt;
   const ConstBytes body = copy.first(copy.size() - kChecksumBytes);
@@ -69,11 +72,12 @@ std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy) {
     offset += size_bytes;
     return body.subspan(offset - size_bytes, size_bytes);
   };
-  const std::optional<ConstBytes> table = take(sizeof(TableEntry) * load<Header>(body.data()).buffers);
+  const std::uint64_t count = load<Header>(body.data()).buffers;
+  const std::optional<ConstBytes> table = count <= body.size() ? take(sizeof(TableEntry) * count) : std::nullopt;
   if (!table) return std::nullopt;
   const auto entry = [&](std::size_t index) { return load<TableEntry>(table->data() + index * sizeof(TableEntry)); };
 
-  std::vector<SavedBuffer> buffers(table->size() / sizeof(TableEntry));
+  std::vector<SavedBuffer> buffers(count);
   for (std::size_t index = 0; index < buffers.size(); ++index) {
     const std::optional<ConstBytes> name = take(entry(index).name_bytes);
     if (!name) return std::nullopt;
@@ -95,7 +99,7 @@ std::optional<ConstBytes> find_buffer(std::span<const SavedBuffer> buffers, std:
 
 CopyWriter::CopyWriter(const NamedBuffers& buffers) {
   const auto append = [this](ConstBytes bytes) { table_.insert(table_.end(), bytes.begin(), bytes.end()); };
-  const Header header{.version = 0, .part = 0, .buffers = static_cast<std::uint32_t>(buffers.size())};
+  const Header header{.version = 0, .part = 0, .saver = 0, .buffers = buffers.size()};
   append(bytes_of(header));
   for (const NamedBuffer& buffer : buffers) {
     const TableEntry entry{buffer.name().size(), buffer.bytes().size()};
@@ -115,8 +119,8 @@ CopyWriter::CopyWriter(const NamedBuffers& buffers) {
   size_bytes_ += kChecksumBytes;
 }
 
-void CopyWriter::label(std::uint64_t version, Part part) {
-  store(table_.data(), Header{version, part, load<Header>(table_.data()).buffers});
+void CopyWriter::label(std::uint64_t version, Part part, Slot saver) {
+  store(table_.data(), Header{version, part, saver, load<Header>(table_.data()).buffers});
 }
 
 void CopyWriter::write_until(Bytes copy, std::size_t end) {

@@ -1,6 +1,7 @@
 // One copy of one part: all of a rank's buffers in one block of memory, which travels as it is.
 //
-//   version (8) | part (4) | buffers (4) | for each: name bytes (8), data bytes (8) | names | data ... | CRC-64 (8)
+//   version (8) | part (4) | slot (4) | buffers (8) |
+//   for each buffer: name bytes (8), data bytes (8) | names | data ... | CRC-64 (8)
 //
 // Each buffer's data starts at a multiple of 64 bytes. The checksum comes last, so that the start of a copy can be on
 // its way while the rest is still being written.
@@ -15,6 +16,8 @@ namespace sennit::checkpoint {
 /// A `Rank` is a member's number in the job as it is now. A `Part` is the number that a member had when it saved.
 using Rank = std::uint32_t;
 using Part = std::uint32_t;
+/// The number that the launcher gave a member. It stays when the job shrinks, and a replacement has the same.
+using Slot = std::uint32_t;
 
 /// No process has the addresses for a larger copy. Sums of such sizes do not overflow.
 inline constexpr std::uint64_t kMostCopyBytes = std::uint64_t{1} << 47;
@@ -51,6 +54,8 @@ class Copy {
 
 /// Whether the bytes are a well-formed copy of this part of this version, with the right checksum.
 bool is_intact(ConstBytes copy, std::uint64_t version, Part part);
+/// The slot of the member that saved an intact copy.
+Slot saver_of(ConstBytes copy);
 /// The named buffers in a copy, or nothing if it is malformed. The checksum is not looked at.
 std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy);
 std::optional<ConstBytes> find_buffer(std::span<const SavedBuffer> buffers, std::string_view name);
@@ -62,8 +67,8 @@ class CopyWriter {
   explicit CopyWriter(const NamedBuffers& buffers);
 
   std::size_t size_bytes() const { return size_bytes_; }
-  /// Sets the version and the part in the copy's header. Call it before `write_until`.
-  void label(std::uint64_t version, Part part);
+  /// Sets the version, the part and its saver in the copy's header. Call it before `write_until`.
+  void label(std::uint64_t version, Part part, Slot saver);
   /// Writes on until at least the first `end` bytes of the copy are done. Pass the same `copy` in every call.
   void write_until(Bytes copy, std::size_t end);
 

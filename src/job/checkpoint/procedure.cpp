@@ -11,8 +11,15 @@
 
 namespace sennit::checkpoint {
 
-Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, std::uint32_t jobs_first_size)
-    : epoch(epoch_number), rank(own_rank), placement(std::move(job_placement)), first_size(jobs_first_size) {
+Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, std::uint32_t jobs_first_size,
+           std::vector<Slot> dropped_slots)
+    : epoch(epoch_number),
+      rank(own_rank),
+      placement(std::move(job_placement)),
+      first_size(jobs_first_size),
+      dropped(std::move(dropped_slots)),
+      slot(rank) {
+  for (const Slot gone : dropped) slot += gone <= slot;
   const Holders all = placement.holders();
   holders.assign(all[rank].begin() + 1, all[rank].end());
   for (Rank owner = 0; owner < all.size(); ++owner) {

@@ -10,12 +10,15 @@ namespace sennit::checkpoint {
 
 /// One rank's place in one epoch.
 struct Seat {
-  Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, std::uint32_t jobs_first_size);
+  Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, std::uint32_t jobs_first_size,
+       std::vector<Slot> dropped_slots = {});
 
   std::uint32_t epoch;
   Rank rank;
   Placement placement;
   std::uint32_t first_size;   ///< The size that the job began with. No version has more parts.
+  std::vector<Slot> dropped;  ///< The slots that the job has gone on without, in ascending order.
+  Slot slot;
   std::vector<Rank> holders;  ///< The other ranks that get a copy of what this one saves.
   std::vector<Rank> owners;   ///< The other ranks whose copies this one gets.
 };

@@ -7,19 +7,17 @@ namespace {
 
 constexpr Rank kNobody = UINT32_MAX;
 
-/// For each rank, the part that is its own. A replacement takes the part after that of the rank before it, which is its
-/// predecessor's unless the job has shrunk.
+/// For each rank, the part that it or its predecessor saved. Ranks and parts are both in the order of their slots.
 std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<const Holding> holdings) {
-  std::vector<std::optional<Part>> claims(ranks);
+  std::vector<bool> is_orphan(parts);
   for (const Holding& holding : holdings) {
-    if (holding.is_own) claims[holding.rank] = holding.part;
+    if (holding.is_orphan) is_orphan[holding.part] = true;
   }
   std::vector<Part> own;
-  for (const std::optional<Part>& claim : claims) {
-    const Part first_free = own.empty() ? 0 : own.back() + 1;
-    own.push_back(claim.value_or(first_free));
-    require_of_peers(own.back() >= first_free && own.back() < parts);
+  for (Part part = 0; part < parts; ++part) {
+    if (!is_orphan[part]) own.push_back(part);
   }
+  require_of_peers(own.size() == ranks);
   return own;
 }
 
@@ -42,7 +40,6 @@ RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::spa
   Holders sources(parts);
   for (const Holding& holding : holdings) {
     require_of_peers(holding.rank < placement.size() && holding.part < parts);
-    if (!holding.is_intact) continue;
     std::vector<Rank>& ranks = sources[holding.part];
     require_of_peers(ranks.empty() || ranks.back() < holding.rank);
     ranks.push_back(holding.rank);

@@ -5,13 +5,11 @@
 
 namespace sennit::checkpoint {
 
-/// What one rank reports about its copy of one part.
+/// What one rank reports about its intact copy of one part.
 struct Holding {
   Rank rank = 0;
   Part part = 0;
-  bool is_intact = false;  ///< Whether the rank has a copy of the part, with the right checksum.
-  /// Whether the rank saved this part, or was given it as its own by an earlier restore.
-  bool is_own = false;
+  bool is_orphan = false;  ///< Whether the job has dropped the slot that saved the part.
 };
 
 struct RepairPlan {

@@ -9,8 +9,8 @@ namespace {
 
 using Kind = Collective::Kind;
 
-// The flags in the word of a holding. Its other bits are the part's number.
-constexpr std::uint32_t kIntact = 1U << 31, kOwn = 1U << 30;
+// The flag in the word of a holding. Its other bits are the part's number.
+constexpr std::uint32_t kOrphan = 1U << 31;
 
 }  // namespace
 
@@ -34,8 +34,7 @@ void Restore::count_holdings() {
   corrupt_copies_ = std::erase_if(
       version.copies, [&](const auto& entry) { return !is_intact(entry.second.bytes(), version.number, entry.first); });
   for (const auto& [part, copy] : version.copies)
-    own_words_.push_back(part | kIntact | (version.own == part ? kOwn : 0));
-  if (version.own && !version.copies.contains(*version.own)) own_words_.push_back(*version.own | kOwn);
+    own_words_.push_back(part | (std::ranges::binary_search(seat_.dropped, saver_of(copy.bytes())) ? kOrphan : 0));
 
   counts_.resize(seat_.placement.size());
   counts_[seat_.rank] = static_cast<std::uint32_t>(own_words_.size());
@@ -59,8 +58,7 @@ std::vector<Holding> Restore::all_holdings() const {
   for (Rank rank = 0; rank < counts_.size(); ++rank) {
     const auto words = std::span(all_words_).subspan(holdings.size(), counts_[rank]);
     require_of_peers(rank != seat_.rank || std::ranges::equal(words, own_words_));
-    for (const std::uint32_t word : words)
-      holdings.push_back({rank, word & ~(kIntact | kOwn), (word & kIntact) != 0, (word & kOwn) != 0});
+    for (const std::uint32_t word : words) holdings.push_back({rank, word & ~kOrphan, (word & kOrphan) != 0});
   }
   return holdings;
 }
@@ -69,10 +67,10 @@ void Restore::exchange_sizes() {
   Version& version = store_.committed();
   const RepairPlan plan(seat_.placement, version.parts, all_holdings());
   if (!plan.lost.empty()) return refuse_for_loss(plan.lost);
-  version.own = plan.own_part[seat_.rank];
-  restored_ = {version.number, static_cast<int>(version.parts), static_cast<int>(*version.own), {}};
+  const Part own = plan.own_part[seat_.rank];
+  restored_ = {version.number, static_cast<int>(version.parts), static_cast<int>(own), {}};
   for (Part part = 0; part < version.parts; ++part) {
-    if (plan.reader[part] == seat_.rank && part != version.own) restored_.inherited.push_back(static_cast<int>(part));
+    if (plan.reader[part] == seat_.rank && part != own) restored_.inherited.push_back(static_cast<int>(part));
   }
 
   for (const RepairPlan::Move& move : plan.moves) {

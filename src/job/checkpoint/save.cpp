@@ -34,14 +34,14 @@ void Save::exchange_sizes() {
 void Save::send_copies() {
   for (const std::uint64_t size_bytes : owners_sizes_) require_of_peers(size_bytes <= opening_.size_bytes);
   store_.note_met_in(seat_.epoch);
-  Version& version = store_.new_candidate(seat_.placement.size(), seat_.rank, seat_.epoch);
+  Version& version = store_.new_candidate(seat_.placement.size(), seat_.epoch);
   const auto add_copy = [&](Part part, std::size_t size_bytes) {
     return (version.copies[part] = store_.allocate(part, size_bytes)).bytes();
   };
   const Bytes own = add_copy(seat_.rank, size_bytes_);
   std::vector<Bytes> others;
   for (std::size_t i = 0; i < owners_sizes_.size(); ++i) others.push_back(add_copy(seat_.owners[i], owners_sizes_[i]));
-  writer_.label(version.number, seat_.rank);
+  writer_.label(version.number, seat_.rank, seat_.slot);
 
   for (std::size_t begin = 0, slice_bytes = first_slice_bytes_; begin < opening_.size_bytes;
        begin += slice_bytes, slice_bytes *= 2) {

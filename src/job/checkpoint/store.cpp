@@ -50,11 +50,11 @@ void Store::note_met_in(std::uint32_t epoch) {
   if (hold_) hold_->note_met_in(epoch);
 }
 
-Version& Store::new_candidate(std::uint32_t parts, Part own, std::uint32_t epoch) {
-  SENNIT_ASSERT(own < parts && parts < 1U << kPartsBits);
+Version& Store::new_candidate(std::uint32_t parts, std::uint32_t epoch) {
+  SENNIT_ASSERT(parts != 0 && parts < 1U << kPartsBits);
   // A first version counts as met at once, since none is committed unless every rank has it.
   if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, epoch);
-  return candidate_ = {.number = committed_.number + 1, .parts = parts, .own = own};
+  return candidate_ = {.number = committed_.number + 1, .parts = parts};
 }
 
 void Store::commit() {

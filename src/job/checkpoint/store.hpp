@@ -15,7 +15,6 @@ namespace sennit::checkpoint {
 struct Version {
   std::uint64_t number = 0;  ///< The version's number, counting saves from 1. It is 0 until something has been saved.
   std::uint32_t parts = 0;
-  std::optional<Part> own{};  ///< The part that is this rank's. A replacement has none until it has restored.
   std::map<Part, Copy> copies{};
 };
 
@@ -49,7 +48,7 @@ class Store {
   Version& committed() { return committed_; }
   const Version& committed() const { return committed_; }
   /// Starts the version after the committed one, with no copies yet.
-  Version& new_candidate(std::uint32_t parts, Part own, std::uint32_t epoch);
+  Version& new_candidate(std::uint32_t parts, std::uint32_t epoch);
   void commit();
   /// Memory for a copy of the candidate. It is taken from the version before last, if that had this part.
   Copy allocate(Part part, std::size_t size_bytes);

@@ -69,6 +69,14 @@ bool View::contains(const Member& member) const {
 
 bool View::is_vacant(Slot slot) const { return std::ranges::binary_search(vacant, slot); }
 
+std::vector<Slot> View::empty_slots(std::uint32_t first_size) const {
+  std::vector<Slot> empty;
+  for (Slot slot = 0; slot < first_size; ++slot) {
+    if (find(slot) == nullptr) empty.push_back(slot);
+  }
+  return empty;
+}
+
 bool View::has_replaced(const Member& process) const {
   return std::cmp_greater(former.end() - std::ranges::find(former, process), vacant.size());
 }

@@ -74,6 +74,8 @@ struct View {
   const Member* find(Slot slot) const;
   bool contains(const Member& member) const;
   bool is_vacant(Slot slot) const;
+  /// The slots that have no member, in ascending order, in a job that began with `first_size`.
+  std::vector<Slot> empty_slots(std::uint32_t first_size) const;
   /// Whether the job has lost this process, and has run without it since.
   bool has_replaced(const Member& process) const;
   /// The ranks, in the running view before this one, of the members that have been lost since.

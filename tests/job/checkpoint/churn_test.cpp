@@ -22,6 +22,7 @@ struct Process {
   Address address{};
   std::shared_ptr<Ledger> ledger{};
   std::shared_ptr<Ledger::Epoch> record = std::make_shared<Ledger::Epoch>();
+  Slot slot = 0;
 };
 
 struct Call {
@@ -37,7 +38,7 @@ struct Call {
 };
 
 struct Saved {
-  std::vector<Id> owners;
+  std::vector<Slot> owners;
   std::vector<std::set<Id>> holders;  ///< For each part.
 };
 
@@ -61,7 +62,8 @@ struct Untold {
 class Churn {
  public:
   explicit Churn(unsigned seed) : random_(seed) {
-    for (auto ranks = 2 + random_() % (kMostRanks - 1); ranks > 0; --ranks) processes_.push_back(new_process(0));
+    for (auto ranks = 2 + random_() % (kMostRanks - 1); ranks > 0; --ranks)
+      processes_.push_back(new_process(0, size()));
     first_size_ = size();
   }
 
@@ -86,10 +88,19 @@ class Churn {
     return subject.stores.try_emplace(processes_[rank].id, processes_[rank].ledger).first->second;
   }
 
-  Process new_process(Ledger::Epoch told) {
+  Process new_process(Ledger::Epoch told, Slot slot) {
     Process process{++last_id_, Address::ipv4(1 + random_() % machines_, 1), test::newcomer(epoch_, told)};
+    process.slot = slot;
     process.ledger->keep_with([record = process.record](Ledger::Epoch met_since) { *record = met_since; });
     return process;
+  }
+
+  std::vector<Slot> dropped() const {
+    std::vector<Slot> slots;
+    for (Slot slot = 0; slot < first_size_; ++slot) {
+      if (std::ranges::count(processes_, slot, &Process::slot) == 0) slots.push_back(slot);
+    }
+    return slots;
   }
 
   Placement placement() const {
@@ -142,7 +153,7 @@ class Churn {
     Call& call = *subject.call;
     for (Rank rank = 0; rank < size(); ++rank) {
       call.values[rank] = saves ? call.id * kMostRanks + rank : 0;
-      const Seat& seat = call.seats.emplace_back(epoch_, rank, placement(), first_size_);
+      const Seat& seat = call.seats.emplace_back(epoch_, rank, placement(), first_size_, dropped());
       const NamedBuffers buffers{{"value", call.values[rank]}};
       const StartCollective start = call.collectives.starter(rank);
       if (saves) call.procedures.push_back(std::make_unique<Save>(store_of(subject, rank), seat, start, buffers));
@@ -152,7 +163,7 @@ class Churn {
     if (subject.saves.empty()) subject.known_since = call.id;
     Saved& saved = subject.saves[call.id];
     for (const std::vector<Rank>& ranks : placement().holders()) {
-      saved.owners.push_back(processes_[ranks[0]].id);
+      saved.owners.push_back(processes_[ranks[0]].slot);
       saved.holders.emplace_back();
       for (const Rank rank : ranks) saved.holders.back().insert(processes_[rank].id);
     }
@@ -217,9 +228,8 @@ class Churn {
     ASSERT_EQ(save, call.answer) << "parts of two versions";
     if (call.saves || save == 0) return;
     const Restored& restored = static_cast<Restore&>(*call.procedures[rank]).restored();
-    const std::vector<Id>& owners = subject.saves[save].owners;
     EXPECT_EQ(call.values[rank] % kMostRanks, restored.part);
-    EXPECT_TRUE(owners[restored.part] == processes_[rank].id || !std::ranges::count(owners, processes_[rank].id));
+    EXPECT_EQ(subject.saves[save].owners[restored.part], processes_[rank].slot);
     EXPECT_TRUE(call.parts_given.insert(restored.part).second);
     for (const int part : restored.inherited) {
       EXPECT_TRUE(call.parts_given.insert(part).second);
@@ -265,7 +275,7 @@ class Churn {
     }
     std::erase_if(processes_, [&](const Process& each) { return survives_ && failed.contains(each.id) && one_in(12); });
     for (Process& process : processes_) {
-      if (failed.contains(process.id)) process = new_process(survives_ ? agreed : *process.record);
+      if (failed.contains(process.id)) process = new_process(survives_ ? agreed : *process.record, process.slot);
       process.ledger->learn(agreed);
     }
     has_lost_one_ |= oldest() > all_known_since();

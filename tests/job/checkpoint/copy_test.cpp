@@ -10,7 +10,7 @@ namespace {
 Copy copy_of(const NamedBuffers& buffers, std::size_t stretch_bytes) {
   CopyWriter writer(buffers);
   Copy copy(writer.size_bytes());
-  writer.label(7, 3);
+  writer.label(7, 3, 5);
   for (std::size_t end = 0; end < copy.bytes().size();) writer.write_until(copy.bytes(), end += stretch_bytes);
   return copy;
 }
@@ -21,6 +21,7 @@ TEST(Copy, GivesBackItsBuffersAlignedHoweverItWasWritten) {
   for (const std::size_t stretch_bytes : {1, 1000, 1 << 30}) {
     const Copy copy = copy_of({{"text", text}, {"", nothing}, {"large", large}}, stretch_bytes);
     ASSERT_TRUE(is_intact(copy.bytes(), 7, 3));
+    EXPECT_EQ(saver_of(copy.bytes()), 5U);
     const std::vector<SavedBuffer> saved = buffers_in(copy.bytes()).value();
     const ConstBytes found = find_buffer(saved, "large").value();
     EXPECT_TRUE(std::ranges::equal(found, std::as_bytes(std::span(large))));

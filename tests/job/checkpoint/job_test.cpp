@@ -55,6 +55,14 @@ TEST(Checkpoint, AJobThatShrinksAgainAndAgainKeepsEveryPart) {
       2, 2);
 }
 
+TEST(Checkpoint, AReplacementInAJobThatHasShrunkGetsItsPredecessorsPart) {
+  expect_restored(run_job("0123", "shrink,save,quit=1,barrier restore,kill=1,barrier restore"), 3, 1);
+}
+
+TEST(Checkpoint, ASaveThatWasAbortedFailsOnThatRankToo) {
+  expect_restored(shell("checkpointing_rank save,begin,abort,refused,revoke,barrier abandoned,restore"), 1, 1);
+}
+
 TEST(Checkpoint, ACorruptCopyIsReplacedFromAnother) {
   const ShellResult result = run_job("012", "save,restore,corrupt=1,restore,kill=2,barrier restore");
   expect_restored(result, 3, 1);

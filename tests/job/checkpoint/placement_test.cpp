@@ -28,7 +28,7 @@ std::vector<Holding> holdings_without(const Holders& holders, const std::set<Ran
   std::vector<Holding> holdings;
   for (Part part = 0; part < holders.size(); ++part) {
     for (const Rank rank : holders[part]) {
-      if (!lost.contains(rank)) holdings.push_back({rank, part, true, rank == part});
+      if (!lost.contains(rank)) holdings.push_back({rank, part});
     }
   }
   std::ranges::stable_sort(holdings, {}, &Holding::rank);

@@ -97,7 +97,7 @@ TEST(Procedure, ARestoreOfNothingReturnsOnlyOnceAllRanksHaveHeardTheVote) {
 TEST(Procedure, ASaveWithoutARestoreMeetsItsCheckpointOnlyOnceAllRanksHaveHeardTheVote) {
   const std::shared_ptr<Ledger> ledger = founder();
   Store store(ledger);
-  store.new_candidate(1, 0, 0);
+  store.new_candidate(1, 0);
   store.commit();
   const Seat seat(1, 0, Placement(std::vector{Address::ipv4(1, 1)}, 0), 1);
   for (const int barriers : {1, 0}) {
@@ -210,7 +210,7 @@ TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatWasFirstSavedBesideIt)
 TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissed) {
   Processes processes;
   SmallJob first = processes.make_checkpoint();
-  for (Store& store : first.stores) store.new_candidate(kRanks, 0, 0);
+  for (Store& store : first.stores) store.new_candidate(kRanks, 0);
   for (const Rank rank : {0, 1}) processes.replace(rank, &first);
   ASSERT_EQ(first.call<Restore>(), Errc::ok);
   processes.replace(2, &first);
@@ -225,7 +225,7 @@ TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissedAmongManyCheckpoints) {
     ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
   ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Restore>(), Errc::ok);
   for (Rank rank = 0; rank < kRanks; ++rank) {
-    for (Store& store : checkpoints.back().stores) store.new_candidate(kRanks, 0, *processes.epoch);
+    for (Store& store : checkpoints.back().stores) store.new_candidate(kRanks, *processes.epoch);
     processes.replace(rank);
     for (SmallJob& each : checkpoints) {
       each.stores[rank] = Store(processes.ledgers[rank]);

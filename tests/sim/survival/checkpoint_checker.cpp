@@ -56,13 +56,11 @@ void CheckpointChecker::restore_returned(std::uint32_t number, std::uint32_t ran
     throw Violation("checkpoint-lost", "in epoch {}, some part went to no rank", number);
 }
 
-// A process that took part in the save gets its own part back, and so does a replacement unless the job has shrunk.
+// A process that took part in the save gets its own part back, and a replacement gets its predecessor's.
 void CheckpointChecker::check_own_part(const Member& member, Attempt attempt, const Restored& restored) const {
   const std::vector<Member>& savers = epochs_.at(attempt.epoch).members;
   const Member& saver = savers.at(restored.part);
-  const bool took_part = std::ranges::count(savers, member) != 0;
-  const bool has_shrunk = epochs_.rbegin()->second.members.size() != savers.size();
-  if (std::cmp_not_equal(restored.parts, savers.size()) || ((took_part || !has_shrunk) && saver.slot != member.slot))
+  if (std::cmp_not_equal(restored.parts, savers.size()) || saver.slot != member.slot)
     throw Violation("checkpoint-mixed", "slot {} got the part of slot {}", member.slot, saver.slot);
 }
 
