@@ -162,6 +162,13 @@ void disagree(Job& job, const Words& words) {
   });
 }
 
+/// Ranks broadcast equally many bytes, as elements of 2 bytes or of 49.
+void disagree_on_structs(Job& job, const Words&) {
+  std::vector<std::array<char, 2>> small(49);
+  std::vector<std::array<char, 49>> large(2);
+  expect_failure(job, [&](Group& group) { job.rank() == 1 ? group.broadcast(large, 0) : group.broadcast(small, 0); });
+}
+
 void disagree_on_counts(Job& job, const Words& words) {
   std::vector<std::size_t> send(job.size(), std::stoull(words.at(0))), receive = send;
   if (job.rank() == 1) receive[0] = std::stoull(words.at(1));
@@ -354,6 +361,7 @@ int main(int count, char** arguments) try {
                                                                       {"disagree", disagree},
                                                                       {"die", die},
                                                                       {"counts", disagree_on_counts},
+                                                                      {"structs", disagree_on_structs},
                                                                       {"throw", throwing_operation},
                                                                       {"code", operation_that_throws_a_code},
                                                                       {"free", operation_that_frees_a_group},

@@ -78,6 +78,14 @@ void FailureNotices::tell(FailedGroup& group, Rank member) {
   if (suspect && !group.only_accused) bypass(group, member);
 }
 
+void FailureNotices::remind(const Communicator& communicator, Rank member) {
+  const FailedGroup* group = find(communicator.context());
+  if (group == nullptr || !group->has_member(member)) return;
+  const Address& address = group->layout->address_of(member);
+  if (find_outgoing(Notice::Kind::failure, group->context, address) == nullptr)
+    send({group->context, group->failure, member}, address, true);
+}
+
 void FailureNotices::report_departure(const Communicator& communicator, const Failure& failure) {
   const Layout& layout = communicator.layout();
   const Rank neighbour = ExchangeRole(layout.by_machine(), failure.culprit).neighbours().front();

@@ -40,6 +40,8 @@ class FailureNotices {
   void spread(const Communicator& group, const Failure& failure);
   /// Tells one more member of the group's failure, unless it has been told.
   void tell(const Communicator& group, Rank member);
+  /// Tells a member of the group's failure once more, unless a notice is still on its way.
+  void remind(const Communicator& group, Rank member);
   /// Sends the failure to the members nearest to its culprit, which has left. If this rank is one, the group fails.
   void accuse(const Communicator& group, const Failure& failure);
   /// Tells a neighbour of the culprit that it has left. That fails the group if the neighbour has yet to make the call,

@@ -23,7 +23,8 @@ constexpr Field kKind{60, 4}, kType{54, 6}, kOperation{50, 4}, kRoot{33, 17};
 constexpr Field kUneven{32, 1}, kHashed{31, 1}, kSize{0, 31};
 
 constexpr auto kOpaque = static_cast<std::uint64_t>(DataType::opaque);
-// Opaque types are told apart by their size, modulo a prime that fits in the rest of the field.
+// Opaque types are told apart by their size. The rest of the field holds the sizes below this, and larger ones are
+// hashed.
 constexpr std::uint64_t kOpaqueSizes = 47;
 
 }  // namespace
@@ -37,12 +38,14 @@ std::string_view name_of(Kind kind) {
 Signature::Signature(Kind kind, ElementType element, const Reduction& reduction, Rank root, bool uneven,
                      std::uint64_t size) {
   const auto type = static_cast<std::uint64_t>(element.type);
-  const bool hashed = size > kSize.mask() || element.identity != 0;
+  const std::uint64_t size_beyond = type == kOpaque ? element.size_bytes / kOpaqueSizes : 0;
+  const std::uint64_t identity = size_beyond << 32 | element.identity;
+  const bool hashed = size > kSize.mask() || identity != 0;
   bits_ = kKind.pack(static_cast<std::uint64_t>(kind)) |
           kType.pack(type == kOpaque ? type + element.size_bytes % kOpaqueSizes : type) |
           kOperation.pack(static_cast<std::uint64_t>(reduction.op) + (reduction.commutative == Commutative::no)) |
           kRoot.pack(root) | kUneven.pack(uneven) | kHashed.pack(hashed) |
-          kSize.pack(hashed ? mix(mix(element.identity) + size) : size);
+          kSize.pack(hashed ? mix(mix(identity) + size) : size);
 }
 
 std::string Signature::describe() const {

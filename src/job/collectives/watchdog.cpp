@@ -28,6 +28,7 @@ void Watchdog::look() {
   decide_accusation();
   recheck_given_up();
   take_buffers_back();
+  if (group_.failure() && ++looks_since_failure_ % kLooksInSecond == 0) remind_receivers();
   watch_more_members();
   if (looks_ % kLooksInSecond == 0) ask_senders();
 }
@@ -63,6 +64,17 @@ void Watchdog::take_buffers_back() {
     if (notices_.looks_unanswered(group_, holder) >= kLooksToAnswer)
       group_.posts().give_up(group_.layout().address_of(holder));
   }
+}
+
+void Watchdog::remind_receivers() {
+  std::set<Rank> receivers;
+  for (const std::shared_ptr<Call>& call : group_.calls()) {
+    if (!call->stopped()) continue;
+    for (const PendingTransfers::Entry& transfer : call->transfers().all()) {
+      if (!transfer.is_receive) receivers.insert(transfer.peer);
+    }
+  }
+  for (const Rank receiver : receivers) notices_.remind(group_, receiver);
 }
 
 const Call* Watchdog::call_in_exchange() const {

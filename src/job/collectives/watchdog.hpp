@@ -8,6 +8,7 @@
 // - A call that waits for data asks its senders whether the group has failed. A notice may have died with its carrier.
 // - A member that has been silent for a whole timeout is not given a second one: it must answer a question promptly.
 //   Nor is any other, if it still holds a buffer of a call that such a silence has failed.
+// - A failed call whose sends do not end reminds their receivers, who refuse messages only while they remember why.
 //
 // It also holds back the blame for a member that has closed or exited, which may have left because the group had
 // failed. Only its neighbours in the tree are sure to have heard why, so the accusation goes to them for a verdict.
@@ -54,6 +55,7 @@ class Watchdog final : public Listener {
   void decide_accusation();
   void recheck_given_up();
   void take_buffers_back();
+  void remind_receivers();
   void watch_more_members();
   void ask_senders();
 
@@ -64,9 +66,10 @@ class Watchdog final : public Listener {
   std::optional<Sequence> in_exchange_;  ///< The call that `call_in_exchange` gave at the last look.
   unsigned looks_in_exchange_ = 0;       ///< How many looks in a row have found that call there.
   bool watching_ = false;
-  std::size_t watches_ = 0;          ///< How many of the receives by which members are watched have yet to end.
-  std::optional<Failure> departed_;  ///< A watched member that has closed or exited, perhaps having finished the call.
-  unsigned looks_ = 0;               ///< How many looks there have been. It wraps.
+  std::size_t watches_ = 0;           ///< How many of the receives by which members are watched have yet to end.
+  std::optional<Failure> departed_;   ///< A watched member that has closed or exited, perhaps having finished the call.
+  unsigned looks_since_failure_ = 0;  ///< How many of the looks have found the group failed. It wraps.
+  unsigned looks_ = 0;                ///< How many looks there have been. It wraps.
 };
 
 }  // namespace sennit::collectives

@@ -91,6 +91,8 @@ TEST(Groups, AllToAllCountsThatDoNotMatchFailEveryRank) {
   }
 }
 
+TEST(Groups, StructsOfAnyTwoSizesAreToldApart) { expect_every_rank_to_fail("structs", "gave different types"); }
+
 TEST(Groups, AnOperationThatThrowsFailsEveryRankAndReachesItsCaller) {
   expect_every_rank_to_fail("throw", "no sums today", 1);
 }
