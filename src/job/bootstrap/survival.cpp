@@ -377,6 +377,8 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
 }
 
 void Survival::finish(const std::function<void()>& on_wait) {
+  // The process may exit on return, and a rank that has not waited for its requests may still need our last messages.
+  if (job_.collectives && job_.collectives->idle()) job_.collectives->flush(on_wait);
   monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, view_->epoch); });
   bool finished = false;
   const auto decided = [&](const Membership& membership) {
