@@ -1,15 +1,17 @@
-# `survive` can lose rank 0's last update of the buffers
+# `survive` lost rank 0's last update of the buffers
 
-**How it shows.** Rank 0 dies after the gradients of one step have been exchanged, and before the next `forward` has broadcast its buffers. Training goes on with another rank's buffers, which hold that rank's last batch in place of rank 0's.
-Batch normalization's running means then differ from those of a run without faults, and with quantization the weights do too. By reading, the same happens if rank 0 lives but is a step behind,
-and to a buffer that differs between the ranks and that the step has changed before the broadcast.
+**How it showed.** Rank 0 died after the gradients of one step had been exchanged, and before the next `forward` had broadcast its buffers. Training went on with another rank's buffers, which held that rank's last batch in place of rank 0's.
+Batch normalization's running means then differed from those of a run without faults, and with quantization the weights did too.
 
 **Found by** a tester of the clients, as the rest of [survive_loses_rank_zeros_buffers](survive_loses_rank_zeros_buffers.md).
 
-**Cause.** The update was computed from rank 0's batch, and has not left its process.
+**Cause.** The update was computed from rank 0's batch, and had not left its process.
 
-**Open.** The others would have to repeat a finished step, which `survive` promises not to do. Or rank 0 would have to send its buffers before each step can finish, and `survive` cannot add a collective to a loop whose ranks need not call their models alike. Neither was built.
-
-**To avoid it,** broadcast the buffers from rank 0 between `backward` and the optimizer's step.
+**Fix.** Rank 0 broadcasts those buffers ahead of the first all-reduce of a `backward` (`_buffers.py`). Ranks need not call their models alike, but they do make that call alike.
+The others put the values aside. A recovery uses them for the buffers that nothing has touched since the last finished step.
 
 **Test.** `tests/bugs/survive_loses_last_update_of_buffers`.
+
+**Cost.** A model with buffers makes one more broadcast in each step, and keeps four more copies of them. The time was not measured.
+
+**What remains** is [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md).

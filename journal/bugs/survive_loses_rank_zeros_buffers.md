@@ -13,4 +13,4 @@ For a short while a rank that had started its next step was preferred as the giv
 
 **Cost.** Each step compares and copies the buffers once more, and each call of a module has a second hook. That was not measured.
 
-**What remains** is [a failure before that broadcast](survive_loses_last_update_of_buffers.md).
+[A failure before that broadcast](survive_loses_last_update_of_buffers.md) needed another fix.

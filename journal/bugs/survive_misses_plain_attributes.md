@@ -7,7 +7,11 @@
 **Cause.** A model's state is its `state_dict`, as for torch's own checkpoints. A replacement gets nothing else, and nothing else is taken back.
 
 **Open.** Nothing tells such a count from an attribute that must not be copied. A module may hold its rank's number, or the length of a cache in a buffer that is not persistent. To restore half of such a pair
-[killed every survivor](survive_takes_back_too_much.md). No fix was built.
+[killed every survivor](survive_takes_back_too_much.md).
+
+**An attempt that failed.** A recovery took back and passed on the numbers and names that had changed since `survive` began, and only in modules that hold nothing else outside their `state_dict`.
+That mended the count, and broke two programs that are exact now. A module that looks up its rank in its first `forward` silently got the giver's. One that keeps the key of a cache that lies elsewhere killed the replacement.
+An error for such changes would end those two as well, and every job whose modules only keep statistics.
 
 **To avoid it,** keep the value in a buffer, or give the module `get_extra_state` and `set_extra_state`.
 

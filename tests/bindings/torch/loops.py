@@ -7,6 +7,7 @@ import itertools
 import pickle
 import random
 import sys
+import time
 import unittest
 import warnings
 
@@ -15,6 +16,7 @@ import torch
 from torch import nn
 
 from sennit.torch import State
+from sennit.torch._replay import Replay, WrongStart
 from sennit.torch._step_start import StepStart
 
 EPOCHS, BATCHES = 3, 2
@@ -220,10 +222,81 @@ def counted_by_a_generator(state):
         update(state)
 
 
+def counting_early(state):
+    while state.step < STEPS:
+        state.seen["samples"] += state.dice.randrange(100)
+        change_early(state)
+        update(state, state.seen["samples"])
+        state.step += 1
+
+
+def counting_its_batch_early(state):
+    while state.epoch < EPOCHS:
+        while state.batch < BATCHES:
+            state.batch += 1
+            update(state, state.epoch, state.batch)
+            state.step += 1
+        state.schedule.step()
+        state.epoch, state.batch = state.epoch + 1, 0
+
+
+def ending_epochs_in_a_generator(state):
+    def batches():
+        while True:
+            yield from range(state.step % BATCHES, BATCHES)
+            state.schedule.step()
+            communicate()
+
+    for batch in itertools.islice(batches(), STEPS - state.step):
+        update(state, batch)
+        state.step += 1
+
+
+def noting_its_position_in_a_float(state):
+    for batch in range(int(state.noise), STEPS):
+        state.noise = float(batch)
+        communicate()
+        update(state, batch)
+        state.step += 1
+
+
+def noting_the_time(state):
+    while state.step < STEPS:
+        state.began = time.perf_counter()
+        change_early(state)
+        update(state)
+        state.step += 1
+
+
+def noting_the_time_of_a_later_epoch(state):
+    for epoch in range(first := state.step // BATCHES, EPOCHS):
+        state.began = time.perf_counter()
+        if epoch > first:
+            state.schedule.step()
+        for batch in range(state.step % BATCHES, BATCHES):
+            update(state, epoch, batch)
+            state.step += 1
+
+
+def adding_a_group(state):
+    while state.step < STEPS:
+        if state.step == 3 and len(state.optimizer.param_groups) == 1:
+            state.optimizer.add_param_group({"params": nn.Parameter(torch.ones(1))})
+        update(state)
+        state.step += 1
+
+
+def without_gradients(state):
+    while state.step < STEPS:
+        change_early(state)
+        state.step += 1
+
+
 def outcome(loop, failures=(), tracer=None):
     """`failures` are the numbers of the communications that fail. Also returns how many there were."""
     global communicate
     numbers, state = itertools.count(), fresh_state()
+    replay = Replay(state)
 
     def communicate():
         if next(numbers) in failures:
@@ -231,11 +304,12 @@ def outcome(loop, failures=(), tracer=None):
 
     while True:
         sys.settrace(tracer)
-        start = StepStart(state, True, sys._getframe())
+        start = StepStart(state, True, sys._getframe(), replay)
         try:
             loop(state)
+            replay.check()
             break
-        except Failure:
+        except (Failure, WrongStart):
             pass
         finally:
             start.close()
@@ -266,6 +340,15 @@ class Loops(unittest.TestCase):
                      noting_the_random_state, with_a_flag):
             self.expect_exact(loop)
 
+    def test_a_start_that_does_not_repeat_the_step_gives_way_to_the_other(self):
+        for loop in counting_early, counting_its_batch_early, ending_epochs_in_a_generator, noting_its_position_in_a_float, adding_a_group, without_gradients:
+            self.expect_exact(loop)
+
+    def test_a_step_that_no_start_repeats_goes_on_from_the_nearer(self):
+        for loop in noting_the_time, noting_the_time_of_a_later_epoch:
+            with self.assertLogs("sennit"):
+                self.expect_exact(loop)
+
     def test_a_forward_after_a_step_is_not_the_next_step(self):
         self.expect_exact(with_a_forward_between_its_counts)
 
@@ -276,8 +359,13 @@ class Loops(unittest.TestCase):
     def test_a_debugger_keeps_its_trace_function(self):
         self.expect_exact(with_two_updates, tracer=lambda *_: None)
 
+    def test_a_tensor_of_integers_can_still_be_resized(self):
+        start = StepStart(state := State(counts=torch.zeros(1, dtype=torch.int32)), False, sys._getframe(), Replay(state))
+        self.addCleanup(start.close)
+        state.counts.resize_(100)
+
     def test_the_loop_may_copy_its_state(self):
-        start = StepStart(state := State(noise=1.0), False, sys._getframe())
+        start = StepStart(state := State(noise=1.0), False, sys._getframe(), Replay(state))
         self.addCleanup(start.close)
         self.assertEqual((pickle.loads(pickle.dumps(state)).noise, copy.deepcopy(state).noise), (1, 1))
 

@@ -1,5 +1,6 @@
 """Trains for 8 steps with DistributedDataParallel's defaults. argv[1] is the layer with buffers. Rank argv[2] is killed in
-step 4, after every rank's `forward`, and so after rank 0's buffers have reached the others. With argv[3] it is killed before its `forward`."""
+step 4, after every rank's `forward`, and so after rank 0's buffers have reached the others. With argv[3] it is killed before its `forward`.
+With argv[4] the loop runs under `join`."""
 import hashlib, os, sys
 import torch
 import torch.distributed as dist
@@ -23,6 +24,11 @@ def train(state):
     global calls
     calls += 1
     ddp = nn.parallel.DistributedDataParallel(model)
+    with ddp.join(enable=bool(sys.argv[4:])):
+        loop(state, ddp)
+
+
+def loop(state, ddp):
     while state.step < 8:
         inputs = torch.randn(16, 8, generator=torch.Generator().manual_seed(state.step * 2 + dist.get_rank()))
         optimizer.zero_grad()

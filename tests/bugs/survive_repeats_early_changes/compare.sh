@@ -1,6 +1,6 @@
-# compare "KIND VICTIM..."... runs each such loop of train.py with and without its kills, and fails unless the weights agree.
+# compare "KIND VICTIM..."... runs each such loop of $program, or else of train.py, with and without its kills, and fails unless the weights agree.
 weights() {
-  OMP_NUM_THREADS=1 timeout -k 3 100 "$sennit" run -n 2 --restart $(($# - 2)) -- "$python" "$here/../survive_repeats_early_changes/train.py" "$@" 2>"$2.errors" |
+  OMP_NUM_THREADS=1 timeout -k 3 100 "$sennit" run -n 2 --restart $(($# - 2)) -- "$python" "${program:-$here/../survive_repeats_early_changes/train.py}" "$@" 2>"$2.errors" |
     grep ^weights || grep -m1 -o '[A-Za-z]*Error: .\{0,60\}' "$2.errors"
 }
 compare() {

@@ -85,6 +85,7 @@ class ProcessGroup(dist.ProcessGroup):
         super().__init__(ranks.index(job.rank), len(ranks))  # type: ignore[call-arg]
         self._channel = Channel(job, finishers, ranks, label, timeout)
         self._completer = Completer()
+        self.before_all_reduce: Callable[[ProcessGroup], None] | None = None  # For `survive`.
         weakref.finalize(self, self._completer.stop_when_idle).atexit = False
 
     def getBackendName(self) -> str:
@@ -160,6 +161,8 @@ class ProcessGroup(dist.ProcessGroup):
 
     @_collective
     def allreduce(self, tensors: Any, opts: Any = None) -> Operation:
+        if self.before_all_reduce is not None:
+            self.before_all_reduce(self)
         flat = Flat(_one(tensors), read=True)
         return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts), identity=identity_of(flat.tensors))
 

@@ -7,6 +7,7 @@ import contextlib
 import copy
 import dataclasses
 import enum
+import functools
 from typing import Any, Callable
 
 import numpy as np
@@ -24,22 +25,33 @@ class Snapshot:
     """Notes the contents of each tensor and container, so that cycles and shared parts stay as they are. What could not be
     passed on to another rank is not looked into."""
 
-    def __init__(self, state: State, parameters: list[torch.Tensor], allow_pickle: bool):
+    def __init__(self, state: State, parameters: list[torch.Tensor], allow_pickle: bool, earlier: Snapshot | None = None):
+        """It shares the copies of the tensors that have not changed since the `earlier` one."""
         self.step = int(state.step)
         self._allow_pickle = allow_pickle
         self._gradients = [(each, has_gradient(each)) for each in parameters]
         self._contents: list[tuple[Callable[[Any, Any], None], Any, Any]] = []  # How to put back what, and as it was.
+        self._containers: list[tuple[Callable[[Any, Any], None], Any, list[Any]]] = []  # The same, with their parts.
         self._holders: list[tuple[Any, Any, dict[str, bool]]] = []  # With their `state_dict`s and switches.
-        self._kept: dict[int, tuple[Any, Any]] = {}  # By `id`: each value met, and what will take its place.
+        self._in_place: dict[int, Any] = {}  # By `id`: the values that are put back in place.
+        self._objects: dict[int, Any] = {}  # The others: only a pickle can tell what they hold, and copies will take their place.
+        self.structure: list[Any] = []  # The models' modules with the names of their tensors, and the sizes of the optimizers' groups.
+        self._earlier_copies = {} if earlier is None else {data.data_ptr(): values for data, values in earlier.dense_tensors()}
         self._unread: list[Any] = [vars(state)]
         while self._unread:
             self._note(self._unread.pop())
+        del self._earlier_copies
+        self._copies = self._copied(self._objects)
 
     def restore(self) -> None:
+        """It may be called again."""
+        copies = self._copied(self._copies)
         for put_back, value, contents in self._contents:
             put_back(value, contents)
+        for put_back, container, parts in self._containers:
+            put_back(container, [copies.get(id(each), each) for each in parts])
         for holder, state_dict, switches in self._holders:
-            load_in_place(holder, state_dict)
+            load_in_place(holder, copies.get(id(state_dict), state_dict))
             set_switches(holder, switches)
         for parameter, had_gradient in self._gradients:
             set_gradient(parameter, had_gradient)
@@ -47,48 +59,64 @@ class Snapshot:
     def unchanged_buffers(self, model: torch.nn.Module) -> list[tuple[torch.Tensor, torch.Tensor]]:
         """Each with its copy, which the caller may update."""
         places = {each.data_ptr() for each in model.buffers() if each.layout is torch.strided}
-        tensors = [contents[:2] for put_back, _, contents in self._contents if put_back is _put_back_tensor]
-        return [(data, values) for data, values in tensors if data.layout is torch.strided and data.data_ptr() in places and torch.equal(data, values)]
+        return [(data, values) for data, values in self.dense_tensors() if data.data_ptr() in places and torch.equal(data, values)]
+
+    def dense_tensors(self) -> list[tuple[torch.Tensor, torch.Tensor]]:
+        return [contents[:2] for put_back, value, contents in self._contents if put_back is _put_back_tensor and value.layout is torch.strided]
+
+    def _copied(self, objects: dict[int, Any]) -> dict[int, Any]:
+        """What they share, with each other or with the rest of the state, stays shared."""
+        copies, memo = {}, dict(self._in_place) if objects else {}
+        for key, value in objects.items():
+            with contextlib.suppress(Exception):
+                Inspector("").dump(value)
+                copies[key] = copy.deepcopy(value, memo)
+        return copies
 
     def _keep(self, value: Any) -> Any:
-        """Returns what is to take its place: the value itself, unless only a pickle can tell what it holds."""
-        if type(value) in _IMMUTABLE:
-            return value
-        if id(value) not in self._kept:
-            kept = value
+        if type(value) not in _IMMUTABLE and id(value) not in self._in_place:
             if isinstance(value, (torch.Tensor, np.ndarray, dict, list, tuple, set, bytearray, collections.deque)) or _is_record(value) or is_in_place(value):
+                self._in_place[id(value)] = value
                 self._unread.append(value)
             elif self._allow_pickle:
-                with contextlib.suppress(Exception):
-                    Inspector("").dump(value)
-                    kept = copy.deepcopy(value)
-            self._kept[id(value)] = value, kept
-        return self._kept[id(value)][1]
+                self._objects[id(value)] = value
+        return value
 
     def _keep_all(self, values: Any) -> list[Any]:
         """A history may have millions of numbers."""
         return list(values if _IMMUTABLE.issuperset(map(type, values)) else map(self._keep, values))
 
+    def _copy_of(self, data: torch.Tensor) -> torch.Tensor:
+        with contextlib.suppress(KeyError, RuntimeError):  # torch cannot compare every kind of tensor.
+            earlier = self._earlier_copies[data.data_ptr()]
+            if earlier.dtype is data.dtype and torch.equal(earlier, data):
+                return earlier
+        return data.clone()
+
     def _note(self, value: Any) -> None:
         if isinstance(value, torch.Tensor):
             if not is_lazy(value):
-                self._contents.append((_put_back_tensor, value, (value.detach(), value.detach().clone(), value.requires_grad)))
+                self._contents.append((_put_back_tensor, value, (value.detach(), self._copy_of(value.detach()), value.requires_grad)))
         elif is_in_place(value):
             self._holders.append((value, self._keep(value.state_dict()), switches_of(value)))
             if isinstance(value, torch.nn.Module):
-                self._contents += [(_put_back_members, module, _members_of(module)) for module in value.modules()]
+                for module in value.modules():
+                    self._contents.append((_put_back_members, module, members := _members_of(module)))
+                    self.structure.append((id(module), [member[1] for member in members]))
+            elif isinstance(value, torch.optim.Optimizer):
+                self.structure.append([len(group["params"]) for group in value.param_groups])
         elif isinstance(value, dict):
-            self._contents.append((_put_back_items, value, (list(value), self._keep_all(value.values()))))
+            self._containers.append((functools.partial(_put_back_items, list(value)), value, self._keep_all(value.values())))
         elif isinstance(value, (list, collections.deque, bytearray, set)):
-            self._contents.append((_put_back_elements, value, self._keep_all(value)))
+            self._containers.append((_put_back_elements, value, self._keep_all(value)))
         elif isinstance(value, tuple):
             self._keep_all(value)
         elif isinstance(value, np.ndarray):
             if value.flags.writeable:
                 self._contents.append((np.copyto, value, value.copy()))
         else:
-            fields = {each.name: self._keep(getattr(value, each.name)) for each in dataclasses.fields(value) if hasattr(value, each.name)}
-            self._contents.append((_put_back_fields, value, fields))
+            names = [each.name for each in dataclasses.fields(value) if hasattr(value, each.name)]
+            self._containers.append((functools.partial(_put_back_fields, names), value, [self._keep(getattr(value, name)) for name in names]))
 
 
 def position_of(state: State) -> list[Any]:
@@ -103,7 +131,7 @@ def position_of(state: State) -> list[Any]:
             position.append(value)
         elif isinstance(value, torch.Tensor):
             if not (value.is_floating_point() or value.is_complex() or value.is_quantized) and value.layout is torch.strided:
-                unread.append(value.numpy())
+                unread.append(value.clone().numpy())  # `numpy` forbids a tensor ever to be resized.
         elif isinstance(value, np.ndarray):
             position.append(value.tobytes() if value.dtype.kind in "biu" else None)
         elif id(value) not in seen and not isinstance(value, _TORCHS_OWN):
@@ -127,7 +155,7 @@ def _put_back_tensor(tensor: torch.Tensor, contents: tuple[torch.Tensor, torch.T
     data, values, requires_grad = contents
     with torch.inference_mode(data.is_inference()):
         if data.layout is not torch.strided:
-            data = values
+            data = values.clone()
         elif not torch.equal(data, values):  # A constant one may be a view that cannot be written.
             data.copy_(values)
         tensor.data = data
@@ -151,10 +179,10 @@ def _put_back_members(_: torch.nn.Module, members: list[tuple[Any, str, Any, Any
             tensor.data = data
 
 
-def _put_back_items(table: dict[Any, Any], contents: tuple[list[Any], list[Any]]) -> None:
-    if not (_are_same(table, contents[0]) and _are_same(table.values(), contents[1])):
+def _put_back_items(keys: list[Any], table: dict[Any, Any], values: list[Any]) -> None:
+    if not (_are_same(table, keys) and _are_same(table.values(), values)):
         table.clear()
-        for key, value in zip(*contents):
+        for key, value in zip(keys, values):
             table[key] = value
 
 
@@ -164,8 +192,8 @@ def _put_back_elements(container: Any, elements: list[Any]) -> None:
         (container.update if isinstance(container, set) else container.extend)(elements)
 
 
-def _put_back_fields(record: object, fields: dict[str, Any]) -> None:
-    for name, value in fields.items():
+def _put_back_fields(names: list[str], record: object, values: list[Any]) -> None:
+    for name, value in zip(names, values):
         object.__setattr__(record, name, value)
 
 

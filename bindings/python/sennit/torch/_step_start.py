@@ -5,8 +5,9 @@
 the loop may have changed the state by then. So the frames that were running as the step was counted are traced: when one of
 them comes to code that lies before all that it has run since, a loop around the count has begun its next round.
 
-The step starts only at its first `forward` or `backward` if the loop has changed its position by then, as `for state.epoch in ...`
-does: at the top, the state did not yet say where to go on. So it does if no jump back was seen, as in a second loop's first round.
+A second snapshot is taken at the step's first `forward` or `backward`, since a new call of `train` may not do again what came before
+that. A `Replay` finds out which of the two to go back to. It tries the second first if the loop has changed its position by then, as
+`for state.epoch in ...` does. There is only the second if no jump back was seen, as in a second loop's first round.
 """
 
 from __future__ import annotations
@@ -20,21 +21,26 @@ import torch
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.hooks import unserializable_hook
 
+from ._buffers import LastUpdates
 from ._parameters import drop_reducers, has_gradient, modules_in, parameters_in, set_gradient
+from ._replay import Replay
 from ._snapshot import Snapshot, position_of
 from ._state import State, step_watchers
 
 
 class StepStart:
-    """Serves one call of `train`, which the frame `caller` makes."""
+    """Serves one call of `train`, which the frame `caller` makes. The `replay` is told when that begins to train."""
 
-    def __init__(self, state: State, allow_pickle: bool, caller: FrameType):
-        self._state, self._allow_pickle, self._caller = state, allow_pickle, caller
+    def __init__(self, state: State, allow_pickle: bool, caller: FrameType, replay: Replay):
+        self._state, self._allow_pickle, self._caller, self._replay = state, allow_pickle, caller, replay
         self.step = int(state.step)  # As it was last counted.
         self._parameters = self._present_parameters()
-        self._modules = {id(module): module for module in modules_in(vars(state))}
-        self._snapshot: Snapshot | None = None
-        self._position_at_top: list[Any] | None = None  # From a snapshot at the top of the loop until the step begins to train.
+        self._modules = {id(module): module for module in modules_in(dict(sorted(vars(state).items())))}  # In one order on all ranks.
+        self.last_updates = LastUpdates(self._modules.values())
+        self._top: Snapshot | None = None
+        self._position_at_top: list[Any] = []
+        self._snapshot: Snapshot | None = None  # From when the step began to train.
+        self._has_moved = False  # Whether the position was then another than at the top.
         self._position_at_forward: list[Any] | None = None  # From a snapshot with no top before it until a `backward`.
         self._wrappers: set[int] = set()  # The `id`s of the DistributedDataParallels that have been called since the snapshot.
         self._awaited: list[tuple[torch.Tensor, torch.Tensor]] = []  # The buffers that the latest is broadcasting, and their copies.
@@ -48,12 +54,14 @@ class StepStart:
         del step_watchers[id(self._state)]
         del self._caller  # The cycle would keep the snapshot.
         _stop_tracing()
+        self.last_updates.close()
         for hook in self._hooks:
             hook.remove()
 
     def note_top(self) -> None:
-        self._take_snapshot()
-        self._position_at_top = position_of(self._state)
+        self._forget()  # Or there would be two copies for a moment.
+        self.last_updates.note_snapshot()
+        self._top, self._position_at_top = Snapshot(self._state, self._parameters, self._allow_pickle), position_of(self._state)
 
     def note_way_out(self) -> None:
         """A round that has trained nothing has left the loop. A new call of `train` might skip what follows, so that must stay."""
@@ -61,12 +69,17 @@ class StepStart:
             self._forget()
 
     def go_back(self) -> None:
-        """What the loop has done between two steps stays."""
-        if self._position_at_forward not in (None, position_of(self._state)):
-            self._forget()  # The loop has counted on with no `backward`, so that `forward` may have been the last step's.
-        if (snapshot := self._valid_snapshot()) is not None:
-            snapshot.restore()
+        """What the loop has done between two steps stays. A step that has been counted is never taken back."""
+        if not self._replay.is_open:
+            self.last_updates.apply(filter(None, (self._top, self._snapshot)))
+            if self._position_at_forward not in (None, position_of(self._state)):
+                self._forget()  # The loop has counted on with no `backward`, so that `forward` may have been the last step's.
+            if self._is_present(self._top) and not self._is_settled():
+                self._take_snapshot()
+            if self._snapshot is not None and self._is_settled():
+                self._replay.begin(self._snapshot, self._top, self._has_moved)
         self._forget()
+        self._replay.restore()
         for parameter in self._present_parameters():
             set_gradient(parameter, has_gradient(parameter))
             drop_reducers(parameter)
@@ -75,33 +88,33 @@ class StepStart:
         return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
 
     def _forget(self) -> None:
-        self._snapshot = self._position_at_top = self._position_at_forward = None
+        self._top = self._snapshot = self._position_at_forward = None
         self._wrappers, self._awaited = set(), []
 
-    def _take_snapshot(self) -> None:
-        self._forget()  # Or there would be two copies for a moment.
-        self._snapshot = Snapshot(self._state, self._parameters, self._allow_pickle)
-
-    def _valid_snapshot(self) -> Snapshot | None:
-        """A step that has been counted is never taken back."""
-        if self._snapshot is None or self._snapshot.step != self._state.step:
-            return None
-        return self._snapshot if self._position_at_top in (None, position_of(self._state)) else None
+    def _is_present(self, snapshot: Snapshot | None) -> bool:
+        return snapshot is not None and bool(snapshot.step == self._state.step)
 
     def _is_settled(self) -> bool:
-        return self._position_at_top is None and self._snapshot is not None and bool(self._snapshot.step == self._state.step)
+        return self._is_present(self._snapshot)
+
+    def _take_snapshot(self) -> None:
+        if not self._is_present(self._top):
+            self._forget()
+            self.last_updates.note_snapshot()
+        self._has_moved = self._top is not None and self._position_at_top != position_of(self._state)
+        self._snapshot, self._wrappers = Snapshot(self._state, self._parameters, self._allow_pickle, self._top), set()
 
     def _settle(self) -> None:
         """The step has begun to train, so from now on all that it changes is taken back."""
-        if not self._is_settled() and self._valid_snapshot() is None:
+        if not self._is_settled():
+            self._replay.check()
             self._take_snapshot()
-        self._position_at_top = None
 
     def _before_forward(self, module: torch.nn.Module, _: object) -> None:
         """A loss or a transform of the data is in training mode even while the models are validated. A trace would record the copying."""
         if (not self._is_settled() and getattr(module, "training", False) and torch.is_grad_enabled() and not torch.jit.is_tracing()
                 and any(id(part) in self._modules and getattr(part, "training", False) for part in module.modules())):
-            has_seen_top = self._position_at_top is not None
+            has_seen_top = self._top is not None and self._snapshot is None
             self._settle()
             self._position_at_forward = None if has_seen_top else position_of(self._state)
 
@@ -111,9 +124,11 @@ class StepStart:
             buffer, copy = self._awaited.pop()
             with torch.inference_mode(copy.is_inference()):
                 copy.copy_(buffer)
-        if isinstance(module, DistributedDataParallel) and self._snapshot is not None and id(module) not in self._wrappers and not torch.jit.is_tracing():
-            self._wrappers.add(id(module))
-            self._awaited = self._snapshot.unchanged_buffers(module)
+        if isinstance(module, DistributedDataParallel) and not torch.jit.is_tracing():
+            self.last_updates.note_call(module)
+            if (latest := self._snapshot or self._top) is not None and id(module) not in self._wrappers:
+                self._wrappers.add(id(module))
+                self._awaited = latest.unchanged_buffers(module)
 
     def _before_gradient(self) -> None:
         self._settle()
@@ -123,6 +138,8 @@ class StepStart:
         """`frame` has just set `state.step`."""
         if self.step == self._state.step:
             return
+        self._replay.note_count()
+        self.last_updates.note_count()
         self.step = int(self._state.step)
         frames = []
         while frame is not None and frame is not self._caller:

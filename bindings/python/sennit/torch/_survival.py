@@ -12,7 +12,7 @@ import contextlib
 import gc
 import sys
 from datetime import timedelta
-from typing import Callable, Iterator, TypeVar
+from typing import Callable, Iterator, TypeVar, cast
 
 import numpy as np
 import torch
@@ -21,6 +21,8 @@ import torch.distributed as dist
 from ..errors import Error, PeerFailed
 from ..job import Job, join
 from . import _joining
+from ._group import ProcessGroup
+from ._replay import Replay, WrongStart
 from ._state import State
 from ._step_start import StepStart
 from ._stores import NoStore
@@ -31,8 +33,8 @@ T = TypeVar("T")
 class _Sharing:
     """Gives every rank the state of the one that has come furthest."""
 
-    def __init__(self, job: Job, state: State, allow_pickle: bool):
-        self._job, self._state, self._allow_pickle = job, state, allow_pickle
+    def __init__(self, job: Job, state: State, allow_pickle: bool, replay: Replay):
+        self._job, self._state, self._allow_pickle, self._replay = job, state, allow_pickle, replay
         self._first_size = job.size if job.epoch == 0 else 0  # A replacement does not know it.
         self._is_up_to_date = False  # Whether this rank has ever had the job's state, and not only the one it started with.
         self._first_step = 0  # The highest step that the ranks started with, once all of them have told theirs.
@@ -41,6 +43,10 @@ class _Sharing:
     def run(self) -> None:
         job, state = self._job, self._state
         leader = self._choose_leader()
+        if job.rank == leader:
+            self._replay.has_lead = self._replay.is_open
+        else:
+            self._replay.close()
         if job.size > 1:
             saved = state._save(self._allow_pickle, self._is_up_to_date) if job.rank == leader else np.empty(0, np.uint8)
             size = job.world.broadcast(saved.size, leader)
@@ -49,10 +55,10 @@ class _Sharing:
         self._is_up_to_date = True
 
     def _choose_leader(self) -> int:
-        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen], np.int64)
-        steps, up_to_date, first_sizes, first_steps, chosen = self._job.world.all_gather(own).T
+        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self._replay.has_lead], np.int64)
+        steps, up_to_date, first_sizes, first_steps, chosen, has_lead = self._job.world.all_gather(own).T
         if up_to_date.any():
-            return int(max(np.flatnonzero(up_to_date), key=lambda rank: steps[rank]))
+            return int(max(np.flatnonzero(up_to_date), key=lambda rank: (has_lead[rank], steps[rank])))
         if not first_sizes.any():
             raise Error("every rank that held the training state has been lost")
         # This is still the start, so a replacement's state counts as much as that of the rank before it did.
@@ -96,20 +102,24 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
                            "`init_process_group`")
     state._check(allow_pickle)
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True, **_joining.SETTINGS), from_launcher=True, survives=True)
-    job, store, sharing = joined.job, NoStore(), _Sharing(joined.job, state, allow_pickle)
+    job, store, replay = joined.job, NoStore(), Replay(state)
+    sharing = _Sharing(job, state, allow_pickle, replay)
     while True:
         start = None
         try:
             sharing.run()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
-            start = StepStart(state, allow_pickle, sys._getframe())
+            start = StepStart(state, allow_pickle, sys._getframe(), replay)
+            if job.size > 1:
+                cast(ProcessGroup, dist.group.WORLD).before_all_reduce = start.last_updates.before_all_reduce
             with _unspecialized_scripts():
                 result = train(state)
+            replay.check()
             job.finish()
             return result
         except BaseException as error:
             # An error that has passed through a future or through autograd has lost its type.
-            recovers = isinstance(error, PeerFailed) or (isinstance(error, Exception) and joined.has_lost_a_rank())
+            recovers = isinstance(error, (PeerFailed, WrongStart)) or (isinstance(error, Exception) and (replay.has_failed or joined.has_lost_a_rank()))
             joined.revoke()  # To the others, any way of leaving is a failure that they outlive.
             if not recovers:
                 raise

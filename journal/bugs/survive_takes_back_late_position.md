@@ -1,0 +1,19 @@
+# `survive` takes back a position that `State` learns of late
+
+**How it shows.** After a recovery the weights silently differ from those of a run without faults, in two kinds of loop:
+
+- One notes `state.batch = index` between `forward` and `backward`. It trains the batch before once more.
+- One derives its epoch from `state.step`, accumulates gradients, and ends an epoch with batches that get no step. If the validation then fails, the scheduler's step before it is lost.
+
+With a failure at those places, both were exact before [survive_repeats_early_changes](survive_repeats_early_changes.md) was fixed. By reading, they were not with one between two steps, or in a leftover batch.
+
+**Found by** [a reviewer](review-snapshots.md) of that fix, whose author had suspected both.
+
+**Cause.** As the step's first `forward` begins, `State` does not say which batch that is for. All that follows is taken back.
+
+**Open.** [A check of the state at the first `forward`](survive_loses_guarded_changes.md) was built, and cannot see either: the state is the same, and only the batch is another.
+To keep what follows the `forward` would bring back [survive_mistakes_batches_for_steps](survive_mistakes_batches_for_steps.md), in more usual loops. To compare the inputs would fail for any random augmentation. Neither was built.
+
+**To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/pytorch.md#a-loop-over-epochs) does.
+
+**Test.** `tests/bugs/survive_takes_back_late_position`.
