@@ -491,8 +491,8 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
   if (parts_->reads_no_events) {
-    const auto fails_something = [](const PeerState& peer_state) {
-      return peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
+    const auto fails_something = [&](const PeerState& peer_state) {
+      return Requests::would_report_failure(peer_state, reason) || TagMatcher::waiting_on(peer_state);
     };
     if (parts_->peer_states.inspect(peer, fails_something)) {
       parts_->forget_read_failure(peer);

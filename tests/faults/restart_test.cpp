@@ -719,6 +719,18 @@ TEST_P(UnreadFailure, OneThatCameWithTheOldLifesEndLetsNoAccessThroughEither) {
   }
 }
 
+TEST_P(UnreadFailure, OneThatReachesNoQueueTellsOfNothing) {
+  const Address address = successor.endpoint.address();
+  client.peers.insert(address);
+  client.finish(write(client.endpoint));
+  successor.endpoint.close();
+  client.endpoint.inject(kOther, kOld, {}).check();
+  std::this_thread::sleep_for(200ms);  // It fails meanwhile.
+  successor.endpoint = Endpoint(successor.domain, successor.peers, successor.queue, {.address = address});
+  EXPECT_EQ(client.outcome(write(client.endpoint)), Errc::peer_restarted);
+  EXPECT_EQ(client.outcome(write(client.endpoint)), Errc::ok);
+}
+
 TEST_P(Replaced, ANamedLifeCannotBeEnabledWhileAnEarlierOneHasItsAddress) {
   for (const char* providers : {"shm", "udp", "shm,udp"}) {
     Settings other = settings;

@@ -417,6 +417,21 @@ TEST_P(Incarnations, AWriteForAnOldIncarnationDoesNotLandInASuccessorThatHasSpok
   successor.expect_only_second_write_to_land(client, peer);
 }
 
+TEST_P(Incarnations, AnInjectThatFailsWithoutAnEntryLetsNoWriteLandInASuccessor) {
+  OtherProcess other([](const Client& client) {
+    must(fi_recv(client.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+    client.next();
+  });
+  const Client client;
+  const fi_addr_t peer = client.insert(other.name());
+  send_and_wait(client, peer);
+  other.join();
+  EXPECT_TRUE(client.stays_quiet(500));
+  must(fi_inject(client.ep(), nullptr, 0, peer));
+  EXPECT_TRUE(client.stays_quiet(1000));
+  Successor(other.name()).expect_only_second_write_to_land(client, peer);
+}
+
 TEST_P(Incarnations, ANameThatWasTakenBeforeEnablingTellsAnIncarnationFromItsSuccessor) {
   const Client client;
   const sockaddr_in name = Client::name_of(opened<fid_ep>([&](auto out) {
