@@ -142,3 +142,14 @@ Errors to plant were written for five of them, but have not been run. [The judge
 - **One late error, which has not been traced or repeated.** A Python worker's receives named a peer that was killed twice, and the worker's own packets were then cut for 12 s. One receive outlasted the failure that ended the others, and ended after 12.8 s of the worker's running time.
   [A bug that was found later](python_handed_back_message_hides_death.md) would explain it, since that worker hands messages back all the time. That it was the cause has not been shown.
 - Two workers died without a word. They were the only two that were stopped at one moment, and the kernel logged no fault, so they were probably killed from outside.
+
+## Two false alarms at seed 307927
+
+A tester traced these to the judges. Someone else confirmed that from the records, and replaced the rules.
+
+| alarm | what the record shows | now |
+|---|---|---|
+| 6 of promise 7, in `echoes` | A cut ended at 38.4 s. Large packets were then dropped towards the writer until 39.0 s, and towards its peer only from 38.8 s. So the way of the data was open for a moment, although no write got through. The writes failed 8.5 s after it closed again. | A hole prolongs an absence only in the direction of the data. Holes in the other direction are still timed, by themselves. |
+| 2 of promise 44, in `leavers` | Two ranks that were asked to leave at once went seconds later, in successive epochs. Each of the 16 epochs ended within 60 ms of a rank's leaving in it. | A leaver accounts only for the epoch in which it noted its leaving. That is stricter: the signal used to excuse any failure before it left, and often the next epoch's. |
+
+The judges pass both records, and find all 27 errors that were planted in them, three of them new. Fresh trials passed too: three of `leavers`, and one each of `replace`, `echoes` and `holes`.

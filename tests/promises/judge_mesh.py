@@ -309,8 +309,11 @@ def bounded(record, life, node, verdict):
     """While a peer is surely absent, nothing waits for it for 10 s, and nothing new succeeds."""
     lives, rows = record.of(node), life.rows
     cuts = [fault for fault in record.truth["faults"] if fault["kind"] == "cut" and separates(fault, life.host, lives[0].host)]
-    holes = [cut["inner"] for cut in cuts if 0 < cut["above"] < 512]  # these pass no data
     away = life.absences + pauses(record, life, "outer")
+
+    def holes_towards(host):
+        """The spans in which no data reaches it."""
+        return [cut["inner"] for cut in cuts if 0 < cut["above"] < 512 and cut["way"] in ("both", "in" if host in cut["side"] else "out")]
 
     def must_end(operations, start, end):
         operations = operations[(rows.posted[operations] < end) & (life.end[operations] > start)]
@@ -333,7 +336,6 @@ def bounded(record, life, node, verdict):
 
     for peer in lives:
         mine = life.where(*range(SEND, TOLD), life=peer.number)
-        large = np.isin(rows.kind[mine], [WRITE, READ]) & (rows["size"][mine] > 1000)
         here = [other for other in lives if other.port == peer.port]
         dead = [[old.dead, new] for old, new in zip(here, [other.born for other in here[1:]] + [NEVER])]
         paused = sum((pauses(record, other, "inner") for other in here), [])
@@ -345,9 +347,12 @@ def bounded(record, life, node, verdict):
         for start, end in merged(cut_off) + asleep:
             must_end(mine, start, end)
             must_tell(life.where(BUFFERED, INJECT, life=peer.number), start, end)
-        for start, end in merged(cut_off + holes):
-            if any(start <= hole[0] <= end for hole in holes):
-                must_end(mine[large & (rows.posted[mine] > start)], start, end)
+        # Only a hole in the way of the data prolongs an absence. Holes in the other direction are timed by themselves.
+        for kind, target, source in (WRITE, peer.host, life.host), (READ, life.host, peer.host):
+            large, holes = mine[(rows.kind[mine] == kind) & (rows["size"][mine] > 1000)], holes_towards(target)
+            blocked = [span for span in merged(cut_off + holes) if any(span[0] <= hole[0] <= span[1] for hole in holes)]
+            for start, end in blocked + [span for span in merged(holes_towards(source)) if span not in holes]:
+                must_end(large[rows.posted[large] > start], start, end)
         # An access is bound to one life by its key, so a restart does not extend its time.
         must_end(mine[(rows.kind[mine] >= WRITE) & (rows.posted[mine] < peer.dead)], peer.dead, NEVER)
         for start, end in absent:

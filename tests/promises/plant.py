@@ -60,6 +60,17 @@ def fail_late(record):
     life.rows.done[index] += 60 * SECOND
 
 
+def fail_late_in_hole(kind, way):
+    """A cut of 6 s and then a hole of 6 s in the way of the data are one absence."""
+    def plant(record):
+        life, _ = some(record, kind, ok=True)
+        index = next(index for index in life.where(kind, ok=True) if life.rows["size"][index] > 1000 and record.lives[life.rows.life[index] - 1].host != life.host)
+        life.rows.posted[index] = start = int(life.born) - 60 * SECOND
+        for above, span in (0, [start - 1, start + 6 * SECOND]), (300, [start + 6 * SECOND, start + 12 * SECOND]):
+            record.truth["faults"].append(dict(kind="cut", side=[life.host], way=way, above=above, inner=span, outer=[0, 0]))
+    return plant
+
+
 def flush_late(record):
     """The first of a batch was posted 30 s before the others, to a peer that was absent all that time."""
     life, index = some(record, BUFFERED, ok=True)
@@ -123,6 +134,7 @@ MESH = [(1, "a confirmed message is lost", lose(SEND)),
         (5, "a fetch sees the future", change(FETCH, dict(ok=True), value=10**9)),
         (6, "a write is not visible", change(WRITE, dict(ok=True), flaws=NOT_THERE)),
         (7, "an error comes late", fail_late), (7, "a later inject puts the news of a loss off", flush_late),
+        (7, "a write outlasts a cut and a hole", fail_late_in_hole(WRITE, "out")), (7, "so does a read", fail_late_in_hole(READ, "in")),
         (8, "a read is wrong", change(READ, dict(ok=True), flaws=CORRUPT)),
         (9, "an old life's message is delivered", deliver_stale), (9, "an ordinary send outlives its sender", keep_plain_send),
         (9, "an inject outlives a kill", keep_inject("kill")), (9, "an adopted inject outlives `restarted`", keep_inject("close")),
@@ -265,8 +277,15 @@ def wake_late(record):
                 return record.truth["faults"].append(dict(kind="pause", lives=[life.number], inner=[old.born, old.dead + 60 * SECOND], outer=[0, 0]))
 
 
+def leave_later(record):
+    record.truth["faults"], record.truth["overload"] = [fault for fault in record.truth["faults"] if fault["kind"] == "kill"], []
+    for leaving in only(record.events, "leaves"):
+        leaving.at += 60 * SECOND
+
+
 SLEEPERS = [(9, "a paused receiver takes a dead life's message", wake_late), (9, "it applies a dead life's atomic", apply_late)]
-LEAVERS = [(8, "a read is wrong", edit("read", right=0)), (19, "a survivor gives up", edit("finished", what="failed", code="bad_key"))]
+LEAVERS = [(8, "a read is wrong", edit("read", right=0)), (19, "a survivor gives up", edit("finished", what="failed", code="bad_key")),
+           (44, "an epoch ends before its leaver has gone", leave_later)]
 PLANTS = dict(sleepers=SLEEPERS, leavers=LEAVERS, details=DETAILS, partings=PARTINGS, suspensions=[(14, "a suspension fails a read", fail_in_turn)],
               tapped=TAPPED, turns=[(14, "two pauses in turn fail a read", fail_in_turn)], adapters=[(44, "a dead adapter ends an epoch", blame_adapter)],
               repeats=[(38, "another run has other bits", change_bits)], wide=WIDE, mpi=MPI, waits=WAITS, launches=LAUNCHES,
