@@ -9,4 +9,4 @@
 
 **Test.** `tests/bugs/barrier_forgets_earlier_sends`.
 
-**Cost.** Those two calls no longer overlap with earlier ones. `Group::barrier` still does.
+**Cost.** Those two calls no longer overlap with earlier ones. `Group::barrier` still does. At first the wait [delayed errors](held_barrier_misses_failure.md).

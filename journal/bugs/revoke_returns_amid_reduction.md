@@ -10,3 +10,4 @@
 **Test.** `tests/bugs/revoke_returns_amid_reduction`.
 
 **Cost.** `revoke`, and so `recover`, takes as long as that operation does. A call whose last completion was queued now fails with `revoked`, where it might have succeeded.
+So does one whose C++ operation calls `revoke` and then throws; its own exception is dropped.

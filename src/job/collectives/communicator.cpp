@@ -20,6 +20,10 @@ Communicator::~Communicator() {
 PostQueue& Communicator::posts() { return engine_.posts_; }
 ScratchPool& Communicator::scratch() { return engine_.scratch_; }
 
+bool Communicator::has_begun(Sequence sequence) const {
+  return has_made(sequence) && (sequence < oldest_sequence() || calls_[sequence - oldest_sequence()]->begun());
+}
+
 std::shared_ptr<Call> Communicator::start(const Collective& collective, CallOptions options) {
   Arguments arguments;
   std::exception_ptr fault;
@@ -100,7 +104,8 @@ void Communicator::settle() {
   watchdog_.stop_watching_if_done();
   if (!failure_) return;
   for (const std::shared_ptr<Call>& call : calls_) call->finish_if_idle();
-  if (oldest_sequence() >= failure_->sequence) engine_.notices_.refuse_messages(context_);
+  if (oldest_sequence() >= failure_->sequence) return engine_.notices_.refuse_messages(context_);
+  if (!idle()) engine_.notices_.refuse_call(context_, failure_->sequence);
 }
 
 }  // namespace sennit::collectives

@@ -35,6 +35,8 @@ class Communicator {
   const std::exception_ptr& exception() const { return exception_; }
   const std::vector<std::shared_ptr<Call>>& calls() const { return calls_; }
   bool has_made(Sequence sequence) const { return sequence < next_sequence_; }
+  /// A call that is made may have to wait for earlier ones, and has posted nothing until then.
+  bool has_begun(Sequence sequence) const;
   bool idle() const { return calls_.empty(); }
 
   /// Makes the group's next call. If its arguments are wrong the group fails too, or the other members would wait for

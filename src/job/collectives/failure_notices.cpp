@@ -168,7 +168,7 @@ void FailureNotices::received(const Notice& notice) {
 void FailureNotices::received_for(Communicator& communicator, const Notice& notice) {
   const Layout& layout = communicator.layout();
   if (notice.kind <= Notice::Kind::departure && notice.failure.is_valid(layout.size())) {
-    if (notice.kind == Notice::Kind::failure || !communicator.has_made(notice.failure.sequence))
+    if (notice.kind == Notice::Kind::failure || !communicator.has_begun(notice.failure.sequence))
       communicator.fail(notice.failure);
     return;
   }
@@ -198,7 +198,16 @@ void FailureNotices::received_for_unknown_group(const Notice& notice) {
 
 void FailureNotices::refuse_messages(Context context) {
   FailedGroup* group = find(context);
-  if (group != nullptr && !std::exchange(group->refusing, true)) group->post_refusal();
+  if (group == nullptr || std::exchange(group->refusing, true)) return;
+  if (group->refused_call) posts_.cancel(*group);
+  group->post_refusal();
+}
+
+void FailureNotices::refuse_call(Context context, Sequence sequence) {
+  FailedGroup* group = find(context);
+  if (group == nullptr || group->refusing || group->refused_call) return;
+  group->refused_call = sequence;
+  group->post_refusal();
 }
 
 std::optional<Failure> FailureNotices::heard_about(Context context) {
@@ -216,7 +225,7 @@ FailureNotices::FailedGroup* FailureNotices::find(Context context) {
 
 FailureNotices::FailedGroup& FailureNotices::remember(Context context) {
   if (FailedGroup* known = find(context)) return *known;
-  groups_.remove_if([](const FailedGroup& group) { return group.forgotten && !group.refusal_posted; });
+  groups_.remove_if([](const FailedGroup& group) { return group.forgotten && group.refusals_posted == 0; });
   const auto is_gone = [&](const FailedGroup& group) { return !group.forgotten && !engine_.find(group.context); };
   if (static_cast<std::size_t>(std::ranges::count_if(groups_, is_gone)) >= kMostRemembered) {
     FailedGroup& oldest = *std::ranges::find_if(groups_, is_gone);
@@ -285,17 +294,19 @@ void FailureNotices::NoticeReceive::completed(const Completion& completion) {
 }
 
 void FailureNotices::FailedGroup::post_refusal() {
-  refusal_posted = true;
+  ++refusals_posted;
   owner.posts_.post({.kind = Transfer::Kind::receive,
-                     .tag = tag_of(context, 0, 0),
-                     .ignore = kCallBits,
+                     .tag = tag_of(context, refusing ? 0 : *refused_call, 0),
+                     .ignore = refusing ? kCallBits : kLaneBits,
                      .listener = this,
+                     .label = refusing,
                      .background = true});
 }
 
 void FailureNotices::FailedGroup::completed(const Completion& completion) {
-  refusal_posted = false;
-  if (!forgotten && !endpoint_has_stopped(completion.status)) post_refusal();
+  --refusals_posted;
+  const bool is_superseded = refusing && completion.label == 0;
+  if (!forgotten && !is_superseded && !endpoint_has_stopped(completion.status)) post_refusal();
 }
 
 void FailureNotices::Outgoing::post() {

@@ -44,8 +44,8 @@ class FailureNotices {
   void remind(const Communicator& group, Rank member);
   /// Sends the failure to the members nearest to its culprit, which has left. If this rank is one, the group fails.
   void accuse(const Communicator& group, const Failure& failure);
-  /// Tells a neighbour of the culprit that it has left. That fails the group if the neighbour has yet to make the call,
-  /// since the culprit cannot then have finished it.
+  /// Tells a neighbour of the culprit that it has left. That fails the group if the neighbour has yet to begin the
+  /// call, since the culprit cannot then have finished it.
   void report_departure(const Communicator& group, const Failure& failure);
   /// Asks the member for a notice if the group has failed, unless an earlier question is still on its way.
   void ask(const Communicator& group, Rank member);
@@ -55,6 +55,8 @@ class FailureNotices {
   bool look();
 
   void refuse_messages(Context context);
+  /// Refuses only the messages of the call that failed, for a member whose earlier calls go on.
+  void refuse_call(Context context, Sequence sequence);
   /// The failure of a group, if a notice of it came before this rank made the group.
   std::optional<Failure> heard_about(Context context);
 
@@ -110,7 +112,9 @@ class FailureNotices {
     Rank rank = 0;
     std::set<Rank> told, bypassed;
     bool only_accused = false;  ///< Whether `failure` is an accusation, and the group has yet to fail here.
-    bool refusing = false, refusal_posted = false, forgotten = false;
+    bool refusing = false, forgotten = false;
+    std::optional<Sequence> refused_call;  ///< The one call whose messages are refused until `refusing` is set.
+    unsigned refusals_posted = 0;
   };
 
   struct Outgoing final : Listener {

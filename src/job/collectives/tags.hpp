@@ -44,6 +44,7 @@ constexpr Lane lane_of(Tag tag) { return static_cast<Lane>(tag); }
 /// The bits of a tag that hold the sequence number and the lane. A receive that ignores them matches every message of a
 /// group.
 inline constexpr Tag kCallBits = 0xffff;
+inline constexpr Tag kLaneBits = 0xff;
 inline constexpr Tag kFailureNoticeTag = Tag{1} << 62;
 /// A receive with this tag only watches its peer, and ends when the peer fails.
 inline constexpr Tag kNeverSentTag = kFailureNoticeTag + 1;

@@ -79,7 +79,7 @@ void Watchdog::remind_receivers() {
 
 const Call* Watchdog::call_in_exchange() const {
   for (const std::shared_ptr<Call>& call : group_.calls()) {
-    if (!call->stopped() && call->transfers().await_exchange()) return call.get();
+    if (!call->stopped() && (!call->begun() || call->transfers().await_exchange())) return call.get();
   }
   return nullptr;
 }
@@ -93,6 +93,7 @@ void Watchdog::watch_more_members() {
   if (!sequence || looks_in_exchange_ < kLooksBeforeWatching) return;
   if (departed_ && looks_in_exchange_ % kLooksInSecond == 0) {
     departed_->sequence = *sequence;
+    if (!call->begun()) return accuse(Failure(*departed_));  // Nobody can have finished that call.
     notices_.report_departure(group_, *departed_);
   }
   if (std::exchange(watching_, true)) return;

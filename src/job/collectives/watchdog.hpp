@@ -50,7 +50,7 @@ class Watchdog final : public Listener {
   };
 
   void completed(const Completion& completion) override;
-  /// The oldest call that has not stopped, and that lacks a message of the tree exchange; or null.
+  /// The oldest call that has not stopped, and that has yet to begin or lacks a message of the exchange; or null.
   const Call* call_in_exchange() const;
   void decide_accusation();
   void recheck_given_up();
