@@ -21,3 +21,6 @@ By reading, `revoke` now hangs if its caller holds a lock that a running operati
 |---|---|
 | `stalled_log_stops_recovery` | It read a process id from a file that is rewritten five times a second. Such a file was empty in 91 of 40,000 reads. It now reads one that is written once. |
 | The other four | They passed 36 runs of 36, five at a time on four cores beside four busy loops. |
+
+`CheckpointLifetimes.ClosingOnOneRankLeavesTheLastVersionRestorable`, an older test, failed about once in 50 runs. Closing amid a save ends the epoch, so its rank never reached its kill,
+and restored through the checkpoint that it had destroyed. Usually that crashed, which stood in for the kill. The kill now comes in the next epoch, and the script passed 77 runs of 77 on busy cores.

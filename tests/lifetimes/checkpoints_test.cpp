@@ -28,9 +28,9 @@ TEST(CheckpointLifetimes, ANewEpochAbandonsTheSaveUnderWay) {
 
 TEST(CheckpointLifetimes, AForkDoesNotDisturbTheSaveUnderWay) { expect_version(2, "save,begin,fork,end,restore"); }
 
-// Rank 1 destroys its checkpoint, and with it the copies that it kept for others.
+// Rank 1 destroys its checkpoint, and with it the copies that it kept for others. That ends the epoch.
 TEST(CheckpointLifetimes, ClosingOnOneRankLeavesTheLastVersionRestorable) {
-  expect_version(1, "save,begin,barrier,close=1,refused=02,barrier,kill=1,barrier restore,save");
+  expect_version(1, "save,begin,barrier,close=1,refused=02,barrier kill=1,barrier restore,save");
 }
 
 // The rank wakes with a version that the job has left behind, and tries to restore it.
