@@ -5,7 +5,7 @@ and its receive from the dead rank never failed. **Found by** a tester of the op
 
 **Cause.** The application's endpoint answered from the beginning of `join`, at the same address and with the same key as its predecessor.
 
-**Fix.** With a fixed port, that endpoint waits in an epoch of its own, in which it is silent to all. When the rank has found its job, its successor takes over the sockets in epoch 0.
+**Fix.** With a fixed port, that endpoint waits in an epoch of its own, in which it is silent to all. As soon as the rank has [found its job](fixed_port_silences_healthy_rank.md), its successor takes over the sockets in epoch 0.
 A job starts only when all its machines have come to it, so by then none of them runs the job before.
 
 **Rejected.** Answering from the server's admission on: a third machine may still be in job A then. Binding the port only later: a faster rank would find it vacant, and take that for an exit.

@@ -169,7 +169,6 @@ void Job::State::find_root(Pmix* pmix, const JoinOptions& options, const JoinWai
 
 void Job::State::register_rank(const JoinWait& wait) {
   address_table = Registration(*this, self(), {}).run(wait);
-  end_waiting_epoch();
   rejoined = address_table.rank_addresses[rank] != self().rank_address;
   if (rejoined) {
     // No save can succeed between the end of a rank's last process and its restart.

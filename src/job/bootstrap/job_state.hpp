@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/library_epoch.hpp"
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -30,11 +32,9 @@ struct JobState {
   } catch (const Error&) {
     return;
   }
-  /// Whether the ranks of an earlier job know the application's address, and may still be sending to it.
-  bool has_known_address() const { return size > 1 && fabric.settings().port != 0; }
-  /// Lets the application's endpoint answer. Call it once, when the rank has found its job.
+  /// Lets the application's endpoint answer. Call it when the rank has found its job.
   void end_waiting_epoch() {
-    if (has_known_address()) endpoint = endpoint.successor(peers, queue, 0);
+    if (std::exchange(is_silent, false)) endpoint = endpoint.successor(peers, queue, 0);
   }
   /// Inserts the next rank in both address vectors, with its incarnation, so that its first session needs no round
   /// trip.
@@ -65,10 +65,11 @@ struct JobState {
   std::unique_ptr<Mailbox> control;
   std::shared_ptr<collectives::Runtime> collectives;
   std::optional<Group> world;
+  /// The ranks of an earlier job know a fixed port, and may still be sending to it.
+  bool is_silent = size > 1 && fabric.settings().port != 0;
   /// The application's endpoint. It is enabled before its address is given out, since a faster rank may post to it
-  /// while this one still awaits the address table. At a known address it is silent so long, and that rank repeats.
-  Endpoint endpoint{
-      domain, peers, queue, {.peers_have_started = true, .epoch = has_known_address() ? kWaitingEpoch : 0}};
+  /// while this one still awaits the address table. At a fixed port it is silent so long, and that rank repeats.
+  Endpoint endpoint{domain, peers, queue, {.peers_have_started = true, .epoch = is_silent ? kWaitingEpoch : 0}};
   Address address = endpoint.address();
   const std::uint64_t incarnation = endpoint.incarnation();
   Address root;  ///< The bootstrap server. It has only a port if its name did not resolve.

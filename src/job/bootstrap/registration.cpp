@@ -243,6 +243,7 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
   }
   job_.launch.succession.note_start(table.name.attempts.last(), lists_us && !options_.on_running ? table.job : 0);
   note_adapters(table.adapters);
+  job_.end_waiting_epoch();  // Passing the table on may take as long as the others' patience.
   if (table.pass_on) pass_on(table, transfer.message);
   if (lists_us) mailbox_.endpoint().close(kLinger);
   return std::move(table);
