@@ -19,8 +19,7 @@ The second is how ranks are given their roles or their numbers, and has always w
 The same holds wherever a failed launch leaves no count that the next one can see, as when each has a container of its own, or where an earlier failure on the other machine alone has evened the counts.
 `SENNIT_JOB_NAME` puts the difference into the variables, and so does a port for each job.
 
-**Jobs with one command line,** whose inputs differ by a variable or a file, are kept apart if the root has started the first and the late process can show that it belonged to it,
-or if the next launch of a machine that failed has changed a variable of the root's. They mix in these cases:
+**Jobs with one command line,** whose inputs differ by a variable or a file, are kept apart only if the root has started the first and the late process can show that it belonged to it. They mix in these cases:
 
 | the process that enters the wrong job | why |
 |---|---|
@@ -28,7 +27,7 @@ or if the next launch of a machine that failed has changed a variable of the roo
 | The restart of a rank that died in `join` before the root's answer reached its machine. | Nothing there knows that it was admitted. |
 | The restart of a rank that died in `join`, where /tmp cannot be written, or the root's next launch has another. | [The number of its launch](restart_before_start_founds_next_job.md) is kept there. |
 | A restart by hand, with `SENNIT_JOB_RESTARTS`. | It has neither a record nor a number. |
-| The next launch after a rank has failed before `join`, if the jobs differ only in a file, or in variables whose values the machines do not share. | It is the history of `sennit run P \|\| sennit run P`, which must work. |
+| The next launch after a rank has failed before `join`. | It is the history of `sennit run P \|\| sennit run P`, which must work. |
 | The next launch after a rank has failed in a job that is still running. | It is the history of a restart by another launcher, which may well change a variable, such as the one that caused the failure. |
 | The next launch after an orderly end, if the rank could reach [neither its record nor /tmp](wrapped_rank_joins_last_job.md). | Its launcher cannot know which job it was in, if any. |
 

@@ -12,10 +12,10 @@ constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
 }  // namespace
 
 BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name,
-                                 Naming naming, Variables variables)
+                                 Naming naming)
     : domain_(fabric),
       mailbox_(std::in_place, domain_, address),
-      registry_(job_size, name, naming, std::move(variables)),
+      registry_(job_size, name, naming),
       log_(fabric.settings()),
       thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 

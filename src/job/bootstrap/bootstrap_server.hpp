@@ -19,7 +19,7 @@ class BootstrapServer {
  public:
   /// It takes announcements only of a job that matches `name`.
   BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name = {},
-                  Naming naming = Naming::by_command, Variables variables = {});
+                  Naming naming = Naming::by_command);
   ~BootstrapServer();
 
   Address address() const { return address_; }

@@ -10,7 +10,6 @@ namespace {
 constexpr std::uint8_t kVersion = 3;
 
 constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
-constexpr std::uint8_t kHasFormerVariables = 0x80;     // A flag in a request's kind.
 
 static_assert(sizeof(Member) == 40 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
 
@@ -56,18 +55,6 @@ bool take_ips(ConstBytes& in, std::vector<Ip>& ips) {
   if (!take(in, count) || count > kMostAdapters) return false;
   ips.resize(count);
   return std::ranges::all_of(ips, [&](Ip& ip) { return take(in, ip); });
-}
-
-void put_variables(Message& out, const Variables& variables) {
-  put(out, static_cast<std::uint8_t>(variables.size()));
-  for (const std::uint64_t variable : variables) put(out, variable);
-}
-
-bool take_variables(ConstBytes& in, Variables& variables) {
-  std::uint8_t count = 0;
-  if (!take(in, count) || count == 0 || count > Request::kMaxFormerVariables) return false;
-  variables.resize(count);
-  return std::ranges::all_of(variables, [&](std::uint64_t& variable) { return take(in, variable); });
 }
 
 void put_adapters(Message& out, const MachineAdapters& machines) {
@@ -212,10 +199,7 @@ JobId job_of(const std::vector<RankAddress>& rank_addresses) {
 
 Message encode(const Request& request) {
   Message out;
-  const std::uint8_t flag = request.former_variables.empty() ? 0 : kHasFormerVariables;
-  const std::uint8_t kind = static_cast<std::uint8_t>(request.kind) | flag;
-  put(out, kVersion, kind, request.epoch, request.job, request.name, request.reply_to);
-  if (flag != 0) put_variables(out, request.former_variables);
+  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to);
   put_ips(out, request.adapters);
   for (const Member& member : request.members) put(out, member);
   return out;
@@ -230,10 +214,9 @@ Message encode(const Answer& answer) {
 
 std::optional<Request> decode_request(ConstBytes bytes) {
   Request request;
-  std::uint8_t version = 0, kind = 0;
-  if (!take(bytes, version, kind, request.epoch, request.job, request.name, request.reply_to)) return std::nullopt;
-  request.kind = static_cast<Request::Kind>(kind & ~kHasFormerVariables);
-  if ((kind & kHasFormerVariables) != 0 && !take_variables(bytes, request.former_variables)) return std::nullopt;
+  std::uint8_t version = 0;
+  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to))
+    return std::nullopt;
   if (version != kVersion || request.kind > Request::Kind::ended || !take_ips(bytes, request.adapters))
     return std::nullopt;
   if (!take_members(bytes, request.members) || request.members.size() > Request::kMaxMembers) return std::nullopt;

@@ -46,9 +46,6 @@ struct Attempts {
   bool operator==(const Attempts&) const = default;
 };
 
-/// Environment variables of a launch, each as a number: a hash of the name, above one of the name and value.
-using Variables = std::vector<std::uint64_t>;
-
 /// What its launcher tells a process about its job. It keeps jobs apart for a process that knows no `JobId` yet. Each
 /// part is a hash, or 0 if it is not known or the job's ranks differ in it.
 struct JobName {
@@ -116,7 +113,6 @@ struct Request {
     ended,
   };
   static constexpr std::size_t kMaxMembers = 64;
-  static constexpr std::size_t kMaxFormerVariables = 32;
   static constexpr std::size_t kMaxBytes = 3072;
 
   Kind kind = Kind::arrive;
@@ -127,7 +123,6 @@ struct Request {
   Address reply_to{};  ///< Where the sender takes a `Notice`, or the answer to `refresh` or `inquire`.
   /// The addresses of the adapters on the members' machine, if they use several: at most `kMostAdapters`.
   std::vector<Ip> adapters{};
-  Variables former_variables{};  ///< Those of the members' launch: see `Succession`.
 
   bool operator==(const Request&) const = default;
 };

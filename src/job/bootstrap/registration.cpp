@@ -45,10 +45,8 @@ Registration::Registration(JobState& job, const Member& self, Options options)
       mailbox_(*job.joining),
       self_(self),
       options_(std::move(options)),
-      request_{.name = job.launch.name,
-               .reply_to = mailbox_.address(),
-               .adapters = own_adapters(job.fabric.settings()),
-               .former_variables = job.launch.succession.former_variables()},
+      request_{
+          .name = job.launch.name, .reply_to = mailbox_.address(), .adapters = own_adapters(job.fabric.settings())},
       target_(job.root),
       arriving_{{self.rank, self}},
       next_repeat_(now() + kRepeatPeriod) {
@@ -296,8 +294,7 @@ void Registration::throw_unserved() const {
   if (heard_ == Reason::other_job) {
     throw Error(job_.launch.follows_other_jobs ? Errc::timed_out : Errc::written_off,
                 fmt::format("cannot join the job: the one at {} has finished, or is another: it has another size or "
-                            "command, or a variable that this machine has changed since a failed launch, or its rank "
-                            "{} has ended in order. A job whose ranks differ in their commands "
+                            "command, or its rank {} has ended in order. A job whose ranks differ in their commands "
                             "can be given a SENNIT_JOB_NAME{}",
                             root, self_.rank,
                             job_.launch.naming == Naming::by_hand

@@ -77,11 +77,6 @@ std::strong_ordering Registry::compare_launch(const Request& request) const {
   return ours.precede(theirs) ? std::strong_ordering::greater : std::strong_ordering::equal;
 }
 
-bool Registry::has_gone_on(const Request& request) const {
-  return request.name.attempts.since_start().last() > open_launch().since_start().last() &&
-         std::ranges::find_first_of(request.former_variables, own_variables_) != request.former_variables.end();
-}
-
 bool Registry::was_admitted_to_earlier_job(const Request& request) const {
   const Attempts& attempts = request.name.attempts;
   return request.job == 0 && attempts.is_restart == Attempts::kAfterAdmission &&
@@ -208,11 +203,6 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
     if (std::is_gt(compare_launch(request))) return Reason::other_job;
     if (std::is_lt(compare_launch(request))) return refuse(member.rank_address, overtaken());
   }
-  if (!is_listed && has_gone_on(request)) {
-    // The report of the failed launch may have come before this server. The root must go on before this rank gives up.
-    ended_.try_emplace(member.rank, End{now, request.name.command});
-    return Reason::other_job;
-  }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;
   if (registered(member.rank) && request.kind != Kind::arrive)
@@ -254,8 +244,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
     replies.push_back({to, Notice{Reason::taken, {{member.rank, member.job_size, rank_addresses_[member.rank]}}}});
     return std::nullopt;
   }
-  if (!is_for_our_job(request, request.name.at_any_root()) || finished() || has_gone_on(request))
-    return Reason::other_job;
+  if (!is_for_our_job(request, request.name.at_any_root()) || finished()) return Reason::other_job;
   // A replacement gets the view from some member, so that this one machine need not send every one of them a table.
   if (survives()) return Reason::running;
   if (ended_.contains(member.rank)) return Reason::other_job;

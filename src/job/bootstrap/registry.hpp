@@ -24,13 +24,8 @@ class Registry {
   static constexpr Duration kTimeToRelaunch = std::chrono::seconds(11);
 
   /// It takes announcements only of a job that matches `name`.
-  explicit Registry(std::uint32_t job_size, const JobName& name = {}, Naming naming = Naming::by_command,
-                    Variables variables = {})
-      : own_name_(name),
-        naming_(naming),
-        own_variables_(std::move(variables)),
-        rank_addresses_(job_size),
-        commands_(job_size) {}
+  explicit Registry(std::uint32_t job_size, const JobName& name = {}, Naming naming = Naming::by_command)
+      : own_name_(name), naming_(naming), rank_addresses_(job_size), commands_(job_size) {}
 
   std::vector<Reply> handle(const Request& request, Time now = {});
   /// Forgets what any other job has announced, and ignores those from now on.
@@ -64,8 +59,6 @@ class Registry {
   Attempts open_launch() const { return finished() ? Attempts{own_name_.attempts.last() + 1} : own_name_.attempts; }
   /// Whether the request's launch comes before that one, with it or after it, by their machines' successions.
   std::strong_ordering compare_launch(const Request& request) const;
-  /// Whether the request's machine has tried the server's launch, and has gone on to one with other variables.
-  bool has_gone_on(const Request& request) const;
   bool was_admitted_to_earlier_job(const Request& request) const;
   bool may_be_next_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
@@ -90,8 +83,7 @@ class Registry {
 
   const JobName own_name_;  ///< The name that the server's own launcher gave.
   const Naming naming_;
-  const Variables own_variables_;  ///< Those of the server's launch, if they may be what tells its job from the next.
-  bool refreshed_ = false;         ///< Whether a member of the job has ever asked who has rejoined.
+  bool refreshed_ = false;  ///< Whether a member of the job has ever asked who has rejoined.
   JobId job_ = 0;
   JobName name_;  ///< What the names of the job's ranks have in common.
   std::vector<RankAddress> rank_addresses_;

@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -35,10 +34,6 @@ struct LastLaunch {
   JobId started_job = 0;
   JobId left_job = 0;  ///< It is kept from launch to launch.
 };
-
-// The file goes on with these words: the number of the last launch's former variables, those, and its variables.
-constexpr off_t kVariablesOffset = sizeof(LastLaunch);
-constexpr int kValueBits = 32;
 
 // Not TMPDIR, which a scheduler may set anew for each launch.
 constexpr const char* kFolder = "/tmp";
@@ -79,51 +74,7 @@ std::uint64_t network_cookie() {
   return getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) == 0 ? cookie : 0;
 }
 
-Variables read_variables(const FileDescriptor& file) {
-  Variables words;
-  for (std::uint64_t word = 0;
-       pread(file.get(), &word, sizeof word, kVariablesOffset + std::ssize(words) * off_t{sizeof word}) == sizeof word;)
-    words.push_back(word);
-  return words;
-}
-
-void write_variables(const FileDescriptor& file, const Variables& words) {
-  const std::size_t bytes = words.size() * sizeof words[0];
-  rlimit limit{};  // Writing beyond it would raise a signal.
-  if (ftruncate(file.get(), kVariablesOffset) != 0 || getrlimit(RLIMIT_FSIZE, &limit) != 0) return;
-  if (limit.rlim_cur < kVariablesOffset + bytes || pwrite(file.get(), words.data(), bytes, kVariablesOffset) < 0)
-    return;
-}
-
-// Older values count only for a variable that has changed yet again. So a user who has corrected one on a single
-// machine, and was turned away, need only repeat the launch.
-Variables find_former(const Variables& last_words, const Variables& present) {
-  if (last_words.empty() || last_words[0] >= last_words.size()) return {};
-  const std::span<const std::uint64_t> all(last_words.begin() + 1, last_words.end());
-  const auto is_gone = [&](std::uint64_t variable) { return std::ranges::count(present, variable) == 0; };
-  const auto name_of = [](std::uint64_t variable) { return variable >> kValueBits; };
-  Variables former;
-  std::ranges::copy_if(all.subspan(last_words[0]), std::back_inserter(former), is_gone);
-  for (const std::uint64_t older : all.first(last_words[0])) {
-    if (is_gone(older) && std::ranges::count(former, name_of(older), name_of) != 0) former.push_back(older);
-  }
-  former.resize(std::min(former.size(), Request::kMaxFormerVariables));
-  return former;
-}
-
 }  // namespace
-
-Variables own_variables(const Secret& key) {
-  const auto hash = [&](std::string_view text) { return key.derive("variable", {std::as_bytes(std::span(text))}); };
-  Variables variables;
-  const auto add = [&](std::string_view entry) {
-    variables.push_back(hash(entry.substr(0, entry.find('='))) << kValueBits | hash(entry) >> kValueBits);
-  };
-  std::error_code error;
-  add("=" + std::filesystem::current_path(error).native());
-  for (char** entry = environ; *entry != nullptr; ++entry) add(*entry);
-  return variables;
-}
 
 Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank first_rank) {
   Succession succession;
@@ -142,29 +93,13 @@ Succession Succession::count(const JobName& name, std::uint32_t job_size, Rank f
 Succession Succession::from_text(const std::string& text) {
   Succession succession;
   std::uint64_t attempts = 0;
-  std::istringstream words(text);
-  if (!(words >> succession.place_ >> attempts)) return {};
+  if (!(std::istringstream(text) >> succession.place_ >> attempts)) return {};
   succession.attempts_ = std::bit_cast<Attempts>(attempts);
-  Variables& former = succession.former_variables_;
-  for (std::uint64_t variable = 0; former.size() < Request::kMaxFormerVariables && words >> variable;)
-    former.push_back(variable);
   return succession;
 }
 
 std::string Succession::to_text() const {
-  std::string text = fmt::format("{} {}", place_, std::bit_cast<std::uint64_t>(attempts_));
-  for (const std::uint64_t variable : former_variables_) text += fmt::format(" {}", variable);
-  return text;
-}
-
-void Succession::note_variables(const Variables& variables) {
-  if (!is_counted()) return;
-  const FileDescriptor file = open_own(place_, 0);
-  if (attempts_.repeats != 0) former_variables_ = find_former(read_variables(file), variables);
-  Variables words{former_variables_.size()};
-  words.insert(words.end(), former_variables_.begin(), former_variables_.end());
-  words.insert(words.end(), variables.begin(), variables.end());
-  write_variables(file, words);
+  return fmt::format("{} {}", place_, std::bit_cast<std::uint64_t>(attempts_));
 }
 
 Attempts Succession::attempts_of_restart() const {

@@ -6,23 +6,14 @@
 // repeated takes up several. A machine that is admitted to a job takes the count of the root's. A start does not reset
 // the counts, since a machine may miss it: its ranks can die after they were admitted.
 //
-// A command that is repeated after a failure may be a retry, or the next job of a loop that passes its input in a
-// variable. So a launch also knows its *former variables*: the values that the failed launches had and it has not. If
-// the root's launch still has one of those, it is of a job that this machine has left behind. A variable that differs
-// from machine to machine, or from login to login, thus counts for nothing.
-//
 // The count is in a small file in /tmp. Where that cannot be written, every launch is the first.
 #pragma once
 
 #include <string>
 
-#include "base/secret.hpp"
 #include "job/bootstrap/messages.hpp"
 
 namespace sennit::bootstrap {
-
-/// This process's variables, and its working directory as one more. They may hold secrets, so the hashes are keyed.
-Variables own_variables(const Secret& key);
 
 class Succession {
  public:
@@ -36,9 +27,6 @@ class Succession {
 
   bool is_counted() const { return place_ != 0; }
   const Attempts& attempts() const { return attempts_; }
-  /// Call once, after `count`. It finds the former variables, and keeps both kinds for the next launch.
-  void note_variables(const Variables& variables);
-  const Variables& former_variables() const { return former_variables_; }
   /// The attempts for a process that this launch has restarted, or for the report that one has ended.
   Attempts attempts_of_restart() const;
   /// Call when the launch has been admitted, with its own command and the server's attempts.
@@ -58,7 +46,6 @@ class Succession {
  private:
   std::uint64_t place_ = 0;  ///< The hash that names the file, or 0 if the launch was not counted.
   Attempts attempts_;
-  Variables former_variables_;
 };
 
 }  // namespace sennit::bootstrap

@@ -23,9 +23,7 @@ TEST(Messages, SurviveTheRoundTrip) {
 
 TEST(Messages, HaveRoomForTheMostAdapters) {
   const std::vector<Ip> ips(kMostAdapters, kMember.rank_address.address.ip);
-  const Request request{.members = std::vector(Request::kMaxMembers, kMember),
-                        .adapters = ips,
-                        .former_variables = Variables(Request::kMaxFormerVariables, 7)};
+  const Request request{.members = std::vector(Request::kMaxMembers, kMember), .adapters = ips};
   EXPECT_EQ(decode_request(encode(request)), request);
   EXPECT_LE(encode(request).size(), Request::kMaxBytes);
 

@@ -224,24 +224,6 @@ TEST_F(RegistryTest, TakesNoOtherCommandForARankThatHasEndedWithoutArriving) {
   EXPECT_EQ(notice_for(member(1)), Reason::admitted);
 }
 
-TEST_F(RegistryTest, TakesNoLaterLaunchThatHasGivenUpAVariableOfTheRoots) {
-  Registry root(kSize, kName, Naming::by_command, {10, 20});
-  const auto reason_for = [&](const Member& member, Attempts attempts, const Variables& former) {
-    const Request request{.members = {member},
-                          .name = {1, 2, attempts},
-                          .reply_to = member.rank_address.joining(),
-                          .former_variables = former};
-    const auto replies = root.handle(decode_request(encode(request)).value(), time);
-    return std::get<Notice>(replies.at(replies.size() - 1).answer).reason;
-  };
-  EXPECT_EQ(reason_for(member(1), {0, 1}, {11, 20}), Reason::other_job);
-  EXPECT_EQ(reason_for(member(2), {0, 1}, {11, 21}), Reason::admitted);
-  EXPECT_EQ(reason_for(member(3), {0, 0}, {20}), Reason::admitted);
-  for (Rank rank = 0; rank < kSize; ++rank) reason_for(member(rank), {}, {});
-  ASSERT_TRUE(root.started());
-  EXPECT_EQ(reason_for(successor(1), {0, 1}, {20}), Reason::other_job);
-}
-
 TEST_F(RegistryTest, TakesAnotherCommandOnlyFromTheSamePlaceInItsMachinesSuccession) {
   Registry second(kSize, {1, 2, {1, 1, 1}});
   const auto answer_to = [&](const JobName& name) {

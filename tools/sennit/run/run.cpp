@@ -165,17 +165,14 @@ int run(RunOptions options) {
     options.succession =
         bootstrap::Succession::count(options.job_name(), options.ranks, options.first_rank_of(options.node_rank));
   const Settings settings = bootstrap_server_settings(options);
-  const Secret key = job_key(settings);
-  // A job that has a name needs nothing else to be told from the next.
-  const bootstrap::Variables variables = options.name.empty() ? bootstrap::own_variables(key) : bootstrap::Variables{};
-  options.succession.note_variables(variables);
   Supervisor supervisor(options.policy);
   std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0 && options.join.empty()) {
     Fabric fabric(settings);
     server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks, options.job_name(),
-                   options.name.empty() ? bootstrap::Naming::by_command : bootstrap::Naming::by_launcher, variables);
+                   options.name.empty() ? bootstrap::Naming::by_command : bootstrap::Naming::by_launcher);
   }
+  const Secret key = job_key(settings);
   fabric::EndpointTable endpoints(key);
   fabric::Witness witness(endpoints, key);
   const FileDescriptor records = bootstrap::RankRecord::make_file();
