@@ -32,12 +32,15 @@ std::string identity_of(int descriptor) {
   return fstat(descriptor, &status) == 0 ? identity_of(status) : "";
 }
 
-/// In another PID namespace the path may lead to anything, such as a device, so nothing else is opened.
+/// In another PID namespace the path may lead to anything, such as a device. And a program with privileges must not
+/// write to whatever its caller can read. So this opens only a file without a name that is the real user's own.
 FileDescriptor open_at_launcher(pid_t launcher, int descriptor, const std::string& identity) {
-  const std::string path = fmt::format("/proc/{}/fd/{}", launcher, descriptor);
+  const FileDescriptor found(open(fmt::format("/proc/{}/fd/{}", launcher, descriptor).c_str(), O_PATH | O_CLOEXEC));
   struct stat status{};
-  if (stat(path.c_str(), &status) != 0 || identity_of(status) != identity) return {};
-  return FileDescriptor(open(path.c_str(), O_RDWR | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  if (fstat(found.get(), &status) != 0 || identity_of(status) != identity) return {};
+  if (!S_ISREG(status.st_mode) || status.st_nlink != 0 || status.st_uid != getuid()) return {};
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", found.get());
+  return FileDescriptor(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
 }
 
 }  // namespace
