@@ -8,7 +8,7 @@ It takes a dataclass that the rank has imported, and whose hash leaves out a fie
 **Cause.** A key may refer back to a list, since a list cannot be hashed. But it can be compared, and a class's own `__hash__` may walk it too.
 
 **Fix.** Before a table is built, its keys that hold a reference are grouped by hash. Those that share a hash are counted, each part as often as it is referred to. All of them in one value may be as large as its data, and 100 parts more for each reference.
-A key without references is paid for by its own bytes, and bounds every comparison that it is in. To refuse all such references would have refused honest keys that share lists.
+A key without references is paid for by its own bytes, and bounds every comparison that it is in, [unless NumPy makes that](python_numpy_key_unpacks_range.md). To refuse all such references would have refused honest keys that share lists.
 
 **Tests.** `tests/bugs/python_shared_lists_slow_keys`, and two in `tests/bindings/python/values.py`.
 

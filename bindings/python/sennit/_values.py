@@ -194,8 +194,10 @@ def _compared_parts_of(value: Any) -> list[Any]:
 def _cost_of_comparing(keys: list[Any], mapping: Any, most: int) -> int:
     """Counts as `_is_small` does, all that `==` may come to, until that is more than `most`.
 
-    The `mapping` that the keys are to go into is too much, since it would grow between the comparisons."""
-    parts, count = list(keys), 0
+    The `mapping` that the keys are to go into is too much, since it would grow between the comparisons.
+    NumPy unpacks a range that it is compared with."""
+    parts, count, has_numpy = list(keys), 0, False
+    ranges: list[range] = []
     while parts and count + len(parts) <= most:
         part = parts.pop()
         if mapping is not None and part is mapping:
@@ -205,9 +207,13 @@ def _cost_of_comparing(keys: list[Any], mapping: Any, most: int) -> int:
             parts += itertools.chain(part, part.values())
         elif isinstance(part, np.ndarray) and part.dtype == object:
             parts += part.flat
+        elif isinstance(part, (np.generic, np.dtype)):
+            has_numpy = True
+        elif type(part) is range:
+            ranges.append(part)
         elif type(part).__eq__ is not object.__eq__:
             parts += _compared_parts_of(part)
-    return count + len(parts)
+    return count + len(parts) + (sum(map(len, ranges)) if has_numpy else 0)
 
 
 class _Writer:
@@ -303,7 +309,7 @@ class _Reader:
         self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
         self._bytes: dict[bytes, bytes] = {}  # Equal ones become one, or keys that share them would be slow to compare.
         self._open_keys = 0  # As in `_Writer`.
-        self._references = 0  # How many have been read.
+        self._unbounded = 0  # How many parts have been read whose bytes do not bound the cost of a comparison.
         self._parts_to_compare = document_size + len(blobs) // 64  # See `_check_comparisons`.
 
     def read(self, node: Any, number: int | None = None) -> Any:
@@ -326,8 +332,7 @@ class _Reader:
                 return value
             case ["same", int(first)]:
                 value = self._seen[first]
-                self._references += 1
-                self._parts_to_compare += _MOST_PARTS_IN_KEY
+                self._note_unbounded()
                 if self._open_keys and _is_slow_to_hash(type(value)) and not _is_small(value):
                     raise ValueError(f"a large {type(value).__name__} is shared with a key")
                 return value
@@ -341,9 +346,9 @@ class _Reader:
             case ["tuple", *parts]:
                 return tuple(map(self.read, parts))
             case ["set" | "frozenset", *parts]:
-                referring: list[Any] = []
-                members = [self._read_key(part, referring) for part in parts]
-                self._check_comparisons(referring)
+                to_check: list[Any] = []
+                members = [self._read_key(part, to_check) for part in parts]
+                self._check_comparisons(to_check)
                 check_for_set(members)
                 return _SETS[node[0]](members)
             case [_, items, attributes] if node[0] in _MAPPINGS:
@@ -361,19 +366,22 @@ class _Reader:
             case ["complex", float(real), float(imaginary)]:
                 return complex(real, imaginary)
             case ["range", start, stop, step]:
+                self._note_unbounded()
                 return range(start, stop, step)
             case ["namespace", attributes]:
                 return self._set(remember(types.SimpleNamespace()), attributes)
             case ["dtype", description]:
+                self._note_unbounded()
                 return _dtype_of(description)
             case ["objects" | "fortran objects", shape, *parts]:
                 value = np.fromiter(map(self.read, parts), object, len(parts))
                 return self._shallow(np.asarray(value.reshape(shape), order="C" if node[0] == "objects" else "F"), value)
-            case ["array" | "fortran array" | "scalar", dtype, shape, size]:
-                array = array_of(bytearray(self._blob(size)), self.read(dtype), shape, node[0] == "fortran array")
-                return array[()] if node[0] == "scalar" else array
+            case ["array" | "fortran array", ["dtype", dtype], shape, size]:
+                return array_of(bytearray(self._blob(size)), _dtype_of(dtype), shape, node[0] == "fortran array")
+            case ["scalar", dtype, [], size]:
+                return array_of(bytearray(self._blob(size)), self.read(dtype), ())[()]
             case ["apart", description] if self._from_apart is not None:
-                self._references += 1
+                self._unbounded += 1
                 return self._from_apart(self.read(description))
             case ["translated", plain] if self._from_plain is not None:
                 return self._from_plain(self.read(plain))
@@ -391,20 +399,25 @@ class _Reader:
                         return self._set(remember(object.__new__(record)), attributes)
         raise ValueError("it is of no known kind")
 
-    def _read_key(self, node: Any, referring: list[Any]) -> Any:
-        """Adds it to `referring` if it has a reference, and so may be far larger than its bytes."""
-        references = self._references
+    def _note_unbounded(self) -> None:
+        """A reference or a range may be far larger than its bytes. A dtype, or its scalar, unpacks what it is compared with."""
+        self._unbounded += 1
+        self._parts_to_compare += _MOST_PARTS_IN_KEY
+
+    def _read_key(self, node: Any, to_check: list[Any]) -> Any:
+        """Adds it to `to_check` if its bytes do not bound the cost of comparing it."""
+        unbounded = self._unbounded
         self._open_keys += 1
         key = self.read(node)
         self._open_keys -= 1
-        if self._references != references:
-            referring.append(key)
+        if self._unbounded != unbounded:
+            to_check.append(key)
         return key
 
     def _check_comparisons(self, keys: list[Any], mapping: Any = None) -> None:
         """Keys with one hash are compared, also by the lists and other shared parts that a dataclass leaves out of its hash.
 
-        All such keys together may be only as large as the data, and a small value for each reference."""
+        All such keys together may be only as large as the data, and a small value for each unbounded part."""
         for _, group in itertools.groupby(sorted(keys, key=hash), hash):
             if len(colliding := list(group)) > 1:
                 self._parts_to_compare -= _cost_of_comparing(colliding, mapping, self._parts_to_compare)
@@ -422,9 +435,9 @@ class _Reader:
         return holder
 
     def _fill(self, mapping: Any, items: Any) -> Any:
-        referring: list[Any] = []
-        pairs = [(self._read_key(key, referring), self.read(value)) for key, value in items]
-        self._check_comparisons(referring, mapping)
+        to_check: list[Any] = []
+        pairs = [(self._read_key(key, to_check), self.read(value)) for key, value in items]
+        self._check_comparisons(to_check, mapping)
         check_for_dict([key for key, _ in pairs])
         for key, value in pairs:
             mapping[key] = value
@@ -452,5 +465,7 @@ def array_of(data: bytearray, dtype: Any, shape: Any, is_fortran: bool = False) 
     is_shape = type(shape) in (list, tuple) and len(shape) <= 64 and all(type(length) is int and length >= 0 for length in shape)
     if not is_shape or not isinstance(dtype, np.dtype) or dtype.hasobject or math.prod(shape) * dtype.itemsize != len(data):
         raise ValueError("an array's bytes do not fit its dtype and shape")
-    array: np.ndarray = np.ndarray(shape, dtype, data)
-    return np.asfortranarray(array) if is_fortran and data else array  # Without bytes, it may have any number of elements to copy.
+    if not (is_fortran and data):  # Without bytes, it may have any number of elements to copy.
+        return np.ndarray(shape, dtype, data)
+    elements: np.ndarray = np.ndarray(shape, f"V{dtype.itemsize}", data)  # Likewise, a dtype may have any number of parts.
+    return np.ndarray(shape, dtype, elements.T.copy().reshape(-1).view(np.uint8).data, order="F")

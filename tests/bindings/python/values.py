@@ -229,6 +229,19 @@ class Values(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "same hash", _values.loads,
                                forged(["list", *two_chains(lambda last: ["list", last, last]), ["first", 120, ["dict", items, []]]]))
 
+    def test_numpy_is_not_compared_with_what_it_would_take_long_to_unpack(self):
+        def account(entries):
+            return ["record", __name__, "Account", None, [["number", 1], ["entries", entries]]]
+
+        chain = [["first", at, ["list", ["same", at - 1], ["same", at - 1]] if at else ["list"]] for at in range(20)]
+        numbers, dtype = ["range", 0, 1 << 20, 1], ["dtype", "|V0"]
+        for numpy, other in itertools.product((dtype, ["scalar", dtype, [], 0]), (numbers, ["tuple", dtype, numbers], ["same", 19])):
+            self.assertRaisesRegex(ValueError, "same hash", _values.loads, forged(["list", *chain, ["set", account(numpy), account(other)]]))
+        places = np.arange(-5, 5)
+        for keys in ({(x, y, Colour.red, range(100), x.dtype) for x in places for y in places}, {(x, range(1 << 70)) for x in (-1, -2)},
+                     {Frozen(x, range(x, 1 << 20)) for x in places[5:]}):
+            self.assertEqual(self.job.all_gather(keys)[0], keys)
+
     def test_an_array_keeps_the_order_of_c_or_of_fortran(self):
         for allow_pickle, order, dtype in itertools.product((False, True), "CF", ("f8", "O", "i1,>f4")):
             checkpoint, array = sennit.Checkpoint(self.job, allow_pickle=allow_pickle), np.arange(24).reshape(2, 3, 4).astype(dtype, order)
