@@ -572,7 +572,10 @@ bool Receives::try_to_return(Receive& given_up) {
   if (has_something_to_return(given_up) || is_cut_ahead_of_unseen(given_up)) {
     for (Receive* other : affected) start_unclaiming(*other);
   } else if (std::ranges::count(affected, Stage::unposted, &Receive::stage) == 0) {
-    affected.clear();  // None has overtaken one that was left unposted.
+    // None has overtaken one that was left unposted. But one that seems to be posted may just have matched a message
+    // that follows a cut, which only the attempt to unpost it will show.
+    std::erase_if(affected,
+                  [&](const Receive* other) { return !was_cut_off(given_up) || other->stage == Stage::ended; });
   }
   if (!unpost_all(affected)) return false;
   pass_failure_on(given_up);

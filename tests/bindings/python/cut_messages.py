@@ -112,6 +112,17 @@ class CutMessages(unittest.IsolatedAsyncioTestCase):
             first.close()
             self.assertEqual(self.outcomes([second]), [1])
 
+    def test_a_cut_keeps_its_place_if_it_goes_back_together_with_a_later_message(self):
+        for named, spare in ((False, 0), (False, 1), (True, 0), (True, 1)):
+            address = self.start(LARGE, 2, 3)
+            source = address if named else ANY_PEER
+            first, second, third, *others = (self.receive(source) for _ in range(3 + spare))
+            third.close()
+            self.kill()
+            first.close()
+            others += (self.receive(source) for _ in range(2 - spare))
+            self.assertEqual(self.outcomes([second, *others]), [("lost", LARGE), 2, 3])
+
     def test_a_last_message_fails_no_receive_from_any_peer(self):
         self.start(LARGE)
         first, second = self.receive(), self.receive()
