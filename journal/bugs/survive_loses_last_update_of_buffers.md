@@ -12,6 +12,6 @@ The others put the values aside. A recovery uses them for the buffers that nothi
 
 **Test.** `tests/bugs/survive_loses_last_update_of_buffers`.
 
-**Cost.** A model with buffers makes one more broadcast in each step, and keeps four more copies of them. The time was not measured.
+**Cost.** A model with buffers makes one more broadcast in each step, and [a second of their sizes](survive_breaks_uneven_buffers.md), and keeps four more copies of them. The time was not measured.
 
 **What remains** is [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md).

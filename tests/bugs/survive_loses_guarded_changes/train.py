@@ -109,6 +109,32 @@ def leftover_batch(state, ddp):
         meet_failure(state)
 
 
+def second_loss_at_the_start(state, ddp):
+    if state.step == 4:
+        meet_failure(state)
+    generator(state, ddp)
+
+
+def uneven_buffer(state, ddp):
+    while state.step < 6:
+        finish(state, forward(ddp, state.step))
+        model.memory = torch.zeros(1)
+
+
+def own_buffers(state, ddp):
+    while state.step < 6:
+        meet_failure(state)
+        dist.all_reduce(mean := model.norm.running_mean.sum())
+        optimizer.param_groups[0]["lr"] = mean.sigmoid().item() / 10
+        finish(state, forward(ddp, state.step))
+
+
+if kind == "own_buffers":
+    model.norm = nn.BatchNorm1d(8)
+    model.register_forward_pre_hook(lambda _, inputs: model.norm(*inputs))
+if kind == "uneven_buffer":
+    model.register_buffer("memory", torch.zeros(1))
+    model.register_forward_hook(lambda *_: setattr(model, "memory", torch.ones(dist.get_rank() + 2)))
 objects = {"dice": (dice := random.Random(0)), "noise": Noise(dice)} if kind == "shared_object" else {}
 sennit.torch.survive(lambda state: globals()[kind](state, nn.parallel.DistributedDataParallel(model)),
                      sennit.torch.State(model=model, optimizer=optimizer, schedule=schedule, epoch=0.0, batch=0, **objects), allow_pickle=bool(objects))

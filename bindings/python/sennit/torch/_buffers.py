@@ -6,6 +6,7 @@ once more, ahead of the gradients. All ranks make that all-reduce alike, and no 
 
 from __future__ import annotations
 
+import zlib
 from typing import Any, Iterable, NamedTuple
 
 import numpy as np
@@ -52,18 +53,17 @@ class LastUpdates:
     def before_all_reduce(self, group: dist.ProcessGroup) -> None:
         if not self._called or not _is_amid_backward():
             return
-        shared = {id(buffer): buffer for wrapper in self._called.values() if _will_broadcast(wrapper, group)
-                  for name, buffer in wrapper.module.named_buffers() if name not in wrapper.parameters_to_ignore}
+        wrappers = [wrapper for wrapper in self._called.values() if _will_broadcast(wrapper, group)]
         self._called = {}
+        if not wrappers:
+            return
+        shared = {id(buffer): buffer for wrapper in wrappers for name, buffer in wrapper.module.named_buffers() if name not in wrapper.parameters_to_ignore}
         buffers = [buffer for module in self._modules for name, buffer in module._buffers.items()
                    if buffer is not None and id(buffer) in shared and name not in module._non_persistent_buffers_set and _is_dense(buffer)]
-        if buffers:
-            own = [_bytes_of(each).copy() for each in buffers]
-            received = np.concatenate(own)
-            group.broadcast([torch.from_numpy(received)]).wait()
-            for buffer, mine, first in zip(buffers, own, np.split(received, np.cumsum([each.size for each in own]))):
-                if not buffer.is_inference():
-                    self._present[id(buffer)] = _Update(buffer, buffer._version, mine, first)
+        own = [_bytes_of(each).copy() for each in buffers]
+        for buffer, mine, first in zip(buffers, own, _of_first_rank(own, group)):
+            if not buffer.is_inference():
+                self._present[id(buffer)] = _Update(buffer, buffer._version, mine, first)
 
     def apply(self, snapshots: Iterable[Snapshot]) -> None:
         """Does what the next `forward` would have done, to the buffers that nothing has touched since the last step."""
@@ -77,6 +77,19 @@ class LastUpdates:
                     flat = Flat([tensor], read=False)
                     flat.array.view(np.uint8)[:] = update.first
                     flat.write_back()
+
+
+def _of_first_rank(own: list[np.ndarray], group: dist.ProcessGroup) -> list[np.ndarray]:
+    """Empty if they have other sizes there. A `forward` may give a buffer the shape of its batch, and the loop reset it before the next."""
+    ends = np.cumsum([0] + [each.size for each in own])
+    layout = [int(ends[-1]), zlib.crc32(ends.tobytes())]
+    group.broadcast([first_layout := torch.tensor(layout)]).wait()
+    is_alike = first_layout.tolist() == layout
+    if not first_layout[0]:
+        return []
+    received = np.concatenate(own) if is_alike else np.empty(int(first_layout[0]), np.uint8)
+    group.broadcast([torch.from_numpy(received)]).wait()
+    return np.split(received, ends[1:-1]) if is_alike else []
 
 
 def _will_broadcast(wrapper: Any, group: dist.ProcessGroup) -> bool:
