@@ -7,6 +7,7 @@
 #include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/label.hpp"
 #include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_mpi_lock.hpp"
 #include "bindings/libfabric/probed_peers.hpp"
 #include "sennit/endpoint.hpp"
 
@@ -63,6 +64,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     SendOptions options = send_options(kind | label::kInjected, nullptr, flags | FI_INJECT, data);
     options.quiet = true;
     options.buffered = false;
+    options.unlimited_copy = OpenMpiLock::forbids_waiting();
     return options;
   }
 

@@ -130,9 +130,7 @@ bool open_mpi_is_client() {
 bool injects_may_wait() {
   if (!open_mpi_is_client()) return false;
   const auto* const mtl = static_cast<const Component*>(find_in_mpi("mca_mtl_ofi_component"));
-  const auto* const thread_multiple = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
-  return mtl != nullptr && std::to_array(mtl->project_version) < std::array{4, 1, 6} && thread_multiple != nullptr &&
-         !*thread_multiple;
+  return mtl != nullptr && std::to_array(mtl->project_version) < std::array{4, 1, 6};
 }
 
 bool is_of_blocking_call(const void* context) {

@@ -18,8 +18,8 @@ int calling_open_mpi(const char* framework);
 /// though libfabric gives an inject's none.
 bool open_mpi_is_client();
 
-/// Whether a safe MPI program needs no inject to pass those that wait for their receives. That is so if only blocking
-/// sends are injected, as by Open MPI before 4.1.6, and only one thread at a time can make them.
+/// Whether a safe MPI program needs no inject to pass those of its thread that wait for their receives. That is so if
+/// only blocking sends are injected, as by Open MPI before 4.1.6.
 bool injects_may_wait();
 
 /// Whether an operation with this context must end before the MPI call that posts it returns, so that the program

@@ -10,8 +10,8 @@ namespace sennit::plugin {
 /// `pml/cm` and the thread that completes it change the same fields, so both hold this. No holder waits for a peer.
 class OpenMpiLock {
  public:
-  /// Call before any other thread uses MPI. Until then the queue takes no lock.
-  static void enable() { is_enabled_ = true; }
+  /// Call in the main thread, before any other uses MPI. Until then the queue takes no lock.
+  static void enable() { is_enabled_ = is_main_thread_ = true; }
 
   /// Holds the lock for a scope. A completion's callback may call MPI, so a thread can hold it more than once.
   class Guard {
@@ -32,6 +32,10 @@ class OpenMpiLock {
 
   static bool is_held() { return depth_ != 0; }
 
+  /// Whether this thread's inject must pass the limit on copies. A safe program's send may wait only behind those of
+  /// its own thread, so the limit is left to one thread, and only while that does not hold up the others.
+  static bool forbids_waiting() { return is_enabled_ && (!is_main_thread_ || is_held()); }
+
  private:
   // It does not sleep: a reader that waits here has the lock of Open MPI's queue, so nobody else can poll.
   static void lock() {
@@ -51,6 +55,7 @@ class OpenMpiLock {
   static inline bool is_enabled_ = false;
   static inline constinit std::mutex mutex_;
   static inline constinit thread_local int depth_ = 0;
+  static inline constinit thread_local bool is_main_thread_ = false;
   static inline constinit thread_local bool awaits_read_ = false, awaits_send_ = false;
 };
 

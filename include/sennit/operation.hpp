@@ -55,6 +55,11 @@ struct BasicSendOptions {
   /// (journal/costs-of-0.4.md). It is off for the promise. Turn it on where a later failure will do. See
   /// journal/ack-policy.md.
   bool buffered = false;
+  /// Treats this one send as `EndpointOptions::unlimited_copies` treats all: its copy neither needs room nor takes any.
+  /// It keeps one thread's send from waiting behind another's; no gain in speed was measured. It is off because nothing
+  /// then holds its sender back. Turn it on for a send that must not wait. See
+  /// journal/bugs/mpi_sender_grows_with_threads.md.
+  bool unlimited_copy = false;
 };
 
 using SendOptions = BasicSendOptions<bool>;

@@ -5,8 +5,8 @@
 **Cause.** The plug-in [kept the limit on copies](mpich_isends_hang_at_two_mib.md) under Open MPI 4, since a safe program needs no blocking send to pass an earlier one. That holds only for one thread.
 And from 4.1.6 on, `MPI_Isend` injects too, so there one thread would have been enough.
 
-**Fix.** The limit stays only before 4.1.6 and without `MPI_THREAD_MULTIPLE`.
+**Fix.** The limit stays only before 4.1.6, and under `MPI_THREAD_MULTIPLE` [only for the main thread](mpi_sender_grows_with_threads.md).
 
 **Test.** `tests/bugs/mpi_threads_send_starves`. The case of 4.1.6 comes from reading its source, and has not been run.
 
-**Cost.** In the other cases nothing holds back a rank that sends small messages faster than they are received, so its memory grows, as on MPICH. That includes mpi4py, which asks for threads by default. The receiver's memory stays capped.
+**Cost.** In the other cases nothing holds back a rank that sends small messages faster than they are received, so its memory grows, as on MPICH. The receiver's memory stays capped.

@@ -44,6 +44,19 @@ TEST_F(Room, TheDeepestQueueStillHoldsBackEvenEmptyInjects) {
   EXPECT_EQ(injects, kCopyBytes / BufferPool::cost(1));
 }
 
+TEST_F(Room, AnUnlimitedCopyNeitherNeedsRoomNorTakesAny) {
+  const SendOptions unlimited{.unlimited_copy = true};
+  for (int i = 0; i < 1000; ++i) ASSERT_OK(a()->send(kB, 1, largest, unlimited, Posting::inject));
+  std::size_t limited = 0;
+  while (limited < 1000 && a()->send(kB, 1, largest, {}, Posting::inject).ok()) ++limited;
+  EXPECT_EQ(limited, kCopyBytes / largest.size());
+  ASSERT_OK(a()->send(kB, 1, largest, unlimited, Posting::inject));
+  Data got(largest.size());
+  for (std::size_t i = 0; i < 1001 + limited; ++i) ASSERT_OK(b()->receive(kA, 1, got, {}));
+  world().settle();
+  EXPECT_TRUE(a()->settled());
+}
+
 TEST_F(Room, UnlimitedCopiesFollowWhatWasPostedAndAllArrive) {
   a()->apply({.unlimited_copies = true});
   for (Tag tag = 0; tag < 1000; ++tag) ASSERT_OK(a()->send(kB, tag, largest, {}, Posting::inject));

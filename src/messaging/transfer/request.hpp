@@ -47,6 +47,7 @@ struct Request {
   bool copied = false;  ///< Whether its caller has had the buffer back. An empty `buffer` does not say.
   /// Whether it is a buffered send, which reported success when it was posted and reports again only if it fails.
   bool buffered = false;
+  bool unlimited_copy = false;
   /// Whether its delivery ACK is wanted at once. False while nobody could see it complete: see `UnawaitedSends`.
   bool awaited = true;
   bool quiet = false;

@@ -40,13 +40,13 @@ Requests::Requests(PeerStates& peer_states, ControlMessages& control_messages, B
 void Requests::lift_limit_on_messages() { places_[0] = place_quota(2 * kSlots); }
 
 // An empty inject counts too, since nothing else need hold back a program that does not wait for its sends.
-inline std::size_t Requests::copy_cost(CopyQuota quota, bool injected, std::size_t copy_size) const {
-  if (quota == kMessageCopies && unlimited_copies_) return 0;
+inline std::size_t Requests::copy_cost(CopyQuota quota, bool injected, std::size_t copy_size, bool unlimited) const {
+  if (quota == kMessageCopies && (unlimited_copies_ || unlimited)) return 0;
   return BufferPool::cost(std::max<std::size_t>(copy_size, injected ? 1 : 0));
 }
 
 inline std::size_t Requests::copy_cost(CopyQuota quota, const Request& request) const {
-  return copy_cost(quota, request.injected, request.buffer.copy ? request.buffer.size : 0);
+  return copy_cost(quota, request.injected, request.buffer.copy ? request.buffer.size : 0, request.unlimited_copy);
 }
 
 Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
@@ -66,7 +66,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
   const bool is_rma = draft.operation != Operation::send;
   const CopyQuota quota = copy_quota_of(draft.operation, draft.buffered);
-  const std::size_t cost = copy_cost(quota, draft.injected, copy_size);
+  const std::size_t cost = copy_cost(quota, draft.injected, copy_size, draft.options.unlimited_copy);
   Quota& places = places_[is_rma];
   Quota& copies = copies_[quota];
   std::uint32_t& pending = peer_state.requests.pending[is_rma];
@@ -100,6 +100,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->disowned = request->doubted = false;
   request->ping = draft.ping;
   pings_ += draft.ping == Ping::for_restart ? 1 : 0;
+  request->unlimited_copy = options.unlimited_copy;
   request->quiet = options.quiet;
   request->fence = options.fence;
   request->has_data = options.data.has_value();

@@ -169,7 +169,7 @@ class Requests {
 
  private:
   /// How many bytes of the quota a request takes.
-  std::size_t copy_cost(CopyQuota quota, bool injected, std::size_t copy_size) const;
+  std::size_t copy_cost(CopyQuota quota, bool injected, std::size_t copy_size, bool unlimited = false) const;
   std::size_t copy_cost(CopyQuota quota, const Request& request) const;
   Errc admit(PeerState& peer_state, const Draft& draft, Request*& admitted);
   [[gnu::noinline]] void start_or_fence(PeerState& peer_state, Request& request);

@@ -1,6 +1,6 @@
 // A safe program: it also finishes if every send waits for its receive (argv[2] = "ssend").
 // One thread of rank 0 streams argv[1] messages of 1 KiB to rank 1. Another sends it one word.
-// Rank 1 takes that word first, and the stream afterwards.
+// Rank 1 takes that word first, and the stream afterwards. With argv[2] = "swapped" it is the main thread that streams.
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -17,6 +17,12 @@ static void* stream(void* unused) {
   return unused;
 }
 
+static void* send_word(void* word) {
+  sleep(1);
+  MPI_Send(word, 8, MPI_CHAR, 1, 2, MPI_COMM_WORLD);
+  return NULL;
+}
+
 int main(int argc, char** argv) {
   int level, rank;
   char word[8] = {0};
@@ -26,9 +32,9 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (rank == 0) {
     pthread_t thread;
-    pthread_create(&thread, NULL, stream, NULL);
-    sleep(1);
-    MPI_Send(word, sizeof word, MPI_CHAR, 1, 2, MPI_COMM_WORLD);
+    const int is_swapped = argc > 2 && strcmp(argv[2], "swapped") == 0;
+    pthread_create(&thread, NULL, is_swapped ? send_word : stream, word);
+    (is_swapped ? stream : send_word)(word);
     pthread_join(thread, NULL);
   } else {
     MPI_Recv(word, sizeof word, MPI_CHAR, 0, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
