@@ -73,6 +73,8 @@ JobName name_job(std::string_view root, std::string_view command) {
   return {hash(root), hash(command)};
 }
 
+std::string record_owner(Rank rank, std::uint32_t size) { return fmt::format(" {}/{}", rank, size); }
+
 Launch read_launch(const Environment& environment) {
   const auto has = [&](const char* name) { return !environment(name).empty(); };
   // Launchers nest, and the inner one counts: srun may start torchrun, and either may start `sennit run`.
@@ -82,7 +84,8 @@ Launch read_launch(const Environment& environment) {
   if (has(kRankVariable)) {
     launch = place_from(environment, kRankVariable, kSizeVariable);
     launch.key = environment(kKeyVariable);
-    launch.record = environment(kRecordVariable);
+    const std::string record = environment(kRecordVariable);
+    if (record.ends_with(record_owner(launch.rank, launch.size))) launch.record = record;
     launch.succession = Succession::from_text(environment(kAttemptsVariable));
     launch.naming = Naming::by_command;
     command = environment(kCommandVariable);

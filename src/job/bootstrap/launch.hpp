@@ -44,6 +44,10 @@ struct Launch {
 /// Makes a job's name from the texts of its two parts, either of which may be empty.
 JobName name_job(std::string_view root, std::string_view command);
 
+/// What follows the record's location in its variable. A child of the rank inherits that, and must leave the record
+/// alone if it is given another rank or size.
+std::string record_owner(Rank rank, std::uint32_t size);
+
 /// A function that returns an environment variable's value, or an empty string if it is not set.
 using Environment = std::function<std::string(const char* name)>;
 

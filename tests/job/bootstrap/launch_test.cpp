@@ -39,6 +39,16 @@ TEST(Launch, UnderNestedLaunchersTheInnermostOnesVariablesAreUsed) {
   EXPECT_TRUE(mpirun.pmix && mpirun.root.empty());
 }
 
+TEST(Launch, AChildThatIsGivenAnotherRankOrSizeHasNoRecord) {
+  const Variables parent{{kRankVariable, "0"},
+                         {kSizeVariable, "3"},
+                         {kRootVariable, "a:1"},
+                         {kRecordVariable, "3 1:2 0 99" + record_owner(0, 3)}};
+  EXPECT_NE(read(parent).record, "");
+  EXPECT_EQ(read({{kRankVariable, "1"}}, parent).record, "");
+  EXPECT_EQ(read({{kSizeVariable, "1"}}, parent).record, "");
+}
+
 TEST(Launch, MalformedLauncherVariablesAreAnError) {
   EXPECT_THROW(read({{"RANK", "4"}}, kTorch), Error);
   EXPECT_THROW(read({{"RANK", "-1"}}, kTorch), Error);

@@ -149,7 +149,8 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
     set(bootstrap::kRootNameVariable, options.given_root());
     set(bootstrap::kCommandVariable, command_hash);
     set(bootstrap::kAttemptsVariable, options.succession.to_text());
-    set(bootstrap::kRecordVariable, bootstrap::RankRecord::location(records, rank - first));
+    set(bootstrap::kRecordVariable,
+        bootstrap::RankRecord::location(records, rank - first) + bootstrap::record_owner(rank, options.ranks));
     set(bootstrap::kKeyVariable, key);
     set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", rank - first);
