@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -25,20 +26,23 @@ struct Page {
 static_assert(sizeof(Page) == 4096);
 
 /// Tells the file from any other that may have its descriptor's number in a rank.
-std::string identity_of(const struct stat& status) { return fmt::format("{}:{}", status.st_dev, status.st_ino); }
-
 std::string identity_of(int descriptor) {
   struct stat status{};
-  return fstat(descriptor, &status) == 0 ? identity_of(status) : "";
+  return fstat(descriptor, &status) == 0 ? fmt::format("{}:{}", status.st_dev, status.st_ino) : "";
+}
+
+/// Whether this is a file without a name that is the real user's own, as a launcher's is.
+bool may_hold_records(int descriptor) {
+  struct stat status{};
+  return fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0 &&
+         status.st_uid == getuid();
 }
 
 /// In another PID namespace the path may lead to anything, such as a device. And a program with privileges must not
-/// write to whatever its caller can read. So this opens only a file without a name that is the real user's own.
+/// write to whatever its caller can read.
 FileDescriptor open_at_launcher(pid_t launcher, int descriptor, const std::string& identity) {
   const FileDescriptor found(open(fmt::format("/proc/{}/fd/{}", launcher, descriptor).c_str(), O_PATH | O_CLOEXEC));
-  struct stat status{};
-  if (fstat(found.get(), &status) != 0 || identity_of(status) != identity) return {};
-  if (!S_ISREG(status.st_mode) || status.st_nlink != 0 || status.st_uid != getuid()) return {};
+  if (identity_of(found.get()) != identity || !may_hold_records(found.get())) return {};
   const std::string path = fmt::format("/proc/thread-self/fd/{}", found.get());
   return FileDescriptor(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
 }
@@ -66,6 +70,8 @@ RankRecord::RankRecord(const std::string& location) {
     descriptor = reopened.get();
   }
   if (identity != identity_of(descriptor)) return;
+  // The caller of a program with privileges may have named a file that the program itself has opened.
+  if (getauxval(AT_SECURE) != 0 && !may_hold_records(descriptor)) return;
   offset_ = static_cast<off_t>(index * sizeof(Page));
   rlimit limit{};  // Writing beyond it would raise a signal.
   if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < offset_ + sizeof(Page)) return;
