@@ -38,5 +38,5 @@ It holds for the silent address too, since `restarted` must return while a cut l
 ## Seen and not traced
 
 `Trial.EveryPromiseHoldsBetweenAllBindings` failed once among ten tests on four cores: no send from rank 0 to rank 4 succeeded for 11.2 s without a fault. The test had deleted its records.
-Rank 4 used the plug-in, so the fix above ran there. By reading it is not the cause: all it can do is fail what rank 4 itself has pending when a peer restarts.
+Rank 4 used C, where the fix above does not run. [A later review](review-record-and-stall.md) got such stalls from the trial's packet loss, on older code too.
 Two at once then passed. Ten at once on four cores all broke `P4-bounded`, five of them at 962aafe, and none stalled for over 4.4 s.
