@@ -105,7 +105,9 @@ void Communicator::settle() {
   if (!failure_) return;
   for (const std::shared_ptr<Call>& call : calls_) call->finish_if_idle();
   if (oldest_sequence() >= failure_->sequence) return engine_.notices_.refuse_messages(context_);
-  if (!idle()) engine_.notices_.refuse_call(context_, failure_->sequence);
+  // Nobody has begun a call that lies further ahead, and its tags may be those of an earlier one.
+  if (!idle() && failure_->sequence < oldest_sequence() + 2 * kCallWindow)
+    engine_.notices_.refuse_call(context_, failure_->sequence);
 }
 
 }  // namespace sennit::collectives
