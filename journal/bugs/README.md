@@ -115,35 +115,44 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 266, 242 are fixed and 24 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 329, 298 are fixed and 31 are open.
 
 | bug | state |
 |---|---|
+| [barrier_forgets_other_groups](barrier_forgets_other_groups.md) | **open** |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
-| [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) | **open** |
-| [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md) | **open** |
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
 | [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
 | [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | **open** |
 | [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
 | [hub_trusts_any_answer](hub_trusts_any_answer.md) | **open** |
+| [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md) | **open** |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
+| [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
-| [mpi_truncated_ssend_hangs](mpi_truncated_ssend_hangs.md) | **open** |
+| [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | **open** |
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
-| [python_given_up_receive_hides_cut](python_given_up_receive_hides_cut.md) | **open** |
-| [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md) | **open** |
+| [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
+| [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | **open** |
+| [refresh_takes_no_detour](refresh_takes_no_detour.md) | **open** |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
-| [survive_refuses_repeatable_step](survive_refuses_repeatable_step.md) | **open** |
-| [survive_repeats_early_changes](survive_repeats_early_changes.md) | **open** |
-| [taken_port_hides_exit](taken_port_hides_exit.md) | **open** |
+| [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
+| [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |
+| [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | **open** |
+| [survive_repeats_early_counts](survive_repeats_early_counts.md) | **open** |
+| [survive_skips_check_of_lost_rank](survive_skips_check_of_lost_rank.md) | **open** |
+| [survive_takes_back_late_position](survive_takes_back_late_position.md) | **open** |
+| [taken_port_hides_distant_exit](taken_port_hides_distant_exit.md) | **open** |
+| [unread_message_delays_error](unread_message_delays_error.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |
+| [aborted_save_ends_well](aborted_save_ends_well.md) | fixed |
+| [barrier_forgets_earlier_sends](barrier_forgets_earlier_sends.md) | fixed |
 | [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | fixed |
 | [bootstrap_server_aborts_without_memory](bootstrap_server_aborts_without_memory.md) | fixed |
 | [c_cancel_misses_awaited_request](c_cancel_misses_awaited_request.md) | fixed |
@@ -159,6 +168,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [closing_endpoint_bans_successor](closing_endpoint_bans_successor.md) | fixed |
 | [collective_hides_loss_from_flusher](collective_hides_loss_from_flusher.md) | fixed |
 | [colliding_keys_hang_loading](colliding_keys_hang_loading.md) | fixed |
+| [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) | fixed |
+| [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md) | fixed |
 | [dissector_misses_padded_hello](dissector_misses_padded_hello.md) | fixed |
 | [drawn_key_is_refused_after_restart](drawn_key_is_refused_after_restart.md) | fixed |
 | [dying_rank_gives_survivors_bad_key](dying_rank_gives_survivors_bad_key.md) | fixed |
@@ -169,6 +180,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [exception_amid_save_kills_plain_job](exception_amid_save_kills_plain_job.md) | fixed |
 | [exception_amid_save_kills_survivors](exception_amid_save_kills_survivors.md) | fixed |
 | [exit_aborts_when_its_thread_ends](exit_aborts_when_its_thread_ends.md) | fixed |
+| [exit_after_finish_fails_call](exit_after_finish_fails_call.md) | fixed |
 | [exit_feeds_collective_freed_memory](exit_feeds_collective_freed_memory.md) | fixed |
 | [exit_handler_waits_for_ever](exit_handler_waits_for_ever.md) | fixed |
 | [exit_handlers_free_served_memory](exit_handlers_free_served_memory.md) | fixed |
@@ -186,17 +198,24 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [finish_lost_with_head_and_second](finish_lost_with_head_and_second.md) | fixed |
 | [first_adapter_dead_without_table](first_adapter_dead_without_table.md) | fixed |
 | [first_saves_share_mark](first_saves_share_mark.md) | fixed |
+| [fixed_port_reaches_next_job](fixed_port_reaches_next_job.md) | fixed |
+| [fixed_port_silences_healthy_rank](fixed_port_silences_healthy_rank.md) | fixed |
+| [float_mode_splits_reduction](float_mode_splits_reduction.md) | fixed |
 | [flow_takes_port_of_restart](flow_takes_port_of_restart.md) | fixed |
 | [forged_shape_kills_rank](forged_shape_kills_rank.md) | fixed |
 | [forged_value_reads_memory](forged_value_reads_memory.md) | fixed |
+| [forgotten_group_hangs_sender](forgotten_group_hangs_sender.md) | fixed |
 | [forgotten_life_is_not_refused](forgotten_life_is_not_refused.md) | fixed |
 | [former_hub_is_asked_without_end](former_hub_is_asked_without_end.md) | fixed |
 | [full_trace_disk_kills_survivors](full_trace_disk_kills_survivors.md) | fixed |
 | [fuzzers_skip_their_corpus](fuzzers_skip_their_corpus.md) | fixed |
 | [held_answer_joins_two_outages](held_answer_joins_two_outages.md) | fixed |
+| [held_barrier_misses_failure](held_barrier_misses_failure.md) | fixed |
+| [helper_takes_parents_record](helper_takes_parents_record.md) | fixed |
 | [hook_on_exit_serves_dead_stack](hook_on_exit_serves_dead_stack.md) | fixed |
 | [interrupt_lost_behind_completion](interrupt_lost_behind_completion.md) | fixed |
 | [join_hides_version_mismatch](join_hides_version_mismatch.md) | fixed |
+| [late_failure_refuses_earlier_call](late_failure_refuses_earlier_call.md) | fixed |
 | [late_rank_joins_next_job](late_rank_joins_next_job.md) | fixed |
 | [lease_blocks_trace](lease_blocks_trace.md) | fixed |
 | [library_serves_while_plugin_lingers](library_serves_while_plugin_lingers.md) | fixed |
@@ -211,6 +230,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [marked_chosen_key_reaches_successor](marked_chosen_key_reaches_successor.md) | fixed |
 | [mixed_job_takes_any_restart](mixed_job_takes_any_restart.md) | fixed |
 | [mpi_barrier_outlasts_silent_rank](mpi_barrier_outlasts_silent_rank.md) | fixed |
+| [mpi_bsend_crashes_with_threads](mpi_bsend_crashes_with_threads.md) | fixed |
 | [mpi_epoch_at_exit_crashes](mpi_epoch_at_exit_crashes.md) | fixed |
 | [mpi_flush_outlasts_silent_target](mpi_flush_outlasts_silent_target.md) | fixed |
 | [mpi_get_succeeds_without_data](mpi_get_succeeds_without_data.md) | fixed |
@@ -224,10 +244,16 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_recv_waits_for_finalized_rank](mpi_recv_waits_for_finalized_rank.md) | fixed |
 | [mpi_send_leaks_datatypes](mpi_send_leaks_datatypes.md) | fixed |
 | [mpi_send_stops_other_progress](mpi_send_stops_other_progress.md) | fixed |
+| [mpi_sender_grows_with_threads](mpi_sender_grows_with_threads.md) | fixed |
 | [mpi_sends_from_wrong_offset](mpi_sends_from_wrong_offset.md) | fixed |
 | [mpi_small_sends_stop_other_progress](mpi_small_sends_stop_other_progress.md) | fixed |
+| [mpi_ssend_takes_anothers_answer](mpi_ssend_takes_anothers_answer.md) | fixed |
+| [mpi_threads_send_anothers_data](mpi_threads_send_anothers_data.md) | fixed |
+| [mpi_threads_send_starves](mpi_threads_send_starves.md) | fixed |
+| [mpi_truncated_ssend_hangs](mpi_truncated_ssend_hangs.md) | fixed |
 | [mpi_wait_waits_for_finalized_rank](mpi_wait_waits_for_finalized_rank.md) | fixed |
 | [mpi_win_free_succeeds_for_silent_rank](mpi_win_free_succeeds_for_silent_rank.md) | fixed |
+| [mpi_window_call_ends_job_for_bystander](mpi_window_call_ends_job_for_bystander.md) | fixed |
 | [mpirun_sends_launchers_key](mpirun_sends_launchers_key.md) | fixed |
 | [new_endpoints_mean_life_before_named](new_endpoints_mean_life_before_named.md) | fixed |
 | [new_endpoints_never_reach_restarted_peer](new_endpoints_never_reach_restarted_peer.md) | fixed |
@@ -241,6 +267,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [old_life_ring_applied](old_life_ring_applied.md) | fixed |
 | [old_trial_bounces](old_trial_bounces.md) | fixed |
 | [older_wait_fails_new_peer](older_wait_fails_new_peer.md) | fixed |
+| [open_mpi_5_exits_at_truncation](open_mpi_5_exits_at_truncation.md) | fixed |
 | [open_mpi_5_has_no_windows](open_mpi_5_has_no_windows.md) | fixed |
 | [open_mpi_5_keeps_faults](open_mpi_5_keeps_faults.md) | fixed |
 | [outage_fails_very_slow_root](outage_fails_very_slow_root.md) | fixed |
@@ -252,31 +279,45 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [paused_rank_finds_server_gone](paused_rank_finds_server_gone.md) | fixed |
 | [paused_receiver_peeks_at_old_message](paused_receiver_peeks_at_old_message.md) | fixed |
 | [paused_receiver_takes_old_message](paused_receiver_takes_old_message.md) | fixed |
+| [paused_tracer_hides_failure](paused_tracer_hides_failure.md) | fixed |
 | [pauses_in_turn_block_recovery](pauses_in_turn_block_recovery.md) | fixed |
 | [peer_at_reused_address_gets_back_in](peer_at_reused_address_gets_back_in.md) | fixed |
 | [port_check_error_is_late_after_pause](port_check_error_is_late_after_pause.md) | fixed |
 | [port_check_gives_up_paused_waiter](port_check_gives_up_paused_waiter.md) | fixed |
 | [port_checks_overload_slow_hub](port_checks_overload_slow_hub.md) | fixed |
+| [privileged_rank_overwrites_any_file](privileged_rank_overwrites_any_file.md) | fixed |
+| [privileged_rank_overwrites_open_file](privileged_rank_overwrites_open_file.md) | fixed |
 | [python_blocking_coroutine_keeps_timers](python_blocking_coroutine_keeps_timers.md) | fixed |
 | [python_cancellation_swallows_gap](python_cancellation_swallows_gap.md) | fixed |
 | [python_cancelled_gather_cuts_message](python_cancelled_gather_cuts_message.md) | fixed |
+| [python_cancelled_peek_keeps_gap](python_cancelled_peek_keeps_gap.md) | fixed |
+| [python_checkpoint_loses_fortran_order](python_checkpoint_loses_fortran_order.md) | fixed |
 | [python_checkpoint_resets_field](python_checkpoint_resets_field.md) | fixed |
+| [python_checkpoint_splits_shared_arrays](python_checkpoint_splits_shared_arrays.md) | fixed |
 | [python_checkpoint_splits_shared_records](python_checkpoint_splits_shared_records.md) | fixed |
 | [python_counted_receive_overtakes](python_counted_receive_overtakes.md) | fixed |
 | [python_counted_receive_passes_older](python_counted_receive_passes_older.md) | fixed |
 | [python_counter_repeats_old_failure](python_counter_repeats_old_failure.md) | fixed |
+| [python_cut_misses_reposted_receive](python_cut_misses_reposted_receive.md) | fixed |
+| [python_cut_overtakes_returned_message](python_cut_overtakes_returned_message.md) | fixed |
 | [python_dropped_buffer_corrupts_message](python_dropped_buffer_corrupts_message.md) | fixed |
 | [python_failure_overtakes_last_message](python_failure_overtakes_last_message.md) | fixed |
+| [python_forged_buffer_exhausts_memory](python_forged_buffer_exhausts_memory.md) | fixed |
+| [python_forged_fortran_array_hangs](python_forged_fortran_array_hangs.md) | fixed |
 | [python_gather_believes_length](python_gather_believes_length.md) | fixed |
 | [python_gather_stalls_behind_large_message](python_gather_stalls_behind_large_message.md) | fixed |
 | [python_given_up_receive_counts_after_recovery](python_given_up_receive_counts_after_recovery.md) | fixed |
+| [python_given_up_receive_hides_cut](python_given_up_receive_hides_cut.md) | fixed |
 | [python_given_up_receive_hides_gap](python_given_up_receive_hides_gap.md) | fixed |
+| [python_handed_back_message_hides_death](python_handed_back_message_hides_death.md) | fixed |
+| [python_honest_keys_refused](python_honest_keys_refused.md) | fixed |
 | [python_interrupt_swallows_truncation](python_interrupt_swallows_truncation.md) | fixed |
 | [python_late_signal_reorders](python_late_signal_reorders.md) | fixed |
 | [python_later_short_receive_cuts_message](python_later_short_receive_cuts_message.md) | fixed |
 | [python_message_follows_end_rarely](python_message_follows_end_rarely.md) | fixed |
 | [python_moved_claim_loses_message](python_moved_claim_loses_message.md) | fixed |
 | [python_moved_claim_swallows_truncation](python_moved_claim_swallows_truncation.md) | fixed |
+| [python_numpy_key_unpacks_range](python_numpy_key_unpacks_range.md) | fixed |
 | [python_passed_receive_returns_after_end](python_passed_receive_returns_after_end.md) | fixed |
 | [python_pause_fails_waiting_turn](python_pause_fails_waiting_turn.md) | fixed |
 | [python_peek_shows_early_failure](python_peek_shows_early_failure.md) | fixed |
@@ -285,6 +326,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_saved_checkpoint_cannot_be_restored](python_saved_checkpoint_cannot_be_restored.md) | fixed |
 | [python_second_wait_shows_early_failure](python_second_wait_shows_early_failure.md) | fixed |
 | [python_shared_buffer_overwritten](python_shared_buffer_overwritten.md) | fixed |
+| [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md) | fixed |
 | [python_short_polls_starve](python_short_polls_starve.md) | fixed |
 | [python_signal_lets_thread_overtake](python_signal_lets_thread_overtake.md) | fixed |
 | [python_stale_failure_blames_live_peer](python_stale_failure_blames_live_peer.md) | fixed |
@@ -307,6 +349,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [relaunch_comes_too_late](relaunch_comes_too_late.md) | fixed |
 | [repeated_pauses_make_hub](repeated_pauses_make_hub.md) | fixed |
 | [replacement_admitted_twice](replacement_admitted_twice.md) | fixed |
+| [replacement_gets_dropped_part](replacement_gets_dropped_part.md) | fixed |
 | [replacement_serves_earlier_loss](replacement_serves_earlier_loss.md) | fixed |
 | [restart_before_start_founds_next_job](restart_before_start_founds_next_job.md) | fixed |
 | [restart_founds_next_job](restart_founds_next_job.md) | fixed |
@@ -317,6 +360,9 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [restarted_bans_newcomer](restarted_bans_newcomer.md) | fixed |
 | [restarted_drops_new_lifes_messages](restarted_drops_new_lifes_messages.md) | fixed |
 | [restarted_in_place_drops_successors_messages](restarted_in_place_drops_successors_messages.md) | fixed |
+| [retry_from_other_terminal_is_refused](retry_from_other_terminal_is_refused.md) | fixed |
+| [returning_machine_needs_one_path](returning_machine_needs_one_path.md) | fixed |
+| [revoke_returns_amid_reduction](revoke_returns_amid_reduction.md) | fixed |
 | [second_adapter_down_fails_ranks](second_adapter_down_fails_ranks.md) | fixed |
 | [second_endpoint_writes_to_successor](second_endpoint_writes_to_successor.md) | fixed |
 | [second_insert_drops_injects](second_insert_drops_injects.md) | fixed |
@@ -324,7 +370,9 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [shared_mark_calls_checkpoint_lost](shared_mark_calls_checkpoint_lost.md) | fixed |
 | [shared_mark_hides_loss](shared_mark_hides_loss.md) | fixed |
 | [shared_numbers_collide](shared_numbers_collide.md) | fixed |
+| [shared_restart_is_missed_or_stale](shared_restart_is_missed_or_stale.md) | fixed |
 | [short_outage_joins_last_job](short_outage_joins_last_job.md) | fixed |
+| [silent_failure_counts_as_told](silent_failure_counts_as_told.md) | fixed |
 | [slow_exit_loses_parked_message](slow_exit_loses_parked_message.md) | fixed |
 | [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md) | fixed |
 | [slow_exit_takes_flag_without_data](slow_exit_takes_flag_without_data.md) | fixed |
@@ -336,6 +384,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [stale_frame_renews_deadline](stale_frame_renews_deadline.md) | fixed |
 | [stale_probes_keep_session_awake](stale_probes_keep_session_awake.md) | fixed |
 | [stale_round_trip_starves_data](stale_round_trip_starves_data.md) | fixed |
+| [stalled_log_stops_recovery](stalled_log_stops_recovery.md) | fixed |
 | [stat_opens_any_file](stat_opens_any_file.md) | fixed |
 | [stat_reads_unbounded_report](stat_reads_unbounded_report.md) | fixed |
 | [static_mpi_goes_on](static_mpi_goes_on.md) | fixed |
@@ -344,22 +393,34 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [stranded_minority_strands_majority](stranded_minority_strands_majority.md) | fixed |
 | [stranger_stops_count_of_launches](stranger_stops_count_of_launches.md) | fixed |
 | [stray_outlives_killed_launcher](stray_outlives_killed_launcher.md) | fixed |
+| [struct_sizes_compared_modulo](struct_sizes_compared_modulo.md) | fixed |
+| [survive_breaks_uneven_buffers](survive_breaks_uneven_buffers.md) | fixed |
 | [survive_changes_torchscript_weights](survive_changes_torchscript_weights.md) | fixed |
 | [survive_dies_of_shared_key](survive_dies_of_shared_key.md) | fixed |
 | [survive_fails_without_fault](survive_fails_without_fault.md) | fixed |
+| [survive_forbids_resizing](survive_forbids_resizing.md) | fixed |
+| [survive_hangs_on_graph_in_state](survive_hangs_on_graph_in_state.md) | fixed |
 | [survive_ignores_torchscript_autocast](survive_ignores_torchscript_autocast.md) | fixed |
 | [survive_keeps_half_a_step](survive_keeps_half_a_step.md) | fixed |
+| [survive_loses_guarded_changes](survive_loses_guarded_changes.md) | fixed |
+| [survive_loses_last_update_of_buffers](survive_loses_last_update_of_buffers.md) | fixed |
+| [survive_loses_rank_zeros_buffers](survive_loses_rank_zeros_buffers.md) | fixed |
 | [survive_loses_state_that_cannot_be_loaded](survive_loses_state_that_cannot_be_loaded.md) | fixed |
 | [survive_loses_state_to_late_object](survive_loses_state_to_late_object.md) | fixed |
 | [survive_misjudges_changed_weights](survive_misjudges_changed_weights.md) | fixed |
 | [survive_misses_frozen_weights](survive_misses_frozen_weights.md) | fixed |
+| [survive_mistakes_batches_for_steps](survive_mistakes_batches_for_steps.md) | fixed |
+| [survive_refuses_repeatable_step](survive_refuses_repeatable_step.md) | fixed |
 | [survive_repeats_change_of_frozen_weights](survive_repeats_change_of_frozen_weights.md) | fixed |
+| [survive_repeats_early_changes](survive_repeats_early_changes.md) | fixed |
 | [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
+| [survive_splits_shared_objects](survive_splits_shared_objects.md) | fixed |
 | [survive_stands_in_for_model](survive_stands_in_for_model.md) | fixed |
 | [survive_takes_back_too_much](survive_takes_back_too_much.md) | fixed |
 | [survive_takes_validation_for_step](survive_takes_validation_for_step.md) | fixed |
 | [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md) | fixed |
 | [table_has_commands_without_monitors](table_has_commands_without_monitors.md) | fixed |
+| [taken_port_hides_exit](taken_port_hides_exit.md) | fixed |
 | [thread_end_taken_for_exit](thread_end_taken_for_exit.md) | fixed |
 | [throwing_rank_lingers](throwing_rank_lingers.md) | fixed |
 | [torch_crashed_rank_passes_for_finished](torch_crashed_rank_passes_for_finished.md) | fixed |
@@ -377,18 +438,21 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [trailing_packet_overruns_ring](trailing_packet_overruns_ring.md) | fixed |
 | [unannounced_life_still_writes](unannounced_life_still_writes.md) | fixed |
 | [unmapped_user_waits_for_ever](unmapped_user_waits_for_ever.md) | fixed |
+| [unread_failure_counts_as_told](unread_failure_counts_as_told.md) | fixed |
 | [unrelated_counts_refuse_job](unrelated_counts_refuse_job.md) | fixed |
 | [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md) | fixed |
 | [waiting_access_reaches_successor](waiting_access_reaches_successor.md) | fixed |
 | [waits_for_core_empty_window](waits_for_core_empty_window.md) | fixed |
 | [witness_fills_neighbour_table](witness_fills_neighbour_table.md) | fixed |
 | [worker_takes_coordinators_failure](worker_takes_coordinators_failure.md) | fixed |
+| [wrapped_rank_joins_last_job](wrapped_rank_joins_last_job.md) | fixed |
 | [written_off_rank_still_writes](written_off_rank_still_writes.md) | fixed |
 | [yielding_poller_silences_domain](yielding_poller_silences_domain.md) | fixed |
 
 ## Reviews, and what was only suspected
 
 - [promise-check.md](promise-check.md)
+- [review-barrier.md](review-barrier.md)
 - [review-bindings.md](review-bindings.md)
 - [review-bootstrap.md](review-bootstrap.md)
 - [review-collectives.md](review-collectives.md)
@@ -396,6 +460,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-ends.md](review-ends.md)
 - [review-exits.md](review-exits.md)
 - [review-gaps.md](review-gaps.md)
+- [review-groups-last.md](review-groups-last.md)
 - [review-guard.md](review-guard.md)
 - [review-handshake.md](review-handshake.md)
 - [review-incarnations.md](review-incarnations.md)
@@ -405,24 +470,36 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-launches-2.md](review-launches-2.md)
 - [review-leaving.md](review-leaving.md)
 - [review-lives.md](review-lives.md)
+- [review-lives-last.md](review-lives-last.md)
 - [review-loops.md](review-loops.md)
 - [review-marks.md](review-marks.md)
 - [review-membership.md](review-membership.md)
 - [review-mpi.md](review-mpi.md)
+- [review-next-jobs.md](review-next-jobs.md)
+- [review-notices.md](review-notices.md)
 - [review-overload.md](review-overload.md)
+- [review-parts.md](review-parts.md)
 - [review-plugin.md](review-plugin.md)
 - [review-plugin-2.md](review-plugin-2.md)
+- [review-plugin-3.md](review-plugin-3.md)
 - [review-ports.md](review-ports.md)
 - [review-python.md](review-python.md)
+- [review-python-last.md](review-python-last.md)
+- [review-python-values.md](review-python-values.md)
+- [review-python-values-2.md](review-python-values-2.md)
 - [review-queues.md](review-queues.md)
 - [review-receives.md](review-receives.md)
+- [review-record-and-stall.md](review-record-and-stall.md)
+- [review-replay.md](review-replay.md)
 - [review-second.md](review-second.md)
 - [review-security.md](review-security.md)
 - [review-security-2.md](review-security-2.md)
+- [review-snapshots.md](review-snapshots.md)
 - [review-successors.md](review-successors.md)
 - [review-survivors.md](review-survivors.md)
 - [review-suspension.md](review-suspension.md)
 - [review-tests.md](review-tests.md)
+- [review-threads.md](review-threads.md)
 - [review-timing.md](review-timing.md)
 - [review-training.md](review-training.md)
 - [review-turns.md](review-turns.md)
