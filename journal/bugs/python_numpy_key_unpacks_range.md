@@ -12,5 +12,6 @@ A dtype did the same as the integer. In a dataclass that compares what it does n
 **Tests.** `tests/bugs/python_numpy_key_unpacks_range`, and `test_numpy_is_not_compared_with_what_it_would_take_long_to_unpack` in `tests/bindings/python/values.py`. Both failed before the fix.
 
 **Cost.** Such keys are hashed twice more. Honest keys are refused if they have equal hashes, and hold both NumPy's scalars and ranges of many hundreds of numbers.
+So are colliding keys that are themselves sets of colliding keys, if those hold NumPy's scalars and most of the value's bytes: each level counts the bytes again.
 
 **Left.** [Arrays in keys](python_compared_arrays_broadcast.md).
