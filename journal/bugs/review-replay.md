@@ -7,7 +7,7 @@ A reviewer who had not written it attacked 53272845 on real processes, and compa
 | bug | class | state |
 |---|---|---|
 | [survive_breaks_uneven_buffers](survive_breaks_uneven_buffers.md) | a job lost without a fault; a regression | fixed |
-| [survive_skips_check_of_lost_rank](survive_skips_check_of_lost_rank.md) | wrong answer after two failures; a regression | open |
+| [survive_skips_check_of_lost_rank](survive_skips_check_of_lost_rank.md) | wrong answer after two failures; a regression | fixed later |
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | wrong answer; old | open |
 
 ## Tried

@@ -9,6 +9,12 @@ By reading, so it does if that has another group than the default or a hook for 
 
 **Open.** The fix adds a broadcast. A rank that has joined imitates only the collectives that torch knows of, so the ranks would disagree without any fault. And no call that all ranks make alike need follow a later change.
 
+**Attempts that failed.** The last rank that still trains sent its buffers, and a rank that had joined imitated that broadcast along with the gradients' all-reduce. The test's loop became exact.
+
+- With a patch of each DistributedDataParallel as it is called, a job failed without any fault if a rank had no batch at all.
+- With a patch of torch's class that job ran. But if the last rank was lost just after its last batch, the others silently took its buffers in place of their own. That loop is exact without the patch.
+  Whose buffers count depends on who has a next batch, which no rank knows during the step.
+
 **To avoid it,** give all ranks as many batches, and do without `join`.
 
 **Test.** `tests/bugs/survive_loses_buffers_under_join`.

@@ -12,7 +12,13 @@ With a failure at those places, both were exact before [survive_repeats_early_ch
 **Cause.** As the step's first `forward` begins, `State` does not say which batch that is for. All that follows is taken back.
 
 **Open.** [A check of the state at the first `forward`](survive_loses_guarded_changes.md) was built, and cannot see either: the state is the same, and only the batch is another.
-To keep what follows the `forward` would bring back [survive_mistakes_batches_for_steps](survive_mistakes_batches_for_steps.md), in more usual loops. To compare the inputs would fail for any random augmentation. Neither was built.
+To compare the inputs would fail for any random augmentation. And if the failure comes before the note, no rank's `State` has ever held the position, so nothing that is kept of this step can tell it.
+
+**Attempts that failed.** Each made one of the test's loops exact, and broke a more usual one.
+
+- The second snapshot was taken anew if the position changed between `forward` and `backward`. A loop that reads batch `state.batch` and adds one after the `forward` then silently skipped a batch.
+  The noting loop was still wrong if the failure came before its `forward`.
+- All that a loop had done was kept once it ran past its count of the step. That brought back [survive_mistakes_batches_for_steps](survive_mistakes_batches_for_steps.md), whose case `accumulate` failed.
 
 **To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/pytorch.md#a-loop-over-epochs) does.
 

@@ -115,6 +115,13 @@ def second_loss_at_the_start(state, ddp):
     generator(state, ddp)
 
 
+def new_schedule(state, ddp):
+    while state.step < 6:
+        if state.step == 4:
+            state.decay = torch.optim.lr_scheduler.ConstantLR(optimizer, 0.5)
+        finish(state, forward(ddp, state.step))
+
+
 def uneven_buffer(state, ddp):
     while state.step < 6:
         finish(state, forward(ddp, state.step))

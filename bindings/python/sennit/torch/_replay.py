@@ -17,7 +17,8 @@ import numpy as np
 import torch
 from torch.nn.parameter import is_lazy
 
-from ._parameters import is_in_place
+from .. import _values
+from ._parameters import is_in_place, parameters_in
 from ._snapshot import Snapshot
 from ._state import State
 from ._tensors import Flat
@@ -30,15 +31,16 @@ class WrongStart(BaseException):
 
 
 class Replay:
-    """Only the rank that gives its state to the others has an open one."""
+    """Only the rank that gives its state to the others has an open one. The others keep a spare, in case that rank is lost."""
 
-    def __init__(self, state: State):
-        self._state = state
-        self._starts: list[Snapshot] = []  # The first is being tried. The last is taken unchecked.
+    def __init__(self, state: State, allow_pickle: bool = False):
+        self._state, self._allow_pickle = state, allow_pickle
+        self._starts: list[Snapshot | np.ndarray] = []  # The first is being tried. The last is taken unchecked.
         self._goal: dict[str, bytes] = {}
         self._missed: set[str] = set()  # The attributes that differed from it after the first start.
         self.has_failed = False  # Whether the present call of `train` has gone astray.
         self.has_lead = False  # Whether the others have this rank's state, and it may be wrong. This rank must then give it again.
+        self.spare: tuple[np.ndarray, np.ndarray] | None = None  # The state that this rank was given, and what `pack` gave with it.
 
     @property
     def is_open(self) -> bool:
@@ -61,9 +63,36 @@ class Replay:
             del self._starts[0]
         self.has_failed = False
         if self._starts:
-            self._starts[0].restore()
+            self._starts[0] = self._enter(self._starts[0])
         if len(self._starts) == 1:
             self._starts = []
+
+    def pack(self) -> np.ndarray:
+        """What another rank needs, beside the present state, to make the check in place of this one. Empty if there is none to make."""
+        if not self._starts:
+            return np.empty(0, np.uint8)
+        if isinstance(second := self._starts[1], Snapshot):
+            second.restore()
+            second = self._state._save(self._allow_pickle, has_trained=True)
+            self._enter(self._starts[0])
+        return np.frombuffer(_values.dumps((second, self._goal, self._missed)), np.uint8)
+
+    def take_lead(self) -> None:
+        """This rank is to give the state. If it has a spare, then its own snapshots may stem from a wrong start."""
+        if self.spare is not None:
+            (given, packed), self.spare = self.spare, None
+            second, self._goal, self._missed = _values.loads(packed.data)
+            first = self._enter(given)
+            self._starts = [first, second] if self._missed else [first, second, first]
+        self.has_lead = self.is_open
+
+    def _enter(self, start: Snapshot | np.ndarray) -> Snapshot:
+        """Another rank's start is loaded only once it is needed, since it may hold an object that this rank has yet to make."""
+        if isinstance(start, Snapshot):
+            start.restore()
+            return start
+        self._state._load(start, self._allow_pickle)
+        return Snapshot(self._state, list(parameters_in(vars(self._state)).values()), self._allow_pickle)
 
     def check(self) -> None:
         """`train` has come to its first `forward` or `backward`, or has returned."""
@@ -72,7 +101,7 @@ class Replay:
             self.has_failed = bool(missed) and not missed < self._missed  # No start brings back a note of the time, say.
             if missed and self._missed:
                 logging.getLogger("sennit").warning("step %d may not be repeated exactly: at its first `forward`, the state differs in %s",
-                                                    self._starts[0].step, ", ".join(sorted(self._missed if self.has_failed else missed)))
+                                                    self._state.step, ", ".join(sorted(self._missed if self.has_failed else missed)))
             self._missed = self._missed or missed
         if self.has_failed:
             raise WrongStart
@@ -80,6 +109,7 @@ class Replay:
 
     def note_count(self) -> None:
         """A step that trains nothing gives nothing to check. But if the first start has trained, then this one is wrong."""
+        self.spare = None
         if self._starts and self._missed:
             self.has_failed = True
             raise WrongStart

@@ -41,24 +41,31 @@ class _Sharing:
         self._was_chosen = False  # Whether this rank's state is the one that they then chose to start from.
 
     def run(self) -> None:
-        job, state = self._job, self._state
+        job, state, replay = self._job, self._state, self._replay
         leader = self._choose_leader()
         if job.rank == leader:
-            self._replay.has_lead = self._replay.is_open
-        else:
-            self._replay.close()
+            replay.take_lead()
         if job.size > 1:
-            saved = state._save(self._allow_pickle, self._is_up_to_date) if job.rank == leader else np.empty(0, np.uint8)
-            size = job.world.broadcast(saved.size, leader)
-            saved = job.world.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), leader)
+            packed = self._broadcast(replay.pack, leader)
+            saved = self._broadcast(lambda: state._save(self._allow_pickle, self._is_up_to_date), leader)
+            if job.rank != leader:
+                replay.close()
+                replay.spare = (saved.copy(), packed) if packed.size else None
             state._load(saved, self._allow_pickle)  # The leader too, since loading need not give back just what was saved.
         self._is_up_to_date = True
 
+    def _broadcast(self, make: Callable[[], np.ndarray], leader: int) -> np.ndarray:
+        world, is_leader = self._job.world, self._job.rank == leader
+        data = make() if is_leader else np.empty(0, np.uint8)
+        size = world.broadcast(data.size, leader)
+        return world.broadcast(data if is_leader else np.empty(size, np.uint8), leader) if size else data
+
     def _choose_leader(self) -> int:
-        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self._replay.has_lead], np.int64)
-        steps, up_to_date, first_sizes, first_steps, chosen, has_lead = self._job.world.all_gather(own).T
+        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self._replay.has_lead,
+                        self._replay.spare is not None], np.int64)
+        steps, up_to_date, first_sizes, first_steps, chosen, has_lead, has_spare = self._job.world.all_gather(own).T
         if up_to_date.any():
-            return int(max(np.flatnonzero(up_to_date), key=lambda rank: (has_lead[rank], steps[rank])))
+            return int(max(np.flatnonzero(up_to_date), key=lambda rank: (has_lead[rank], steps[rank], not has_spare[rank])))
         if not first_sizes.any():
             raise Error("every rank that held the training state has been lost")
         # This is still the start, so a replacement's state counts as much as that of the rank before it did.
@@ -102,7 +109,7 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
                            "`init_process_group`")
     state._check(allow_pickle)
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True, **_joining.SETTINGS), from_launcher=True, survives=True)
-    job, store, replay = joined.job, NoStore(), Replay(state)
+    job, store, replay = joined.job, NoStore(), Replay(state, allow_pickle)
     sharing = _Sharing(job, state, allow_pickle, replay)
     while True:
         start = None
