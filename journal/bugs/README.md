@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 329, 298 are fixed and 31 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 329, 299 are fixed and 30 are open.
 
 | bug | state |
 |---|---|
@@ -146,7 +146,6 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |
 | [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | **open** |
 | [survive_repeats_early_counts](survive_repeats_early_counts.md) | **open** |
-| [survive_skips_check_of_lost_rank](survive_skips_check_of_lost_rank.md) | **open** |
 | [survive_takes_back_late_position](survive_takes_back_late_position.md) | **open** |
 | [taken_port_hides_distant_exit](taken_port_hides_distant_exit.md) | **open** |
 | [unread_message_delays_error](unread_message_delays_error.md) | **open** |
@@ -414,6 +413,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_repeats_change_of_frozen_weights](survive_repeats_change_of_frozen_weights.md) | fixed |
 | [survive_repeats_early_changes](survive_repeats_early_changes.md) | fixed |
 | [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
+| [survive_skips_check_of_lost_rank](survive_skips_check_of_lost_rank.md) | fixed |
 | [survive_splits_shared_objects](survive_splits_shared_objects.md) | fixed |
 | [survive_stands_in_for_model](survive_stands_in_for_model.md) | fixed |
 | [survive_takes_back_too_much](survive_takes_back_too_much.md) | fixed |
@@ -459,6 +459,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-core.md](review-core.md)
 - [review-ends.md](review-ends.md)
 - [review-exits.md](review-exits.md)
+- [review-final.md](review-final.md)
 - [review-gaps.md](review-gaps.md)
 - [review-groups-last.md](review-groups-last.md)
 - [review-guard.md](review-guard.md)
