@@ -14,7 +14,7 @@ Such a note must stay, a count must be taken back, and both are an integer that 
 
 - if the top of the loop was not seen: in the first round of a second training loop, and under a debugger or a coverage tool;
 - if the step makes changes of both kinds, as when it counts its samples and notes its epoch. No start is then exact, and the log says so;
-- if it adds a layer or a group of parameters too.
+- if it adds a layer or a group of parameters too, or [needs no communication and loses the rank that checks it](survive_counts_ahead_of_check.md).
 
 **An attempt that failed.** Always to go back to the top silently trains a batch or an epoch twice in ordinary loops that had been exact.
 

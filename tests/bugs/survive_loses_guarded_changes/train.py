@@ -1,6 +1,6 @@
 """Trains for three epochs of two steps, in the loop that argv[1] names. The ranks from argv[3] on are killed in step 4, one for
 each attempt at it. Each leaves a file in the folder argv[2]."""
-import hashlib, itertools, os, random, sys
+import hashlib, itertools, os, random, sys, time
 from pathlib import Path
 import torch
 import torch.distributed as dist
@@ -120,6 +120,33 @@ def new_schedule(state, ddp):
         if state.step == 4:
             state.decay = torch.optim.lr_scheduler.ConstantLR(optimizer, 0.5)
         finish(state, forward(ddp, state.step))
+
+
+def count_beside_function(state, ddp):
+    while state.step < 6:
+        if state.step == 1:
+            state.functions = [lambda: None]
+        state.batch += 1
+        finish(state, forward(ddp, state.batch))
+
+
+def local_steps(state, _):
+    def batches():
+        while True:
+            yield from range(state.step % 2, 2)
+            schedule.step()
+
+    for batch in itertools.islice(batches(), 6 - state.step):
+        if state.step == 4 and not any(marks.iterdir()):
+            meet_failure(state)
+        elif state.step == 4 and victims[len(list(marks.iterdir())):] == [dist.get_rank()]:
+            time.sleep(1)  # The other rank goes ahead.
+            (marks / "1").touch()
+            os.kill(os.getpid(), 9)
+        optimizer.zero_grad()
+        (model(torch.full((8,), batch + 0.5)) - 1).square().sum().backward()
+        optimizer.step()
+        state.step += 1
 
 
 def uneven_buffer(state, ddp):

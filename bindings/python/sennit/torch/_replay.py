@@ -38,6 +38,7 @@ class Replay:
         self._starts: list[Snapshot | np.ndarray] = []  # The first is being tried. The last is taken unchecked.
         self._goal: dict[str, bytes] = {}
         self._missed: set[str] = set()  # The attributes that differed from it after the first start.
+        self._missed_elsewhere = False  # Whether another rank found that. Here more may differ with any start, such as what was not copied.
         self.has_failed = False  # Whether the present call of `train` has gone astray.
         self.has_lead = False  # Whether the others have this rank's state, and it may be wrong. This rank must then give it again.
         self.spare: tuple[np.ndarray, np.ndarray] | None = None  # The state that this rank was given, and what `pack` gave with it.
@@ -50,7 +51,7 @@ class Replay:
         self._starts = [at_forward]
         if at_top is not None and at_top.structure == at_forward.structure:  # A new layer or group of parameters cannot be taken back.
             at_forward.restore()
-            self._goal, self._missed = _digests_of(self._state), set()
+            self._goal, self._missed, self._missed_elsewhere = _digests_of(self._state), set(), False
             with contextlib.suppress(Exception):  # Nor can what an object of the program's own refuses to load.
                 at_top.restore()
                 if _digests_of(self._state) == self._goal:
@@ -82,6 +83,7 @@ class Replay:
         if self.spare is not None:
             (given, packed), self.spare = self.spare, None
             second, self._goal, self._missed = _values.loads(packed.data)
+            self._missed_elsewhere = bool(self._missed)
             first = self._enter(given)
             self._starts = [first, second] if self._missed else [first, second, first]
         self.has_lead = self.is_open
@@ -98,7 +100,10 @@ class Replay:
         """`train` has come to its first `forward` or `backward`, or has returned."""
         if self._starts and not self.has_failed:
             missed = {name for name, _ in _digests_of(self._state).items() ^ self._goal.items()}
-            self.has_failed = bool(missed) and not missed < self._missed  # No start brings back a note of the time, say.
+            if self._missed_elsewhere:
+                self.has_failed = missed > self._missed
+            else:
+                self.has_failed = bool(missed) and not missed < self._missed  # No start brings back a note of the time, say.
             if missed and self._missed:
                 logging.getLogger("sennit").warning("step %d may not be repeated exactly: at its first `forward`, the state differs in %s",
                                                     self._state.step, ", ".join(sorted(self._missed if self.has_failed else missed)))
