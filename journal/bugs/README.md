@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 329, 299 are fixed and 30 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 331, 300 are fixed and 31 are open.
 
 | bug | state |
 |---|---|
@@ -142,6 +142,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
+| [survive_counts_ahead_of_check](survive_counts_ahead_of_check.md) | **open** |
 | [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |
 | [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | **open** |
@@ -410,6 +411,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_misses_frozen_weights](survive_misses_frozen_weights.md) | fixed |
 | [survive_mistakes_batches_for_steps](survive_mistakes_batches_for_steps.md) | fixed |
 | [survive_refuses_repeatable_step](survive_refuses_repeatable_step.md) | fixed |
+| [survive_rejects_right_start](survive_rejects_right_start.md) | fixed |
 | [survive_repeats_change_of_frozen_weights](survive_repeats_change_of_frozen_weights.md) | fixed |
 | [survive_repeats_early_changes](survive_repeats_early_changes.md) | fixed |
 | [survive_shrinks_to_lesser_state](survive_shrinks_to_lesser_state.md) | fixed |
@@ -499,6 +501,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-successors.md](review-successors.md)
 - [review-survivors.md](review-survivors.md)
 - [review-suspension.md](review-suspension.md)
+- [review-takeover.md](review-takeover.md)
 - [review-tests.md](review-tests.md)
 - [review-threads.md](review-threads.md)
 - [review-timing.md](review-timing.md)
