@@ -115,12 +115,13 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 331, 300 are fixed and 31 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 332, 300 are fixed and 32 are open.
 
 | bug | state |
 |---|---|
 | [barrier_forgets_other_groups](barrier_forgets_other_groups.md) | **open** |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
+| [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
 | [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
 | [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | **open** |

@@ -153,3 +153,13 @@ A tester traced these to the judges. Someone else confirmed that from the record
 | 2 of promise 44, in `leavers` | Two ranks that were asked to leave at once went seconds later, in successive epochs. Each of the 16 epochs ended within 60 ms of a rank's leaving in it. | A leaver accounts only for the epoch in which it noted its leaving. That is stricter: the signal used to excuse any failure before it left, and often the next epoch's. |
 
 The judges pass both records, and find all 27 errors that were planted in them, three of them new. Fresh trials passed too: three of `leavers`, and one each of `replace`, `echoes` and `holes`.
+
+## For the release
+
+The library was that of f86d74b; only `sennit.torch` changed after it. The machine's load was 80 to 125 throughout.
+
+- **The unchanged check,** run by somebody who did not write the code, gave no alarm on seeds 201811, 235448 and 620567: 852 faults and 14.2 million operations. Nor did ten trials of the project's copy, on seed 497798.
+  The longest wait for an absent peer was 10.2 s, which the judge allows just after the owner's own pause or absence.
+- **`sennit chaos --hosts 12 --per-host 3 --faults 1000 --rate 200 --bindings cpp c python libfabric --seed 860601`** found no violation in 11.1 million operations. Where the owner ran throughout, the longest time to an error was 8.9 s.
+- **The fuzz targets** `saves`, `collectives` and `groups` each ran clean for ten minutes.
+- **Under such load `dead_peers_starve_live_ones` fails.** That is [an open bug](dead_peers_starve_on_busy_core.md).
