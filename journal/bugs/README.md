@@ -136,8 +136,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
-| [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
-| [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | **open** |
+| [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
+| [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
 | [refresh_takes_no_detour](refresh_takes_no_detour.md) | **open** |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
