@@ -1,51 +1,69 @@
 // Open MPI 4's osc/pt2pt takes its answers by receives from any rank, so while a one-sided call waits for one, nothing
 // names its target and the library does not watch that. A call that has waited for a while therefore gets a receive
-// from each rank that it may be waiting for. No message matches those, and the failure of one ends the job.
+// from each rank that it is waiting for. No message matches those, and the failure of one ends the job.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "bindings/libfabric/window_locks.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::plugin {
 
-using MpiWindow = struct OpenMpiWindow*;
 using MpiGroup = struct OpenMpiGroup*;
+
+/// Those receives.
+class Watch {
+ public:
+  /// In rising order.
+  bool has(const std::vector<int>& ranks) const;
+  /// The ranks are those of the group, or else of the window's, in rising order.
+  void set(const std::vector<int>& ranks, MpiWindow window, MpiGroup group = nullptr);
+  void clear() {
+    if (!receives_.empty()) keep_only({});
+  }
+
+ private:
+  void keep_only(const std::vector<int>& ranks);
+
+  std::map<int, void*> receives_;  ///< By rank. Null for one of another world.
+};
 
 /// Lasts for one such call. osc/pt2pt refuses MPI_THREAD_MULTIPLE, so no other thread is in MPI meanwhile.
 class AwaitedRanks {
  public:
-  static constexpr int kAll = -1;
+  static constexpr int kOwing = -1;           ///< Those that owe an answer on this window.
+  static constexpr int kOwingOrHolders = -2;  ///< And if there is none, those that hold this rank's lock.
 
-  explicit AwaitedRanks(MpiWindow window, int rank = kAll) : window_(window), rank_(rank) { current_ = this; }
+  explicit AwaitedRanks(MpiWindow window, int rank = kOwing) : window_(window), rank_(rank) { current_ = this; }
   /// The group must last while the call waits.
   explicit AwaitedRanks(MpiGroup group) : group_(group) { current_ = this; }
   AwaitedRanks(const AwaitedRanks&) = delete;
   AwaitedRanks& operator=(const AwaitedRanks&) = delete;
   ~AwaitedRanks() {
     current_ = nullptr;
-    if (!receives_.empty()) cancel_receives();
+    watch_.clear();
   }
 
   /// For Open MPI to call now and then while it polls.
   static int look();
 
  private:
-  /// Shorter waits are spared the receives. The deadline of 10 s has room for this.
-  static constexpr Duration kLongWait = std::chrono::milliseconds(100);
+  bool is_fixed() const { return window_ == nullptr || rank_ >= 0 || !WindowLocks::are_followed(); }
+  std::vector<int> ranks() const;
 
-  std::vector<int> ranks_in_world() const;
-  void post_receives();
-  void cancel_receives();
-
-  static inline constinit thread_local AwaitedRanks* current_ = nullptr;  ///< Null once it has its receives.
+  static inline constinit thread_local AwaitedRanks* current_ = nullptr;  ///< Null if its receives need no change.
 
   MpiWindow window_ = nullptr;
   MpiGroup group_ = nullptr;  ///< Null for the window's.
-  int rank_ = kAll;
+  int rank_ = kOwing;
   std::optional<Time> since_;
-  std::vector<void*> receives_;
+  Watch watch_;
 };
+
+/// An origin cannot know who holds the lock that it waits for. So its target watches them, while any request is queued.
+void watch_holders(OscModule module);
 
 }  // namespace sennit::plugin

@@ -23,6 +23,7 @@
 #include "bindings/libfabric/open_mpi_lock.hpp"
 #include "bindings/libfabric/open_mpi_polls.hpp"
 #include "bindings/libfabric/provider.hpp"
+#include "bindings/libfabric/window_locks.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::plugin {
@@ -319,7 +320,7 @@ struct Flush {
 template <class... KindAndTarget>
 struct Lock {
   static int repaired(KindAndTarget... kind_and_target, int assertions, MpiWindow window) {
-    const AwaitedRanks awaited(window);
+    const AwaitedRanks awaited(window, AwaitedRanks::kOwingOrHolders);
     return original(kind_and_target..., assertions, window);
   }
   static inline decltype(&repaired) original;
@@ -486,6 +487,8 @@ void repair_osc_pt2pt(void** first) {
   install_for<Epoch<struct Access>::End>("ompi_osc_pt2pt_complete", table);
   install_for<Epoch<struct Exposure>::Begin>("ompi_osc_pt2pt_post", table);
   install_for<Epoch<struct Exposure>::End>("ompi_osc_pt2pt_wait", table);
+  install_for<WindowLocks::Free>("ompi_osc_pt2pt_free", table);
+  WindowLocks::follow(first, &watch_holders);
 }
 
 }  // namespace

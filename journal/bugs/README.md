@@ -132,7 +132,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
-| [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | **open** |
+| [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | fixed |
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |

@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/mpi_lock_all_outlasts_silent_holder`.
 
-**Cost.** While the call waits, the silence of any rank of the window ends the job.
+**Cost.** While the call waits, the silence of any rank of the window ended the job, until [that was narrowed](mpi_whole_window_call_ends_job_for_bystander.md) to the holders.

@@ -2,7 +2,7 @@
 
 **This bug is open.** On Open MPI 4, each of these calls named a rank that was well, and waited for as long as a third was paused. Nothing is lost. **Found by** a second tester of the plug-in, and the last by the author of the attempt.
 
-- `MPI_Win_unlock`, while the third rank held the target's lock.
+- `MPI_Win_unlock`, while the third rank held the target's lock. This one [is fixed](mpi_whole_window_call_ends_job_for_bystander.md): the target watches the holder.
 - `MPI_Win_flush` under `MPI_Win_lock_all`, after a put to the third rank, which had not yet granted its lock.
 - A large `MPI_Put` after `MPI_Win_start`, while the third rank had not yet posted.
 - `MPI_Get` and `MPI_Compare_and_swap` on the rank's own window, in place of that flush.
