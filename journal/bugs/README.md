@@ -363,6 +363,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [restarted_in_place_drops_successors_messages](restarted_in_place_drops_successors_messages.md) | fixed |
 | [retry_from_other_terminal_is_refused](retry_from_other_terminal_is_refused.md) | fixed |
 | [returning_machine_needs_one_path](returning_machine_needs_one_path.md) | fixed |
+| [revocation_takes_last_tag](revocation_takes_last_tag.md) | fixed |
 | [revoke_returns_amid_reduction](revoke_returns_amid_reduction.md) | fixed |
 | [second_adapter_down_fails_ranks](second_adapter_down_fails_ranks.md) | fixed |
 | [second_endpoint_writes_to_successor](second_endpoint_writes_to_successor.md) | fixed |
@@ -382,6 +383,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [spared_root_delays_path_search](spared_root_delays_path_search.md) | fixed |
 | [sparse_reads_hold_the_lock](sparse_reads_hold_the_lock.md) | fixed |
 | [stale_challenges_are_answered](stale_challenges_are_answered.md) | fixed |
+| [stale_counter_repeats_recovery](stale_counter_repeats_recovery.md) | fixed |
 | [stale_frame_renews_deadline](stale_frame_renews_deadline.md) | fixed |
 | [stale_probes_keep_session_awake](stale_probes_keep_session_awake.md) | fixed |
 | [stale_round_trip_starves_data](stale_round_trip_starves_data.md) | fixed |
@@ -395,6 +397,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [stranger_stops_count_of_launches](stranger_stops_count_of_launches.md) | fixed |
 | [stray_outlives_killed_launcher](stray_outlives_killed_launcher.md) | fixed |
 | [struct_sizes_compared_modulo](struct_sizes_compared_modulo.md) | fixed |
+| [subgroup_labels_collide](subgroup_labels_collide.md) | fixed |
 | [survive_breaks_uneven_buffers](survive_breaks_uneven_buffers.md) | fixed |
 | [survive_changes_torchscript_weights](survive_changes_torchscript_weights.md) | fixed |
 | [survive_dies_of_shared_key](survive_dies_of_shared_key.md) | fixed |

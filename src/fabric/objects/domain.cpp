@@ -52,7 +52,9 @@ void Domain::fail_remote_counters(Status reason) {
   if (std::exchange(state_->remote_failure, reason).ok() && reason.ok()) return;
   for (const auto& each : state_->counters) {
     const std::shared_ptr<fabric::CounterState> counter = each.lock();
-    if (!counter || !counter->counts_remote_accesses) continue;
+    if (!counter) continue;
+    counter->failure_recovered_from = reason.ok() && is_peer_failure(counter->last_failure.code());
+    if (!counter->counts_remote_accesses) continue;
     if (reason.ok()) {
       counter->failure_unseen = false;  // Or the first wait of the next epoch would seem to be revoked too.
     } else {

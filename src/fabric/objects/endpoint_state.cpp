@@ -172,9 +172,29 @@ void EndpointState::stop(Status reason) {
 void EndpointState::end_epoch(Status reason) {
   if (inherited()) return;
   const auto locked = lock();
+  leave_epoch(reason);
+}
+
+void EndpointState::revoke(Status reason) {
+  if (inherited()) return;
+  const auto locked = lock();
+  const bool was_open = health() == Errc::ok;
+  leave_epoch(reason);
+  Completion news{.tag = ~Tag{0}, .status = reason, .operation = Operation::receive};
+  if (was_open) stack_->reporter().completed(news, messaging::kAnySource, nullptr, true);
+}
+
+void EndpointState::leave_epoch(Status reason) {
   port_.keep_sockets();
   if (stack_) stack_->leave_epoch();
   stop(reason);
+}
+
+void EndpointState::forget_earlier_epochs(const Counter* counter, const void* context) {
+  if (counter == RequestState::marker()) counter = static_cast<const RequestState*>(context)->counter;
+  if (counter == nullptr) return;
+  CounterState& state = *Access::state(*counter);
+  if (state.failure_recovered_from) state.failure_unseen = false;
 }
 
 std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<AddressVectorState>& peers,

@@ -41,6 +41,7 @@ class EndpointState : public InDomain {
     const std::scoped_lock locked(progress);
     if (options.counter != nullptr || !stack_ || !stack_->running()) [[unlikely]] {
       if (const Status refusal = refusal_of(options.counter); !refusal.ok()) return refusal;
+      if (port_.epoch() != 0) forget_earlier_epochs(options.counter, options.context);
     }
     progress.wind_clock();
     Status status;
@@ -95,6 +96,8 @@ class EndpointState : public InDomain {
   void disown_buffers();
   void abort(Status reason);
   void end_epoch(Status reason);
+  /// As `end_epoch`, and tells the queue even if nothing is pending: a thread may wait there for remote writes.
+  void revoke(Status reason);
   std::shared_ptr<EndpointState> successor(const std::shared_ptr<AddressVectorState>& peers, const Bindings& bindings,
                                            std::uint32_t epoch);
 
@@ -104,6 +107,8 @@ class EndpointState : public InDomain {
 
   void start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
   void stop(Status reason);
+  void leave_epoch(Status reason);
+  static void forget_earlier_epochs(const Counter* counter, const void* context);
   Status health() const {
     if (stack_) return stack_->health();
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;

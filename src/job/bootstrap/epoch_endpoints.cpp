@@ -1,5 +1,7 @@
 #include "job/bootstrap/epoch_endpoints.hpp"
 
+#include "fabric/objects/endpoint_state.hpp"
+
 namespace sennit::bootstrap {
 
 void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
@@ -7,11 +9,9 @@ void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
   Mailbox& control = control_ ? *control_ : *job_.control;
   if (endpoint_epoch_ < epoch) {
     Endpoint& endpoint = endpoint_ ? *endpoint_ : job_.endpoint;
-    // So that a thread that waits on the queue with nothing pending, as for remote writes, is told too.
-    (void)endpoint.receive(kAnyPeer, ~Tag{0}, {});
-    endpoint.end_epoch(reason);
+    fabric::Access::state(endpoint)->revoke(reason);
     control.endpoint().end_epoch(reason);
-    job_.domain.fail_remote_counters(reason.ok() ? Errc::revoked : reason);
+    job_.domain.fail_remote_counters(reason);
     AddressVector peers(job_.domain);
     endpoint_ = endpoint.successor(peers, job_.queue, epoch);
     peers_ = std::move(peers);

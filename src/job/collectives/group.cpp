@@ -91,6 +91,8 @@ Group Group::subgroup(std::span<const int> members, std::uint64_t label) {
     throw Error(Errc::invalid_argument, "a subgroup lists ranks of its parent once each, and the caller among them");
   }
   // Ranks that list the members differently must not meet, since nothing in a call would show them the difference.
+  // Their number comes first, since `mix(0)` is 0: with the label 0, the first member would pass for a label.
+  label += mix(members.size());
   for (const int member : members) label = mix(label) + member;
   // No call has this sequence number, so no `split` derives the same context.
   return state()->part({members.begin(), members.end()}, ~collectives::Sequence{0}, label);
