@@ -136,6 +136,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
+| [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
 | [refresh_takes_no_detour](refresh_takes_no_detour.md) | **open** |

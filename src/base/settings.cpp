@@ -2,6 +2,7 @@
 #include "sennit/settings.hpp"
 
 #include <fmt/core.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -194,6 +195,8 @@ Settings Settings::from_environment() {
     const std::string_view name = text.substr(0, equals), value = text.substr(equals + 1);
     if (is_meant_as_setting(name, value)) settings.set(name, value);
   }
+  // The caller of a set-user-ID program must not name a file for it to make.
+  if (getauxval(AT_SECURE) != 0) settings.trace.clear();
   return settings;
 }
 
