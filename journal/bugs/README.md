@@ -144,11 +144,12 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
-| [survive_counts_ahead_of_check](survive_counts_ahead_of_check.md) | **open** |
+| [survive_counts_ahead_of_check](survive_counts_ahead_of_check.md) | fixed |
 | [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |
 | [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | **open** |
-| [survive_repeats_early_counts](survive_repeats_early_counts.md) | **open** |
+| [survive_repeats_early_counts](survive_repeats_early_counts.md) | fixed |
+| [survive_has_no_exact_start](survive_has_no_exact_start.md) | **open** |
 | [survive_takes_back_late_position](survive_takes_back_late_position.md) | **open** |
 | [taken_port_hides_distant_exit](taken_port_hides_distant_exit.md) | **open** |
 | [unread_message_delays_error](unread_message_delays_error.md) | **open** |

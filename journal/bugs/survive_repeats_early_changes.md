@@ -17,8 +17,8 @@ That was a regression of [survive_keeps_half_a_step](survive_keeps_half_a_step.m
 are traced, and one that jumps back to before that place has come to the top of the loop. The checksums, the versions, the list of changing parameters and the error for half a step are gone.
 So a failure amid `LBFGS`, or between two optimizers, is now outlived too.
 
-A recovery goes back only to the step's first `forward` or `backward`, the moment used before, in three cases: [a start from the top does not repeat the step](survive_loses_guarded_changes.md), it is a second loop's first round,
-or a debugger has the thread's trace function.
+A recovery goes back only to the step's first `forward` or `backward`, the moment used before, if [a start from the top does not repeat the step](survive_loses_guarded_changes.md).
+A second loop's first round, and a step under a debugger, [were mended later](survive_repeats_early_counts.md).
 
 **Tests.** `tests/bugs/survive_repeats_early_changes`, and `Torch.ALoopOfAnyShapeGoesBackToTheStartOfItsStep`, which interrupts 15 loops at every communication. The checks of `survive_keeps_half_a_step` and
 `survive_misjudges_changed_weights` no longer accept an error. Four whole programs, with data loaders, schedulers and accumulation, each met 12 kills at random times, and gave the bits of gloo and of a run without faults.
@@ -37,4 +37,4 @@ or a debugger has the thread's trace function.
 - To go back to the moment at which `state.step` changed needs no tracing, but loses the `state.batch += 1` that follows it in the documented loop. It was not built.
 - To go back always to the top repeats a whole epoch of `for state.epoch in range(state.epoch, 10)`.
 
-**What remains** is [some changes before the first `forward`](survive_repeats_early_counts.md), and [plain attributes of modules](survive_misses_plain_attributes.md), whose case has moved to a check of its own.
+**What remains** is [some changes before the first `forward`](survive_has_no_exact_start.md), and [plain attributes of modules](survive_misses_plain_attributes.md), whose case has moved to a check of its own.

@@ -1,4 +1,4 @@
-# `survive` can repeat what a step changed before its `forward`
+# `survive` repeated what a step changed before its `forward`
 
 **How it showed.** Between the top of the loop and its first `forward`, a step changed an integer, a flag or a name in `State`, as by `state.samples += len(inputs)`. After a recovery, all that it had changed
 before that `forward` was changed twice.
@@ -8,16 +8,24 @@ before that `forward` was changed twice.
 **Cause.** A loop may keep its position in a local variable, and note it at the top: `state.batch = index`. A state from before that would repeat the batch before.
 Such a note must stay, a count must be taken back, and both are an integer that has grown.
 
-**Fixed in part.** A recovery [tries both starts](survive_loses_guarded_changes.md), and keeps the one that repeats the step. That page has the cost. The case `count` of `tests/bugs/survive_repeats_early_changes` shows it.
+**Fix.** A recovery [tries both starts](survive_loses_guarded_changes.md), and keeps the one that repeats the step. That page has the cost. The case `count` of `tests/bugs/survive_repeats_early_changes` shows it.
 
-**Open.** A step's early changes are still made twice, or lost,
+That left the steps whose top was not seen. Their top is now guessed. A guess is tried only after the start from the `forward` has failed its check, and is checked too.
 
-- if the top of the loop was not seen: in the first round of a second training loop, and under a debugger or a coverage tool;
-- if the step makes changes of both kinds, as when it counts its samples and notes its epoch. No start is then exact, and the log says so;
-- if it adds a layer or a group of parameters too, or [needs no communication and loses the rank that checks it](survive_counts_ahead_of_check.md).
+- A second loop's first round has no jump back. A snapshot is taken as a loop around the count is left, since a new call that skips that loop goes on from there.
+- Under a debugger, the frames' trace functions pass each event on to the debugger's. A tool that traces in C calls none of them, so a profile function also looks at the frames whenever they make a call.
 
 **An attempt that failed.** Always to go back to the top silently trains a batch or an epoch twice in ordinary loops that had been exact.
 
-**To avoid it,** count after the first `forward`.
+**Tests.** `tests/bugs/survive_repeats_early_counts`, and `Torch.AStepWhoseTopIsNotSeenIsTakenBack`. `test_a_position_that_is_noted_at_the_top_stays` in `tests/bindings/torch/loops.py` has the loops that a fix must keep exact.
+Random programs of two loops were also interrupted at each communication. None that had been exact became wrong. The tools were stand-ins: neither pdb nor coverage.py was run.
 
-**Test.** `tests/bugs/survive_repeats_early_counts` shows the first case. `test_a_position_that_is_noted_at_the_top_stays` in `tests/bindings/torch/loops.py` has the loops that a fix must keep exact.
+| exact recoveries | before | after |
+|---|---|---|
+| without a tool | 379 of 454 | 395 |
+| under a debugger | 202 of 454 | 395 |
+| under a tool that tells of no line | 202 of 443 | 344 |
+
+**Cost.** One more snapshot at the end of each epoch, and in each step of a `while` loop that has a `continue` after its count. Under a debugger or a coverage tool, a step has two snapshots as elsewhere, and `sys.setprofile` is in use from its count to the next `forward`.
+
+**What remains** is in [survive_has_no_exact_start](survive_has_no_exact_start.md).

@@ -7,10 +7,10 @@ If the first start was the wrong one, a scheduler's step in a generator of batch
 
 **Cause.** Only the giver had the two starts. The others took its state for right. Their own snapshots would not have been enough, since a replacement has none.
 
-**Fix.** While its check is open, the giver also sends the other start, and the digests that it checks against. Every rank keeps both starts until it counts a step.
+**Fix.** While its check is open, the giver also sends the other start, and the digests that it checks against. Every rank keeps both starts until the check has passed.
 If such a rank becomes the giver, it goes back to what it was given, and makes the check itself. A rank gives up its own check only once the giver's state has arrived.
 
-A rank that counts a step without any communication, and so ahead of the check, [still takes its start for right](survive_counts_ahead_of_check.md). The all-reduce of the gradients rules that out.
+A rank that counts a step without any communication, and so ahead of the check, [still took its start for right](survive_counts_ahead_of_check.md), which is fixed.
 The fix caused [survive_rejects_right_start](survive_rejects_right_start.md), which is fixed.
 
 **Test.** `tests/bugs/survive_skips_check_of_lost_rank`. Its first two cases fail without the fix. Besides, 18 jobs of three ranks were exact with up to four kills around one step: as the state was sent, as `train` began,

@@ -200,6 +200,78 @@ def in_two_phases(state):
         state.step += 1
 
 
+def count_early(state):
+    state.seen["samples"] += 8
+    state.schedule.step()
+    update(state, state.seen["samples"])
+    state.step += 1
+
+
+def counting_in_a_second_loop(state):
+    while state.step < 3:
+        update(state)
+        state.step += 1
+    if state.step == 3:
+        state.noise /= 2
+    while state.step < STEPS:
+        count_early(state)
+
+
+def counting_in_a_second_function(state):
+    def warm_up():
+        for _ in range(state.step, STEPS):
+            update(state)
+            state.step += 1
+            if state.step == 3:
+                break
+
+    def go_on():
+        for _ in range(state.step, STEPS):
+            count_early(state)
+
+    if state.step < 3:
+        warm_up()
+    go_on()
+
+
+def with_two_loops_in_each_epoch(state):
+    while state.epoch < EPOCHS:
+        for _ in range(state.batch, 1):
+            count_early(state)
+            state.batch += 1
+        for _ in range(state.batch, BATCHES):
+            count_early(state)
+            state.batch += 1
+        state.epoch, state.batch = state.epoch + 1, 0
+
+
+def preparing_its_second_loop_once(prepare):
+    def loop(state):
+        if state.step < 3:
+            state.model[2].bias.requires_grad = False
+            while state.step < 3:
+                update(state)
+                state.step += 1
+            prepare(state)
+        while state.step < STEPS:
+            update(state)
+            state.step += 1
+    return loop
+
+
+def needing_what_its_first_loop_has_left(state):
+    state.began = 0.0
+    if state.step < 3:
+        while state.step < 3:
+            update(state)
+            state.step += 1
+        state.scale = 0.5
+    while state.step < STEPS:
+        state.began, state.noise = time.perf_counter(), state.scale
+        update(state)
+        state.step += 1
+
+
 def with_two_updates(state):
     def step():
         update(state, 0)
@@ -313,7 +385,7 @@ def outcome(loop, failures=(), tracer=None):
             pass
         finally:
             start.close()
-            assert sys.gettrace() is tracer
+            assert sys.gettrace() is tracer and sys.getprofile() is None
             sys.settrace(None)
         counted = state.step
         start.go_back()
@@ -322,7 +394,7 @@ def outcome(loop, failures=(), tracer=None):
     return (tensors, state.losses, state.progress, state.seen, state.recent, state.schedule.last_epoch), next(numbers)
 
 
-class Loops(unittest.TestCase):
+class Trials(unittest.TestCase):
     def expect_exact(self, loop, **options):
         warnings.filterwarnings("ignore", "Detected call of `lr_scheduler")
         expected, communications = outcome(loop)
@@ -331,6 +403,8 @@ class Loops(unittest.TestCase):
                 with self.subTest(loop=loop.__name__, failures=failures):
                     self.assertEqual(outcome(loop, failures, **options)[0], expected)
 
+
+class Loops(Trials):
     def test_what_a_step_changes_before_its_forward_is_taken_back(self):
         for loop in over_steps, over_epochs, with_epochs_from_the_step, breaking_out, accumulating, counted_by_a_generator:
             self.expect_exact(loop)
@@ -368,6 +442,35 @@ class Loops(unittest.TestCase):
         start = StepStart(state := State(noise=1.0), False, sys._getframe(), Replay(state))
         self.addCleanup(start.close)
         self.assertEqual((pickle.loads(pickle.dumps(state)).noise, copy.deepcopy(state).noise), (1, 1))
+
+
+class UnseenTops(Trials):
+    def test_the_first_round_of_a_second_loop_is_taken_back(self):
+        for loop in counting_in_a_second_loop, counting_in_a_second_function, with_two_loops_in_each_epoch:
+            self.expect_exact(loop)
+
+    def test_what_comes_once_between_two_loops_stays(self):
+        for prepare in lambda state: state.schedule.step(), lambda state: state.model.requires_grad_():
+            self.expect_exact(preparing_its_second_loop_once(prepare))
+        self.expect_exact(needing_what_its_first_loop_has_left)
+
+    def test_early_changes_are_taken_back_under_a_debugger(self):
+        for loop in counting_in_a_second_loop, ending_epochs_in_a_generator:
+            self.expect_exact(loop, tracer=lambda *_: None)
+
+    def test_early_changes_are_taken_back_under_a_tool_that_tells_of_no_line(self):
+        for loop in counting_its_batch_early, with_the_state_as_loop_variables:
+            self.expect_exact(loop, tracer=lambda frame, *_: setattr(frame, "f_trace_lines", False))
+
+    def test_a_debugger_still_sees_every_line(self):
+        def debugger(frame, event, _):
+            if frame.f_code is without_gradients.__code__:
+                lines[frame.f_lineno] += event == "line"
+                return debugger
+
+        lines = collections.Counter()
+        outcome(without_gradients, tracer=debugger)
+        self.assertEqual(list(lines.values()), [0, STEPS + 1, STEPS, STEPS])
 
 
 unittest.main()

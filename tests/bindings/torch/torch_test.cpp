@@ -119,7 +119,12 @@ TEST(Torch, AStateIsTakenWholeAndInPlaceOrRefused) {
 }
 
 TEST(Torch, ALoopOfAnyShapeGoesBackToTheStartOfItsStep) {
-  const ShellResult result = script("$python $here/loops.py");
+  const ShellResult result = script("$python $here/loops.py Loops");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Torch, AStepWhoseTopIsNotSeenIsTakenBack) {
+  const ShellResult result = script("$python $here/loops.py UnseenTops");
   EXPECT_EQ(result.status, 0) << result;
 }
 

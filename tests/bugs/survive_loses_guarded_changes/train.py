@@ -89,6 +89,29 @@ def second_loop(state, ddp):
         finish(state, forward(ddp, state.step))
 
 
+def debugged(state, ddp):
+    sys.settrace(lambda *_: None)
+    while state.step < 6:
+        optimizer.param_groups[0]["lr"] *= 0.9
+        finish(state, forward(ddp, state.step))
+
+
+def failure_before_second_loops_forward(state, ddp):
+    while state.step < 4:
+        finish(state, forward(ddp, state.step))
+    while state.step < 6:
+        schedule.step()
+        meet_failure(state)
+        finish(state, forward(ddp, state.step))
+
+
+def count_and_note(state, ddp):
+    for batch in range(round(state.epoch * 2), 6):
+        state.epoch = batch / 2
+        schedule.step()
+        finish(state, forward(ddp, batch))
+
+
 def late_position(state, ddp):
     for batch in range(state.batch, 6):
         loss = forward(ddp, batch)

@@ -18,20 +18,44 @@ import torch
 from torch.nn.parameter import is_lazy
 
 from .. import _values
+from ..errors import Error
+from ..job import Job
+from ._channel import STORE_TAGS
 from ._parameters import is_in_place, parameters_in
 from ._snapshot import Snapshot
 from ._state import State
 from ._tensors import Flat
 
 _SIMPLE = {int, float, complex, str, bool, bytes, type(None)}
+_VERDICT_TAG = STORE_TAGS[-1]  # A surviving job has no store.
 
 
 class WrongStart(BaseException):
     """Ends a call of `train`. A loop's `except Exception` lets it pass."""
 
 
+class Verdict:
+    """The leader's word that the start is right. Nobody waits for it, since the leader may need the others to come to its check."""
+
+    def __init__(self, job: Job, leader: int):
+        self._job = job
+        self._receive = None if job.rank == leader else job.receive(leader, _VERDICT_TAG, bytearray())
+
+    def give(self) -> None:
+        with contextlib.suppress(Error):  # The loop learns of a failure where it communicates itself.
+            for rank in range(self._job.size):
+                if rank != self._job.rank:
+                    self._job.inject(rank, _VERDICT_TAG, b"")
+
+    def has_come(self) -> bool:
+        try:
+            return self._receive is not None and self._receive.done() and self._receive.wait().ok
+        except Error:
+            return False
+
+
 class Replay:
-    """Only the rank that gives its state to the others has an open one. The others keep a spare, in case that rank is lost."""
+    """Only the rank that gives its state to the others has an open one. The others keep a spare until its verdict, in case it is lost."""
 
     def __init__(self, state: State, allow_pickle: bool = False):
         self._state, self._allow_pickle = state, allow_pickle
@@ -42,12 +66,14 @@ class Replay:
         self.has_failed = False  # Whether the present call of `train` has gone astray.
         self.has_lead = False  # Whether the others have this rank's state, and it may be wrong. This rank must then give it again.
         self.spare: tuple[np.ndarray, np.ndarray] | None = None  # The state that this rank was given, and what `pack` gave with it.
+        self.verdict: Verdict | None = None  # On the state that was last given.
 
     @property
     def is_open(self) -> bool:
         return bool(self._starts)
 
-    def begin(self, at_forward: Snapshot, at_top: Snapshot | None, has_moved: bool) -> None:
+    def begin(self, at_forward: Snapshot, at_top: Snapshot | None, is_doubtful: bool) -> None:
+        """A top that `is_doubtful` is gone back to only if the other start fails."""
         self._starts = [at_forward]
         if at_top is not None and at_top.structure == at_forward.structure:  # A new layer or group of parameters cannot be taken back.
             at_forward.restore()
@@ -55,9 +81,9 @@ class Replay:
             with contextlib.suppress(Exception):  # Nor can what an object of the program's own refuses to load.
                 at_top.restore()
                 if _digests_of(self._state) == self._goal:
-                    self._starts = [at_top]
+                    self._starts = [at_forward if is_doubtful else at_top]
                 else:
-                    self._starts = [at_forward, at_top, at_forward] if has_moved else [at_top, at_forward, at_top]
+                    self._starts = [at_forward, at_top, at_forward] if is_doubtful else [at_top, at_forward, at_top]
 
     def restore(self) -> None:
         if self.has_failed:
@@ -110,14 +136,23 @@ class Replay:
             self._missed = self._missed or missed
         if self.has_failed:
             raise WrongStart
-        self.close()
+        self._accept()
 
     def note_count(self) -> None:
         """A step that trains nothing gives nothing to check. But if the first start has trained, then this one is wrong."""
-        self.spare = None
+        self.drop_needless_spare()
         if self._starts and self._missed:
             self.has_failed = True
             raise WrongStart
+        self._accept()
+
+    def drop_needless_spare(self) -> None:
+        if self.verdict is not None and self.verdict.has_come():
+            self.spare = self.verdict = None
+
+    def _accept(self) -> None:
+        if self._starts and self.verdict is not None:
+            self.verdict.give()
         self.close()
 
     def close(self) -> None:

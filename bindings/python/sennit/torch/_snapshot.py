@@ -28,6 +28,7 @@ class Snapshot:
     def __init__(self, state: State, parameters: list[torch.Tensor], allow_pickle: bool, earlier: Snapshot | None = None):
         """It shares the copies of the tensors that have not changed since the `earlier` one."""
         self.step = int(state.step)
+        self.attributes = {name for name, value in vars(state).items() if value is not None}
         self._allow_pickle = allow_pickle
         self._gradients = [(each, has_gradient(each)) for each in parameters]
         self._contents: list[tuple[Callable[[Any, Any], None], Any, Any]] = []  # How to put back what, and as it was.

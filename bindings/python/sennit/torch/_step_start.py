@@ -7,15 +7,22 @@ them comes to code that lies before all that it has run since, a loop around the
 
 A second snapshot is taken at the step's first `forward` or `backward`, since a new call of `train` may not do again what came before
 that. A `Replay` finds out which of the two to go back to. It tries the second first if the loop has changed its position by then, as
-`for state.epoch in ...` does. There is only the second if no jump back was seen, as in a second loop's first round.
+`for state.epoch in ...` does.
+
+Where the top cannot be seen it is guessed, and tried last. A second loop's first round has no jump back, so the end of the first loop
+stands in for its top. And a debugger or a coverage tool that has the thread's trace function need not call those of the frames,
+so they are then looked at whenever they make a call.
 """
 
 from __future__ import annotations
 
+import dis
+import functools
+import inspect
 import os
 import sys
-from types import FrameType
-from typing import Any
+from types import CodeType, FrameType
+from typing import Any, Callable
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -39,6 +46,8 @@ class StepStart:
         self.last_updates = LastUpdates(self._modules.values())
         self._top: Snapshot | None = None
         self._position_at_top: list[Any] = []
+        self._shares_tracing = False  # Whether a debugger or a coverage tool traced the last count.
+        self._loop_end: Snapshot | None = None  # From when a loop around the count was left, if no top has come since.
         self._snapshot: Snapshot | None = None  # From when the step began to train.
         self._has_moved = False  # Whether the position was then another than at the top.
         self._position_at_forward: list[Any] | None = None  # From a snapshot with no top before it until a `backward`.
@@ -60,6 +69,7 @@ class StepStart:
 
     def note_top(self) -> None:
         self._forget()  # Or there would be two copies for a moment.
+        self._loop_end = None
         self.last_updates.note_snapshot()
         self._top, self._position_at_top = Snapshot(self._state, self._parameters, self._allow_pickle), position_of(self._state)
 
@@ -68,21 +78,33 @@ class StepStart:
         if not self._is_settled():
             self._forget()
 
+    def note_loop_end(self) -> None:
+        if not self._is_present(self._top) and not self._is_settled():
+            self._forget()
+            self._loop_end = None  # Or there would be two copies for a moment.
+            self._loop_end = Snapshot(self._state, self._parameters, self._allow_pickle)
+
     def go_back(self) -> None:
         """What the loop has done between two steps stays. A step that has been counted is never taken back."""
         if not self._replay.is_open:
-            self.last_updates.apply(filter(None, (self._top, self._snapshot)))
+            self.last_updates.apply(filter(None, (self._top, self._loop_end, self._snapshot)))
             if self._position_at_forward not in (None, position_of(self._state)):
                 self._forget()  # The loop has counted on with no `backward`, so that `forward` may have been the last step's.
             if self._is_present(self._top) and not self._is_settled():
                 self._take_snapshot()
             if self._snapshot is not None and self._is_settled():
-                self._replay.begin(self._snapshot, self._top, self._has_moved)
+                self._begin_replay(self._snapshot)
         self._forget()
         self._replay.restore()
         for parameter in self._present_parameters():
             set_gradient(parameter, has_gradient(parameter))
             drop_reducers(parameter)
+
+    def _begin_replay(self, at_forward: Snapshot) -> None:
+        top, is_guess = self._top or self._loop_end, self._top is None or self._shares_tracing
+        if is_guess and top is not None and top.attributes != at_forward.attributes:
+            top = None  # A new call might not make the attribute again, and die for lack of it.
+        self._replay.begin(at_forward, top, is_guess or self._has_moved)
 
     def _present_parameters(self) -> list[torch.Tensor]:
         return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
@@ -102,13 +124,15 @@ class StepStart:
             self._forget()
             self.last_updates.note_snapshot()
         self._has_moved = self._top is not None and self._position_at_top != position_of(self._state)
-        self._snapshot, self._wrappers = Snapshot(self._state, self._parameters, self._allow_pickle, self._top), set()
+        self._snapshot, self._wrappers = Snapshot(self._state, self._parameters, self._allow_pickle, self._top or self._loop_end), set()
 
     def _settle(self) -> None:
         """The step has begun to train, so from now on all that it changes is taken back."""
         if not self._is_settled():
             self._replay.check()
             self._take_snapshot()
+            if self._top is not None:
+                _stop_watching_calls()  # A call that the step has skipped so far would pass for another top.
 
     def _before_forward(self, module: torch.nn.Module, _: object) -> None:
         """A loss or a transform of the data is in training mode even while the models are validated. A trace would record the copying."""
@@ -140,28 +164,44 @@ class StepStart:
             return
         self._replay.note_count()
         self.last_updates.note_count()
-        self.step = int(self._state.step)
+        self.step, self._loop_end = int(self._state.step), None
         frames = []
         while frame is not None and frame is not self._caller:
             frames.append(frame)
             frame = frame.f_back
-        if frame is not None and sys.gettrace() in (None, _trace_no_new_frame):  # Neither another thread's, nor a debugger's.
-            for each in frames:
-                each.f_trace = _LoopTracer(self, each.f_lasti)
+        if frame is None:  # It is another thread's.
+            return
+        _stop_watching_calls()
+        self._shares_tracing = sys.gettrace() not in (None, _trace_no_new_frame)
+        tracers = {each: _LoopTracer(self, each, each.f_trace if self._shares_tracing else None) for each in frames}
+        for each, tracer in tracers.items():
+            each.f_trace = tracer
+        if not self._shares_tracing:
             sys.settrace(_trace_no_new_frame)
+        elif sys.getprofile() is None:
+            sys.setprofile(_CallWatcher(tracers))
 
 
 class _LoopTracer:
     """The trace function of one frame, from one count of a step to the next. Positions are offsets in its bytecode."""
 
-    def __init__(self, start: StepStart, counted_at: int):
-        self._start, self._step, self._counted_at = start, start.step, counted_at
-        self._earliest = counted_at  # Rounds that come no further back, as those that accumulate gradients, start no step.
+    def __init__(self, start: StepStart, frame: FrameType, replaced: Callable[..., Any] | None):
+        self._replaced: Callable[..., Any] | None = replaced._replaced if isinstance(replaced, _LoopTracer) else replaced
+        self._start, self._step, self._counted_at = start, start.step, frame.f_lasti
+        self._loop_ends = [end for top, end in _loops_in(frame.f_code) if top <= frame.f_lasti <= end]
+        self._latest = frame.f_lasti
+        self._earliest = frame.f_lasti  # Rounds that come no further back, as those that accumulate gradients, start no step.
         self._has_jumped = False
 
     def __call__(self, frame: FrameType, event: str, argument: Any) -> _LoopTracer:
+        self.look(frame, event, argument)
+        if self._replaced is not None:
+            self._replaced = self._replaced(frame, event, argument) or self._replaced
+        return self
+
+    def look(self, frame: FrameType, event: str = "line", argument: Any = None) -> None:
         if self._step != self._start.step or (event == "exception" and issubclass(argument[0], StopIteration)):
-            return self
+            return
         if event == "exception":  # The way to its handler is not the end of the loop.
             self._has_jumped = False
         elif event == "line" and frame.f_lasti < self._earliest:
@@ -170,14 +210,41 @@ class _LoopTracer:
         elif self._has_jumped and frame.f_lasti > self._counted_at:
             self._has_jumped = False
             self._start.note_way_out()
-        return self
+        has_returned = event == "return" and not frame.f_code.co_flags & inspect.CO_GENERATOR
+        if any(self._latest <= end and (has_returned or end < frame.f_lasti) for end in self._loop_ends):
+            self._start.note_loop_end()
+        self._latest = frame.f_lasti
+
+
+class _CallWatcher:
+    """A profile function that stands in for the trace functions of these frames. To set an attribute of the state is a call too."""
+
+    def __init__(self, tracers: dict[FrameType, _LoopTracer]):
+        self._tracers = tracers
+
+    def __call__(self, frame: FrameType, *_: Any) -> None:
+        for each in frame, frame.f_back:
+            if each in self._tracers:
+                self._tracers[each].look(each)
+
+
+@functools.lru_cache
+def _loops_in(code: CodeType) -> list[tuple[int, int]]:
+    """The top of each, and its last jump back."""
+    return list({each.argval: each.offset for each in dis.get_instructions(code) if "JUMP_BACKWARD" in each.opname}.items())
 
 
 def _trace_no_new_frame(*_: Any) -> None:
     """A frame's own trace function is called only while its thread has one too."""
 
 
+def _stop_watching_calls() -> None:
+    if isinstance(sys.getprofile(), _CallWatcher):
+        sys.setprofile(None)
+
+
 def _stop_tracing() -> None:
+    _stop_watching_calls()
     if sys.gettrace() is _trace_no_new_frame:
         sys.settrace(None)
 

@@ -22,7 +22,7 @@ from ..errors import Error, PeerFailed
 from ..job import Job, join
 from . import _joining
 from ._group import ProcessGroup
-from ._replay import Replay, WrongStart
+from ._replay import Replay, Verdict, WrongStart
 from ._state import State
 from ._step_start import StepStart
 from ._stores import NoStore
@@ -39,20 +39,23 @@ class _Sharing:
         self._is_up_to_date = False  # Whether this rank has ever had the job's state, and not only the one it started with.
         self._first_step = 0  # The highest step that the ranks started with, once all of them have told theirs.
         self._was_chosen = False  # Whether this rank's state is the one that they then chose to start from.
+        self._shared_step = 0  # That of the state which this rank last gave or was given.
 
     def run(self) -> None:
         job, state, replay = self._job, self._state, self._replay
+        replay.drop_needless_spare()
         leader = self._choose_leader()
         if job.rank == leader:
             replay.take_lead()
         if job.size > 1:
             packed = self._broadcast(replay.pack, leader)
             saved = self._broadcast(lambda: state._save(self._allow_pickle, self._is_up_to_date), leader)
+            replay.verdict = Verdict(job, leader) if packed.size else None
             if job.rank != leader:
                 replay.close()
                 replay.spare = (saved.copy(), packed) if packed.size else None
             state._load(saved, self._allow_pickle)  # The leader too, since loading need not give back just what was saved.
-        self._is_up_to_date = True
+        self._is_up_to_date, self._shared_step = True, int(state.step)
 
     def _broadcast(self, make: Callable[[], np.ndarray], leader: int) -> np.ndarray:
         world, is_leader = self._job.world, self._job.rank == leader
@@ -61,8 +64,9 @@ class _Sharing:
         return world.broadcast(data if is_leader else np.empty(size, np.uint8), leader) if size else data
 
     def _choose_leader(self) -> int:
-        own = np.array([self._state.step, self._is_up_to_date, self._first_size, self._first_step, self._was_chosen, self._replay.has_lead,
-                        self._replay.spare is not None], np.int64)
+        is_unchecked = self._replay.spare is not None  # Then the steps that this rank has counted since may stem from a wrong start.
+        own = np.array([self._shared_step if is_unchecked else self._state.step, self._is_up_to_date, self._first_size, self._first_step,
+                        self._was_chosen, self._replay.has_lead, is_unchecked], np.int64)
         steps, up_to_date, first_sizes, first_steps, chosen, has_lead, has_spare = self._job.world.all_gather(own).T
         if up_to_date.any():
             return int(max(np.flatnonzero(up_to_date), key=lambda rank: (has_lead[rank], steps[rank], not has_spare[rank])))
