@@ -145,6 +145,12 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
 | [survive_counts_ahead_of_check](survive_counts_ahead_of_check.md) | fixed |
+| [survive_check_blind_within_attribute](survive_check_blind_within_attribute.md) | fixed |
+| [survive_check_ignores_modes](survive_check_ignores_modes.md) | fixed |
+| [survive_checks_at_trial_forward](survive_checks_at_trial_forward.md) | fixed |
+| [survive_drops_carried_gradients](survive_drops_carried_gradients.md) | fixed |
+| [survive_keeps_wrong_second_start](survive_keeps_wrong_second_start.md) | fixed |
+| [survive_takes_continue_for_top](survive_takes_continue_for_top.md) | fixed |
 | [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |
 | [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | **open** |

@@ -3,6 +3,7 @@
 **How it shows.** After a recovery, what a step changed before its first `forward` is changed twice, or lost,
 
 - if the step makes changes of both kinds, as when it counts its samples and notes its epoch. The log says so;
+- if it counts and notes the time in one list or tensor, so that the check cannot tell the starts apart. The log says so;
 - if it adds a layer or a group of parameters too;
 - in the first round of a second training loop, if the failure comes before that `forward`, or an attribute has been added since the first loop;
 - under a tool that traces in C, if the change is made in place before the round's first call, or a profiler runs too.
@@ -15,4 +16,4 @@
 
 **To avoid it,** count after the first `forward`.
 
-**Test.** `tests/bugs/survive_has_no_exact_start` shows the first and the third case.
+**Test.** `tests/bugs/survive_has_no_exact_start` shows the first case, and that of a second loop.

@@ -272,6 +272,40 @@ def needing_what_its_first_loop_has_left(state):
         state.step += 1
 
 
+def validating_at_the_top(state):
+    while state.step < STEPS:
+        was_training = state.model.training
+        state.model.eval()
+        communicate()
+        state.model.train(was_training)
+        update(state)
+        state.step += 1
+
+
+def continuing_without_a_position(state):
+    batch = state.step * 2
+    while state.step < 3:
+        gradients(state, batch := batch + 1)
+        if batch % 2:
+            continue
+        state.optimizer.step()
+        state.optimizer.zero_grad()
+        state.step += 1
+
+
+def clearing_what_an_epoch_has_left(state):
+    for _ in range(state.step, 3):
+        communicate()
+        state.optimizer.zero_grad()
+        for batch in range(3):
+            state.model[2](torch.ones(4) * batch).backward()
+            if batch == 1:
+                communicate()
+                state.optimizer.step()
+                state.step += 1
+        state.schedule.step()
+
+
 def with_two_updates(state):
     def step():
         update(state, 0)
@@ -428,6 +462,13 @@ class Loops(Trials):
 
     def test_updates_within_a_step_are_taken_back(self):
         for loop in in_two_phases, with_two_updates:
+            self.expect_exact(loop)
+
+    def test_the_mode_of_a_validation_is_not_kept(self):
+        self.expect_exact(validating_at_the_top)
+
+    def test_a_step_goes_back_to_before_its_gradients_and_no_further(self):
+        for loop in continuing_without_a_position, clearing_what_an_epoch_has_left:
             self.expect_exact(loop)
 
     def test_a_debugger_keeps_its_trace_function(self):

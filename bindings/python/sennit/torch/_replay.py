@@ -21,9 +21,9 @@ from .. import _values
 from ..errors import Error
 from ..job import Job
 from ._channel import STORE_TAGS
-from ._parameters import is_in_place, parameters_in
+from ._parameters import is_in_place, modules_in, parameters_in
 from ._snapshot import Snapshot
-from ._state import State
+from ._state import State, switches_of
 from ._tensors import Flat
 
 _SIMPLE = {int, float, complex, str, bool, bytes, type(None)}
@@ -61,7 +61,9 @@ class Replay:
         self._state, self._allow_pickle = state, allow_pickle
         self._starts: list[Snapshot | np.ndarray] = []  # The first is being tried. The last is taken unchecked.
         self._goal: dict[str, bytes] = {}
-        self._missed: set[str] = set()  # The attributes that differed from it after the first start.
+        self._place: str | None = None  # That of the `forward` at which the goal was taken.
+        self._reached: dict[str, bytes] = {}  # What is to be compared with the goal.
+        self._missed: set[str] = set()  # The parts that differed from it after the first start.
         self._missed_elsewhere = False  # Whether another rank found that. Here more may differ with any start, such as what was not copied.
         self.has_failed = False  # Whether the present call of `train` has gone astray.
         self.has_lead = False  # Whether the others have this rank's state, and it may be wrong. This rank must then give it again.
@@ -72,15 +74,15 @@ class Replay:
     def is_open(self) -> bool:
         return bool(self._starts)
 
-    def begin(self, at_forward: Snapshot, at_top: Snapshot | None, is_doubtful: bool) -> None:
-        """A top that `is_doubtful` is gone back to only if the other start fails."""
-        self._starts = [at_forward]
+    def begin(self, at_forward: Snapshot, at_top: Snapshot | None, is_doubtful: bool, place: str | None, has_trained: bool) -> None:
+        """A top that `is_doubtful` is gone back to only if the other start fails. Unless the step `has_trained`, its modes may be a validation's."""
+        self._starts, self._place = [at_forward], place
         if at_top is not None and at_top.structure == at_forward.structure:  # A new layer or group of parameters cannot be taken back.
             at_forward.restore()
-            self._goal, self._missed, self._missed_elsewhere = _digests_of(self._state), set(), False
+            self._goal, self._missed, self._missed_elsewhere = _digests_of(self._state, has_trained), set(), False
             with contextlib.suppress(Exception):  # Nor can what an object of the program's own refuses to load.
                 at_top.restore()
-                if _digests_of(self._state) == self._goal:
+                if _digests_of(self._state, has_trained) == self._goal:
                     self._starts = [at_forward if is_doubtful else at_top]
                 else:
                     self._starts = [at_forward, at_top, at_forward] if is_doubtful else [at_top, at_forward, at_top]
@@ -88,7 +90,7 @@ class Replay:
     def restore(self) -> None:
         if self.has_failed:
             del self._starts[0]
-        self.has_failed = False
+        self.has_failed, self._reached = False, {}
         if self._starts:
             self._starts[0] = self._enter(self._starts[0])
         if len(self._starts) == 1:
@@ -102,13 +104,13 @@ class Replay:
             second.restore()
             second = self._state._save(self._allow_pickle, has_trained=True)
             self._enter(self._starts[0])
-        return np.frombuffer(_values.dumps((second, self._goal, self._missed)), np.uint8)
+        return np.frombuffer(_values.dumps((second, self._goal, self._place, self._missed)), np.uint8)
 
     def take_lead(self) -> None:
         """This rank is to give the state. If it has a spare, then its own snapshots may stem from a wrong start."""
         if self.spare is not None:
             (given, packed), self.spare = self.spare, None
-            second, self._goal, self._missed = _values.loads(packed.data)
+            second, self._goal, self._place, self._missed = _values.loads(packed.data)
             self._missed_elsewhere = bool(self._missed)
             first = self._enter(given)
             self._starts = [first, second] if self._missed else [first, second, first]
@@ -122,17 +124,26 @@ class Replay:
         self._state._load(start, self._allow_pickle)
         return Snapshot(self._state, list(parameters_in(vars(self._state)).values()), self._allow_pickle)
 
+    def note_forward(self, place: str) -> None:
+        """One at another place may only try the model out before the loop. It counts if none follows at the right place."""
+        if self._starts and (place == self._place or not self._reached):
+            self._reached = _digests_of(self._state)
+        if self.has_failed or self._place in (None, place):
+            self.check()
+
     def check(self) -> None:
-        """`train` has come to its first `forward` or `backward`, or has returned."""
+        """`train` has come to the step's first `forward` or `backward`, or has returned."""
         if self._starts and not self.has_failed:
-            missed = {name for name, _ in _digests_of(self._state).items() ^ self._goal.items()}
+            reached = self._reached or _digests_of(self._state)
+            missed = {name for name in self._goal.keys() | (reached.keys() & vars(self._state)) if reached.get(name) != self._goal.get(name)}
             if self._missed_elsewhere:
                 self.has_failed = missed > self._missed
             else:
-                self.has_failed = bool(missed) and not missed < self._missed  # No start brings back a note of the time, say.
+                is_nearer = missed < self._missed or _attributes_of(missed) < _attributes_of(self._missed)
+                self.has_failed = bool(missed) and not is_nearer  # No start brings back a note of the time, say.
             if missed and self._missed:
                 logging.getLogger("sennit").warning("step %d may not be repeated exactly: at its first `forward`, the state differs in %s",
-                                                    self._state.step, ", ".join(sorted(self._missed if self.has_failed else missed)))
+                                                    self._state.step, ", ".join(sorted(_attributes_of(self._missed if self.has_failed else missed))))
             self._missed = self._missed or missed
         if self.has_failed:
             raise WrongStart
@@ -141,6 +152,8 @@ class Replay:
     def note_count(self) -> None:
         """A step that trains nothing gives nothing to check. But if the first start has trained, then this one is wrong."""
         self.drop_needless_spare()
+        if self._reached:
+            self.check()
         if self._starts and self._missed:
             self.has_failed = True
             raise WrongStart
@@ -156,20 +169,28 @@ class Replay:
         self.close()
 
     def close(self) -> None:
-        self._starts, self.has_lead = [], False
+        self._starts, self._reached, self.has_lead = [], {}, False
 
 
-def _digests_of(state: State) -> dict[str, bytes]:
-    return {name: _digest_of(value) for name, value in vars(state).items()}
+def _attributes_of(parts: set[str]) -> set[str]:
+    return {part.partition(".")[0] for part in parts}
 
 
-def _digest_of(attribute: object) -> bytes:
-    """Of the values, which stay the same when the state is passed on. Shared parts need not stay shared."""
-    digest = hashlib.sha256()
-    unread: list[Any] = [attribute]
+def _digests_of(state: State, with_modes: bool = True) -> dict[str, bytes]:
+    modes = {f"{name}.modes": [[*switches_of(each).values()] for each in modules_in(value)] for name, value in vars(state).items() if with_modes}
+    return {part: digest for name, value in {**vars(state), **modes}.items() for part, digest in _digests_in(name, value).items()}
+
+
+def _digests_in(name: str, attribute: object) -> dict[str, bytes]:
+    """Of the values, which stay the same when the state is passed on. Shared parts need not stay shared.
+
+    Each named part has its own, so that a note of the time does not hide a count beside it."""
+    digests = collections.defaultdict(hashlib.sha256, {name: hashlib.sha256()})
+    unread: list[tuple[str, Any]] = [(name, attribute)]
     seen: dict[int, Any] = {}
     while unread:
-        value = unread.pop()
+        owner, value = unread.pop()
+        digest = digests[owner]
         with contextlib.suppress(Exception):  # What cannot be read could not be passed on either.
             if type(value) in _SIMPLE:
                 digest.update(f"{value!r},".encode())
@@ -182,8 +203,9 @@ def _digest_of(attribute: object) -> bytes:
                 parts = _parts_of(value)
                 if not _SIMPLE.issuperset(map(type, parts)):  # Such as `betas`, which an optimizer's groups share.
                     seen[id(value)] = value
-                unread += [*parts, len(parts)]
-    return digest.digest()
+                owners = [f"{name}.{key}" if type(key) is str else owner for key in value] if isinstance(value, dict) else []
+                unread += zip([owner] * (len(parts) + 1 - len(owners)) + owners, [len(parts), *parts])
+    return {part: digest.digest() for part, digest in digests.items()}
 
 
 def _parts_of(value: Any) -> list[Any]:

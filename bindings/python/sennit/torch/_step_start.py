@@ -9,6 +9,8 @@ A second snapshot is taken at the step's first `forward` or `backward`, since a 
 that. A `Replay` finds out which of the two to go back to. It tries the second first if the loop has changed its position by then, as
 `for state.epoch in ...` does.
 
+Gradients are not copied. If a round leaves some for the next, as an epoch's last batches may, the step goes back to before them.
+
 Where the top cannot be seen it is guessed, and tried last. A second loop's first round has no jump back, so the end of the first loop
 stands in for its top. And a debugger or a coverage tool that has the thread's trace function need not call those of the frames,
 so they are then looked at whenever they make a call.
@@ -22,7 +24,7 @@ import inspect
 import os
 import sys
 from types import CodeType, FrameType
-from typing import Any, Callable
+from typing import Any, Callable, NamedTuple
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -35,6 +37,16 @@ from ._snapshot import Snapshot, position_of
 from ._state import State, step_watchers
 
 
+class _Round(NamedTuple):
+    """What a `StepStart` knew of an earlier round of its step."""
+
+    top: Snapshot
+    snapshot: Snapshot | None
+    position_at_top: list[Any]
+    has_moved: bool
+    place: str | None
+
+
 class StepStart:
     """Serves one call of `train`, which the frame `caller` makes. The `replay` is told when that begins to train."""
 
@@ -44,11 +56,14 @@ class StepStart:
         self._parameters = self._present_parameters()
         self._modules = {id(module): module for module in modules_in(dict(sorted(vars(state).items())))}  # In one order on all ranks.
         self.last_updates = LastUpdates(self._modules.values())
+        self._has_run_backward = False  # Since the count or the latest top.
+        self._accumulating: _Round | None = None  # The round that began the gradients which this one has been left.
         self._top: Snapshot | None = None
         self._position_at_top: list[Any] = []
         self._shares_tracing = False  # Whether a debugger or a coverage tool traced the last count.
         self._loop_end: Snapshot | None = None  # From when a loop around the count was left, if no top has come since.
         self._snapshot: Snapshot | None = None  # From when the step began to train.
+        self._place: str | None = None  # The calls that led to the latest first `forward`.
         self._has_moved = False  # Whether the position was then another than at the top.
         self._position_at_forward: list[Any] | None = None  # From a snapshot with no top before it until a `backward`.
         self._wrappers: set[int] = set()  # The `id`s of the DistributedDataParallels that have been called since the snapshot.
@@ -68,8 +83,10 @@ class StepStart:
             hook.remove()
 
     def note_top(self) -> None:
+        if self._accumulating is None and self._top is not None and self._has_run_backward and self._has_gradients():
+            self._accumulating = _Round(self._top, self._snapshot, self._position_at_top, self._has_moved, self._place)
         self._forget()  # Or there would be two copies for a moment.
-        self._loop_end = None
+        self._loop_end, self._has_run_backward = None, False
         self.last_updates.note_snapshot()
         self._top, self._position_at_top = Snapshot(self._state, self._parameters, self._allow_pickle), position_of(self._state)
 
@@ -77,6 +94,7 @@ class StepStart:
         """A round that has trained nothing has left the loop. A new call of `train` might skip what follows, so that must stay."""
         if not self._is_settled():
             self._forget()
+            self._accumulating = None
 
     def note_loop_end(self) -> None:
         if not self._is_present(self._top) and not self._is_settled():
@@ -90,24 +108,37 @@ class StepStart:
             self.last_updates.apply(filter(None, (self._top, self._loop_end, self._snapshot)))
             if self._position_at_forward not in (None, position_of(self._state)):
                 self._forget()  # The loop has counted on with no `backward`, so that `forward` may have been the last step's.
-            if self._is_present(self._top) and not self._is_settled():
+            if self._accumulating is not None and self._needs(self._accumulating):
+                self._top, self._snapshot, self._position_at_top, self._has_moved, self._place = self._accumulating
+            has_trained = self._is_settled()
+            if self._is_present(self._top) and not has_trained:
                 self._take_snapshot()
             if self._snapshot is not None and self._is_settled():
-                self._begin_replay(self._snapshot)
+                self._begin_replay(self._snapshot, has_trained)
         self._forget()
         self._replay.restore()
         for parameter in self._present_parameters():
             set_gradient(parameter, has_gradient(parameter))
             drop_reducers(parameter)
 
-    def _begin_replay(self, at_forward: Snapshot) -> None:
+    def _needs(self, earlier: _Round) -> bool:
+        """Before its `backward` the loop may yet clear the gradients. To go back is then safe only if the state says where to."""
+        return self._has_gradients() and (self._has_run_backward or earlier.position_at_top != position_of(self._state))
+
+    def _begin_replay(self, at_forward: Snapshot, has_trained: bool) -> None:
         top, is_guess = self._top or self._loop_end, self._top is None or self._shares_tracing
         if is_guess and top is not None and top.attributes != at_forward.attributes:
             top = None  # A new call might not make the attribute again, and die for lack of it.
-        self._replay.begin(at_forward, top, is_guess or self._has_moved)
+        self._replay.begin(at_forward, top, is_guess or self._has_moved, self._place, has_trained)
 
     def _present_parameters(self) -> list[torch.Tensor]:
         return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
+
+    def _has_gradients(self) -> bool:
+        """Nothing clears those of a parameter that no optimizer has."""
+        optimizers = [each for each in vars(self._state).values() if isinstance(each, torch.optim.Optimizer)]
+        gradients = (each.grad for each in parameters_in(optimizers).values() or self._parameters)
+        return any(each is not None and each.to_dense().count_nonzero() for each in gradients)
 
     def _forget(self) -> None:
         self._top = self._snapshot = self._position_at_forward = None
@@ -126,21 +157,24 @@ class StepStart:
         self._has_moved = self._top is not None and self._position_at_top != position_of(self._state)
         self._snapshot, self._wrappers = Snapshot(self._state, self._parameters, self._allow_pickle, self._top or self._loop_end), set()
 
-    def _settle(self) -> None:
+    def _settle(self, place: str | None) -> None:
         """The step has begun to train, so from now on all that it changes is taken back."""
         if not self._is_settled():
-            self._replay.check()
             self._take_snapshot()
+            self._place = place
             if self._top is not None:
                 _stop_watching_calls()  # A call that the step has skipped so far would pass for another top.
 
     def _before_forward(self, module: torch.nn.Module, _: object) -> None:
         """A loss or a transform of the data is in training mode even while the models are validated. A trace would record the copying."""
-        if (not self._is_settled() and getattr(module, "training", False) and torch.is_grad_enabled() and not torch.jit.is_tracing()
-                and any(id(part) in self._modules and getattr(part, "training", False) for part in module.modules())):
-            has_seen_top = self._top is not None and self._snapshot is None
-            self._settle()
-            self._position_at_forward = None if has_seen_top else position_of(self._state)
+        if ((self._replay.is_open or not self._is_settled()) and getattr(module, "training", False) and torch.is_grad_enabled()
+                and not torch.jit.is_tracing() and any(id(part) in self._modules and getattr(part, "training", False) for part in module.modules())):
+            place = " ".join(f"{each.f_code.co_name}:{each.f_lineno}" for each in self._frames_from(sys._getframe(1)))
+            self._replay.note_forward(place)
+            if not self._is_settled():
+                has_seen_top = self._top is not None and self._snapshot is None
+                self._settle(place)
+                self._position_at_forward = None if has_seen_top else position_of(self._state)
 
     def _follow_broadcast(self, module: torch.nn.Module, _: object) -> None:
         """DistributedDataParallel gives every rank the buffers of rank 0 before it calls its model. Only those count, and rank 0 may be lost."""
@@ -155,8 +189,19 @@ class StepStart:
                 self._awaited = latest.unchanged_buffers(module)
 
     def _before_gradient(self) -> None:
-        self._settle()
-        self._position_at_forward = None
+        self._replay.check()
+        self._settle(None)
+        if self._accumulating is not None and not self._has_run_backward and not self._has_gradients():  # The loop has cleared them.
+            self._accumulating = None
+        self._position_at_forward, self._has_run_backward = None, True
+
+    def _frames_from(self, frame: FrameType | None) -> list[FrameType]:
+        """Up to that of `train`. Empty in another thread."""
+        frames = []
+        while frame is not None and frame is not self._caller:
+            frames.append(frame)
+            frame = frame.f_back
+        return [] if frame is None else frames
 
     def _trace_loops(self, frame: FrameType | None) -> None:
         """`frame` has just set `state.step`."""
@@ -164,12 +209,9 @@ class StepStart:
             return
         self._replay.note_count()
         self.last_updates.note_count()
-        self.step, self._loop_end = int(self._state.step), None
-        frames = []
-        while frame is not None and frame is not self._caller:
-            frames.append(frame)
-            frame = frame.f_back
-        if frame is None:  # It is another thread's.
+        self.step, self._has_run_backward = int(self._state.step), False
+        self._loop_end = self._accumulating = None
+        if not (frames := self._frames_from(frame)):
             return
         _stop_watching_calls()
         self._shares_tracing = sys.gettrace() not in (None, _trace_no_new_frame)
