@@ -24,7 +24,7 @@ import inspect
 import os
 import sys
 from types import CodeType, FrameType
-from typing import Any, Callable, NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -227,8 +227,8 @@ class StepStart:
 class _LoopTracer:
     """The trace function of one frame, from one count of a step to the next. Positions are offsets in its bytecode."""
 
-    def __init__(self, start: StepStart, frame: FrameType, replaced: Callable[..., Any] | None):
-        self._replaced: Callable[..., Any] | None = replaced._replaced if isinstance(replaced, _LoopTracer) else replaced
+    def __init__(self, start: StepStart, frame: FrameType, replaced: Any):
+        self._replaced: Any = replaced._replaced if isinstance(replaced, _LoopTracer) else replaced  # A debugger's trace function.
         self._start, self._step, self._counted_at = start, start.step, frame.f_lasti
         self._loop_ends = [end for top, end in _loops_in(frame.f_code) if top <= frame.f_lasti <= end]
         self._latest = frame.f_lasti
