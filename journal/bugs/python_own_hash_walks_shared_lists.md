@@ -19,10 +19,10 @@ It also refused 200 honest keys that hash the name of a table which they share.
 To count every key, and not only those that collide, would refuse honest keys that share a long list and hash by a name. To limit each key by itself would still allow a time that grows with the square of the size.
 A time limit cannot end a `repr` or a comparison that runs in C.
 
-**Tests.** `tests/bugs/python_own_hash_walks_shared_lists`; `test_a_class_of_the_program_is_not_made_to_walk_what_doubles` and the next in `tests/bindings/python/values.py`.
+**Tests.** `tests/bugs/python_own_hash_walks_shared_lists`; `test_a_class_of_the_program_is_not_made_to_walk_what_doubles` and the next two in `tests/bindings/python/values.py`.
 
-**Cost.** Such keys load up to twice as slowly: a graph of 10,000 dataclasses with 100,000 edges in sets takes 4.0 s and not 2.0. Where 256 have one hash, they take 0.8 s and not 0.01.
-A forgery can keep a rank busy for about 0.14 ms for each of its bytes before it is refused. An honest value is refused, and so not saved, if each of very many keys hashes the whole of a long list that they share.
+**Cost.** Such keys load about half as fast: a graph of 10,000 dataclasses with 100,000 edges in sets takes 4.2 s and not 1.9. Where 256 have one hash, they take 0.5 s and not 0.01.
+A forgery can keep a rank busy for about 0.14 ms for each of its bytes, and take some 12 kB for each, before it is refused. An honest value is refused, and so not saved, if each of very many keys hashes the whole of a long list that they share.
 So is one whose methods fail on stand-ins, if its keys lie on a cycle, share much, or collide and hold large arrays. Of 36 kinds of honest keys that were tried, none is refused, and one was before.
 
 **Limit.** No loader that calls a program's methods can bound what they compute: `2 ** self.n` takes years for one small number. Nor is a stand-in's `type` that of its value.

@@ -21,7 +21,7 @@ from typing import Any, Callable, Iterator
 import numpy as np
 
 _BYTES_PER_PART = 64  # Strings and arrays are read in C.
-_FEW_PARTS = 16  # So many are read for the price of one, if no copy has to be made. A value with no more needs no stand-in.
+_FEW_PARTS = 16  # So many numbers of a copy are read again for the price of one. A value with no more needs no stand-in.
 _PARTS_PER_BYTE = 32  # How much may be read for each byte of a document, or for each part of an array.
 _NUMBERS = (type(None), bool, float, complex, enum.Enum, np.number, np.bool_, np.datetime64, type)
 _SEQUENCES = (list, tuple, set, frozenset, collections.deque)
@@ -39,7 +39,7 @@ class KeyCosts:
         self._buffers: dict[int, Any] = {}  # By `id`.
         self._mapping: Any = None
         self._stand_ins: dict[int, Any] = {}  # By their values' `id`s, since containers take identical parts for equal.
-        self._copies: dict[int, Any] = {}
+        self._copies: dict[int, tuple[Any, int]] = {}  # Likewise, with the price of reading one again.
 
     def allow_for(self, buffer: Any) -> None:
         """It has come with the document."""
@@ -80,7 +80,7 @@ class KeyCosts:
             return value
         if id(value) not in self._stand_ins:
             kind = _DataclassStandIn if dataclasses.is_dataclass(value) else _StandIn
-            self._stand_ins[id(value)] = value if self._is_few(value) else kind(value, self)
+            self._stand_ins[id(value)] = value if self._size_if_few(value) is not None else kind(value, self)
         return self._stand_ins[id(value)]
 
     def glance_at(self, value: Any) -> Any:
@@ -95,11 +95,21 @@ class KeyCosts:
             return part
         value = self.glance_at(_value_of(part))
         if id(value) in self._copies:
-            self.pay(_own_parts_of(value) // _FEW_PARTS)
-            return self._copies[id(value)]
-        self.pay(_own_parts_of(value))
-        if (copy := self._copy_of(value)) is not value:
-            self._copies[id(value)] = copy
+            copy, price = self._copies[id(value)]
+            self.pay(price)
+            return copy
+        parts, unmetered = _own_parts_of(value), 0
+
+        def translate(inner: Any) -> Any:
+            nonlocal unmetered
+            if (stand_in := self.stand_in_for(inner)) is inner:
+                unmetered += self._size_if_few(inner) or 0
+            return stand_in
+
+        self.pay(parts)
+        if (copy := self._copy_of(value, translate)) is not value:
+            self._copies[id(value)] = copy, parts // _FEW_PARTS + unmetered
+        self.pay(unmetered)
         return copy
 
     def apply(self, operation: Any, *parts: Any, **options: Any) -> Any:
@@ -108,19 +118,19 @@ class KeyCosts:
             self._pay_for_broadcast(values)
         return operation(*map(self.open, parts), **options)
 
-    def _is_few(self, value: Any) -> bool:
+    def _size_if_few(self, value: Any) -> int | None:
         parts, count = [value], 0
         while parts and count <= _FEW_PARTS:
             if not isinstance(part := parts.pop(), _NUMBERS):
                 if part is self._mapping or not (isinstance(part, (int, str, bytes)) or type(part) in (*_SEQUENCES, dict)):
-                    return False
+                    return None
                 count += _own_parts_of(part)
                 if count <= _FEW_PARTS and not isinstance(part, (int, str, bytes)):
                     parts += itertools.chain(part, part.values()) if type(part) is dict else part
-        return count <= _FEW_PARTS
+        return count if count <= _FEW_PARTS else None
 
-    def _copy_of(self, value: Any) -> Any:
-        kind, stand_in_for = type(value), self.stand_in_for
+    def _copy_of(self, value: Any, stand_in_for: Callable[[Any], Any]) -> Any:
+        kind = type(value)
         if kind in _SEQUENCES:
             return kind(map(stand_in_for, value))
         if _is_record(value):
@@ -174,8 +184,9 @@ def _is_record(value: Any) -> bool:
     return kind is types.SimpleNamespace or dataclasses.is_dataclass(kind) or (isinstance(value, tuple) and hasattr(kind, "_fields"))
 
 
-def _has_no_hash_of_its_own(kind: Any) -> bool:
-    return kind.__hash__ is object.__hash__
+def _is_hashed_at_once(kind: Any) -> bool:
+    """Strings keep their hashes, and that of a tensor is its identity."""
+    return kind in (str, bytes) or kind.__hash__ is object.__hash__ or (hasattr(kind, "__torch_function__") and hasattr(kind, "stride"))
 
 
 def _is_numeric(value: Any) -> bool:
@@ -195,7 +206,9 @@ def _elements_of(value: Any) -> int:
 
 
 def _own_parts_of(value: Any) -> int:
-    if isinstance(value, (int, str, bytes, bytearray, range)):
+    if isinstance(value, (str, bytes, bytearray)):
+        return len(value) // _BYTES_PER_PART
+    if isinstance(value, (int, range)):
         return sys.getsizeof(value) // _BYTES_PER_PART
     if isinstance(value, memoryview):
         return value.nbytes // _BYTES_PER_PART
@@ -239,8 +252,7 @@ class _StandIn:
 
     def __hash__(self) -> int:
         value, costs = _state_of(self)
-        is_known = type(value) in (str, bytes) or _has_no_hash_of_its_own(type(value))
-        return hash(costs.glance_at(value) if is_known else costs.open(self))
+        return hash(costs.glance_at(value) if _is_hashed_at_once(type(value)) else costs.open(self))
 
     def __len__(self) -> int:
         value, costs = _state_of(self)

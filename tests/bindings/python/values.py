@@ -293,6 +293,20 @@ class Values(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "too long", _values.loads,
                                forged(["list", doubling, ["first", 22, ["dict", [[0, ["same", 21]], [custom(["same", 22]), 0]], []]]]))
 
+    def test_it_pays_for_the_short_strings_that_it_walks_too(self):
+        def walk(part):
+            if isinstance(part, list):
+                return sum(map(walk, part))
+            read.append(len(part))
+            return 0
+
+        read, Custom.hashed = [], lambda key: walk(key.held)
+        doubling = [["first", at, ["list", ["same", at - 1], ["same", at - 1]]] for at in range(2, 30)]
+        data = forged(["list", ["first", 0, ["bytes", 900]], ["first", 1, ["list", *[["same", 0]] * 100]], *doubling,
+                       ["set", ["record", __name__, "Custom", None, [["held", ["same", 29]]]]]], bytes(900))
+        self.assertRaisesRegex(ValueError, "too long", _values.loads, data)
+        self.assertLess(sum(read), 4096 * len(data))
+
     def test_it_may_read_a_little_of_what_its_keys_share(self):
         Custom.equal = lambda key, other: key.name == other.name
         long = list(range(20_000))
