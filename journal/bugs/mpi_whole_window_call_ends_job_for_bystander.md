@@ -21,6 +21,7 @@ That also ends the first case of [the open hang](mpi_window_call_waits_for_third
 To end a watch with its receive changes the failure detector for every program, and leaves the long wait.
 
 **Test.** `tests/bugs/mpi_whole_window_call_ends_job_for_bystander`. It also has two jobs whose paused rank was needed only earlier, and seven in which it is needed, which must end.
+At first the others slept for a fixed time. On a busy machine the pause then began so late that `MPI_Win_free` rightly failed on it, so they now wait for a mark.
 
 **Cost.** A look-up in a table for each such message. An epoch of one put took 28 to 31 µs, and 33 before, among four ranks on busy cores. Each poll of a rank whose lock was ever contended makes one more call.
 A silent holder is found only once the target has polled, and then ends the job even if the origin has not begun to wait.

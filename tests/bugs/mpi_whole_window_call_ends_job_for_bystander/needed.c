@@ -5,10 +5,11 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 static char memory[1 << 20], data[1 << 20];
-static const char* mode;
+static const char *mode, *mark;
 static MPI_Win window;
 
 static int has(const char* word) { return strstr(mode, word) != NULL; }
@@ -17,6 +18,12 @@ static void pause_self(int seconds) {
   char command[80];
   snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
   if (system(command) == 0) raise(SIGSTOP);
+}
+
+/// Rank 2 makes the folder argv[2] when it is back. Until then the others keep out of MPI.
+static void sit_out_pause(int rank) {
+  if (rank == 2) pause_self(15), mkdir(mark, 0700);
+  while (access(mark, F_OK) != 0) usleep(100000);
 }
 
 static void put(int target, int bytes) { MPI_Put(data, bytes, MPI_BYTE, target, 0, bytes, MPI_BYTE, window); }
@@ -42,20 +49,20 @@ static void wait_for_rank_2(void) {
 static void answer(int rank) {
   if (rank == 0) MPI_Win_flush_all(window), MPI_Win_unlock_all(window);
   if (rank == 0) tell(1);
-  if (rank == 1) sleep(19), hear(0);
+  if (rank == 1) sit_out_pause(rank), hear(0);
   if (rank == 2) {
     sleep(1);
     for (int any, polls = 0; polls < 2000; ++polls)
       usleep(1000), MPI_Iprobe(MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &any, MPI_STATUS_IGNORE);
-    pause_self(15);
+    sit_out_pause(rank);
   }
 }
 
 static void release(int rank) {
   if (rank == 0) put(1, 1), MPI_Win_unlock_all(window), tell(1);
   if (rank == 1) hear(0);
-  if (rank == 2) sleep(1), MPI_Win_unlock(1, window), sleep(2), pause_self(15);
-  if (rank != 2) sleep(20);
+  if (rank == 2) sleep(1), MPI_Win_unlock(1, window), sleep(2);
+  sit_out_pause(rank);
 }
 
 int main(int argc, char** argv) {
@@ -63,7 +70,7 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Win_create(memory, sizeof memory, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
-  mode = argv[1];
+  mode = argv[1], mark = argv[2];
   if (rank == 2 && (has("held") || has("released")))
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, window), MPI_Win_flush(1, window);
   if (rank == 0 && !has("second_lock")) MPI_Win_lock_all(0, window);
