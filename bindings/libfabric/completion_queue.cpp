@@ -157,9 +157,23 @@ ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* 
   if (mtl_version_ == 0) return take<Entry>(entries, count, sources);
   OpenMpiLock::note_read();
   OpenMpiPolls::note();
+  if (mtl_version_ == 5 && OpenMpiLock::is_enabled() && count > 1) return take_locked<Entry>(entries, count, sources);
   const ssize_t result = take<Entry>(entries, count, sources);
-  if (result != -FI_EAGAIN) OpenMpiLock::hold_until_next_read();
+  if (mtl_version_ == 4 && result != -FI_EAGAIN) OpenMpiLock::hold_until_next_read();
   return result;
+}
+
+template <class Entry>
+ssize_t CompletionQueue::take_locked(void* entries, std::size_t count, fi_addr_t* sources) {
+  if (!has_entries() || !OpenMpiLock::try_hold_for_read()) return -FI_EAGAIN;
+  const ssize_t result = take<Entry>(entries, count - 1, sources);
+  if (result < 0) {
+    OpenMpiLock::note_read();
+    return result;
+  }
+  Entry& last = static_cast<Entry*>(entries)[result] = {};
+  last.op_context = OpenMpiLock::context_that_releases();
+  return result + 1;
 }
 
 template <class Entry>

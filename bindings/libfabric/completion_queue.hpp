@@ -45,6 +45,9 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   ssize_t read_from(void* entries, std::size_t count, fi_addr_t* sources);
   template <class Entry>
   ssize_t take(void* entries, std::size_t count, fi_addr_t* sources);
+  /// For Open MPI 5 with threads: as `take`, and holds `OpenMpiLock` until the client has run the entries' callbacks.
+  template <class Entry>
+  ssize_t take_locked(void* entries, std::size_t count, fi_addr_t* sources);
   template <class Entry>
   ssize_t wait_and_read(void* entries, std::size_t count, const void* threshold, int timeout_ms);
   template <class Entry>

@@ -445,7 +445,7 @@ void lock_requests(void** table) {
 void repair_pml_cm(void** table, int version) {
   if (version == 5) ++table;  // It has `pml_revoke_comm` ahead of those slots.
   if (table[kSendSlot] == reinterpret_cast<void*>(&Send::repaired)) return;
-  if (version == 4 && *mpi().thread_multiple) lock_requests(table);
+  if (*mpi().thread_multiple) lock_requests(table);
   install<SendInit>(table[kSendInitSlot]);
   install<Send>(table[kSendSlot]);
   install<StartMatchedReceive>(table[kImrecvSlot]);

@@ -136,9 +136,13 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
 | [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
+| [open_mpi_5_persistent_send_loses_data](open_mpi_5_persistent_send_loses_data.md) | fixed |
+| [open_mpi_5_ssend_takes_anothers_answer](open_mpi_5_ssend_takes_anothers_answer.md) | fixed |
+| [open_mpi_5_threads_share_requests](open_mpi_5_threads_share_requests.md) | fixed |
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
+| [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
 | [refresh_takes_no_detour](refresh_takes_no_detour.md) | **open** |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |

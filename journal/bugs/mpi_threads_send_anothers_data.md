@@ -17,4 +17,4 @@ No holder waits for a peer. A send is refused only after a lost message, until t
 **Cost.** With threads, a lock for each such call and each batch of completions. Two ranks of one thread each made this many thousand exchanges of 16 bytes a second, before and after (median and range of three short runs on a shared machine):
 `MPI_Send` 931 (815 to 1,125) and 679 (665 to 1,065); `MPI_Ssend` 585 (498 to 718) and 461 (366 to 471); `MPI_Isend` 727 (573 to 855) and 591 (545 to 768).
 With several threads, runs differed tenfold and showed no clear change. A first version that slept on the lock seemed slower there.
-A limit on requests (`pml_cm_free_list_max`, which is off by default) would make a holder wait for others, so it must not be set with threads. Open MPI 5 is left as it is, since none was at hand to try.
+A limit on requests (`pml_cm_free_list_max`, which is off by default) would make a holder wait for others, so it must not be set with threads. Open MPI 5 [got the lock later](open_mpi_5_persistent_send_loses_data.md).
