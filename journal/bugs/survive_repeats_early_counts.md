@@ -19,7 +19,7 @@ That left the steps whose top was not seen. Their top is now guessed. A guess is
 
 **Tests.** `tests/bugs/survive_repeats_early_counts`, and `Torch.AStepWhoseTopIsNotSeenIsTakenBack`. `test_a_position_that_is_noted_at_the_top_stays` in `tests/bindings/torch/loops.py` has the loops that a fix must keep exact.
 Random programs of two loops were also interrupted at each communication. None of those in the table that had been exact became wrong.
-In a wider sample one did, under a tool that tells of no line: it makes a `forward` after its count, and then a change in place before any call. The tools were stand-ins: neither pdb nor coverage.py was run.
+In a wider sample one did, under a tool that tells of no line: it makes a `forward` after its count, and then a change in place before any call. The tools there were stand-ins. A job of three ranks under `bdb` was exact too, and stopped at each breakpoint. coverage.py was not run.
 
 | exact recoveries | before | after |
 |---|---|---|
