@@ -37,6 +37,7 @@ struct CallOptions {
   /// Whether the call ends only once all of its messages are known to be delivered, so that the process may then exit
   /// in any way. So it begins only once the group's earlier calls have ended here: they may still need that process.
   bool confirmed = false;
+  bool held = false;  ///< Whether it may begin only after `Engine::release`.
   /// If not null, a reduction's custom operation is not run at once but is added to this queue, for the driver to run.
   Computations* deferred = nullptr;
   std::function<void(const Call&)> on_done{};  ///< Called when the call is done. It must not call the engine.
@@ -93,6 +94,8 @@ class Call final : public Listener {
   static Rank peer_of(const Completion& completion);
   Sequence sequence() const { return sequence_; }
   bool confirmed() const { return options_.confirmed; }
+  bool held() const { return options_.held; }
+  void release() { options_.held = false; }
   bool begun() const { return begun_; }
   void begin();
   const PendingTransfers& transfers() const { return transfers_; }

@@ -68,6 +68,7 @@ void Communicator::forget_transfers() {
 
 void Communicator::record(const Failure& failure) {
   if (!failure_ || failure.sequence < failure_->sequence) {
+    engine_.loose_sends_.may_be_stranded = true;
     failure_ = engine_.job_survives_ ? failure.as_recoverable_by(rank_) : failure;
     try {
       engine_.notices_.spread(*this, failure);
@@ -92,7 +93,7 @@ void Communicator::settle() {
   for (std::size_t i = 0; i < std::min(calls_.size(), kCallWindow);) {
     Call& call = *calls_[i];
     SENNIT_ASSERT(call.sequence() < oldest_sequence() + kCallWindow);
-    if (!call.begun() && (i == 0 || !call.confirmed())) call.begin();
+    if (!call.begun() && !call.held() && (i == 0 || !call.confirmed())) call.begin();
     if (call.stopped() && !call.done()) record(Failure(*call.failure()));
     call.finish_if_idle();
     if (i == 0 && call.done()) {

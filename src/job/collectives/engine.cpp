@@ -51,6 +51,12 @@ std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& colle
   return call;
 }
 
+void Engine::release(Communicator& group, Call& call) {
+  call.release();
+  group.settle();
+  tidy();
+}
+
 void Engine::abort(Communicator& group, Errc code) {
   fail(group, {.sequence = group.oldest_sequence(), .culprit = group.rank(), .code = code});
 }
@@ -120,6 +126,12 @@ void Engine::computed(const Computation& computation, std::exception_ptr excepti
 
 bool Engine::idle() const {
   return std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
+}
+
+bool Engine::has_only(const Call& call) const {
+  return std::ranges::all_of(groups_, [&](const auto& entry) {
+    return std::ranges::all_of(entry.second.calls(), [&](const auto& each) { return each.get() == &call; });
+  });
 }
 
 void Engine::forget_transfers() {

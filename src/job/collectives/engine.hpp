@@ -4,12 +4,23 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <utility>
 
 #include "base/memory_range.hpp"
 #include "job/collectives/communicator.hpp"
 #include "job/collectives/failure_notices.hpp"
 
 namespace sennit::collectives {
+
+/// What is known of the sends that no call waits for, since the driver last found them all delivered.
+struct LooseSends {
+  std::optional<Context> last_group;
+  bool of_several_groups = false;
+  bool may_be_stranded = false;  ///< Whether some may never be received, as when their group has failed.
+
+  void note_call(Context group) { of_several_groups |= std::exchange(last_group, group).value_or(group) != group; }
+};
 
 class Engine {
  public:
@@ -32,6 +43,8 @@ class Engine {
 
   /// Starts a collective, which may be done already on return. Its buffers are the engine's until it is.
   std::shared_ptr<Call> start(Communicator& group, const Collective& collective, CallOptions options = {});
+  /// Lets a call that was `held` begin.
+  void release(Communicator& group, Call& call);
   /// Fails, on every member, the calls that this rank has not finished and all later ones.
   void abort(Communicator& group, Errc code = Errc::canceled);
   /// Aborts each group in which an unfinished call has an array in this range.
@@ -48,6 +61,9 @@ class Engine {
 
   /// Whether no group has a call under way.
   bool idle() const;
+  /// Whether no other call is under way, in any group.
+  bool has_only(const Call& call) const;
+  LooseSends& loose_sends() { return loose_sends_; }
 
   /// Fails every group, when a completion has been lost. The channel must have ended all transfers and refuse new ones,
   /// and no completion may be passed on afterwards.
@@ -77,6 +93,7 @@ class Engine {
   FailureNotices notices_;
   std::map<Context, Communicator> groups_;
   bool wants_looks_ = false;
+  LooseSends loose_sends_;
   std::vector<Context> recently_removed_;
   std::vector<Context> removed_;  ///< The groups that have been removed, and are destroyed once their calls have ended.
 };

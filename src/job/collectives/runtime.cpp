@@ -111,7 +111,7 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
       start_call(group, referring_to(collective.reduction.combine, collective), std::move(options));
   if (driving_) hand_looks_over();
   if (on_wait) wait_interruptibly(lock, group, *call, on_wait);
-  while (!call->done()) advance(lock, kForever);
+  while (!call->done()) advance_call(lock, group, *call, kForever);
   // The process may exit at once, and its last messages must have left by then.
   if (channel_.may_hold_sends()) advance(lock, Duration::zero());
   if (call->failure()) wake_waiters();
@@ -120,6 +120,9 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
 
 // A call that was half made may have posted transfers, and one that was not made leaves the other members waiting.
 std::shared_ptr<Call> Runtime::start_call(Communicator& group, const Collective& collective, CallOptions options) try {
+  engine_.loose_sends().note_call(group.context());
+  options.held = options.confirmed && engine_.loose_sends().of_several_groups;
+  if (options.held) held_since_.reset();
   return engine_.start(group, collective, std::move(options));
 } catch (const std::bad_alloc&) {
   if (!closed_) resources_.endpoint.close(Duration::zero());
@@ -127,9 +130,9 @@ std::shared_ptr<Call> Runtime::start_call(Communicator& group, const Collective&
   throw;
 }
 
-void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait) {
+void Runtime::wait_interruptibly(Lock& lock, Communicator& group, Call& call, const OnWait& on_wait) {
   for (Time due = now() + kOnWaitPeriod; !call.done();) {
-    advance(lock, kOnWaitPeriod);
+    advance_call(lock, group, call, kOnWaitPeriod);
     if (call.done() || now() < due) continue;
     lock.unlock();
     try {
@@ -145,6 +148,31 @@ void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& ca
     lock.lock();
     due = now() + kOnWaitPeriod;
   }
+}
+
+// A member ends its earlier calls of this group before it begins a confirmed one. It cannot do that for other groups,
+// whose members may start theirs only afterwards. So we wait for it to take our last messages of those. The call is
+// made first, so that its watchdog finds a dead member in the same time.
+void Runtime::advance_call(Lock& lock, Communicator& group, Call& call, Duration timeout) {
+  if (!call.held() || call.sequence() != group.oldest_sequence()) return advance(lock, timeout);
+  if (awaits_loose_sends(call)) return advance(lock, kStandBy);  // No completion tells of their delivery.
+  if (!try_allocating([&] { engine_.release(group, call); }) && !closed_) resources_.endpoint.close(Duration::zero());
+  wake_waiters();
+}
+
+// All members have begun a call that has succeeded here, and so take its messages whatever their programs do next. That
+// is not so for a call that is under way, but an exit amid one is a crash anyway.
+bool Runtime::awaits_loose_sends(const Call& call) {
+  if (closed_ || !engine_.has_only(call)) return false;
+  LooseSends& sends = engine_.loose_sends();
+  const Duration slice = held_since_ ? Duration::zero() : kStandBy;
+  if (!held_since_) held_since_ = now();
+  if (resources_.endpoint.flush(slice) != Errc::timed_out) {
+    sends = {};
+    return false;
+  }
+  sends.may_be_stranded |= now() - *held_since_ >= kLinger;
+  return !sends.may_be_stranded;
 }
 
 Request Runtime::start(Communicator& group, const Collective& collective) {

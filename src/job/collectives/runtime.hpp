@@ -82,7 +82,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Takes the lock for a call of the application's. Throws `Error` in a forked child.
   Lock enter();
   std::shared_ptr<Call> start_call(Communicator& group, const Collective& collective, CallOptions options);
-  void wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait);
+  void wait_interruptibly(Lock& lock, Communicator& group, Call& call, const OnWait& on_wait);
+  /// As `advance`, for a thread that waits for this call. It releases the call if that is due.
+  void advance_call(Lock& lock, Communicator& group, Call& call, Duration timeout);
+  /// Whether a held call must wait longer for the last messages of the calls before it.
+  bool awaits_loose_sends(const Call& call);
   /// Waits for some completions and acts on them, or waits for the thread that is doing so. Once the endpoint has
   /// closed, the queue may go at any time: `close` takes its last completions, and others only wait for computations.
   void advance(Lock& lock, Duration timeout);
@@ -124,6 +128,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Whether the background thread checks each second for buffered sends that have failed.
   bool checking_sends_ = false;
   bool background_takes_looks_ = false;  ///< Whether that thread will wake in time for the engine's next look.
+  std::optional<Time> held_since_;  ///< Since when `awaits_loose_sends` has held the present call.
   Time next_look_{};                     ///< The engine gets no look before this.
   std::array<Completion, 32> completions_;
 
