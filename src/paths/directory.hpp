@@ -1,10 +1,18 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "sennit/address.hpp"
+#include "wire/envelope.hpp"
 
 namespace sennit::paths {
+
+/// Endpoints of the job that are in another epoch, and have no relays there. We forward their packets to each other.
+struct Guests {
+  wire::EnvelopeKey key;           ///< That of their epoch.
+  std::vector<Address> addresses;  ///< In ascending order.
+};
 
 /// The addresses that the application has named: its address vector. Relays are chosen from it, and forward only to it.
 class Directory {
@@ -16,6 +24,8 @@ class Directory {
   virtual bool contains(const Address& address) const = 0;
   /// Calls `visit` for every address. It takes time in proportion to the job, so it is for rare occasions.
   virtual void for_each(const std::function<void(const Address&)>& visit) const = 0;
+  /// Null if there are none. They are never chosen as relays.
+  virtual const Guests* guests() const { return nullptr; }
 };
 
 }  // namespace sennit::paths

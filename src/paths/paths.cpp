@@ -129,6 +129,10 @@ Path Paths::path_back(const wire::Envelope& envelope, std::uint8_t adapter) cons
 
 std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arrived, Time now) {
   const wire::Envelope* envelope = open(bytes);
+  if (envelope == nullptr && relay_.forward_for_guest(bytes, now)) {
+    note_activity(now);
+    return std::nullopt;
+  }
   const bool relayed = envelope != nullptr && envelope->purpose == Purpose::relayed;
   if (envelope == nullptr || (relayed && !relay_pool_)) {
     ++statistics_.dropped_envelopes;

@@ -27,29 +27,46 @@ Relay::Relay(const Options& options, Client& client, const wire::EnvelopeKey& ke
       statistics_(statistics),
       budget_(Duration(1s) / std::max<std::int64_t>(options.relay_rate, 1), kBudgetBurst) {}
 
-bool Relay::may_send_to(const Address& address, Time now) {
-  const bool may = relay_pool_ && options_.relay_rate != 0 && address != options_.own() &&
-                   options_.directory->contains(address) && budget_.allows(now);
-  if (!may) ++statistics_.relay_refusals;
-  return may;
+bool Relay::admits(const wire::Envelope& envelope, bool is_listed, Time now) {
+  if (!is_listed || options_.relay_rate == 0 || envelope.via == options_.own() || !budget_.allows(now)) {
+    ++statistics_.relay_refusals;
+    return false;
+  }
+  run(now);
+  return envelope.step != wire::Envelope::Step::search || admits_search(envelope.via, now);
 }
 
 void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) {
-  const Address& destination = envelope.via;
-  if (!may_send_to(destination, now)) return;
-  run(now);
-  if (envelope.step == wire::Envelope::Step::search && !admits_search(destination, now)) return;
+  if (!admits(envelope, relay_pool_ && options_.directory->contains(envelope.via), now)) return;
   if (envelope != last_in_) {
-    wire::Envelope onward = envelope;
-    onward.purpose = wire::Envelope::Purpose::relayed;
-    onward.via = options_.own();
     last_in_ = envelope;
-    last_out_ = key_.seal(onward, destination);
+    last_out_ = seal_onward(envelope, key_);
   }
+  pass_on(envelope, last_out_, bytes, now);
+}
+
+bool Relay::forward_for_guest(Bytes bytes, Time now) {
+  const Guests* const guests = relay_pool_ ? options_.directory->guests() : nullptr;
+  const auto envelope = guests != nullptr ? guests->key.open(bytes, options_.own()) : std::nullopt;
+  if (!envelope || envelope->purpose != wire::Envelope::Purpose::forward) return false;
+  if (admits(*envelope, std::ranges::binary_search(guests->addresses, envelope->via), now))
+    pass_on(*envelope, seal_onward(*envelope, guests->key), bytes, now);
+  return true;
+}
+
+wire::Envelope::Sealed Relay::seal_onward(const wire::Envelope& envelope, const wire::EnvelopeKey& key) const {
+  wire::Envelope onward = envelope;
+  onward.purpose = wire::Envelope::Purpose::relayed;
+  onward.via = options_.own();
+  return key.seal(onward, envelope.via);
+}
+
+void Relay::pass_on(const wire::Envelope& envelope, const wire::Envelope::Sealed& onward, ConstBytes bytes, Time now) {
+  const Address& destination = envelope.via;
   Path path = peers_.direct_path_to(destination, now);
   // We may have learnt the destination's other adapters from an earlier incarnation than this packet is for.
   if (path.next_hop != destination) path = {.next_hop = destination};
-  client_.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(wire::Envelope::kBytes));
+  client_.send({path.next_hop, path.adapter, path.flow, onward}, bytes.subspan(wire::Envelope::kBytes));
   ++statistics_.packets_relayed;
   if (envelope.step != wire::Envelope::Step::search) needed_until_ = std::min(now + kNeededAfterForwarding, leave_by_);
 }

@@ -26,6 +26,8 @@ class Relay {
   /// Passes a packet on to the destination that its envelope names. `bytes` is the whole packet, including that
   /// envelope.
   void forward(const wire::Envelope& envelope, ConstBytes bytes, Time now);
+  /// Does the same for a packet that our own key does not open. Returns false unless one of the `Guests` asks for that.
+  bool forward_for_guest(Bytes bytes, Time now);
 
   /// Call when the endpoint begins to close. If it has been relaying it stays for a moment, since the others may have
   /// no other relay.
@@ -35,8 +37,10 @@ class Relay {
   Time next_deadline() const { return needed_until_; }
 
  private:
-  bool may_send_to(const Address& address, Time now);
+  bool admits(const wire::Envelope& envelope, bool is_listed, Time now);
   bool admits_search(const Address& destination, Time now);
+  wire::Envelope::Sealed seal_onward(const wire::Envelope& envelope, const wire::EnvelopeKey& key) const;
+  void pass_on(const wire::Envelope& envelope, const wire::Envelope::Sealed& onward, ConstBytes bytes, Time now);
 
   const Options& options_;
   Client& client_;

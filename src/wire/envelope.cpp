@@ -84,7 +84,9 @@ std::optional<Envelope> EnvelopeKey::open(Bytes bytes, const Address& receiver) 
   if (envelope.purpose == Envelope::Purpose::forward) {
     toggle_mask(bytes);
     const std::uint64_t tag = tag_with_packet(tag_of(sealed, receiver, {}), bytes.subspan(Envelope::kBytes));
-    return tag == id_of(sealed) ? std::optional(envelope) : std::nullopt;
+    if (tag == id_of(sealed)) return envelope;
+    toggle_mask(bytes);  // Another key may fit.
+    return std::nullopt;
   }
   const ConstBytes body = envelope.carries_packet() ? ConstBytes{} : bytes.subspan(Envelope::kBytes);
   if (body.size() > Envelope::kMostBodyBytes) return std::nullopt;

@@ -299,6 +299,12 @@ void AddressVectorState::set_relays(std::vector<Address> addresses) {
   relays_sorted_ = false;
 }
 
+void AddressVectorState::set_guests(std::uint32_t epoch, std::vector<Address> addresses) {
+  std::ranges::sort(addresses);
+  guests_ = std::make_unique<const paths::Guests>(
+      paths::Guests{wire::EnvelopeKey(key_of(*domain().fabric, epoch)), std::move(addresses)});
+}
+
 const std::vector<Address>& AddressVectorState::sorted_relays() const {
   if (!std::exchange(relays_sorted_, true)) std::ranges::sort(relays_);
   return relays_;

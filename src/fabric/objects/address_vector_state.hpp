@@ -52,6 +52,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
                    std::vector<Meeting> meetings, Replacements& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
+  /// Replaces the addresses in that epoch between which this vector's endpoints forward. See `paths::Guests`.
+  void set_guests(std::uint32_t epoch, std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
 
   /// The library's index for the application's peer number, or nothing if that number is not in use.
@@ -94,6 +96,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   std::size_t count() const override { return std::max(size(), relays_.size()); }
   bool contains(const Address& address) const override;
   void for_each(const std::function<void(const Address&)>& visit) const override;
+  const paths::Guests* guests() const override { return guests_.get(); }
 
  private:
   static constexpr PeerIndex kNoIndex{static_cast<std::uint32_t>(kUnlistedPeer)};
@@ -161,6 +164,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.
   mutable std::vector<Address> relays_;
   mutable bool relays_sorted_ = false;
+  std::unique_ptr<const paths::Guests> guests_;
 };
 
 }  // namespace sennit::fabric

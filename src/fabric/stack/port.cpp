@@ -24,11 +24,11 @@ std::vector<std::string> interfaces_for(const Settings& settings, const Endpoint
   return interfaces;
 }
 
+}  // namespace
+
 Secret key_of(const FabricState& fabric, std::uint32_t epoch) {
   return epoch == 0 ? fabric.key() : Secret(fabric.key().sign("sennit epoch 1", {bytes_of(epoch)}));
 }
-
-}  // namespace
 
 Port::Port(FabricState& fabric, const EndpointOptions& options)
     : selection_(fabric.select()),

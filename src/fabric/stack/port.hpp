@@ -10,6 +10,9 @@
 
 namespace sennit::fabric {
 
+/// The key that signs the packets of an epoch.
+Secret key_of(const FabricState& fabric, std::uint32_t epoch);
+
 /// An endpoint's place in the network: its address, the sockets that are bound to it, and the key of its epoch.
 class Port {
  public:

@@ -15,6 +15,8 @@
 #include "base/job_key.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/address_vector_state.hpp"
 #include "job/bootstrap/departure.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -110,6 +112,9 @@ struct Job::State : JobState {
   Group world_of(std::uint32_t epoch) const;
   void abort_world(Group& old_world, Rank restarted) const;
   Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait);
+  Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
+  void open_detour(std::list<Mailbox>& own);
+  void list_guests();
   Member self() const { return {rank, size, rank_address()}; }
   Survival& surviving();
   void close_at_exit();
@@ -202,6 +207,7 @@ void Job::State::adopt_address_table() {
   note_replaced(address_table.replaced);
   for (const RankAddress& member : address_table.rank_addresses)
     list_rank(member.address, member.control(), member.incarnation);
+  if (size > 1) list_guests();
   start_collectives(false);
   world = world_of(address_table.epoch);
   restarts = address_table.epoch;
@@ -236,11 +242,61 @@ Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait
     own.splice(own.end(), idle_inquiries, idle_inquiries.begin());
     const std::uint32_t since = restarts;
     lock.unlock();
-    Rejoined answer = ask_who_rejoined(own.front(), root, {address_table.job, size, since}, on_wait);
+    Rejoined answer = ask_through(own, {address_table.job, size, since}, on_wait);
     lock.lock();
     idle_inquiries.splice(idle_inquiries.begin(), own);
     if (restarts == since) return answer;
   }
+}
+
+/// If the answer is late, it also asks by way of other ranks. The first way's failure counts, so that the second adds
+/// nothing to the time. `own` is left with the mailbox that got the answer.
+Rejoined Job::State::ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait) {
+  Inquiry direct(own.front(), root, question);
+  std::optional<Inquiry> detour;
+  for (Time late = now() + kRepeatPeriod;;) {
+    if (auto answer = direct.await(now() + kOnWaitPeriod)) {
+      if (own.size() > 1) own.pop_back();
+      return std::move(*answer);
+    }
+    try {
+      if (now() >= late) {
+        late = kNever;
+        open_detour(own);
+        if (own.size() > 1) detour.emplace(own.back(), root, question);
+      }
+      if (auto answer = detour ? detour->await(now()) : std::nullopt) {
+        own.front().endpoint().abort();
+        own.pop_front();
+        return std::move(*answer);
+      }
+    } catch (const Error&) {
+      detour.reset();  // The port may have another owner.
+    }
+    if (on_wait) on_wait();
+  }
+}
+
+/// The others' control endpoints forward only to the port through which this rank joined. So it adds a mailbox there,
+/// unless that is the first.
+void Job::State::open_detour(std::list<Mailbox>& own) {
+  const std::scoped_lock lock(refreshing);
+  std::vector<Address> relays;
+  for (const RankAddress& member : address_table.rank_addresses) {
+    if (member.address.ip != address.ip && member.address.ip != root.ip) relays.push_back(member.control());
+  }
+  if (relays.empty() || root.ip == address.ip) return;
+  const Address listed = address_table.rank_addresses[rank].joining();
+  if (own.front().address() != listed) own.emplace_back(domain, listed);
+  own.back().peers().set_relays(std::move(relays));
+}
+
+void Job::State::list_guests() {
+  std::vector<Address> guests{root};
+  for (const RankAddress& member : address_table.rank_addresses) guests.push_back(member.joining());
+  const auto& directory = fabric::Access::state(control->peers());
+  const auto locked = directory->lock();
+  directory->set_guests(kLibraryEpoch, std::move(guests));
 }
 
 void Job::State::reopen_at(const Address& wanted) {
@@ -393,6 +449,7 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
     ranks.push_back(static_cast<int>(member.rank));
   }
   if (ranks.empty()) return ranks;
+  job.list_guests();
   job.abort_world(*job.world, ranks.back());
   // This rank makes no more calls in those groups, and may have been the only one to wait for the restarted rank.
   for (const Address& member : old_members) job.collectives->fail_groups_of_restarted(member);

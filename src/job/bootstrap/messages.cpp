@@ -7,7 +7,7 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr std::uint8_t kVersion = 3;
+constexpr std::uint8_t kVersion = 4;
 
 constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
 
@@ -110,7 +110,7 @@ void put_body(Message& out, const AddressTable& address_table) {
 }
 
 void put_body(Message& out, const Rejoined& rejoined) {
-  put(out, rejoined.epoch, rejoined.job, rejoined.name);
+  put(out, rejoined.epoch, rejoined.job, rejoined.name, rejoined.question);
   put_replaced(out, rejoined.replaced);
   put_adapters(out, rejoined.adapters);
   for (const Member& member : rejoined.members) put(out, member);
@@ -151,8 +151,9 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
 
 std::optional<Answer> decode_rejoined(ConstBytes in) {
   Rejoined rejoined;
-  if (!take(in, rejoined.epoch, rejoined.job, rejoined.name) || !take_replaced(in, rejoined.replaced) ||
-      !take_adapters(in, rejoined.adapters) || !take_members(in, rejoined.members))
+  if (!take(in, rejoined.epoch, rejoined.job, rejoined.name, rejoined.question) ||
+      !take_replaced(in, rejoined.replaced) || !take_adapters(in, rejoined.adapters) ||
+      !take_members(in, rejoined.members))
     return std::nullopt;
   return rejoined;
 }
@@ -199,7 +200,7 @@ JobId job_of(const std::vector<RankAddress>& rank_addresses) {
 
 Message encode(const Request& request) {
   Message out;
-  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to);
+  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to, request.question);
   put_ips(out, request.adapters);
   for (const Member& member : request.members) put(out, member);
   return out;
@@ -215,7 +216,7 @@ Message encode(const Answer& answer) {
 std::optional<Request> decode_request(ConstBytes bytes) {
   Request request;
   std::uint8_t version = 0;
-  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to))
+  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to, request.question))
     return std::nullopt;
   if (version != kVersion || request.kind > Request::Kind::ended || !take_ips(bytes, request.adapters))
     return std::nullopt;

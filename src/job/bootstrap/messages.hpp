@@ -123,6 +123,7 @@ struct Request {
   Address reply_to{};  ///< Where the sender takes a `Notice`, or the answer to `refresh` or `inquire`.
   /// The addresses of the adapters on the members' machine, if they use several: at most `kMostAdapters`.
   std::vector<Ip> adapters{};
+  std::uint64_t question = 0;  ///< A number that the answer to `refresh` repeats.
 
   bool operator==(const Request&) const = default;
 };
@@ -151,6 +152,7 @@ struct Rejoined {
   std::vector<std::uint64_t>
       replaced{};              ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
   MachineAdapters adapters{};  ///< Those of the members' machines, in the answer to `refresh`.
+  std::uint64_t question = 0;  ///< That of the request, likewise.
 
   bool operator==(const Rejoined&) const = default;
 };

@@ -308,34 +308,46 @@ void Registration::throw_unserved() const {
                   root));
 }
 
-// The server drops a question for which it has no memory, so the answer has a deadline once the question has arrived.
-Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const RefreshQuestion& question,
-                          const OnWait& on_wait) {
-  const Request request{
-      .kind = Kind::refresh, .epoch = question.since, .job = question.job, .reply_to = mailbox.address()};
-  const auto cannot_ask = [&](Errc code, std::string_view why) {
-    return Error(code, fmt::format("cannot ask the bootstrap server at {}: {}", root.to_string(), why));
-  };
+Inquiry::Inquiry(Mailbox& mailbox, const Address& root, const RefreshQuestion& question)
+    : mailbox_(mailbox), root_(root), question_(question) {
   mailbox.expect(root, kAnswerTag, max_answer_bytes(question.job_size));
-  mailbox.send(root, kRequestTag, encode(request));
-  std::optional<TransferResult> transfer;
-  for (Time deadline = kNever; !transfer || !transfer->received(kAnswerTag);) {
-    transfer = mailbox.next(now() + kOnWaitPeriod);
-    if (!transfer && on_wait) on_wait();
-    if (transfer && transfer->sent(kRequestTag)) deadline = now() + kPeerTimeout;
-    if (!transfer && now() >= deadline) throw cannot_ask(Errc::timed_out, "it has not answered");
+  mailbox.send(root, kRequestTag,
+               encode(Request{.kind = Kind::refresh,
+                              .epoch = question.since,
+                              .job = question.job,
+                              .reply_to = mailbox.address(),
+                              .question = number_}));
+}
+
+// The server drops a question for which it has no memory, so the answer has a deadline once the question has arrived.
+std::optional<Rejoined> Inquiry::await(Time until) {
+  while (const auto transfer = mailbox_.next(until)) {
+    if (transfer->sent(kRequestTag)) deadline_ = now() + kPeerTimeout;
+    if (!transfer->received(kAnswerTag)) continue;
+    if (auto rejoined = take(*transfer)) return rejoined;
+    mailbox_.expect(root_, kAnswerTag, max_answer_bytes(question_.job_size));
   }
-  if (!transfer->status.ok()) throw cannot_ask(transfer->status.code(), explain(transfer->status.code()));
-  std::optional<Answer> answer = decode_answer(*transfer->message);
-  if (const auto* refusal = answer ? std::get_if<Refusal>(&*answer) : nullptr)
-    throw cannot_ask(refusal->code, refusal->text);
-  auto* rejoined = answer ? std::get_if<Rejoined>(&*answer) : nullptr;
-  const auto fits = [&](const Member& member) { return member.fits(question.job_size); };
-  if (rejoined == nullptr || rejoined->job != question.job || !std::ranges::all_of(rejoined->members, fits) ||
-      rejoined->epoch < question.since || (rejoined->epoch == question.since && !rejoined->members.empty()))
+  if (now() >= deadline_) fail(Errc::timed_out, "it has not answered");
+  return std::nullopt;
+}
+
+std::optional<Rejoined> Inquiry::take(const TransferResult& transfer) const {
+  if (!transfer.status.ok()) fail(transfer.status.code(), explain(transfer.status.code()));
+  std::optional<Answer> answer = decode_answer(*transfer.message);
+  if (!answer) throw_nonsense();
+  if (const auto* refusal = std::get_if<Refusal>(&*answer)) fail(refusal->code, refusal->text);
+  auto* rejoined = std::get_if<Rejoined>(&*answer);
+  if (rejoined == nullptr || rejoined->question != number_) return std::nullopt;  // It is for the port's last user.
+  const auto fits = [&](const Member& member) { return member.fits(question_.job_size); };
+  if (rejoined->job != question_.job || !std::ranges::all_of(rejoined->members, fits) ||
+      rejoined->epoch < question_.since || (rejoined->epoch == question_.since && !rejoined->members.empty()))
     throw_nonsense();
   note_adapters(rejoined->adapters);
   return std::move(*rejoined);
+}
+
+void Inquiry::fail(Errc code, std::string_view why) const {
+  throw Error(code, fmt::format("cannot ask the bootstrap server at {}: {}", root_.to_string(), why));
 }
 
 }  // namespace sennit::bootstrap

@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "base/secret.hpp"
 #include "job/bootstrap/job_state.hpp"
 #include "job/bootstrap/join_wait.hpp"
 #include "job/bootstrap/relay.hpp"
@@ -81,8 +82,23 @@ struct RefreshQuestion {
   std::uint32_t since;
 };
 
-/// Throws `Error` if the bootstrap server is gone. The mailbox can be used again unless it throws.
-Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const RefreshQuestion& question,
-                          const OnWait& on_wait);
+/// Asks it through one mailbox, which can be used again once the answer has come.
+class Inquiry {
+ public:
+  Inquiry(Mailbox& mailbox, const Address& root, const RefreshQuestion& question);
+
+  /// Returns nothing if the answer has not come by then. Throws `Error` if the bootstrap server is gone.
+  std::optional<Rejoined> await(Time until);
+
+ private:
+  std::optional<Rejoined> take(const TransferResult& transfer) const;
+  [[noreturn]] void fail(Errc code, std::string_view why) const;
+
+  Mailbox& mailbox_;
+  const Address root_;
+  const RefreshQuestion question_;
+  const std::uint64_t number_ = unguessable_number();
+  Time deadline_ = kNever;
+};
 
 }  // namespace sennit::bootstrap

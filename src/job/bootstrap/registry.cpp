@@ -140,7 +140,7 @@ Rejoined Registry::some_founders() const {
 Answer Registry::answer_refresh(const Request& request) const {
   if (!started() || request.job != job_)
     return Refusal{Errc::peer_restarted, "it has restarted and does not know this job, so no rank can rejoin"};
-  Rejoined rejoined{.epoch = epoch_, .job = job_};
+  Rejoined rejoined{.epoch = epoch_, .job = job_, .question = request.question};
   for (const auto& [rank, epoch] : rejoined_in_) {
     if (epoch <= request.epoch) continue;
     rejoined.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});

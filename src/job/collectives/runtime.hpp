@@ -128,7 +128,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Whether the background thread checks each second for buffered sends that have failed.
   bool checking_sends_ = false;
   bool background_takes_looks_ = false;  ///< Whether that thread will wake in time for the engine's next look.
-  std::optional<Time> held_since_;  ///< Since when `awaits_loose_sends` has held the present call.
+  std::optional<Time> held_since_;       ///< Since when `awaits_loose_sends` has held the present call.
   Time next_look_{};                     ///< The engine gets no look before this.
   std::array<Completion, 32> completions_;
 
