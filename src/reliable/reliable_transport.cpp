@@ -121,6 +121,9 @@ class ReliableTransport final : public Transport {
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const override {
     return exit_proofs_.last_words_of(peer, now);
   }
+  std::optional<std::uint64_t> words_left_at(const Address& address) const override {
+    return exit_proofs_.words_left_at(address);
+  }
   bool seems_vacant(PeerIndex peer, Time now) const override { return exit_proofs_.seems_vacant(peer, now); }
 
   Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }

@@ -246,6 +246,8 @@ class Transport : public TransportNotes {
   virtual std::uint64_t incarnation() const { return 0; }
   /// The number that the peer left for others when it exited, if its exit is known. See `Endpoint::last_words_of`.
   virtual std::optional<std::uint64_t> last_words_of(PeerIndex /*peer*/, Time /*now*/) const { return std::nullopt; }
+  /// The last words of some endpoint that has had this address, and is gone. It need not be the one that is there now.
+  virtual std::optional<std::uint64_t> words_left_at(const Address& /*address*/) const { return std::nullopt; }
   /// Whether the machine of a long silent peer has lately said, without proof, that nothing listens at its address.
   virtual bool seems_vacant(PeerIndex /*peer*/, Time /*now*/) const { return false; }
 

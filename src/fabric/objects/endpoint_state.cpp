@@ -136,6 +136,11 @@ std::optional<std::uint64_t> EndpointState::last_words_of(Peer peer) {
   return index ? stack_->last_words_of(*index) : std::nullopt;
 }
 
+std::optional<std::uint64_t> EndpointState::words_left_at(const Address& address) {
+  const auto locked = lock();
+  return health() == Errc::ok ? stack_->words_left_at(address) : std::nullopt;
+}
+
 Statistics EndpointState::statistics() {
   const auto locked = lock();
   return stack_ ? stack_->statistics() : Statistics{};

@@ -89,6 +89,8 @@ class EndpointState : public InDomain {
   Duration silence_of(Peer peer);
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(Peer peer);
+  /// See `Transport::words_left_at`.
+  std::optional<std::uint64_t> words_left_at(const Address& address);
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);

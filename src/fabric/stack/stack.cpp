@@ -181,6 +181,10 @@ std::optional<std::uint64_t> Stack::last_words_of(PeerIndex peer) {
   return datagrams_ ? datagrams_->last_words_of(peer, now()) : std::nullopt;
 }
 
+std::optional<std::uint64_t> Stack::words_left_at(const Address& address) const {
+  return datagrams_ ? datagrams_->words_left_at(address) : std::nullopt;
+}
+
 Duration Stack::silence_of(PeerIndex peer) {
   const auto over = [&](const auto& transport) { return transport ? transport->silence_of(peer, now()) : Duration(); };
   return std::max(over(datagrams_), over(shm_));

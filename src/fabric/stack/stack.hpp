@@ -71,6 +71,7 @@ class Stack {
   void give_up(PeerIndex peer) { router_.abort(peer, Errc::peer_unreachable); }
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);
+  std::optional<std::uint64_t> words_left_at(const Address& address) const;
   Duration silence_of(PeerIndex peer);
 
   /// `ok` while the transports run, and afterwards the reason why they stopped.

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
@@ -147,11 +148,18 @@ void Witness::announce(StandIn& stand_in) {
   for (const Address& peer : table_.peers(stand_in.entry)) stand_in.port.send(peer, packet);
 }
 
+// Nobody can ask at that port, so all who may come to ask are told: the peers of the machine's other such endpoints
+// too.
 void Witness::announce_without_port(const EndpointTable::Entry& entry) {
   const auto notice = notice_of(entry);
   if (!notice) return;
   const wire::ExitNotice::Packet packet = wire::sign(*notice, key_);
-  for (const Address& peer : table_.peers(entry)) udp::VacantPort::send_from_fresh_port(entry.address, peer, packet);
+  std::set<Address> peers;
+  for (const EndpointTable::Entry& each : table_.entries()) {
+    if (!table_.has_last_words(each)) continue;
+    for (const Address& peer : table_.peers(each)) peers.insert(peer);
+  }
+  for (const Address& peer : peers) udp::VacantPort::send_from_fresh_port(entry.address, peer, packet);
 }
 
 std::optional<wire::ExitNotice> Witness::notice_of(const EndpointTable::Entry& entry) const {

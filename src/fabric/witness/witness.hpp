@@ -6,7 +6,7 @@
 // packet while all is well.
 //
 // Another socket may get the port first. If the endpoint has left last words, the end of its process is then the proof.
-// Its latest peers are still told, but nobody can answer the others.
+// The latest peers of all such endpoints of the machine are then told, but nobody can answer the others.
 //
 // Under `sennit run` the launcher is the witness for all who share its table. Otherwise every process is one, on a
 // thread of its own, and they take turns. Nobody holds a role and nobody waits for anybody, so a pause only delays a

@@ -51,6 +51,8 @@ class Channel {
   virtual std::optional<Address> sender_of(const Completion& received) = 0;
   virtual void leave_last_words(std::uint64_t /*words*/) {}
   virtual std::optional<std::uint64_t> last_words_of(const Address& /*peer*/) { return std::nullopt; }
+  /// The last words of some endpoint that has had this address, and is gone. Only they can tell which that was.
+  virtual std::optional<std::uint64_t> words_left_at(const Address& /*address*/) { return std::nullopt; }
   virtual Duration silence_of(const Address& /*peer*/) { return {}; }
 
  protected:

@@ -1,5 +1,8 @@
 #include "job/collectives/endpoint_channel.hpp"
 
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/endpoint_state.hpp"
+
 namespace sennit::collectives {
 namespace {
 
@@ -67,6 +70,10 @@ std::optional<std::uint64_t> EndpointChannel::last_words_of(const Address& peer)
   return endpoint_ != nullptr ? endpoint_->last_words_of(peers_.insert(peer)) : std::nullopt;
 } catch (const Error&) {
   return std::nullopt;
+}
+
+std::optional<std::uint64_t> EndpointChannel::words_left_at(const Address& address) {
+  return endpoint_ != nullptr ? fabric::Access::state(*endpoint_)->words_left_at(address) : std::nullopt;
 }
 
 Duration EndpointChannel::silence_of(const Address& peer) try {

@@ -22,6 +22,7 @@ class EndpointChannel final : public Channel {
     if (endpoint_ != nullptr) endpoint_->leave_last_words(words);
   }
   std::optional<std::uint64_t> last_words_of(const Address& peer) override;
+  std::optional<std::uint64_t> words_left_at(const Address& address) override;
   Duration silence_of(const Address& peer) override;
   /// Whether a buffered send may still fail. No counter sees that, so the driver has to look now and then.
   bool has_buffered() const { return has_buffered_; }

@@ -65,7 +65,15 @@ void Contacts::Contact::failed(Errc reason) {
   if (reason == Errc::try_again || (reason == Errc::peer_restarted && !met)) return;
   if (reason != Errc::session_reset) reply.reset();
   if (reason != Errc::session_reset && owner.membership_.finished()) news = owner.membership_.news_for(member);
-  owner.membership_.contact_failed(member, reason, owner.channel_.last_words_of(member.monitor));
+  owner.membership_.contact_failed(member, reason, owner.last_words_of(member));
+}
+
+// Where the port has a new owner nobody answers for the member, but its machine may have told us unasked.
+std::optional<std::uint64_t> Contacts::last_words_of(const Member& member) {
+  const std::optional<std::uint64_t> answer = channel_.last_words_of(member.monitor);
+  if (answer.value_or(0) != 0 || !membership_.view()) return answer;
+  const std::optional<std::uint64_t> told = channel_.words_left_at(member.monitor);
+  return told && Minority::are_words_of(member, *told, *membership_.view()) ? told : answer;
 }
 
 void Contacts::look_for_silence() {

@@ -64,6 +64,7 @@ class Contacts {
   void look_for_silence();
   void listen();
   void leave_last_words();
+  std::optional<std::uint64_t> last_words_of(const Member& member);
 
   collectives::Channel& channel_;
   Membership& membership_;

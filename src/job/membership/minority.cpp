@@ -27,10 +27,13 @@ std::uint64_t encode(const Member& member, std::uint32_t views, const Change& la
   return (hash_of(member) ^ views) << kHalf | hash_of(last_change);
 }
 
+std::uint32_t views_in(const Member& member, std::uint64_t last_words) {
+  return static_cast<std::uint32_t>(hash_of(member) ^ last_words >> kHalf);
+}
+
 bool went_elsewhere(const Member& member, std::uint64_t last_words, const View& view, const Change* change) {
   if (last_words == 0) return true;
-  const auto views = static_cast<std::uint32_t>(hash_of(member) ^ last_words >> kHalf);
-  if (views <= view.number + 1) return false;
+  if (views_in(member, last_words) <= view.number + 1) return false;
   return change == nullptr || !Minority::says_entered(member, last_words, view, *change);
 }
 
@@ -38,6 +41,10 @@ bool went_elsewhere(const Member& member, std::uint64_t last_words, const View& 
 
 std::uint64_t Minority::last_words(const Member& self, const View* view, const Change& last_change) {
   return encode(self, view != nullptr ? view->number + 1 : 0, last_change);
+}
+
+bool Minority::are_words_of(const Member& member, std::uint64_t last_words, const View& view) {
+  return views_in(member, last_words) <= view.number + 2;
 }
 
 bool Minority::says_entered(const Member& member, std::uint64_t last_words, const View& view, const Change& change) {

@@ -20,6 +20,8 @@ class Minority {
  public:
   /// The last words that a process leaves while `view`, which `last_change` made, is the latest that it has entered.
   static std::uint64_t last_words(const Member& self, const View* view, const Change& last_change);
+  /// Whether it was this member that left these words, in a view no later than the one after `view`.
+  static bool are_words_of(const Member& member, std::uint64_t last_words, const View& view);
   /// Whether these last words show that the member entered the view that `change` makes of `view`.
   static bool says_entered(const Member& member, std::uint64_t last_words, const View& view, const Change& change);
 

@@ -12,6 +12,8 @@ void ExitProofs::take(ConstBytes packet) {
     ++statistics_.dropped_foreign;
     return;
   }
+  if (notice->last_words != 0 && options_.directory != nullptr && options_.directory->contains(notice->address))
+    try_allocating([&] { words_left_[notice->address] = notice->last_words; });
   const auto peer = sessions_.peer_at(notice->address);
   if (const Session* session = peer ? sessions_.find(*peer) : nullptr) take(*peer, *session, *notice);
 }
@@ -75,6 +77,11 @@ std::optional<std::uint64_t> ExitProofs::last_words_of(PeerIndex peer, Time now)
     return testimony->second.last_words;
   if (seems_vacant(peer, now)) return 0;
   return std::nullopt;
+}
+
+std::optional<std::uint64_t> ExitProofs::words_left_at(const Address& address) const {
+  const auto found = words_left_.find(address);
+  return found != words_left_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 bool ExitProofs::seems_vacant(PeerIndex peer, Time now) const {

@@ -41,6 +41,8 @@ class ExitProofs {
   void void_challenges() { ++generation_; }
   /// The number that the peer left for others when it exited, if its exit is known. See `Endpoint::last_words_of`.
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const;
+  /// See `Transport::words_left_at`.
+  std::optional<std::uint64_t> words_left_at(const Address& address) const;
   /// Whether a packet has bounced within the last timeout, when the peer had already been silent for long.
   bool seems_vacant(PeerIndex peer, Time now) const;
 
@@ -68,6 +70,8 @@ class ExitProofs {
 
   std::uint64_t generation_ = 0;
   std::map<PeerIndex, Testimony> testimonies_;
+  /// The last words in the latest notice about each address of the directory. They prove nothing about a session.
+  std::map<Address, std::uint64_t> words_left_;
   std::map<PeerIndex, Time> bounced_at_;
   std::map<PeerIndex, Time> given_up_at_;  ///< When each peer was last given up for its silence.
   /// How many exit queries have been sent about each peer. The count chooses the flow of the next one.
