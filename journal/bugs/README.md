@@ -119,7 +119,6 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 
 | bug | state |
 |---|---|
-| [barrier_forgets_other_groups](barrier_forgets_other_groups.md) | **open** |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
@@ -143,7 +142,6 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
-| [refresh_takes_no_detour](refresh_takes_no_detour.md) | **open** |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
@@ -161,11 +159,12 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_repeats_early_counts](survive_repeats_early_counts.md) | fixed |
 | [survive_has_no_exact_start](survive_has_no_exact_start.md) | **open** |
 | [survive_takes_back_late_position](survive_takes_back_late_position.md) | **open** |
-| [taken_port_hides_distant_exit](taken_port_hides_distant_exit.md) | **open** |
+| [taken_port_notices_are_lost](taken_port_notices_are_lost.md) | **open** |
 | [unread_message_delays_error](unread_message_delays_error.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |
 | [aborted_save_ends_well](aborted_save_ends_well.md) | fixed |
 | [barrier_forgets_earlier_sends](barrier_forgets_earlier_sends.md) | fixed |
+| [barrier_forgets_other_groups](barrier_forgets_other_groups.md) | fixed |
 | [blocked_signal_makes_exit_a_crash](blocked_signal_makes_exit_a_crash.md) | fixed |
 | [bootstrap_server_aborts_without_memory](bootstrap_server_aborts_without_memory.md) | fixed |
 | [c_cancel_misses_awaited_request](c_cancel_misses_awaited_request.md) | fixed |
@@ -208,6 +207,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [failed_root_tells_no_latecomer](failed_root_tells_no_latecomer.md) | fixed |
 | [fast_clock_admits_old_packet](fast_clock_admits_old_packet.md) | fixed |
 | [fence_loses_exiting_peers_inject](fence_loses_exiting_peers_inject.md) | fixed |
+| [finish_fails_late](finish_fails_late.md) | fixed |
 | [finish_lost_with_head_and_second](finish_lost_with_head_and_second.md) | fixed |
 | [first_adapter_dead_without_table](first_adapter_dead_without_table.md) | fixed |
 | [first_saves_share_mark](first_saves_share_mark.md) | fixed |
@@ -357,6 +357,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [rare_probes_delay_error](rare_probes_delay_error.md) | fixed |
 | [refresh_cancels_others_save](refresh_cancels_others_save.md) | fixed |
 | [refresh_fails_in_link_flap](refresh_fails_in_link_flap.md) | fixed |
+| [refresh_takes_no_detour](refresh_takes_no_detour.md) | fixed |
 | [refused_restart_mixes_later_jobs](refused_restart_mixes_later_jobs.md) | fixed |
 | [rejection_outgrows_packet](rejection_outgrows_packet.md) | fixed |
 | [relaunch_comes_too_late](relaunch_comes_too_late.md) | fixed |
@@ -438,6 +439,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_takes_validation_for_step](survive_takes_validation_for_step.md) | fixed |
 | [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md) | fixed |
 | [table_has_commands_without_monitors](table_has_commands_without_monitors.md) | fixed |
+| [taken_port_hides_distant_exit](taken_port_hides_distant_exit.md) | fixed |
 | [taken_port_hides_exit](taken_port_hides_exit.md) | fixed |
 | [thread_end_taken_for_exit](thread_end_taken_for_exit.md) | fixed |
 | [throwing_rank_lingers](throwing_rank_lingers.md) | fixed |

@@ -5,7 +5,7 @@
 
 **Cause.** The barrier confirms only its own messages. A rank whose calls block cannot enter it without the earlier ones, which hid that.
 
-**Fix.** `Job::barrier` and `Job::all_gather` begin only once this rank's earlier calls of the world have ended. Every member has started those before, so that cannot deadlock. [Other groups](barrier_forgets_other_groups.md) are left.
+**Fix.** `Job::barrier` and `Job::all_gather` begin only once this rank's earlier calls of the world have ended. Every member has started those before, so that cannot deadlock. [Other groups](barrier_forgets_other_groups.md) were fixed later.
 
 **Test.** `tests/bugs/barrier_forgets_earlier_sends`.
 

@@ -17,4 +17,4 @@ A new endpoint with the same key removes the entry at its address. So one that i
 **Cost.** Four system calls in each sweep for each rank of a surviving job. A process that is its own witness starts that thread when it makes its first endpoint, and not when it enables it.
 
 **Limit.** Nobody can answer at a port that has another owner. So a leader on another machine gets the words only if it had a session with the dead rank's monitor, and one of two notices arrives.
-Otherwise the minority gives up, as it does if that machine has no witness left. That is [an open bug](taken_port_hides_distant_exit.md).
+Otherwise the minority gives up, as it does if that machine has no witness left. [More peers are now told](taken_port_hides_distant_exit.md).
