@@ -10,6 +10,6 @@ It keeps the endpoint that got the answer. The port may still be sent answers fo
 
 **Test.** `tests/bugs/refresh_takes_no_detour`. A paused server, an interrupted call and cuts that move were tried too.
 
-**Cost.** A new format of the server's messages, and 18 bytes for each rank in each rank. The first `refresh` across a cut takes 2.1 s. With three machines or more, one that reaches nobody throws after 9.0 s and not 8.5 s.
+**Cost.** A new field in the server's messages, and 18 bytes for each rank in each rank. The first `refresh` across a cut takes 2.1 s. With three machines or more, one that reaches nobody throws after 9.0 s and not 8.5 s.
 
 **Limit.** There is no detour if another socket has been given that port, or for a rank that is still joining.

@@ -7,7 +7,7 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr std::uint8_t kVersion = 4;
+constexpr std::uint8_t kVersion = 3;
 
 constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
 
@@ -200,7 +200,8 @@ JobId job_of(const std::vector<RankAddress>& rank_addresses) {
 
 Message encode(const Request& request) {
   Message out;
-  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to, request.question);
+  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to);
+  if (request.kind == Request::Kind::refresh) put(out, request.question);
   put_ips(out, request.adapters);
   for (const Member& member : request.members) put(out, member);
   return out;
@@ -216,8 +217,9 @@ Message encode(const Answer& answer) {
 std::optional<Request> decode_request(ConstBytes bytes) {
   Request request;
   std::uint8_t version = 0;
-  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to, request.question))
+  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to))
     return std::nullopt;
+  if (request.kind == Request::Kind::refresh && !take(bytes, request.question)) return std::nullopt;
   if (version != kVersion || request.kind > Request::Kind::ended || !take_ips(bytes, request.adapters))
     return std::nullopt;
   if (!take_members(bytes, request.members) || request.members.size() > Request::kMaxMembers) return std::nullopt;
