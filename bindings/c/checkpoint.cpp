@@ -35,8 +35,10 @@ void sennit_checkpoint_close(sennit_checkpoint* checkpoint) { delete checkpoint;
 
 int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
                            uint64_t* version) {
-  const int error = sennit_checkpoint_begin_save(checkpoint, buffers, count);
-  return error != SENNIT_OK ? error : sennit_checkpoint_end_save(checkpoint, version);
+  return guarded([&] {
+    const std::uint64_t saved = checkpoint->checkpoint.save(checkpoint->list(buffers, count));
+    if (version != nullptr) *version = saved;
+  });
 }
 
 int sennit_checkpoint_begin_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count) {

@@ -175,6 +175,10 @@ std::string without_adapters_that_are_down(std::string_view list) {
   return kept;
 }
 
+bool is_loopback(const Address& address) {
+  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == Address::parse("[::1]:0")->ip;
+}
+
 std::string host_text(const Address& address) {
   const std::string text = address.to_string();
   return address.is_ipv4() ? text.substr(0, text.rfind(':')) : text.substr(1, text.rfind(']') - 1);

@@ -37,6 +37,8 @@ std::vector<std::string> split_interfaces(std::string_view list);
 /// That list without the entries after the first that fit no interface which is up.
 std::string without_adapters_that_are_down(std::string_view list);
 
+bool is_loopback(const Address& address);
+
 /// The address without its port.
 std::string host_text(const Address& address);
 

@@ -60,7 +60,9 @@ class Liar final : Channel {
         station_(domain, layout->address_of(rank)),
         channel_(station_.endpoint, station_.peers, unused_),
         group_(engine_.add_group({}, layout, rank)) {
-    engine_.start(group_, {Collective::Kind::all_gather, {&choice, 1}, choices_});
+    engine_.start(
+        group_,
+        {Collective::Kind::all_gather, {&choice, 1, kSplitChoice}, {choices_.data(), choices_.size(), kSplitChoice}});
   }
   ~Liar() { station_.endpoint.close(Duration::zero()); }
 

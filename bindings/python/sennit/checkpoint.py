@@ -9,7 +9,7 @@ import numpy as np
 
 from . import _core, _values
 from ._guard import guarded, mark_as_known
-from .errors import InvalidArgument
+from .errors import InvalidArgument, error_for
 from .job import Job
 
 # The name of the buffer that says what the others are. It also holds every value that is no array and no bytes.
@@ -67,7 +67,10 @@ class Checkpoint:
     def save(self, /, **values: Any) -> int:
         """Saves every rank's values as the next version, and returns its number."""
         self.begin_save(**values)
-        return self.end_save()
+        version = self.end_save()
+        if version == 0:
+            raise error_for("peer_restarted", "the save was given up, since another thread's `refresh` has seen a restart")
+        return version
 
     @guarded
     def begin_save(self, /, **values: Any) -> None:

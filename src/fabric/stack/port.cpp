@@ -18,8 +18,12 @@ std::vector<std::string> interfaces_for(const Settings& settings, const Endpoint
   if (!address) return interfaces;
   if (interfaces.size() == 1) return {host_text(*address)};
   const std::vector<Interface> all = list_interfaces();
-  std::erase_if(interfaces,
-                [&](const std::string& entry) { return choose_interface(all, entry).address.ip == address->ip; });
+  const auto is_requested = [&](const std::string& entry) {
+    return choose_interface(all, entry).address.ip == address->ip;
+  };
+  // The bootstrap's relay serves only its own machine, and on the adapters its port may be the contact point's.
+  if (std::erase_if(interfaces, is_requested) == 0 && options.epoch == kLibraryEpoch && is_loopback(*address))
+    interfaces.clear();
   interfaces.insert(interfaces.begin(), host_text(*address));
   return interfaces;
 }

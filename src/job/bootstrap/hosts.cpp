@@ -114,10 +114,6 @@ bool await_own_ip(const Address& own, Duration patience, const JoinWait& wait) {
   return true;
 }
 
-bool is_loopback(const Address& address) {
-  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == Address::parse("[::1]:0")->ip;
-}
-
 bool is_this_machine(const Address& address) {
   return is_loopback(address) || std::ranges::any_of(list_interfaces(), [&](const Interface& interface) {
            return interface.address.ip == address.ip;

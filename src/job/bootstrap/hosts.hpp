@@ -26,7 +26,6 @@ void await_route(const std::string& host_and_port, const JoinWait& wait);
 /// Waits for at most `patience` until an interface with this IP address is up, and returns whether one is.
 bool await_own_ip(const Address& own, Duration patience, const JoinWait& wait);
 
-bool is_loopback(const Address& address);
 /// Whether the IP address is one of this machine's.
 bool is_this_machine(const Address& address);
 

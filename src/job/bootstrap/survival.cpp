@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/interface.hpp"
 #include "base/on_wait.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/access.hpp"

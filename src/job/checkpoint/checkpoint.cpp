@@ -31,7 +31,7 @@ class Epoch {
  public:
   Epoch(Job& job, const std::vector<Slot>& dropped, int copies, const OnWait& on_wait)
       : seat(job.epoch(), job.rank(), placement_of(job, copies), job.size() + dropped.size(), dropped),
-        group_(job.world().split(0, 0, on_wait)) {}
+        group_(collectives::Runtime::duplicate(job.world(), on_wait)) {}
   Epoch(const Epoch&) = delete;
   // A rank that leaves `main` destroys its checkpoint before its job.
   ~Epoch() {
@@ -177,7 +177,8 @@ Checkpoint::~Checkpoint() = default;
 
 std::uint64_t Checkpoint::save(const NamedBuffers& buffers, const OnWait& on_wait) {
   begin_save(buffers, on_wait);
-  return end_save(on_wait);
+  if (const std::uint64_t version = end_save(on_wait)) return version;
+  throw_error(Errc::peer_restarted, "the save was given up, since another thread's `refresh` has seen a restart", {});
 }
 
 void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) try {

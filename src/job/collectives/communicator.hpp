@@ -34,6 +34,7 @@ class Communicator {
   /// What a call of this rank threw, if that is why the group failed.
   const std::exception_ptr& exception() const { return exception_; }
   const std::vector<std::shared_ptr<Call>>& calls() const { return calls_; }
+  Sequence next_sequence() const { return next_sequence_; }
   bool has_made(Sequence sequence) const { return sequence < next_sequence_; }
   /// A call that is made may have to wait for earlier ones, and has posted nothing until then.
   bool has_begun(Sequence sequence) const;

@@ -65,7 +65,10 @@ Group Group::split(int colour, int key, const OnWait& on_wait) try {
   const auto parent = state();
   const Choice own{colour, key};
   std::vector<Choice> choices(size());
-  const collectives::Sequence sequence = parent->run({Kind::all_gather, {&own, 1}, choices}, {}, on_wait);
+  const collectives::Sequence sequence = parent->run({Kind::all_gather,
+                                                      {&own, 1, collectives::kSplitChoice},
+                                                      {choices.data(), choices.size(), collectives::kSplitChoice}},
+                                                     {}, on_wait);
   if (choices[rank()].colour != colour) {
     parent->runtime->abort(
         parent->communicator);  // The others may be waiting in a group that they think has this rank.

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <numeric>
+
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
 #include "base/on_wait.hpp"
@@ -225,6 +227,24 @@ void Runtime::flush(const OnWait& on_wait) {
 void Runtime::leave(const Group& group) {
   const auto state = group.state();
   state->runtime->abort(state->communicator, Errc::peer_closed);
+}
+
+Group Runtime::duplicate(Group& group, const OnWait& on_wait) {
+  if (!on_wait) return group.split(0);
+  const auto parent = group.state();
+  Lock lock = parent->runtime->enter();
+  const Sequence sequence = parent->communicator.next_sequence();
+  lock.unlock();
+  return group.split(0, 0, [&] {
+    try {
+      on_wait();
+    } catch (...) {
+      std::vector<Rank> all(parent->communicator.layout().size());
+      std::iota(all.begin(), all.end(), 0);
+      if (!parent->runtime->owner_.inherited()) parent->part(all, sequence, 0).abort();
+      throw;
+    }
+  });
 }
 
 void Runtime::abort(Communicator& group, Errc code) {

@@ -9,6 +9,9 @@ namespace sennit::collectives {
 
 std::string_view name_of(Collective::Kind kind);
 
+/// A colour and a key, which `split` gathers. Its identity keeps a program's own `all_gather` from matching that.
+inline constexpr ElementType kSplitChoice{DataType::opaque, 2 * sizeof(int), 0x73706c74};
+
 /// All that the ranks of a call must agree on, in the 64 bits of immediate data that each of its messages carries.
 /// Uneven counts, sizes from 2 GiB up, and a size together with its type's identity, are represented by a 31-bit hash.
 class Signature {
