@@ -128,6 +128,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
 | [hub_trusts_any_answer](hub_trusts_any_answer.md) | **open** |
 | [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md) | **open** |
+| [lossy_sender_slows_the_others](lossy_sender_slows_the_others.md) | **open** |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
@@ -185,6 +186,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [collective_hides_loss_from_flusher](collective_hides_loss_from_flusher.md) | fixed |
 | [colliding_keys_hang_loading](colliding_keys_hang_loading.md) | fixed |
 | [dead_peers_take_all_guesses](dead_peers_take_all_guesses.md) | fixed |
+| [dead_peers_take_all_retries](dead_peers_take_all_retries.md) | fixed |
 | [dead_senders_grant_stalls_others](dead_senders_grant_stalls_others.md) | fixed |
 | [dissector_misses_padded_hello](dissector_misses_padded_hello.md) | fixed |
 | [drawn_key_is_refused_after_restart](drawn_key_is_refused_after_restart.md) | fixed |

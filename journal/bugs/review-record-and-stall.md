@@ -22,7 +22,7 @@ The test's seed drops 30% of rank 4's packets for 11.0 s, and the checker counts
 | the same without that loss: 2 trials | 1.9 and 2.8 s |
 | the test's own faults: 4 trials with the fix and 4 at 962aafe, all at once | at most 4.2 and 4.6 s. All eight took 10.3 to 10.6 s to close, which breaks `P4-bounded`. |
 
-Why nothing succeeds so long was not traced. Operations have up to 24 MiB, and others may wait behind them. Some of the stalled pairs had no loss themselves.
+The cause was traced later: [one lossy sender slows the others](lossy_sender_slows_the_others.md). Operations have up to 24 MiB, and others may wait behind them. Some of the stalled pairs had no loss themselves.
 To see it, run `sennit chaos --network clean --calm --rate 1000 --largest 25165824 --hosts 3 --script 2:loss:3:40 --bindings cpp cpp c` on such cores.
 
 ## Also tried

@@ -16,7 +16,8 @@
 // not for loss.
 //
 // Silence from many peers at once may be our own machine's overload, which more probes would keep up. So beyond a
-// trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md).
+// trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md). Peers
+// that are not in touch, such as the dead that a program waits for again, have a budget apart from those that are.
 //
 // A packet that is repeated sooner than the network's queues let one through only lengthens them. So probes, retries
 // and the guesses of a path search are at least that wait apart: see `QueueWatch`.
@@ -145,8 +146,10 @@ class RateContract {
   void answered(PeerIndex peer, Time then, bool padded, Time now);
   /// Call when any peer answers a packet for the first time. That allows two more probes, enough at 30% loss each way.
   void earn_probes() {
-    probe_budget_.add(2);
-    earned_probes_ = std::min(earned_probes_ + 2, kProbesAtOnce);
+    for (Budget* budget : {&for_those_in_touch_, &for_the_others_}) {
+      budget->probes.add(2);
+      budget->earned = std::min(budget->earned + 2, kProbesAtOnce);
+    }
   }
   /// Call when the peer answers a probe sent at `then` with a roll call, which lists the awake processes of its
   /// machine.
@@ -209,13 +212,23 @@ class RateContract {
     std::uint32_t patient = 0;
   };
 
+  /// What may be sent to many peers together.
+  struct Budget {
+    RateLimit retries{std::chrono::microseconds(500), 64};
+    RateLimit probes{std::chrono::milliseconds(10), kProbesAtOnce};
+    int earned = kProbesAtOnce;  ///< How many of those probes answers have paid for.
+  };
+
   /// The silence, just short of the deadline, after which a peer is probed at the fastest pace.
   Duration last_resort() const { return deadline_ - deadline_ / 8; }
+  /// Whether the peer has told us its gap, as it does in every ACK of a session.
+  bool in_touch(PeerIndex peer) { return records_[peer].gap_root != 0; }
+  Budget& budget_for(PeerIndex peer) { return in_touch(peer) ? for_those_in_touch_ : for_the_others_; }
   /// Takes one probe from the budget, if it has any left.
-  bool pay_for_probe(Time now);
+  bool pay_for_probe(Budget& budget, Time now);
   /// Takes one of the probes that answers have earned, or else one from the trickle that this machine's processes
   /// share.
-  bool machine_can_afford_probe(Time now);
+  bool machine_can_afford_probe(Budget& budget, Time now);
   SharedLiveness* open_shared();
   /// Marks this process awake, twice a second for so long.
   void keep_marking(Duration span, Time now);
@@ -275,10 +288,8 @@ class RateContract {
   bool lost_keepalive_ = false;
   Time next_mark_ = kNever, marks_end_{};
   // To all peers together.
-  RateLimit retries_{std::chrono::microseconds(500), 64};
+  Budget for_those_in_touch_, for_the_others_;
   RateLimit last_retries_in_session_{std::chrono::microseconds(500), 64};
-  RateLimit probe_budget_{std::chrono::milliseconds(10), kProbesAtOnce};
-  int earned_probes_ = kProbesAtOnce;  ///< How much of that budget answers have paid for.
   RateLimit copies_{std::chrono::milliseconds(5), 64};
 };
 

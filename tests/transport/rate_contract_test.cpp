@@ -227,6 +227,39 @@ TEST(ProbeBudget, AnEndpointThatHearsNothingProbesLittleHoweverManyPeersItHas) {
   EXPECT_GT(probes_in_a_second(start + 2s, true), 4000);
 }
 
+/// Retries thousands of dead peers, of which `silence` of the deadline is used up. Returns how many of ten probes and
+/// ten retries then leave for a live one. Either that one is in touch, or the dead are.
+int questions_beside_the_dead(bool live_is_in_touch, Duration silence) {
+  constexpr int kDead = 5000;
+  const PeerIndex live{kDead};
+  const Time start{100h};
+  RateContract contract(kDeadline, {});
+  for (int i = 0; i <= kDead; ++i) {
+    if ((i == kDead) == live_is_in_touch) contract.take_advertised(PeerIndex(i), 10ms);
+  }
+  const auto retries = [&](PeerIndex peer, Duration used_up, Time now) {
+    const RateContract::Evidence evidence{start, start, used_up, {}};
+    contract.keepalive_due(peer, evidence, now);
+    return contract.admit_keepalive(peer, evidence, now);
+  };
+  int questions = 0;
+  for (int i = 1; i <= 10 * kDead; ++i) {
+    const Time now = start + 2s + i * 80us;
+    retries(PeerIndex(i % kDead), silence, now);
+    if (i % kDead != 0) continue;
+    questions += contract.admit_probe(live, now - 10ms, now) ? 1 : 0;
+    questions += retries(live, 3s, now) ? 1 : 0;
+  }
+  return questions;
+}
+
+TEST(ProbeBudget, PeersThatAreInTouchAndThoseThatAreNotLeaveEachOtherTheirRetries) {
+  for (const Duration silence : {3s, 8s}) {
+    EXPECT_EQ(questions_beside_the_dead(true, silence), 20);
+    EXPECT_EQ(questions_beside_the_dead(false, silence), 20);
+  }
+}
+
 TEST_F(Contract, AnAnswerToAnotherLocalProcessDoesNotProlongOurHandshake) {
   neighbour.answered(peer, start, false, start + 1ms);
   EXPECT_EQ(shared.last_proof(peers.address_of(peer), SharedLiveness::kAnyIncarnation, start + 1s),

@@ -1,6 +1,6 @@
 // A master keeps a receive posted for each worker of a large job, and posts it again if it fails. DEAD workers, eight
 // on a machine, are cut off for good. 300 others are alive and idle, and are cut off once, for 4 s.
-//   trial DEAD
+//   trial DEAD [twice]      with `twice`, a cut of 1.5 s ends 3 s before that one
 #include <unistd.h>
 #include <cstdio>
 #include <deque>
@@ -14,7 +14,7 @@ static void nft(const std::string& rules) {
   if (system(("nft '" + rules + "'").c_str()) != 0) exit(2);
 }
 
-int main(int, char** argv) {
+int main(int argc, char** argv) {
   const int dead = atoi(argv[1]);
   nft("add table inet t; add chain inet t down { type filter hook input priority 0; }; "
       "add rule inet t down ip daddr 127.2.0.0/16 drop; add chain inet t cut { type filter hook input priority 1; }");
@@ -42,6 +42,8 @@ int main(int, char** argv) {
   };
   for (int i = 0; i < dead; ++i) {  // One after another, over 8 s.
     serve_until(1s + Duration(8s) * i / dead);
+    if (argc > 2 && i == dead * 9 / 16) nft("add rule inet t cut ip daddr 127.1.0.0/16 drop");
+    if (argc > 2 && i == dead * 12 / 16) nft("flush chain inet t cut");
     expect(peers.insert(Address::ipv4(0x7f020001 + i / 8, 7000 + i % 8)));
   }
   serve_until(10s);
