@@ -281,6 +281,7 @@ struct GetAccumulate {
                       Datatype result_type, int target, Offset at, int count, Datatype type, void* op, MpiWindow window,
                       Request... request) {
     const AwaitedRanks awaited(window, target);
+    SendingReads::note(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
       if (!is_predefined(bounded) && !fits_one_fragment(op == mpi().no_op ? 0 : count, bounded)) {
         return refuse_call(
@@ -305,11 +306,30 @@ struct Transfer {
   static inline decltype(&repaired) original;
 };
 
+struct Read {
+  static int repaired(void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
+                      Datatype type, MpiWindow window) {
+    SendingReads::note(window, target);
+    return original(origin, origin_count, origin_type, target, at, count, type, window);
+  }
+  static inline decltype(&repaired) original;
+};
+
+struct FetchAndOperate {
+  static int repaired(const void* origin, void* result, Datatype type, int target, Offset at, void* op,
+                      MpiWindow window) {
+    SendingReads::note(window, target);
+    return original(origin, result, type, target, at, op, window);
+  }
+  static inline decltype(&repaired) original;
+};
+
 /// A flush or an unlock. `Target` is empty for one of all ranks.
 template <class Call, class... Target>
 struct Flush {
   static int repaired(Target... target, MpiWindow window) {
     const AwaitedRanks awaited(window, target...);
+    const SendingReads sending(window);
     return original(target..., window);
   }
   static inline decltype(&repaired) original;
@@ -475,6 +495,8 @@ void repair_osc_pt2pt(void** first) {
   install_for<Transfer<struct Put>>("ompi_osc_pt2pt_put", table);
   install_for<Transfer<struct Put, void*>>("ompi_osc_pt2pt_rput", table);
   install_for<Transfer<struct Get, void*>>("ompi_osc_pt2pt_rget", table);
+  install_for<Read>("ompi_osc_pt2pt_get", table);
+  install_for<FetchAndOperate>("ompi_osc_pt2pt_fetch_and_op", table);
   install_for<Flush<struct Remote, int>>("ompi_osc_pt2pt_flush", table);
   install_for<Flush<struct Remote>>("ompi_osc_pt2pt_flush_all", table);
   install_for<Flush<struct Local, int>>("ompi_osc_pt2pt_flush_local", table);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -24,6 +25,35 @@ struct Header {
 auto& modules = *new std::unordered_map<OscModule, WindowLocks>;
 bool is_following = false;
 void (*note_queued)(OscModule) = nullptr;
+
+/// One of them is its module.
+std::span<const OscModule> words_of(MpiWindow window) {
+  constexpr std::size_t kSizeSlot = 7;  // `cls_sizeof` in `opal_class_t`, which every object begins by pointing to.
+  const std::size_t bytes = (*reinterpret_cast<const std::size_t* const*>(window))[kSizeSlot];
+  return {reinterpret_cast<const OscModule*>(window), bytes / sizeof(void*)};
+}
+
+/// The ranks for which a request to read may still lie in a buffer.
+auto& unsent_reads = *new std::unordered_map<MpiWindow, std::set<int>>;
+MpiWindow sending_reads_of = nullptr;
+
+/// Sends what is buffered for one rank, as every flush and unlock does for its target.
+struct SendBuffered {
+  static int followed(OscModule module, int rank) {
+    const int error = original(module, rank);
+    send_reads(module, rank);
+    return error;
+  }
+  static void send_reads(OscModule module, int sent = -1) {
+    const auto reads = unsent_reads.find(sending_reads_of);
+    if (reads == unsent_reads.end() || std::ranges::count(words_of(sending_reads_of), module) == 0) return;
+    reads->second.erase(sent);
+    for (const int rank : std::set(reads->second)) {
+      if (!WindowLocks::of(module).is_owing(rank) && reads->second.erase(rank) != 0) original(module, rank);
+    }
+  }
+  static inline decltype(&followed) original;
+};
 
 void count_owed(OscModule module, std::size_t rank, int answers) {
   std::vector<int>& owed = modules[module].answers_owed;
@@ -67,6 +97,7 @@ struct TakeGrant {
   static void followed(OscModule module, const Header* header) {
     count_owed(module, header->source, -1);
     original(module, header);
+    SendBuffered::send_reads(module);
   }
   static inline decltype(&followed) original;
 };
@@ -86,13 +117,6 @@ bool redirect(const void* component, const char* name) {
   return Call::original != nullptr && redirect_import(component, name, reinterpret_cast<void*>(&Call::followed));
 }
 
-/// One of them is its module.
-std::span<const OscModule> words_of(MpiWindow window) {
-  constexpr std::size_t kSizeSlot = 7;  // `cls_sizeof` in `opal_class_t`, which every object begins by pointing to.
-  const std::size_t bytes = (*reinterpret_cast<const std::size_t* const*>(window))[kSizeSlot];
-  return {reinterpret_cast<const OscModule*>(window), bytes / sizeof(void*)};
-}
-
 }  // namespace
 
 void WindowLocks::follow(const void* component, void (*on_queued)(OscModule)) {
@@ -102,7 +126,8 @@ void WindowLocks::follow(const void* component, void (*on_queued)(OscModule)) {
                  redirect<TakeGrant>(component, "ompi_osc_pt2pt_process_lock_ack") &&
                  redirect<TakeAnswer<struct Flushed>>(component, "ompi_osc_pt2pt_process_flush_ack") &&
                  redirect<TakeAnswer<struct Unlocked>>(component, "ompi_osc_pt2pt_process_unlock_ack") &&
-                 redirect<TakeRequest>(component, "ompi_osc_pt2pt_process_lock");
+                 redirect<TakeRequest>(component, "ompi_osc_pt2pt_process_lock") &&
+                 redirect<SendBuffered>(component, "ompi_osc_pt2pt_frag_flush_target");
 }
 
 bool WindowLocks::are_followed() { return is_following; }
@@ -134,8 +159,11 @@ int WindowLocks::Free::repaired(MpiWindow window) {
   const std::vector words(words_of(window).begin(), words_of(window).end());
   const int error = original(window);
   for (const OscModule word : words) modules.erase(word);
+  unsent_reads.erase(window);
   return error;
 }
+
+bool WindowLocks::is_owing(int rank) const { return rank < std::ssize(answers_owed) && answers_owed[rank] > 0; }
 
 std::vector<int> WindowLocks::owing_ranks() const {
   std::vector<int> ranks;
@@ -152,5 +180,12 @@ std::vector<int> WindowLocks::holders_since(Time latest) const {
   }
   return ranks;
 }
+
+void SendingReads::note(MpiWindow window, int rank) {
+  if (is_following) unsent_reads[window].insert(rank);
+}
+
+SendingReads::SendingReads(MpiWindow window) { sending_reads_of = window; }
+SendingReads::~SendingReads() { sending_reads_of = nullptr; }
 
 }  // namespace sennit::plugin

@@ -32,11 +32,25 @@ struct WindowLocks {
 
   /// Those that have not yet answered a request to lock, flush or unlock.
   std::vector<int> owing_ranks() const;
+  bool is_owing(int rank) const;
   std::vector<int> holders_since(Time latest = Time::max()) const;
 
   std::vector<int> answers_owed;  ///< By rank.
   std::map<int, Time> holders;    ///< The other ranks that hold this one's lock, and since when.
   int queued_requests = 0;        ///< Of other ranks, for this one's lock.
+};
+
+/// Lasts for a flush or an unlock. That may wait for the answers to all of its window's reads, although it sends only
+/// its own target's requests. So this sends the others' too, each once its rank has granted the lock.
+class SendingReads {
+ public:
+  /// Call for a read whose request may stay in a buffer.
+  static void note(MpiWindow window, int rank);
+
+  explicit SendingReads(MpiWindow window);
+  SendingReads(const SendingReads&) = delete;
+  SendingReads& operator=(const SendingReads&) = delete;
+  ~SendingReads();
 };
 
 }  // namespace sennit::plugin

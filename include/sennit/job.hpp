@@ -30,6 +30,7 @@ struct ManualLaunch {
 struct JoinOptions {
   Settings settings = Settings::from_environment();
   /// How long to wait for all ranks. After that, `join` throws an `Error` that names those that never arrived.
+  /// For a replacement it stands still while a running job keeps the rank's place open.
   Duration timeout = std::chrono::minutes(2);
   OnWait on_wait{};
   /// Whether the job goes on when ranks fail: see `Job::recover`. Every rank gives the same.

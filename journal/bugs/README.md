@@ -133,6 +133,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
+| [mpi_flush_local_hangs_behind_other_target](mpi_flush_local_hangs_behind_other_target.md) | fixed |
 | [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | fixed |
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
@@ -148,6 +149,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
+| [replacement_outwaited_by_long_step](replacement_outwaited_by_long_step.md) | fixed |
 | [save_returns_unsaved](save_returns_unsaved.md) | fixed |
 | [several_adapters_delay_join](several_adapters_delay_join.md) | fixed |
 | [split_matches_all_gather](split_matches_all_gather.md) | fixed |

@@ -86,9 +86,9 @@ void Survival::join(const JoinWait& wait) {
   job_.joining.reset();
   joined_ = true;
   throw_if_broken();
-  if (!last_running_view()) await_admission(wait);
+  const Time deadline = last_running_view() ? wait.deadline() : await_admission(wait);
   enter_epoch(last_running_view());
-  if (!await_the_others(wait.deadline(), [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
+  if (!await_the_others(deadline, [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
     throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }
 
@@ -146,22 +146,26 @@ void Survival::register_rank(const JoinWait& wait) {
   monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
 }
 
-void Survival::await_admission(const JoinWait& wait) {
+Time Survival::await_admission(const JoinWait& wait) {
   monitor_.inquire_at_root();
   // A job of mixed commands has no name, and so contact points refer anybody to it.
   const bool is_ours = is_restart_ || monitor_.with_membership([this](Membership& membership) {
     return !membership.view() || membership.view()->commands.allow(slot_, job_.launch.name.command);
   });
+  Time deadline = wait.deadline(), looked = now();
   for (std::optional<std::uint32_t> seen;;) {
     const auto has_news = [&](const Membership& membership) {
       return membership.standing() != Standing::candidate || (membership.view() && membership.view()->epoch != seen);
     };
-    monitor_.wait_until(has_news, std::min(wait.deadline(), now() + kOnWaitPeriod));
+    monitor_.wait_until(has_news, std::min(deadline, now() + kOnWaitPeriod));
     const auto [standing, epoch] = monitor_.with_membership([](Membership& membership) {
       return std::pair(membership.standing(),
                        membership.view() ? std::optional(membership.view()->epoch) : std::nullopt);
     });
-    if (standing == Standing::member) return;
+    const Duration waited = now() - looked;
+    looked += waited;
+    if (is_ours && monitor_.wait_until(&Membership::is_awaited, now())) deadline = deadline_after(deadline, waited);
+    if (standing == Standing::member) return deadline;
     throw_if_broken();
     const bool finished = monitor_.refusal() || monitor_.with_membership([](Membership& membership) {
       return membership.view()->phase == membership::Phase::finished;
@@ -189,7 +193,7 @@ void Survival::await_admission(const JoinWait& wait) {
                                             "failed and all the others are in "
                                             "`recover`",
                                             job_.rank);
-    if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
+    if (looked >= deadline) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }
 }

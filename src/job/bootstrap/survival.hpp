@@ -43,7 +43,8 @@ class Survival {
   /// Waits until the monitor has a view: the job's first, from the address table, or a later one from a member.
   void find_job(const JoinWait& wait);
   void register_rank(const JoinWait& wait);
-  void await_admission(const JoinWait& wait);
+  /// Returns the wait's deadline, put off by the time for which a live job has kept this rank's place open.
+  Time await_admission(const JoinWait& wait);
   /// Throws if all the members that this candidate was referred to have exited, and no others have turned up since.
   void give_up_dead_job();
   /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.

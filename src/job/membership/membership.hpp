@@ -89,6 +89,8 @@ class Membership {
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }
   /// Whether this is a candidate without a sponsor, and all those that it was last introduced to have exited.
   bool introducers_have_exited() const;
+  /// Whether this is a candidate whose slot is vacant, and that is in touch with a member.
+  bool is_awaited() const { return sponsor_ && view_ && view_->is_vacant(self_.slot); }
   /// A member whose failure has ended the epoch, or `kNoSlot`. It serves error messages, and decides nothing.
   Slot failed_slot() const;
   const News& news() const { return news_; }
