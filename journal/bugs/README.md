@@ -159,6 +159,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_checks_at_trial_forward](survive_checks_at_trial_forward.md) | fixed |
 | [survive_drops_carried_gradients](survive_drops_carried_gradients.md) | fixed |
 | [survive_keeps_wrong_second_start](survive_keeps_wrong_second_start.md) | fixed |
+| [survive_drops_gradients_of_counted_batches](survive_drops_gradients_of_counted_batches.md) | fixed |
 | [survive_takes_continue_for_top](survive_takes_continue_for_top.md) | fixed |
 | [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |

@@ -9,6 +9,7 @@ One kill in that step silently lost them. It was so at 962aafe too.
 
 **Fix.** If a round has left gradients at a new top, its snapshots are kept until the count, or until the gradients are seen to be cleared. A recovery goes back to them, and repeats the batch and the end of the epoch.
 Before the new round's `backward` the loop may yet clear them, so it then goes back only if the position in `State` has changed.
+A loop that clears them lost what rank 0's leftover batch had made of the buffers, since only a counted step's update was kept. Now that of any round before the top is.
 
 **An attempt that failed.** To copy the gradients with the state made the test's first cases exact. But they differ between ranks under `no_sync`, and a loop that derives its batch from `state.step` would add them twice.
 

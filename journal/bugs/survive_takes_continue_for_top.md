@@ -6,8 +6,10 @@
 
 **Cause.** Python compiles a `while` loop's test twice. The end of a round jumps to the body, and `continue` to the test before it, which passed for the top of an outer loop.
 
-**Fix.** That of [survive_drops_carried_gradients](survive_drops_carried_gradients.md): the step goes back to the round that began its gradients.
+**Fix.** Two jumps back whose spans overlap, and do not nest, belong to one loop. The second begins no step if a round has left gradients.
+Where that cannot be told, the fix of [survive_drops_carried_gradients](survive_drops_carried_gradients.md) applies. That alone was not enough for a loop that keeps its batch outside `State`:
+a failure before the second `backward` applied the first batch to the buffers twice.
 
-**Test.** `tests/bugs/survive_takes_continue_for_top`.
+**Test.** `tests/bugs/survive_takes_continue_for_top`, and `continuing_without_a_position` in `tests/bindings/torch/loops.py`.
 
-**Cost.** Such a loop holds one more copy of the state.
+**Cost.** None.

@@ -285,6 +285,7 @@ def validating_at_the_top(state):
 def continuing_without_a_position(state):
     batch = state.step * 2
     while state.step < 3:
+        communicate()
         gradients(state, batch := batch + 1)
         if batch % 2:
             continue
@@ -304,6 +305,37 @@ def clearing_what_an_epoch_has_left(state):
                 state.optimizer.step()
                 state.step += 1
         state.schedule.step()
+
+
+def counting_batches_before_the_update(state):
+    for epoch in range(state.step // 3, 2):
+        while state.step < epoch * 3 + 3:
+            gradients(state)
+            state.step += 1
+            if state.step % 2 == 0:
+                state.optimizer.step()
+                state.optimizer.zero_grad()
+        communicate()
+
+
+def counting_batches_as_loop_variable(state):
+    for state.step in range(state.step, STEPS):
+        communicate()
+        if state.step % 3 == 0:
+            state.optimizer.zero_grad()
+        gradients(state)
+        if state.step % 3 == 2:
+            state.optimizer.step()
+
+
+def leaving_gradients_unused(state):
+    last = torch.optim.SGD(state.model[2].parameters(), 0.1)
+    while state.step < STEPS:
+        gradients(state)
+        last.step()
+        last.zero_grad(set_to_none=True)
+        state.step += 1
+        communicate()
 
 
 def with_two_updates(state):
@@ -398,7 +430,7 @@ def without_gradients(state):
         state.step += 1
 
 
-def outcome(loop, failures=(), tracer=None):
+def outcome(loop, failures=(), tracer=None, counts_per_update=1):
     """`failures` are the numbers of the communications that fail. Also returns how many there were."""
     global communicate
     numbers, state = itertools.count(), fresh_state()
@@ -423,7 +455,7 @@ def outcome(loop, failures=(), tracer=None):
             sys.settrace(None)
         counted = state.step
         start.go_back()
-        assert state.step == counted
+        assert state.step == counted - counted % counts_per_update
     tensors = [each.tolist() for each in (*state.model.state_dict().values(), state.average, state.array)]
     return (tensors, state.losses, state.progress, state.seen, state.recent, state.schedule.last_epoch), next(numbers)
 
@@ -483,6 +515,15 @@ class Loops(Trials):
         start = StepStart(state := State(noise=1.0), False, sys._getframe(), Replay(state))
         self.addCleanup(start.close)
         self.assertEqual((pickle.loads(pickle.dumps(state)).noise, copy.deepcopy(state).noise), (1, 1))
+
+
+class CountedBatches(Trials):
+    def test_they_are_repeated_until_their_gradients_are_used(self):
+        self.expect_exact(counting_batches_before_the_update, counts_per_update=2)
+        self.expect_exact(counting_batches_as_loop_variable, counts_per_update=3)
+
+    def test_an_update_is_not_repeated_for_gradients_that_nothing_uses(self):
+        self.expect_exact(leaving_gradients_unused)
 
 
 class UnseenTops(Trials):

@@ -123,6 +123,11 @@ TEST(Torch, ALoopOfAnyShapeGoesBackToTheStartOfItsStep) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST(Torch, CountedBatchesKeepTheirGradients) {
+  const ShellResult result = script("$python $here/loops.py CountedBatches");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Torch, AStepWhoseTopIsNotSeenIsTakenBack) {
   const ShellResult result = script("$python $here/loops.py UnseenTops");
   EXPECT_EQ(result.status, 0) << result;

@@ -45,7 +45,8 @@ class LastUpdates:
         self._present, self._counted = {}, self._present
 
     def note_snapshot(self) -> None:
-        self._counted = {key: update for key, update in self._counted.items() if update.is_untouched()}
+        """An epoch's last batches may have had no count."""
+        self._counted = {key: update for key, update in {**self._counted, **self._present}.items() if update.is_untouched()}
 
     def close(self) -> None:
         self._called = {}

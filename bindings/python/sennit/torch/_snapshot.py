@@ -8,7 +8,7 @@ import copy
 import dataclasses
 import enum
 import functools
-from typing import Any, Callable
+from typing import Any, Callable, Iterable
 
 import numpy as np
 import torch
@@ -61,6 +61,10 @@ class Snapshot:
         """Each with its copy, which the caller may update."""
         places = {each.data_ptr() for each in model.buffers() if each.layout is torch.strided}
         return [(data, values) for data, values in self.dense_tensors() if data.data_ptr() in places and torch.equal(data, values)]
+
+    def has_values_of(self, tensors: Iterable[torch.Tensor]) -> bool:
+        copies = {(data.data_ptr(), data.dtype): values for data, values in self.dense_tensors()}
+        return all(each.layout is torch.strided and (key := (each.data_ptr(), each.dtype)) in copies and torch.equal(each, copies[key]) for each in tensors)
 
     def dense_tensors(self) -> list[tuple[torch.Tensor, torch.Tensor]]:
         return [contents[:2] for put_back, value, contents in self._contents if put_back is _put_back_tensor and value.layout is torch.strided]

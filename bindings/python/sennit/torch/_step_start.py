@@ -10,6 +10,7 @@ that. A `Replay` finds out which of the two to go back to. It tries the second f
 `for state.epoch in ...` does.
 
 Gradients are not copied. If a round leaves some for the next, as an epoch's last batches may, the step goes back to before them.
+So it does if that round was counted, as long as the gradients have changed no parameter.
 
 Where the top cannot be seen it is guessed, and tried last. A second loop's first round has no jump back, so the end of the first loop
 stands in for its top. And a debugger or a coverage tool that has the thread's trace function need not call those of the frames,
@@ -24,7 +25,7 @@ import inspect
 import os
 import sys
 from types import CodeType, FrameType
-from typing import Any, NamedTuple
+from typing import Any, Iterator, NamedTuple
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -38,10 +39,11 @@ from ._state import State, step_watchers
 
 
 class _Round(NamedTuple):
-    """What a `StepStart` knew of an earlier round of its step."""
+    """What a `StepStart` knew of an earlier round."""
 
-    top: Snapshot
-    snapshot: Snapshot | None
+    top: Snapshot | None
+    loop_end: Snapshot | None
+    snapshot: Snapshot
     position_at_top: list[Any]
     has_moved: bool
     place: str | None
@@ -82,11 +84,11 @@ class StepStart:
         for hook in self._hooks:
             hook.remove()
 
-    def note_top(self) -> None:
-        if self._accumulating is None and self._top is not None and self._has_run_backward and self._has_gradients():
-            self._accumulating = _Round(self._top, self._snapshot, self._position_at_top, self._has_moved, self._place)
+    def note_top(self, is_same_loop: bool = False) -> None:
+        if is_same_loop and self._has_run_backward and self._has_gradients():
+            return
+        self._end_round()
         self._forget()  # Or there would be two copies for a moment.
-        self._loop_end, self._has_run_backward = None, False
         self.last_updates.note_snapshot()
         self._top, self._position_at_top = Snapshot(self._state, self._parameters, self._allow_pickle), position_of(self._state)
 
@@ -94,7 +96,8 @@ class StepStart:
         """A round that has trained nothing has left the loop. A new call of `train` might skip what follows, so that must stay."""
         if not self._is_settled():
             self._forget()
-            self._accumulating = None
+            if self._accumulating is not None and self._is_present(self._accumulating.snapshot):
+                self._accumulating = None
 
     def note_loop_end(self) -> None:
         if not self._is_present(self._top) and not self._is_settled():
@@ -103,13 +106,14 @@ class StepStart:
             self._loop_end = Snapshot(self._state, self._parameters, self._allow_pickle)
 
     def go_back(self) -> None:
-        """What the loop has done between two steps stays. A step that has been counted is never taken back."""
+        """What the loop has done between two steps stays. A step that has been counted is taken back only for its unused gradients."""
         if not self._replay.is_open:
             self.last_updates.apply(filter(None, (self._top, self._loop_end, self._snapshot)))
             if self._position_at_forward not in (None, position_of(self._state)):
                 self._forget()  # The loop has counted on with no `backward`, so that `forward` may have been the last step's.
             if self._accumulating is not None and self._needs(self._accumulating):
-                self._top, self._snapshot, self._position_at_top, self._has_moved, self._place = self._accumulating
+                self._top, self._loop_end, self._snapshot, self._position_at_top, self._has_moved, self._place = self._accumulating
+                self._accumulating.snapshot.restore()
             has_trained = self._is_settled()
             if self._is_present(self._top) and not has_trained:
                 self._take_snapshot()
@@ -121,9 +125,27 @@ class StepStart:
             set_gradient(parameter, has_gradient(parameter))
             drop_reducers(parameter)
 
+    def _end_round(self) -> None:
+        if self._accumulating is None and self._snapshot is not None and self._has_run_backward:
+            self._accumulating = _Round(self._top, self._loop_end, self._snapshot, self._position_at_top, self._has_moved, self._place)
+        if self._accumulating is not None and not self._has_gradients_of(self._accumulating):
+            self._accumulating = None
+        self._loop_end, self._has_run_backward = None, False
+
+    def _has_gradients_of(self, earlier: _Round) -> bool:
+        """A counted round's are used up once a parameter has changed, although the loop may clear them only later, or never."""
+        return (self._is_present(earlier.top) or earlier.snapshot.has_values_of(self._learning_parameters())) and self._has_gradients()
+
+    def _learning_parameters(self) -> Iterator[torch.Tensor]:
+        """Those that the loop has added come last, since it takes long to look through a state."""
+        for find in lambda: self._parameters, self._present_parameters:
+            yield from (each for each in find() if each.requires_grad or each.grad is not None)
+
     def _needs(self, earlier: _Round) -> bool:
         """Before its `backward` the loop may yet clear the gradients. To go back is then safe only if the state says where to."""
-        return self._has_gradients() and (self._has_run_backward or earlier.position_at_top != position_of(self._state))
+        if earlier.top is None and self._is_present(earlier.snapshot):
+            return False  # It may have been a validation.
+        return self._has_run_backward or (self._has_gradients_of(earlier) and earlier.position_at_top != position_of(self._state))
 
     def _begin_replay(self, at_forward: Snapshot, has_trained: bool) -> None:
         top, is_guess = self._top or self._loop_end, self._top is None or self._shares_tracing
@@ -209,8 +231,8 @@ class StepStart:
             return
         self._replay.note_count()
         self.last_updates.note_count()
-        self.step, self._has_run_backward = int(self._state.step), False
-        self._loop_end = self._accumulating = None
+        self.step = int(self._state.step)
+        self._end_round()
         if not (frames := self._frames_from(frame)):
             return
         _stop_watching_calls()
@@ -247,8 +269,8 @@ class _LoopTracer:
         if event == "exception":  # The way to its handler is not the end of the loop.
             self._has_jumped = False
         elif event == "line" and frame.f_lasti < self._earliest:
+            self._start.note_top(_is_one_loop(frame.f_code, frame.f_lasti, self._earliest))
             self._earliest, self._has_jumped = frame.f_lasti, True
-            self._start.note_top()
         elif self._has_jumped and frame.f_lasti > self._counted_at:
             self._has_jumped = False
             self._start.note_way_out()
@@ -274,6 +296,12 @@ class _CallWatcher:
 def _loops_in(code: CodeType) -> list[tuple[int, int]]:
     """The top of each, and its last jump back."""
     return list({each.argval: each.offset for each in dis.get_instructions(code) if "JUMP_BACKWARD" in each.opname}.items())
+
+
+def _is_one_loop(code: CodeType, test: int, body: int) -> bool:
+    """A `while` loop has two tops: `continue` jumps to its test, and the end of a round to its body. An outer loop would end later."""
+    ends = dict(_loops_in(code))
+    return test in ends and body in ends and body <= ends[test] < ends[body]
 
 
 def _trace_no_new_frame(*_: Any) -> None:
