@@ -124,6 +124,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
 | [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
 | [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | **open** |
+| [finish_fails_late](finish_fails_late.md) | **open** |
 | [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
 | [hub_trusts_any_answer](hub_trusts_any_answer.md) | **open** |
@@ -132,6 +133,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
+| [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
 | [mpi_flush_local_hangs_behind_other_target](mpi_flush_local_hangs_behind_other_target.md) | fixed |
 | [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | fixed |
@@ -149,6 +151,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
+| [python_surrogates_merge](python_surrogates_merge.md) | fixed |
 | [replacement_outwaited_by_long_step](replacement_outwaited_by_long_step.md) | fixed |
 | [save_returns_unsaved](save_returns_unsaved.md) | fixed |
 | [several_adapters_delay_join](several_adapters_delay_join.md) | fixed |
@@ -216,7 +219,6 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [failed_root_tells_no_latecomer](failed_root_tells_no_latecomer.md) | fixed |
 | [fast_clock_admits_old_packet](fast_clock_admits_old_packet.md) | fixed |
 | [fence_loses_exiting_peers_inject](fence_loses_exiting_peers_inject.md) | fixed |
-| [finish_fails_late](finish_fails_late.md) | fixed |
 | [finish_lost_with_head_and_second](finish_lost_with_head_and_second.md) | fixed |
 | [first_adapter_dead_without_table](first_adapter_dead_without_table.md) | fixed |
 | [first_saves_share_mark](first_saves_share_mark.md) | fixed |

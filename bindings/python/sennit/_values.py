@@ -54,7 +54,7 @@ def dumps(value: object, allow_pickle: bool = False, to_plain: Translation | Non
     if allow_pickle:
         return bytearray(_PICKLED) + (_pickled(value, apart) if apart else pickle.dumps(value, pickle.HIGHEST_PROTOCOL))
     writer = _Writer(to_plain, apart or {})
-    document = json.dumps(writer.write(value), separators=(",", ":")).encode()
+    document = json.dumps(writer.write(value), separators=(",", ":"), ensure_ascii=False).encode("utf-8", "surrogatepass")
     return bytearray().join([_HEADER.pack(_PLAIN, len(document)), document, *writer.blobs])
 
 

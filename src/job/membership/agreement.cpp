@@ -15,9 +15,7 @@ std::vector<Slot> absent_in(const Situation& situation) {
 std::optional<Change> choose(const Tally& tally, const Situation& situation) {
   const View& view = situation.view;
   if (tally.latest_proposal() != nullptr) return tally.proposal;
-  // Whoever waits to finish is told that it cannot, without waiting until the suspects may be written off.
-  const bool cannot_finish = view.phase == Phase::running && situation.revoked && !tally.waiting.empty();
-  if (!situation.suspects_may_go) return cannot_finish ? std::optional(Change{.phase = Phase::halted}) : std::nullopt;
+  if (!situation.suspects_may_go) return std::nullopt;
   if (situation.present.size() < view.members.size() || (view.phase == Phase::running && situation.revoked))
     return Change{.phase = Phase::halted, .lost = absent_in(situation)};
   if (!tally.waiting.includes(situation.present)) return std::nullopt;

@@ -6,8 +6,7 @@
 // The leader proposes once every member has promised or is accused: the highest earlier proposal if there is one, and
 // otherwise what the members' wishes call for. The change is decided once every member has accepted it or is accused.
 // Accusations may be wrong, but never make two members decide differently. A fresh proposal waits until each of the
-// accused has refuted, has exited, or has been found silent by a quorum (see silences.hpp). Only one that ends a wait
-// to finish, and writes nobody off, does not.
+// accused has refuted, has exited, or has been found silent by a quorum (see silences.hpp).
 //
 // Both steps need a quorum: a majority of the view, or exactly half if that includes its first member, as in
 // dynamic-linear voting (Jajodia and Mutchler, 1990). So of the sides of a partition at most one goes on. A minority
