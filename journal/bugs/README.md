@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 332, 300 are fixed and 32 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 363, 332 are fixed and 31 are open.
 
 | bug | state |
 |---|---|
@@ -144,13 +144,16 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [open_mpi_5_ssend_takes_anothers_answer](open_mpi_5_ssend_takes_anothers_answer.md) | fixed |
 | [open_mpi_5_threads_share_requests](open_mpi_5_threads_share_requests.md) | fixed |
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
-| [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
-| [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
+| [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
+| [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | **open** |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
+| [python_lookup_pays_for_whole_table](python_lookup_pays_for_whole_table.md) | fixed |
+| [python_numpy_hides_rehearsal_failure](python_numpy_hides_rehearsal_failure.md) | fixed |
+| [python_stand_ins_stay_in_caches](python_stand_ins_stay_in_caches.md) | fixed |
 | [python_surrogates_merge](python_surrogates_merge.md) | fixed |
 | [replacement_outwaited_by_long_step](replacement_outwaited_by_long_step.md) | fixed |
 | [save_returns_unsaved](save_returns_unsaved.md) | fixed |

@@ -11,4 +11,4 @@ As soon as some coordinates were negative, `save` and `all_gather` raised `Value
 
 **Tests.** `tests/bugs/python_honest_keys_refused`. `tests/bindings/python/values.py` shows that the other fields of such a class still count.
 
-**Cost.** A hand-written `__eq__` that reads such a field in spite of its declaration was not bounded, until [the count was replaced by a rehearsal](python_own_hash_walks_shared_lists.md).
+**Cost.** A hand-written `__eq__` that reads such a field in spite of its declaration now belongs to [the open bug](python_own_hash_walks_shared_lists.md).

@@ -14,4 +14,4 @@ A dtype did the same as the integer. In a dataclass that compares what it does n
 **Cost.** Such keys are hashed twice more. Honest keys are refused if they have equal hashes, and hold both NumPy's scalars and ranges of many hundreds of numbers.
 So are colliding keys that are themselves sets of colliding keys, if those hold NumPy's scalars and most of the value's bytes: each level counts the bytes again.
 
-**Later.** That left [arrays in keys](python_compared_arrays_broadcast.md). Their fix has replaced this count.
+**Left.** [Arrays in keys](python_compared_arrays_broadcast.md).

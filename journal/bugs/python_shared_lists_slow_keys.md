@@ -14,4 +14,4 @@ A key without references is paid for by its own bytes, and bounds every comparis
 
 **Cost.** A key that holds a reference is hashed twice more. An honest value is refused, and so not saved, if keys with equal hashes lie on a cycle that `==` would follow, or if many of them share a long list.
 
-**Later.** That left [a `__hash__` that itself walks the lists](python_own_hash_walks_shared_lists.md). Its fix has replaced this count.
+**Left.** [A `__hash__` that itself walks the lists](python_own_hash_walks_shared_lists.md).

@@ -8,10 +8,10 @@ already, and neither its `__init__` nor its `__setstate__` is called.
 from __future__ import annotations
 
 import collections
-import contextlib
 import dataclasses
 import enum
 import functools
+import gc
 import io
 import itertools
 import json
@@ -26,7 +26,6 @@ from typing import Any, Callable
 import numpy as np
 
 from ._hash_tables import check_for_dict, check_for_set
-from ._key_costs import KeyCosts
 
 _PLAIN, _PICKLED = b"d", b"p"
 _HEADER = struct.Struct("<cQ")  # The form, and the length of the document.
@@ -184,16 +183,37 @@ def _is_small(record: Any) -> bool:
     return count + len(parts) <= _MOST_PARTS_IN_KEY
 
 
-def _copy_record(record: Any, translate: Translation) -> Any:
+def _compared_parts_of(value: Any) -> list[Any]:
     """A record on a cycle may not have its fields yet."""
-    kind: Any = type(record)
-    copy = tuple.__new__(kind, map(translate, tuple.__iter__(record))) if isinstance(record, tuple) else kind.__new__(kind)
-    for slot in _slots_of(kind).values():
-        with contextlib.suppress(AttributeError):
-            slot.__set__(copy, translate(slot.__get__(record)))
-    for name, value in getattr(record, "__dict__", {}).items():
-        vars(copy)[name] = translate(value)
-    return copy
+    fields = dataclasses.fields(value) if dataclasses.is_dataclass(value) else ()
+    if all(field.compare for field in fields):
+        return [part for part in gc.get_referents(value) if not isinstance(part, type)]
+    return [getattr(value, field.name, None) for field in fields if field.compare]
+
+
+def _cost_of_comparing(keys: list[Any], mapping: Any, most: int) -> int:
+    """Counts as `_is_small` does, all that `==` may come to, until that is more than `most`.
+
+    The `mapping` that the keys are to go into is too much, since it would grow between the comparisons.
+    NumPy unpacks a range that it is compared with."""
+    parts, count, has_numpy = list(keys), 0, False
+    ranges: list[range] = []
+    while parts and count + len(parts) <= most:
+        part = parts.pop()
+        if mapping is not None and part is mapping:
+            return most + 1
+        count += 1 + (part.nbytes if isinstance(part, np.ndarray) else sys.getsizeof(part)) // 64
+        if isinstance(part, dict):
+            parts += itertools.chain(part, part.values())
+        elif isinstance(part, np.ndarray) and part.dtype == object:
+            parts += part.flat
+        elif isinstance(part, (np.generic, np.dtype)):
+            has_numpy = True
+        elif type(part) is range:
+            ranges.append(part)
+        elif type(part).__eq__ is not object.__eq__:
+            parts += _compared_parts_of(part)
+    return count + len(parts) + (sum(map(len, ranges)) if has_numpy else 0)
 
 
 class _Writer:
@@ -289,11 +309,8 @@ class _Reader:
         self._depths: dict[int, tuple[int, object]] = {}  # See `_DEEPEST`. By `id`, with the object, as in `_Writer`.
         self._bytes: dict[bytes, bytes] = {}  # Equal ones become one, or keys that share them would be slow to compare.
         self._open_keys = 0  # As in `_Writer`.
-        # How many parts have been read whose bytes do not bound the cost of a key. A reference or a range may be far
-        # larger than its bytes. NumPy and torch unpack or broadcast what they compare.
-        self._unbounded = 0
-        self._key_costs = KeyCosts(document_size, _copy_record)
-        self._key_costs.allow_for(blobs)
+        self._unbounded = 0  # How many parts have been read whose bytes do not bound the cost of a comparison.
+        self._parts_to_compare = document_size + len(blobs) // 64  # See `_check_comparisons`.
 
     def read(self, node: Any, number: int | None = None) -> Any:
         """`number` is that by which later nodes refer to this one. So may its own parts, if it is a list or a mapping."""
@@ -315,7 +332,7 @@ class _Reader:
                 return value
             case ["same", int(first)]:
                 value = self._seen[first]
-                self._unbounded += 1
+                self._note_unbounded()
                 if self._open_keys and _is_slow_to_hash(type(value)) and not _is_small(value):
                     raise ValueError(f"a large {type(value).__name__} is shared with a key")
                 return value
@@ -331,7 +348,7 @@ class _Reader:
             case ["set" | "frozenset", *parts]:
                 to_check: list[Any] = []
                 members = [self._read_key(part, to_check) for part in parts]
-                self._key_costs.check(members, to_check)
+                self._check_comparisons(to_check)
                 check_for_set(members)
                 return _SETS[node[0]](members)
             case [_, items, attributes] if node[0] in _MAPPINGS:
@@ -349,28 +366,24 @@ class _Reader:
             case ["complex", float(real), float(imaginary)]:
                 return complex(real, imaginary)
             case ["range", start, stop, step]:
-                self._unbounded += 1
+                self._note_unbounded()
                 return range(start, stop, step)
             case ["namespace", attributes]:
                 return self._set(remember(types.SimpleNamespace()), attributes)
             case ["dtype", description]:
-                self._unbounded += 1
+                self._note_unbounded()
                 return _dtype_of(description)
             case ["objects" | "fortran objects", shape, *parts]:
-                self._unbounded += 1
                 value = np.fromiter(map(self.read, parts), object, len(parts))
                 return self._shallow(np.asarray(value.reshape(shape), order="C" if node[0] == "objects" else "F"), value)
             case ["array" | "fortran array", ["dtype", dtype], shape, size]:
-                self._unbounded += 1
                 return array_of(bytearray(self._blob(size)), _dtype_of(dtype), shape, node[0] == "fortran array")
             case ["scalar", dtype, [], size]:
                 return array_of(bytearray(self._blob(size)), self.read(dtype), ())[()]
             case ["apart", description] if self._from_apart is not None:
                 self._unbounded += 1
-                self._key_costs.allow_for(value := self._from_apart(self.read(description)))
-                return value
+                return self._from_apart(self.read(description))
             case ["translated", plain] if self._from_plain is not None:
-                self._unbounded += 1
                 return self._from_plain(self.read(plain))
             case ["record", str(module), str(name), value, attributes]:
                 if (record := _record_class(module, name)) is None:
@@ -386,8 +399,13 @@ class _Reader:
                         return self._set(remember(object.__new__(record)), attributes)
         raise ValueError("it is of no known kind")
 
+    def _note_unbounded(self) -> None:
+        """A reference or a range may be far larger than its bytes. A dtype, or its scalar, unpacks what it is compared with."""
+        self._unbounded += 1
+        self._parts_to_compare += _MOST_PARTS_IN_KEY
+
     def _read_key(self, node: Any, to_check: list[Any]) -> Any:
-        """Adds it to `to_check` if its bytes do not bound the cost of hashing and comparing it."""
+        """Adds it to `to_check` if its bytes do not bound the cost of comparing it."""
         unbounded = self._unbounded
         self._open_keys += 1
         key = self.read(node)
@@ -395,6 +413,16 @@ class _Reader:
         if self._unbounded != unbounded:
             to_check.append(key)
         return key
+
+    def _check_comparisons(self, keys: list[Any], mapping: Any = None) -> None:
+        """Keys with one hash are compared, also by the lists and other shared parts that a dataclass leaves out of its hash.
+
+        All such keys together may be only as large as the data, and a small value for each unbounded part."""
+        for _, group in itertools.groupby(sorted(keys, key=hash), hash):
+            if len(colliding := list(group)) > 1:
+                self._parts_to_compare -= _cost_of_comparing(colliding, mapping, self._parts_to_compare)
+                if self._parts_to_compare < 0:
+                    raise ValueError("keys with the same hash share too much to be compared")
 
     def _shallow(self, holder: Any, parts: Any) -> Any:
         """A part that is not finished yet holds the holder, and its depth is not known."""
@@ -409,9 +437,8 @@ class _Reader:
     def _fill(self, mapping: Any, items: Any) -> Any:
         to_check: list[Any] = []
         pairs = [(self._read_key(key, to_check), self.read(value)) for key, value in items]
-        keys = [key for key, _ in pairs]
-        self._key_costs.check(keys, to_check, mapping)
-        check_for_dict(keys)
+        self._check_comparisons(to_check, mapping)
+        check_for_dict([key for key, _ in pairs])
         for key, value in pairs:
             mapping[key] = value
         return mapping

@@ -80,25 +80,6 @@ class Slow:
         return 0
 
 
-@dataclasses.dataclass(eq=False)
-class Custom:
-    """A test sets how it is hashed and compared."""
-    name: object
-    held: object = None
-
-    def __hash__(self):
-        return hash(Custom.hashed(self))
-
-    def __eq__(self, other):
-        return Custom.equal(self, other)
-
-
-def frozen(value):
-    if dataclasses.is_dataclass(value):
-        return frozen([getattr(value, field.name) for field in dataclasses.fields(value)])
-    return tuple(map(frozen, value)) if type(value) is list else value
-
-
 class Code:
     def __reduce__(self):
         return eval, ("'code has run'",)
@@ -260,65 +241,6 @@ class Values(unittest.TestCase):
         for keys in ({(x, y, Colour.red, range(100), x.dtype) for x in places for y in places}, {(x, range(1 << 70)) for x in (-1, -2)},
                      {Frozen(x, range(x, 1 << 20)) for x in places[5:]}):
             self.assertEqual(self.job.all_gather(keys)[0], keys)
-
-    def test_numpy_broadcasts_nothing_large(self):
-        def array(*shape, dtype="|u1"):
-            return ["array", ["dtype", dtype], shape, np.dtype(dtype).itemsize * shape[0] * shape[1]]
-
-        def keys(kind, first, second, *pair):
-            return forged(["set", *(["record", __name__, kind, None, [[first, 1], [second, each]]] for each in pair)], bytes(10_000))
-
-        for pair in ((array(5000, 1), array(1, 5000)), (array(5000, 1), ["range", 0, 5000, 1]), (["list", *[0] * 9000], array(9000, 1)),
-                     (array(1 << 14, 1, dtype="|V0"), array(1, 1 << 14, dtype="|V0")), (["objects", [9000, 1], *[0] * 9000], array(1, 9000))):
-            self.assertRaisesRegex(ValueError, "same hash", _values.loads, keys("Account", "number", "entries", *pair))
-        Custom.hashed, Custom.equal = lambda key: key.name, lambda key, other: np.allclose(key.held, other.held)
-        self.assertRaisesRegex(ValueError, "same hash", _values.loads, keys("Custom", "name", "held", array(5000, 1), array(1, 5000)))
-
-    def test_keys_that_collide_may_hold_arrays(self):
-        cells = {Account(number, [np.zeros((5000, 1)), np.zeros((1, 5000))]) for number in (-1, -2)}
-        Custom.hashed, Custom.equal = lambda key: key.name, lambda key, other: np.array_equal(key.held, other.held)
-        for keys in cells, {Custom(1, np.full(5000 + number // 2, number)) for number in range(8)}:
-            self.assertEqual(len(self.job.all_gather(keys)[0]), len(keys))
-
-    def test_a_class_of_the_program_is_not_made_to_walk_what_doubles(self):
-        def custom(held):
-            return ["record", __name__, "Custom", None, [["name", 1], ["held", held]]]
-
-        for link in lambda last: ["list", last, last], lambda last: ["record", __name__, "Node", None, [["neighbours", ["list", last, last]]]]:
-            doubling = chain(22, link)
-            for walk in (repr, lambda key: repr(vars(key)), lambda key: f"{key.held}", frozen, dataclasses.astuple):
-                for Custom.hashed, Custom.equal in (walk, None), (lambda key: 1, lambda key, other: hash(walk(key)) == hash(walk(other))):
-                    self.assertRaisesRegex(ValueError, "too long", _values.loads, forged(["list", doubling, ["set", custom(0), custom(["same", 21])]]))
-        Custom.hashed = repr  # This mapping is empty until the keys go into it.
-        self.assertRaisesRegex(ValueError, "too long", _values.loads,
-                               forged(["list", doubling, ["first", 22, ["dict", [[0, ["same", 21]], [custom(["same", 22]), 0]], []]]]))
-
-    def test_it_pays_for_the_short_strings_that_it_walks_too(self):
-        def walk(part):
-            if isinstance(part, list):
-                return sum(map(walk, part))
-            read.append(len(part))
-            return 0
-
-        read, Custom.hashed = [], lambda key: walk(key.held)
-        doubling = [["first", at, ["list", ["same", at - 1], ["same", at - 1]]] for at in range(2, 30)]
-        data = forged(["list", ["first", 0, ["bytes", 900]], ["first", 1, ["list", *[["same", 0]] * 100]], *doubling,
-                       ["set", ["record", __name__, "Custom", None, [["held", ["same", 29]]]]]], bytes(900))
-        self.assertRaisesRegex(ValueError, "too long", _values.loads, data)
-        self.assertLess(sum(read), 4096 * len(data))
-
-    def test_it_may_read_a_little_of_what_its_keys_share(self):
-        Custom.equal = lambda key, other: key.name == other.name
-        long = list(range(20_000))
-        for shared, read in ((types.SimpleNamespace(name="table", rows=long), lambda held: held.name), ({"name": "a", "rows": long}, lambda held: held["name"]),
-                             (long, len), (long, id), (long, lambda held: held[0]), (np.zeros((500, 500)), lambda held: held.shape),
-                             (bytes(1 << 20), hash), (long[:500], tuple), (long[:500], json.dumps), (np.zeros(500), np.ndarray.tobytes)):
-            Custom.hashed = lambda key: (key.name, read(key.held))
-            got = self.job.all_gather({Custom(name, shared) for name in range(-2, 500)})[0]
-            self.assertEqual(sum(key in got for key in got), 502)
-        node = Node([])
-        node.neighbours.append(node)
-        self.assertEqual(len(self.job.all_gather({(*place, node) for place in itertools.product((-1, -2), repeat=8)})[0]), 256)
 
     def test_an_array_keeps_the_order_of_c_or_of_fortran(self):
         for allow_pickle, order, dtype in itertools.product((False, True), "CF", ("f8", "O", "i1,>f4")):
