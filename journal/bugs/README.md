@@ -133,6 +133,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
 | [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
+| [early_halt_hangs_joining_rank](early_halt_hangs_joining_rank.md) | fixed |
 | [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
 | [mpi_flush_local_hangs_behind_other_target](mpi_flush_local_hangs_behind_other_target.md) | fixed |
