@@ -219,7 +219,7 @@ class Job {
     notice.failure.code = static_cast<Errc>(input.get());
     notice.failure.cause = static_cast<Failure::Cause>(input.below(8));
     notice.to = static_cast<Rank>(input.number());
-    notice.kind = static_cast<std::uint16_t>(input.below(6));
+    notice.kind = static_cast<std::uint16_t>(input.below(7));
     const ConstBytes bytes = bytes_of(notice);
     wire_.push_back({from, input.below(size_), kFailureNoticeTag, 0, Data(bytes.begin(), bytes.end()), std::nullopt});
   }

@@ -7,6 +7,8 @@ namespace {
 
 // A buffered send of a group's last call may fail after the group is removed, and its members must still be told.
 constexpr std::size_t kGroupsKeptAfterRemoval = 8;
+// So many removed groups are remembered, to tell them from those that this rank has yet to make.
+constexpr std::size_t kMostPastGroups = 1 << 16;
 
 Failure missed_notices(const Communicator& group) {
   return {.sequence = group.oldest_sequence(), .culprit = group.rank(), .cause = Failure::Cause::missed_notices};
@@ -21,7 +23,7 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
     throw Error(Errc::out_of_resources,
                 "two groups drew the same context: split again, or give the subgroup a new label");
   if (std::optional<Failure> failure = notices_.heard_about(context)) {
-    failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
+    if (may_have_removed(context)) failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
     if (!failure->is_valid(entry->second.layout().size()))
       failure = {.culprit = rank, .code = Errc::protocol_error, .cause = Failure::Cause::local};
     fail(entry->second, *failure);
@@ -31,6 +33,8 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
 }
 
 void Engine::remove_group(Communicator& group) {
+  past_groups_.push_back({group.context(), group.next_sequence()});
+  if (past_groups_.size() > kMostPastGroups) past_groups_.pop_front();
   (group.failure() ? removed_ : recently_removed_).push_back(group.context());
   if (recently_removed_.size() > kGroupsKeptAfterRemoval) {
     removed_.push_back(recently_removed_.front());
@@ -42,6 +46,21 @@ void Engine::remove_group(Communicator& group) {
 Communicator* Engine::find(Context context) {
   const auto found = groups_.find(context);
   return found != groups_.end() ? &found->second : nullptr;
+}
+
+const Engine::PastGroup* Engine::find_past(Context context) const {
+  const auto found = std::ranges::find(past_groups_.rbegin(), past_groups_.rend(), context, &PastGroup::context);
+  return found != past_groups_.rend() ? &*found : nullptr;
+}
+
+bool Engine::may_have_removed(Context context) const {
+  return past_groups_.size() == kMostPastGroups || find_past(context) != nullptr;
+}
+
+bool Engine::has_begun(Context context, Sequence sequence) {
+  if (const Communicator* group = find(context)) return group->has_begun(sequence);
+  const PastGroup* past = find_past(context);
+  return past != nullptr && sequence < past->calls_made;
 }
 
 std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& collective, CallOptions options) {

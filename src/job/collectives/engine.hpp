@@ -3,6 +3,7 @@
 // docs/collectives.md has the whole picture.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <utility>
@@ -83,6 +84,17 @@ class Engine {
   friend Communicator;
   friend FailureNotices;
 
+  struct PastGroup {
+    Context context;
+    Sequence calls_made;
+  };
+
+  /// What is remembered of a group that has been removed, or null.
+  const PastGroup* find_past(Context context) const;
+  /// False if this rank is sure that it has never removed the group.
+  bool may_have_removed(Context context) const;
+  /// Whether this rank has begun the call, of a group that it has, has removed, or has yet to make.
+  bool has_begun(Context context, Sequence sequence);
   /// Fails all groups, for a rank that cannot know which of them have failed elsewhere.
   void fail_all();
   void tidy();
@@ -94,6 +106,7 @@ class Engine {
   std::map<Context, Communicator> groups_;
   bool wants_looks_ = false;
   LooseSends loose_sends_;
+  std::deque<PastGroup> past_groups_;  ///< The last of those that have been removed, the oldest first.
   std::vector<Context> recently_removed_;
   std::vector<Context> removed_;  ///< The groups that have been removed, and are destroyed once their calls have ended.
 };

@@ -86,12 +86,10 @@ void FailureNotices::remind(const Communicator& communicator, Rank member) {
     send({group->context, group->failure, member}, address, true);
 }
 
-void FailureNotices::report_departure(const Communicator& communicator, const Failure& failure) {
-  const Layout& layout = communicator.layout();
-  const Rank neighbour = ExchangeRole(layout.by_machine(), failure.culprit).neighbours().front();
-  if (neighbour == communicator.rank()) return;
+void FailureNotices::report_departure(const Communicator& communicator, const Failure& failure, Rank member) {
+  if (member == communicator.rank() || member == failure.culprit) return;
   send({.context = communicator.context(), .failure = failure, .kind = Notice::Kind::departure},
-       layout.address_of(neighbour), true);
+       communicator.layout().address_of(member), true);
 }
 
 void FailureNotices::ask(const Communicator& communicator, Rank member) {
@@ -157,6 +155,9 @@ void FailureNotices::received(const Notice& notice) {
     const Rank asker = notice.failure.reporter;
     if (known != nullptr && !known->only_accused && known->has_member(asker))
       send({notice.context, known->failure, asker}, known->layout->address_of(asker), true);
+  } else if (notice.kind == Notice::Kind::departure && !engine_.has_begun(notice.context, notice.failure.sequence) &&
+             notice.failure.is_valid(Layout::kMostRanks)) {
+    answer({.context = notice.context, .failure = notice.failure, .kind = Notice::Kind::not_begun}, notice.from);
   } else if (Communicator* communicator = engine_.find(notice.context)) {
     received_for(*communicator, notice);
   } else if (notice.kind == Notice::Kind::failure && notice.failure.is_valid(Layout::kMostRanks)) {
@@ -167,10 +168,10 @@ void FailureNotices::received(const Notice& notice) {
 // A stranger may tell of a failure, since a rank that has restarted is one. But only a member can be blamed.
 void FailureNotices::received_for(Communicator& communicator, const Notice& notice) {
   const Layout& layout = communicator.layout();
-  if (notice.kind <= Notice::Kind::departure && notice.failure.is_valid(layout.size())) {
-    if (notice.kind == Notice::Kind::failure || !communicator.has_begun(notice.failure.sequence))
-      communicator.fail(notice.failure);
-    return;
+  if (notice.kind <= Notice::Kind::not_begun && notice.failure.is_valid(layout.size())) {
+    if (notice.kind == Notice::Kind::failure) return communicator.fail(notice.failure);
+    if (notice.kind == Notice::Kind::departure) return communicator.watchdog().note_departure(notice.failure);
+    return communicator.watchdog().note_left_early(notice.failure);
   }
   for (Rank member = 0; member < layout.size(); ++member) {
     if (layout.address_of(member) != notice.from) continue;
@@ -183,17 +184,24 @@ void FailureNotices::received_for(Communicator& communicator, const Notice& noti
 }
 
 void FailureNotices::received_for_unknown_group(const Notice& notice) {
-  const FailedGroup* known = find(notice.context);
-  if (known == nullptr) remember(notice.context).failure = notice.failure;
-  refuse_messages(notice.context);
-  if (known != nullptr && known->layout && known->failure.sequence <= notice.failure.sequence) return;
-  const auto is_bounce_to_sender = [&](const Outgoing& each) {
-    return each.notice.kind == Notice::Kind::bounce && each.peer == notice.from;
-  };
-  if (std::cmp_greater_equal(std::ranges::count_if(outgoing_, is_bounce_to_sender), kMostUndelivered)) return;
-  const Failure& first_heard = known != nullptr ? known->failure : notice.failure;
-  send({.context = notice.context, .failure = first_heard, .to = notice.to, .kind = Notice::Kind::bounce}, notice.from,
-       false);
+  const bool is_news = find(notice.context) == nullptr;
+  FailedGroup& group = remember(notice.context);
+  if (is_news || (!group.layout && notice.failure.sequence < group.failure.sequence)) group.failure = notice.failure;
+  // A rank that has yet to make the group will need the messages of the calls before the one that failed.
+  if (group.failure.sequence == 0 || engine_.may_have_removed(notice.context)) {
+    refuse_messages(notice.context);
+  } else if (group.failure.sequence < 2 * kCallWindow) {
+    refuse_call(notice.context, group.failure.sequence);
+  }
+  if (group.layout && group.failure.sequence <= notice.failure.sequence) return;
+  answer({.context = notice.context, .failure = group.failure, .to = notice.to, .kind = Notice::Kind::bounce},
+         notice.from);
+}
+
+void FailureNotices::answer(const Notice& notice, const Address& peer) {
+  const auto is_alike = [&](const Outgoing& each) { return each.notice.kind == notice.kind && each.peer == peer; };
+  if (std::cmp_less(std::ranges::count_if(outgoing_, is_alike), kMostUndelivered))
+    send(notice, peer, notice.kind != Notice::Kind::bounce);
 }
 
 void FailureNotices::refuse_messages(Context context) {
@@ -229,8 +237,9 @@ FailureNotices::FailedGroup& FailureNotices::remember(Context context) {
   const auto is_gone = [&](const FailedGroup& group) { return !group.forgotten && !engine_.find(group.context); };
   if (static_cast<std::size_t>(std::ranges::count_if(groups_, is_gone)) >= kMostRemembered) {
     FailedGroup& oldest = *std::ranges::find_if(groups_, is_gone);
-    missed_some_ = missed_some_ || (!oldest.layout && heard_early_.size() == kMostHeardEarly);
-    if (!oldest.layout && !missed_some_) heard_early_.emplace(oldest.context, oldest.failure);
+    const bool may_be_made = !oldest.layout && engine_.find_past(oldest.context) == nullptr;
+    missed_some_ = missed_some_ || (may_be_made && heard_early_.size() == kMostHeardEarly);
+    if (may_be_made && !missed_some_) heard_early_.emplace(oldest.context, oldest.failure);
     oldest.forgotten = true;
     posts_.cancel(oldest);
   }

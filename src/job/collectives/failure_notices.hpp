@@ -44,9 +44,9 @@ class FailureNotices {
   void remind(const Communicator& group, Rank member);
   /// Sends the failure to the members nearest to its culprit, which has left. If this rank is one, the group fails.
   void accuse(const Communicator& group, const Failure& failure);
-  /// Tells a neighbour of the culprit that it has left. That fails the group if the neighbour has yet to begin the
-  /// call, since the culprit cannot then have finished it.
-  void report_departure(const Communicator& group, const Failure& failure);
+  /// Tells a member that the culprit has left. It answers if it has yet to begin the call, since the culprit cannot
+  /// then have finished it.
+  void report_departure(const Communicator& group, const Failure& failure, Rank member);
   /// Asks the member for a notice if the group has failed, unless an earlier question is still on its way.
   void ask(const Communicator& group, Rank member);
   /// For how many looks a question to the member has been on its way, if one is.
@@ -80,6 +80,7 @@ class FailureNotices {
       overflow,   ///< It stands for all the notices that the sender has dropped, and names no group.
       question,   ///< Its sender, who is the `reporter`, wants a notice if the group has failed.
       departure,  ///< See `report_departure`.
+      not_begun,  ///< The answer to that.
     };
 
     Context context{};
@@ -137,6 +138,8 @@ class FailureNotices {
   void received(const Notice& notice);
   void received_for(Communicator& communicator, const Notice& notice);
   void received_for_unknown_group(const Notice& notice);
+  /// Sends the notice to whoever sent another, unless very many answers to it are on their way.
+  void answer(const Notice& notice, const Address& peer);
   /// The notice of this kind and group that is on its way to the peer, or null.
   Outgoing* find_outgoing(Notice::Kind kind, Context context, const Address& peer);
   /// Sends the notice, or lets it replace a like one that is on its way.

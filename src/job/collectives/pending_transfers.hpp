@@ -16,6 +16,7 @@ class PendingTransfers {
     Lane lane = 0;
     bool is_receive = false;
 
+    bool awaits_exchange() const { return is_receive && lane < kFirstDataLane; }
     bool operator==(const Entry&) const = default;
   };
 
@@ -40,10 +41,7 @@ class PendingTransfers {
 
   const std::vector<Entry>& all() const { return entries_; }
   /// Whether a message of the tree exchange has yet to come, so that some member may not have begun the call.
-  bool await_exchange() const {
-    return std::ranges::any_of(entries_,
-                               [](const Entry& each) { return each.is_receive && each.lane < kFirstDataLane; });
-  }
+  bool await_exchange() const { return std::ranges::any_of(entries_, &Entry::awaits_exchange); }
 
  private:
   static constexpr std::size_t kTypicalCount = 16;

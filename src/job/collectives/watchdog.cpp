@@ -23,6 +23,32 @@ void Watchdog::accuse(const Failure& failure) {
   notices_.accuse(group_, failure);
 }
 
+// One departure is enough: if the call waits for a late member, none of those that have left has finished it.
+void Watchdog::note_departure(const Failure& failure) {
+  if (departed_ || !is_in_exchange(failure.sequence)) return;
+  departed_ = failure;
+  report_departure();
+}
+
+void Watchdog::note_left_early(const Failure& failure) {
+  if (is_in_exchange(failure.sequence)) accuse(failure);
+}
+
+void Watchdog::report_departure() {
+  const Call& call = *call_in_exchange();
+  Failure failure = *departed_;
+  failure.sequence = call.sequence();
+  if (!call.begun()) return accuse(failure);  // Nobody can have finished that call.
+  std::set<Rank> members;
+  for (const PendingTransfers::Entry& transfer : call.transfers().all()) {
+    if (transfer.awaits_exchange()) members.insert(transfer.peer);
+  }
+  // If nobody has missed the leaver, its neighbour is likely to be late, and the way there may have pauses on it.
+  if (failure.reporter == group_.rank() && failure.culprit != group_.rank())
+    members.insert(ExchangeRole(group_.layout().by_machine(), failure.culprit).neighbours().front());
+  for (const Rank member : members) notices_.report_departure(group_, failure, member);
+}
+
 void Watchdog::look() {
   ++looks_;
   decide_accusation();
@@ -84,6 +110,11 @@ const Call* Watchdog::call_in_exchange() const {
   return nullptr;
 }
 
+bool Watchdog::is_in_exchange(Sequence sequence) const {
+  const Call* const call = call_in_exchange();
+  return call != nullptr && call->sequence() == sequence;
+}
+
 // Once the exchange is over, members may finish and leave without a word, so their silence would prove nothing.
 void Watchdog::watch_more_members() {
   stop_watching_if_done();
@@ -91,11 +122,7 @@ void Watchdog::watch_more_members() {
   const std::optional<Sequence> sequence = call != nullptr ? std::optional(call->sequence()) : std::nullopt;
   looks_in_exchange_ = std::exchange(in_exchange_, sequence) == sequence ? looks_in_exchange_ + 1 : 1;
   if (!sequence || looks_in_exchange_ < kLooksBeforeWatching) return;
-  if (departed_ && looks_in_exchange_ % kLooksInSecond == 0) {
-    departed_->sequence = *sequence;
-    if (!call->begun()) return accuse(Failure(*departed_));  // Nobody can have finished that call.
-    notices_.report_departure(group_, *departed_);
-  }
+  if (departed_ && looks_in_exchange_ % kLooksInSecond == 0) return report_departure();
   if (std::exchange(watching_, true)) return;
 
   const Hierarchy& tree = group_.layout().by_machine();
@@ -113,10 +140,9 @@ void Watchdog::watch_more_members() {
 }
 
 void Watchdog::stop_watching_if_done() {
-  if (!watching_ || call_in_exchange() != nullptr) return;
-  watching_ = false;
+  if ((!watching_ && !departed_) || call_in_exchange() != nullptr) return;
   departed_.reset();
-  if (watches_ != 0) group_.posts().cancel(*this);
+  if (std::exchange(watching_, false) && watches_ != 0) group_.posts().cancel(*this);
 }
 
 void Watchdog::completed(const Completion& completion) {
@@ -128,7 +154,7 @@ void Watchdog::completed(const Completion& completion) {
                         .reporter = group_.rank(),
                         .code = completion.status.code(),
                         .cause = Failure::Cause::peer};
-  if (means_departure(failure.code)) departed_ = failure;
+  if (means_departure(failure.code)) note_departure(failure);
   if (means_silence(failure.code)) group_.fail(failure);
 }
 

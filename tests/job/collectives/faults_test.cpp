@@ -20,7 +20,8 @@ struct Participant {
 
   void step(const std::vector<CollectivePlan>& plans, const std::shared_ptr<const collectives::Layout>& layout,
             Node rank) {
-    if (!engine) world = &engine.emplace(channel).add_group({}, layout, rank);
+    if (!engine) engine.emplace(channel);
+    if (world == nullptr && !lacks_group) world = &engine->add_group({}, layout, rank);
     if (member.now() >= next_retry) {
       next_retry = member.now() + collectives::Engine::kNoticeRetryPeriod;
       engine->retry_notices();
@@ -50,6 +51,7 @@ struct Participant {
   Time next_retry{}, next_look{};
   bool finished = false, failed = false, wrong = false;
   bool holds_back = false;          ///< It has the group, and makes no call.
+  bool lacks_group = false;         ///< It holds back, and has not even made the group.
   bool aborts = false;              ///< It aborts the group in its next turn.
   bool shortens_messages = false;   ///< Its peers seem to send half of what they should.
   bool is_replaced = false;         ///< The first message that it gets seems to be a dismissal.
@@ -116,6 +118,12 @@ class SimulatedJob {
       }
     }
   }
+  /// Makes and destroys so many groups on this rank.
+  void use_further_groups(Node rank, std::uint64_t count) {
+    collectives::Engine& engine = *all_[rank].engine;
+    for (std::uint64_t number = 0; number < count; ++number)
+      engine.remove_group(engine.add_group(collectives::Context(1 + number), layout_, rank));
+  }
   /// Makes one of those groups on this rank.
   bool further_group_is_born_failed(Node rank, std::uint64_t number) {
     return all_[rank].engine->add_group(collectives::Context(1 + number), layout_, rank).failure().has_value();
@@ -129,6 +137,11 @@ class SimulatedJob {
   std::shared_ptr<const collectives::Layout> layout_;
   std::deque<Participant> all_;
 };
+
+std::uint64_t seeds_wanted() {
+  const char* const wanted = std::getenv("COLLECTIVES_SEEDS");
+  return wanted != nullptr ? std::strtoull(wanted, nullptr, 10) : 200;
+}
 
 /// Returns whether any call failed.
 bool run_with_pauses(std::uint64_t seed) {
@@ -307,6 +320,52 @@ TEST(CollectivesUnderFaults, ARankThatHasClosedIsFoundThoughItsOnlyNeighbourIsLa
   EXPECT_TRUE(job.fails_by(cluster.now() + 10s, {kLeaver, kLate}));
 }
 
+// Up to nine ranks all watch each other. One makes the call, and each other may too, or be late, or not have the group.
+TEST(CollectivesUnderFaults, RanksThatHaveClosedAreFoundWhoeverElseIsLate) {
+  for (std::uint64_t seed = 1; seed <= seeds_wanted(); ++seed) {
+    Random random(seed);
+    const auto ranks = static_cast<Node>(3 + random.below(7)), early = static_cast<Node>(random.below(ranks));
+    Cluster cluster({.topology = {.nodes_per_host = static_cast<Node>(1 + random.below(4))}, .seed = seed}, ranks);
+    SimulatedJob job(cluster, {CollectivePlan{}});
+    const auto other = [&] { return static_cast<Node>((early + 1 + random.below(ranks - 1)) % ranks); };
+    const std::set<Node> leavers{other(), other(), other()};
+    std::set<Node> absent = leavers;
+    for (Node rank = 0; rank < ranks; ++rank) {
+      if (rank != early && random.below(2) == 0) absent.insert(rank);
+      job[rank].holds_back = absent.contains(rank);
+      job[rank].lacks_group = absent.contains(rank) && random.below(2) == 0;
+      job.start(rank, cluster.now());
+    }
+    cluster.run_for(1s);
+    for (const Node leaver : leavers) {
+      cluster[leaver].start(cluster.now(), [&, leaver] { return cluster[leaver].process().close(1s), true; });
+      cluster.run_for(random.between({}, 200ms));
+    }
+    ASSERT_TRUE(job.fails_by(cluster.now() + 9s, absent)) << "seed " << seed;
+    EXPECT_TRUE(leavers.contains(job[early].call->failure()->culprit)) << "seed " << seed;
+  }
+}
+
+// The rank that is cut off holds up those below it, which see the others leave, and tell ranks that have no group left.
+TEST(CollectivesUnderFaults, RanksThatLeaveAfterTheirCallDoNotFailItForOthers) {
+  constexpr Node kRanks = 12, kCarrier = 6, kLast = 1;
+  for (const bool root_leaves : {false, true}) {
+    Cluster cluster({.topology = {.nodes_per_host = 1}, .settings = {.detours = false}}, kRanks);
+    SimulatedJob job(cluster, {CollectivePlan{}});
+    for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == kLast ? 1s : 0s));
+    cluster.run_for(900ms);
+    cluster.world_of(kCarrier).network.network_faults().add_cut({0, kCarrier, cluster.now(), cluster.now() + 5s});
+    cluster.run_for(600ms);
+    ASSERT_TRUE(job[0].finished && !job[kCarrier].finished);
+    job[0].engine->remove_group(*job[0].world);
+    job.use_further_groups(0, 100);
+    for (Node leaver = root_leaves ? 0 : 1; leaver < kCarrier; ++leaver)
+      cluster[leaver].start(cluster.now(), [&, leaver] { return cluster[leaver].process().close(9s), true; });
+    EXPECT_TRUE(job.finishes_within(20s));
+    EXPECT_FALSE(job.any(&Participant::failed)) << root_leaves;
+  }
+}
+
 // The tree exchange is over by then, so nobody is waiting for those neighbours.
 TEST(CollectivesUnderFaults, ANoticeThatIsLostWithItsCarriersStillEndsEveryCall) {
   constexpr Node kRanks = 12;
@@ -350,8 +409,7 @@ TEST(CollectivesUnderFaults, AMessageThatIsTooShortIsAProtocolError) {
 }
 
 TEST(CollectivesUnderFaults, LongPausesFailCallsButNeverHangOrCorruptThem) {
-  const char* const wanted = std::getenv("COLLECTIVES_SEEDS");
-  const std::uint64_t seeds = wanted != nullptr ? std::strtoull(wanted, nullptr, 10) : 200;
+  const std::uint64_t seeds = seeds_wanted();
   std::uint64_t runs_with_failures = 0;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) runs_with_failures += run_with_pauses(seed);
   EXPECT_GT(runs_with_failures, seeds / 2);
