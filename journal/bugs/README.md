@@ -291,7 +291,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [next_job_joins_after_abrupt_exit](next_job_joins_after_abrupt_exit.md) | fixed |
 | [next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) | fixed |
 | [notice_lost_with_its_carrier](notice_lost_with_its_carrier.md) | fixed |
-| [late_watchers_miss_death](late_watchers_miss_death.md) | open |
+| [late_watchers_miss_death](late_watchers_miss_death.md) | **open** |
 | [second_exit_hides_first](second_exit_hides_first.md) | fixed |
 | [late_maker_hides_exit](late_maker_hides_exit.md) | fixed |
 | [stale_notices_fail_new_groups](stale_notices_fail_new_groups.md) | fixed |
