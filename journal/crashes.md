@@ -71,7 +71,7 @@ that outlast the timeout have the same effect, so that a rank which wakes after 
 
 ## What it does not do
 
-A witness uses at most a quarter of its descriptors, and lets the oldest ports go beyond that. Only an endpoint's first adapter is witnessed.
+A witness uses at most a quarter of its descriptors, and beyond that lets the oldest ports go, first those without last words. Only an endpoint's first adapter is witnessed.
 Under `sennit run` the ranks leave the work to the launcher, so its pause delays the proof.
 
 ## A minority behind a firewall waited for its luck

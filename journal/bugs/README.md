@@ -145,6 +145,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [open_mpi_5_ssend_takes_anothers_answer](open_mpi_5_ssend_takes_anothers_answer.md) | fixed |
 | [open_mpi_5_threads_share_requests](open_mpi_5_threads_share_requests.md) | fixed |
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
+| [proof_of_exits_expires](proof_of_exits_expires.md) | fixed |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | **open** |
@@ -255,6 +256,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [long_timeout_sends_no_keepalive](long_timeout_sends_no_keepalive.md) | fixed |
 | [long_wait_fails_restarted_peer](long_wait_fails_restarted_peer.md) | fixed |
 | [lost_checkpoint_taken_for_new](lost_checkpoint_taken_for_new.md) | fixed |
+| [many_exits_overflow_witness](many_exits_overflow_witness.md) | fixed |
 | [marked_chosen_key_reaches_successor](marked_chosen_key_reaches_successor.md) | fixed |
 | [mixed_job_takes_any_restart](mixed_job_takes_any_restart.md) | fixed |
 | [mpi_barrier_outlasts_silent_rank](mpi_barrier_outlasts_silent_rank.md) | fixed |
@@ -374,6 +376,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [rank_outwaits_dead_root](rank_outwaits_dead_root.md) | fixed |
 | [ranks_act_while_guard_searches](ranks_act_while_guard_searches.md) | fixed |
 | [ranks_encrypt_with_sent_key](ranks_encrypt_with_sent_key.md) | fixed |
+| [ranks_outlive_launcher_and_guard](ranks_outlive_launcher_and_guard.md) | fixed |
 | [rare_probes_delay_error](rare_probes_delay_error.md) | fixed |
 | [refresh_cancels_others_save](refresh_cancels_others_save.md) | fixed |
 | [refresh_fails_in_link_flap](refresh_fails_in_link_flap.md) | fixed |

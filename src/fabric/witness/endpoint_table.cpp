@@ -38,6 +38,7 @@ struct EndpointTable::Place {
   Word ticket, incarnation, last_words, closed, gone, tended_at, peers_added;
   Word process;  ///< The name of the process that has left last words, or 0.
   Word announcements;
+  Word retired, gone_since;
   SharedAddress address;
   std::array<SharedAddress, kRecentPeers> peers;
 };
@@ -48,7 +49,7 @@ struct EndpointTable::Layout {
 };
 
 EndpointTable::EndpointTable(const Secret& job_key)
-    : memory_(job_key.derive("endpoint table 3"), sizeof(Layout) / sizeof(Word)),
+    : memory_(job_key.derive("endpoint table 4"), sizeof(Layout) / sizeof(Word)),
       layout_(reinterpret_cast<Layout*>(memory_.words().data())) {}
 
 std::uint64_t EndpointTable::identity() {
@@ -59,6 +60,28 @@ std::uint64_t EndpointTable::identity() {
 }
 
 std::optional<EndpointTable::Entry> EndpointTable::add(const Address& address, std::uint64_t incarnation) {
+  while (true) {
+    if (const auto entry = add_in_free_place(address, incarnation)) return entry;
+    const auto retired = longest_retired();
+    if (!retired) return std::nullopt;
+    remove(*retired);
+  }
+}
+
+std::optional<EndpointTable::Entry> EndpointTable::longest_retired() const {
+  std::optional<Entry> longest;
+  std::uint64_t earliest = 0;
+  for (const Entry& entry : entries()) {
+    const Place& place = layout_->places[entry.place];
+    if (place.retired != entry.ticket || (longest && place.gone_since >= earliest)) continue;
+    longest = entry;
+    earliest = place.gone_since;
+  }
+  return longest;
+}
+
+std::optional<EndpointTable::Entry> EndpointTable::add_in_free_place(const Address& address,
+                                                                     std::uint64_t incarnation) {
   for (std::size_t index = 0; layout_ != nullptr && index < kPlaces; ++index) {
     Place& place = layout_->places[index];
     std::uint64_t free = kFree;
@@ -149,6 +172,14 @@ bool EndpointTable::mark_if_ended(const Entry& entry) {
   if (!holds(entry) || !has_ended(process)) return false;
   mark_gone(entry);
   return true;
+}
+
+void EndpointTable::retire(const Entry& entry, Time since) {
+  if (!has_last_words(entry)) return remove(entry);
+  Place& place = layout_->places[entry.place];
+  if (place.retired == entry.ticket) return;
+  place.gone_since = word_of(since);
+  place.retired = entry.ticket;
 }
 
 bool EndpointTable::claim_announcement(const Entry& entry, std::uint64_t most) {

@@ -33,8 +33,8 @@ class EndpointTable {
   /// it if they are different users, or in different namespaces. It is 0 if there is no table.
   std::uint64_t identity();
 
-  /// Enters an endpoint, which must already have bound the address. Returns nothing if the table is full, or there is
-  /// no shared memory.
+  /// Enters an endpoint, which must already have bound the address. In a full table it takes the place of the retired
+  /// entry that has been gone the longest. Returns nothing if there is none, or no shared memory.
   std::optional<Entry> add(const Address& address, std::uint64_t incarnation);
   void remove(const Entry& entry);
   bool holds(const Entry& entry) const;
@@ -56,6 +56,8 @@ class EndpointTable {
   void mark_gone(const Entry& entry);
   /// Marks the entry as gone, and returns true, if a process has left last words in it and has ended since.
   bool mark_if_ended(const Entry& entry);
+  /// Removes an entry that has been gone `since` then. If it has last words, that waits until `add` needs its place.
+  void retire(const Entry& entry, Time since);
   /// Returns true to the first `most` callers, of all processes.
   bool claim_announcement(const Entry& entry, std::uint64_t most);
   /// The number that the endpoint left for its peers, or nothing unless the entry is marked as gone.
@@ -71,6 +73,8 @@ class EndpointTable {
   struct Layout;
 
   std::optional<Entry> read(std::size_t place) const;
+  std::optional<Entry> add_in_free_place(const Address& address, std::uint64_t incarnation);
+  std::optional<Entry> longest_retired() const;
 
   MachineMemory memory_;
   Layout* layout_;

@@ -15,7 +15,7 @@
 namespace sennit::fabric {
 namespace {
 
-// How long a port stays taken, as in TCP's TIME_WAIT.
+// How long a port stays taken, as in TCP's TIME_WAIT. One with last words stays after that, until its room is needed.
 constexpr Duration kLongestStand = std::chrono::minutes(1);
 constexpr int kPacketsInTurn = 64;
 // An answer to a forged address of our own subnet stays in its socket for 3 s, and takes an entry in the machine's
@@ -80,17 +80,25 @@ void Witness::sweep(Time now) {
     StandIn& stand_in = stand_ins_.emplace_back(StandIn{entry, std::move(*port), now});
     stand_in.port.send(entry.address, wire::make_exit_query(0, entry.address.port));
     serve(stand_in);
-    if (stand_ins_.size() <= most_stand_ins_) continue;
-    if (stand_ins_.front().announcements != 0) table_.remove(stand_ins_.front().entry);
-    stand_ins_.pop_front();
+    if (stand_ins_.size() > most_stand_ins_) drop_a_stand_in(now);
   }
+}
+
+// An exit that nobody answers for costs its peers a timeout, but lost words may cost them their job. So words go last,
+// unless old ones hold most of the room: in time they would leave none for any other exit.
+void Witness::drop_a_stand_in(Time now) {
+  auto dropped = std::ranges::find_if(stand_ins_, [&](auto& each) { return !table_.has_last_words(each.entry); });
+  const bool most_are_old = now - stand_ins_[stand_ins_.size() / 2].since > kLongestStand;
+  if (dropped == stand_ins_.end() || most_are_old) dropped = stand_ins_.begin();
+  if (dropped->announcements != 0) table_.remove(dropped->entry);
+  stand_ins_.erase(dropped);
 }
 
 // A port at which even our own query has not arrived may have an owner after all, and is let go.
 void Witness::tend_stand_ins(Time now) {
   std::erase_if(stand_ins_, [&](const StandIn& stand_in) {
     const bool proved = stand_in.announcements != 0;
-    if (proved && now - stand_in.since > kLongestStand) table_.remove(stand_in.entry);
+    if (proved && now - stand_in.since > kLongestStand) table_.retire(stand_in.entry, stand_in.since);
     return !table_.holds(stand_in.entry) || (!proved && now - stand_in.since > kPeriod);
   });
   for (StandIn& stand_in : stand_ins_) {

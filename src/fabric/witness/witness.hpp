@@ -5,6 +5,9 @@
 // answers any packet that arrives there with the same. So nobody needs to know where a witness is, and none is sent a
 // packet while all is well.
 //
+// Last words have no term, since nobody can know how long those who need them are cut off. They stay until their room
+// is needed, in the table or among the witness's descriptors.
+//
 // Another socket may get the port first. If the endpoint has left last words, the end of its process is then the proof.
 // The latest peers of all such endpoints of the machine are then told, but nobody can answer the others.
 //
@@ -67,6 +70,7 @@ class Witness {
 
   void run();
   void sweep(Time now);
+  void drop_a_stand_in(Time now);
   void tend_stand_ins(Time now);
   void serve_until(Time deadline);
   void serve(StandIn& stand_in);

@@ -3,13 +3,14 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <fstream>
+#include <tuple>
 
 #include "base/secret.hpp"
 #include "run/strays.hpp"
@@ -33,6 +34,13 @@ FileDescriptor beyond_standard_streams(int descriptor) {
   return own_or_throw(fcntl(descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "make a pipe");
 }
 
+/// The end to read from, and the end to write to.
+std::pair<FileDescriptor, FileDescriptor> make_pipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_system_error("make a pipe");
+  return {beyond_standard_streams(ends[0]), beyond_standard_streams(ends[1])};
+}
+
 // The pipe closes before the launcher's death makes our group an orphan. If a member were stopped by then, the kernel
 // would send SIGHUP to all. A signal to a group waits for the lock under which it decides that.
 void await_orphaning(pid_t launcher) {
@@ -40,12 +48,26 @@ void await_orphaning(pid_t launcher) {
   kill(-getpid(), 0);
 }
 
+/// Whoever kills the launcher by its name, or by a word of its command line, must not hit the guard with it.
+void take_own_name() {
+  constexpr std::string_view kName = "rank-guard";
+  prctl(PR_SET_NAME, kName.data());
+  std::string line;
+  std::ifstream file("/proc/self/cmdline");
+  for (char each = 0; file.get(each);) line += each;
+  // The arguments lie in a row, from the program's name on.
+  const std::string_view program = program_invocation_name;
+  if (program.empty() || !line.starts_with(program)) return;
+  std::fill_n(program_invocation_name, line.size(), '\0');
+  kName.copy(program_invocation_name, line.size() - 1);
+}
+
 /// The pipe brings the number of each process that is started, and its negative once that has ended.
 [[noreturn]] void stand_guard(pid_t launcher, int lifeline, const std::string& mark) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
-  prctl(PR_SET_NAME, "sennit-guard");
+  take_own_name();
   std::set<pid_t> started;
   for (pid_t word = 0; read(lifeline, &word, sizeof word) == sizeof word;) {
     if (word > 0) started.insert(word);
@@ -98,10 +120,8 @@ class Pinned {
 }  // namespace
 
 ProcessGroup::ProcessGroup() : mark_(fmt::format("SENNIT_JOB_LAUNCH={:x}", unguessable_number())) {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_system_error("make a pipe");
-  const FileDescriptor guards_end = beyond_standard_streams(ends[0]);
-  lifeline_ = beyond_standard_streams(ends[1]);
+  auto [guards_end, own_end] = make_pipe();
+  lifeline_ = std::move(own_end);
   // Orphans of the group become ours, so that the destructor can wait until the last has gone.
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   const pid_t launcher = getpid();
@@ -112,6 +132,9 @@ ProcessGroup::ProcessGroup() : mark_(fmt::format("SENNIT_JOB_LAUNCH={:x}", ungue
     stand_guard(launcher, guards_end.get(), mark_);
   }
   setpgid(guard_, guard_);
+  getrlimit(RLIMIT_NOFILE, &given_file_limit_);
+  const rlimit raised{given_file_limit_.rlim_max, given_file_limit_.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &raised);
 }
 
 ProcessGroup::~ProcessGroup() {
@@ -122,6 +145,17 @@ ProcessGroup::~ProcessGroup() {
   for (const pid_t stray : strays) waitpid(stray, nullptr, 0);
 }
 
+bool ProcessGroup::prepare_child(const ProcessSpec& spec) const {
+  if (!spec.keeps_input) {
+    close(STDIN_FILENO);
+    if (open("/dev/null", O_RDONLY) != STDIN_FILENO) return false;
+  }
+  setrlimit(RLIMIT_NOFILE, &given_file_limit_);
+  sigset_t none;
+  sigemptyset(&none);
+  return setpgid(0, guard_) == 0 && sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
+}
+
 pid_t ProcessGroup::start(const ProcessSpec& spec) {
   std::vector<std::string> variables = spec.variables;
   variables.push_back(mark_);
@@ -129,24 +163,22 @@ pid_t ProcessGroup::start(const ProcessSpec& spec) {
   std::optional<Pinned> pinned;
   if (spec.cpu) pinned.emplace(*spec.cpu);
 
-  sigset_t none;
-  sigemptyset(&none);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-  posix_spawnattr_setpgroup(&attributes, guard_);
-  posix_spawnattr_setsigmask(&attributes, &none);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  if (!spec.keeps_input) posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-
-  pid_t pid = -1;
-  const int failure = posix_spawnp(&pid, spec.command[0].c_str(), &actions, &attributes,
-                                   pointers_to(spec.command).data(), pointers_to(environment).data());
-  posix_spawn_file_actions_destroy(&actions);
-  posix_spawnattr_destroy(&attributes);
-  errno = failure;
-  if (failure != 0) throw_system_error("run " + spec.command[0]);
+  const std::vector<char*> arguments = pointers_to(spec.command), entries = pointers_to(environment);
+  auto [failure_read, failure_written] = make_pipe();
+  const pid_t pid = fork();
+  if (pid < 0) throw_system_error("run " + spec.command[0]);
+  if (pid == 0) {
+    if (prepare_child(spec)) execvpe(arguments[0], arguments.data(), entries.data());
+    const int failure = errno;
+    std::ignore = write(failure_written.get(), &failure, sizeof failure);
+    _exit(EXIT_FAILURE);
+  }
+  failure_written = {};
+  if (int failure = 0; read(failure_read.get(), &failure, sizeof failure) == sizeof failure) {
+    waitpid(pid, nullptr, 0);
+    errno = failure;
+    throw_system_error("run " + spec.command[0]);
+  }
   started_.insert(pid);
   tell_guard(pid);
   return pid;

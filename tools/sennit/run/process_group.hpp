@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -23,7 +24,9 @@ struct ProcessSpec {
 /// count: see strays.hpp.
 class ProcessGroup {
  public:
-  /// Make it before starting any thread or opening anything that the guard should not hold.
+  /// Make it before starting any thread or opening anything that the guard should not hold. It raises our limit on
+  /// open files as far as it goes, since a witness needs one for each rank that has died. The processes get the old
+  /// one.
   ProcessGroup();
   ~ProcessGroup();
 
@@ -34,12 +37,15 @@ class ProcessGroup {
   void signal(int number) const;
 
  private:
+  /// Runs between `fork` and `exec`. Fails with `errno`.
+  bool prepare_child(const ProcessSpec& spec) const;
   void tell_guard(pid_t word);
 
   const std::string mark_;  ///< A variable that only our processes have.
   std::set<pid_t> started_;
   FileDescriptor lifeline_;
   pid_t guard_ = -1;
+  rlimit given_file_limit_{};
 };
 
 }  // namespace sennit::tool
