@@ -13,6 +13,7 @@
 #include <optional>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 
 #include "bindings/libfabric/awaited_ranks.hpp"
@@ -54,6 +55,7 @@ struct Calls {
   SENNIT_CALL(PMPI_Type_create_resized, int(Datatype, Offset, Offset, Datatype*));
   SENNIT_CALL(PMPI_Type_commit, int(Datatype*));
   SENNIT_CALL(PMPI_Type_free, int(Datatype*));
+  SENNIT_CALL(PMPI_Wait, int(void**, void*));
   SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
   SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
   SENNIT_CALL(mca_base_var_find_by_name, int(const char*, int*));
@@ -100,7 +102,7 @@ int refuse_call(const char* reason) {
 template <class Repair>
 void install(void*& slot) {
   if (slot == reinterpret_cast<void*>(&Repair::repaired)) return;
-  Repair::original = reinterpret_cast<decltype(Repair::original)>(slot);
+  Repair::original = reinterpret_cast<decltype(&Repair::repaired)>(slot);
   slot = reinterpret_cast<void*>(&Repair::repaired);
 }
 
@@ -246,6 +248,22 @@ int with_true_lower_bound(Datatype type, Use use) {
   return with_datatype(bounded, use);
 }
 
+/// Where Open MPI keeps that parameter. Null if it has none.
+unsigned* find_parameter(const char* name) {
+  int index = 0;
+  unsigned* value = nullptr;
+  if (mpi().mca_base_var_find_by_name(name, &index) == 0)
+    mpi().mca_base_var_get_value(index, static_cast<const void*>(&value), nullptr, nullptr);
+  return value;
+}
+
+/// Whether osc/pt2pt sends the data in one piece with its header.
+bool fits_one_fragment(int count, Datatype type) {
+  static const unsigned* const room = find_parameter("osc_pt2pt_buffer_size");
+  return room != nullptr &&
+         kHeaderBytes + mpi().ompi_datatype_pack_description_length(type) + count * Layout(type).size <= *room;
+}
+
 /// `Request` is empty, or a pointer for the call that returns one.
 template <class... Request>
 struct Accumulate {
@@ -253,6 +271,7 @@ struct Accumulate {
                       Datatype type, void* op, MpiWindow window, Request... request) {
     const AwaitedRanks awaited(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
+      if (!fits_one_fragment(count, bounded)) SendingReads::note(window, target);
       return original(origin, origin_count, origin_type, target, at, count, bounded, op, window, request...);
     });
   }
@@ -263,15 +282,6 @@ bool is_predefined(Datatype type) {
   int unused = 0, combiner = 0;
   mpi().PMPI_Type_get_envelope(type, &unused, &unused, &unused, &combiner);
   return combiner == kNamedCombiner;
-}
-
-/// Whether osc/pt2pt sends the data in one piece with its header.
-bool fits_one_fragment(int count, Datatype type) {
-  int index = 0;
-  const unsigned* room = nullptr;
-  return mpi().mca_base_var_find_by_name("osc_pt2pt_buffer_size", &index) == 0 &&
-         mpi().mca_base_var_get_value(index, static_cast<const void*>(&room), nullptr, nullptr) == 0 &&
-         kHeaderBytes + mpi().ompi_datatype_pack_description_length(type) + count * Layout(type).size <= *room;
 }
 
 template <class... Request>
@@ -335,6 +345,20 @@ struct Flush {
   static inline decltype(&repaired) original;
 };
 
+using UnlockAll = Flush<struct Unlock>;
+
+/// A local flush sends its buffers without waiting for the lock, and the target carries out whatever it gets.
+template <class... Target>
+struct LocalFlush {
+  static int repaired(Target... target, MpiWindow window) {
+    const AwaitedRanks awaited(window, target...);
+    while (WindowLocks::of(window).is_owing(target...)) mpi().opal_progress();
+    const SendingReads sending(window);
+    return original(target..., window);
+  }
+  static inline decltype(&repaired) original;
+};
+
 /// MPI_Win_lock and MPI_Win_lock_all wait until the earlier locks are granted, and on the rank's own window for whoever
 /// holds it. `KindAndTarget` is empty for the second.
 template <class... KindAndTarget>
@@ -344,6 +368,30 @@ struct Lock {
     return original(kind_and_target..., assertions, window);
   }
   static inline decltype(&repaired) original;
+};
+
+/// Never destroyed: the program's exit handlers may still use its windows.
+auto& fenced_windows = *new std::unordered_set<MpiWindow>;
+
+struct Fence {
+  static int repaired(int assertions, MpiWindow window) {
+    fenced_windows.insert(window);
+    return original(assertions, window);
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// A fence allows sends at once, and MPI_Win_lock_all would keep that leave although it has no lock yet. An empty epoch
+/// takes it away, and asks no other rank.
+struct LockAll {
+  static int repaired(int assertions, MpiWindow window) {
+    if (assertions == 0 && fenced_windows.erase(window) != 0) {
+      if (const int error = Lock<>::repaired(0, window)) return error;
+      if (const int error = UnlockAll::repaired(window)) return error;
+    }
+    return Lock<>::repaired(assertions, window);
+  }
+  static inline auto& original = Lock<>::original;
 };
 
 /// MPI_Win_start and MPI_Win_complete, or MPI_Win_post and MPI_Win_wait. Open MPI keeps the group in between.
@@ -370,6 +418,32 @@ struct Epoch {
     static inline decltype(&repaired) original;
   };
 };
+
+/// A long description of a datatype comes apart from its call, which the target puts off while it carries out later
+/// ones. So this waits for the description. The origin has sent that first.
+struct ReceiveWithCallback {
+  static int repaired(void* buffer, int count, Datatype type, int from, int tag, void* group, void** request,
+                      int (*callback)(void*), void** context) {
+    static const void* const description_class = find_in_mpi("ompi_osc_pt2pt_ddt_buffer_t_class");
+    if (*context != description_class)
+      return original(buffer, count, type, from, tag, group, request, callback, context);
+    void* receive = nullptr;
+    if (const int error = original(buffer, count, type, from, tag, group, &receive, nullptr, context)) return error;
+    if (const int error = mpi().PMPI_Wait(&receive, nullptr)) return error;
+    callback(receive);  // It frees the request.
+    return 0;
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// The target polls while an accumulate waits for an earlier one. If the window had another receive posted, that would
+/// carry out later calls first. A receive is posted again only when all the calls of its fragment have begun.
+void keep_calls_in_order(const void* component) {
+  if (unsigned* const receives = find_parameter("osc_pt2pt_receive_count")) *receives = 1;
+  constexpr char kCall[] = "ompi_osc_pt2pt_irecv_w_cb";
+  ReceiveWithCallback::original = reinterpret_cast<decltype(ReceiveWithCallback::original)>(find_in_mpi(kCall));
+  redirect_import(component, kCall, reinterpret_cast<void*>(&ReceiveWithCallback::repaired));
+}
 
 /// A copy within one rank is packed and unpacked in pieces. If the last piece holds only the end of one run of bytes,
 /// it is left out of the count of pieces, and so is never unpacked.
@@ -499,18 +573,20 @@ void repair_osc_pt2pt(void** first) {
   install_for<FetchAndOperate>("ompi_osc_pt2pt_fetch_and_op", table);
   install_for<Flush<struct Remote, int>>("ompi_osc_pt2pt_flush", table);
   install_for<Flush<struct Remote>>("ompi_osc_pt2pt_flush_all", table);
-  install_for<Flush<struct Local, int>>("ompi_osc_pt2pt_flush_local", table);
-  install_for<Flush<struct Local>>("ompi_osc_pt2pt_flush_local_all", table);
+  install_for<LocalFlush<int>>("ompi_osc_pt2pt_flush_local", table);
+  install_for<LocalFlush<>>("ompi_osc_pt2pt_flush_local_all", table);
   install_for<Flush<struct Unlock, int>>("ompi_osc_pt2pt_unlock", table);
-  install_for<Flush<struct Unlock>>("ompi_osc_pt2pt_unlock_all", table);
+  install_for<UnlockAll>("ompi_osc_pt2pt_unlock_all", table);
   install_for<Lock<int, int>>("ompi_osc_pt2pt_lock", table);
-  install_for<Lock<>>("ompi_osc_pt2pt_lock_all", table);
+  install_for<LockAll>("ompi_osc_pt2pt_lock_all", table);
+  install_for<Fence>("ompi_osc_pt2pt_fence", table);
   install_for<Epoch<struct Access>::Begin>("ompi_osc_pt2pt_start", table);
   install_for<Epoch<struct Access>::End>("ompi_osc_pt2pt_complete", table);
   install_for<Epoch<struct Exposure>::Begin>("ompi_osc_pt2pt_post", table);
   install_for<Epoch<struct Exposure>::End>("ompi_osc_pt2pt_wait", table);
   install_for<WindowLocks::Free>("ompi_osc_pt2pt_free", table);
   WindowLocks::follow(first, &watch_holders);
+  keep_calls_in_order(first);
 }
 
 }  // namespace

@@ -163,7 +163,9 @@ int WindowLocks::Free::repaired(MpiWindow window) {
   return error;
 }
 
-bool WindowLocks::is_owing(int rank) const { return rank < std::ssize(answers_owed) && answers_owed[rank] > 0; }
+bool WindowLocks::is_owing(int rank) const {
+  return rank >= 0 && rank < std::ssize(answers_owed) && answers_owed[rank] > 0;
+}
 
 std::vector<int> WindowLocks::owing_ranks() const {
   std::vector<int> ranks;

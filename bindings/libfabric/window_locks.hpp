@@ -33,6 +33,7 @@ struct WindowLocks {
   /// Those that have not yet answered a request to lock, flush or unlock.
   std::vector<int> owing_ranks() const;
   bool is_owing(int rank) const;
+  bool is_owing() const { return !owing_ranks().empty(); }
   std::vector<int> holders_since(Time latest = Time::max()) const;
 
   std::vector<int> answers_owed;  ///< By rank.
@@ -44,7 +45,7 @@ struct WindowLocks {
 /// its own target's requests. So this sends the others' too, each once its rank has granted the lock.
 class SendingReads {
  public:
-  /// Call for a read whose request may stay in a buffer.
+  /// Call for a read whose request may stay in a buffer. So for a long accumulate, whose data the target must ask for.
   static void note(MpiWindow window, int rank);
 
   explicit SendingReads(MpiWindow window);

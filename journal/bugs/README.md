@@ -136,6 +136,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [early_halt_hangs_joining_rank](early_halt_hangs_joining_rank.md) | fixed |
 | [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
+| [mpi_accumulates_are_reordered](mpi_accumulates_are_reordered.md) | fixed |
+| [mpi_calls_pass_window_lock](mpi_calls_pass_window_lock.md) | fixed |
 | [mpi_flush_local_hangs_behind_other_target](mpi_flush_local_hangs_behind_other_target.md) | fixed |
 | [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | fixed |
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
