@@ -148,6 +148,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [open_mpi_5_threads_share_requests](open_mpi_5_threads_share_requests.md) | fixed |
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
 | [proof_of_exits_expires](proof_of_exits_expires.md) | fixed |
+| [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | **open** |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | **open** |
