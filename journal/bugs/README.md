@@ -164,6 +164,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [save_returns_unsaved](save_returns_unsaved.md) | fixed |
 | [several_adapters_delay_join](several_adapters_delay_join.md) | fixed |
 | [split_matches_all_gather](split_matches_all_gather.md) | fixed |
+| [survive_cannot_take_back_new_group](survive_cannot_take_back_new_group.md) | fixed |
 | [survive_counts_ahead_of_check](survive_counts_ahead_of_check.md) | fixed |
 | [survive_check_blind_within_attribute](survive_check_blind_within_attribute.md) | fixed |
 | [survive_check_ignores_modes](survive_check_ignores_modes.md) | fixed |
@@ -171,6 +172,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_drops_carried_gradients](survive_drops_carried_gradients.md) | fixed |
 | [survive_keeps_wrong_second_start](survive_keeps_wrong_second_start.md) | fixed |
 | [survive_drops_gradients_of_counted_batches](survive_drops_gradients_of_counted_batches.md) | fixed |
+| [survive_restarts_with_frozen_model](survive_restarts_with_frozen_model.md) | fixed |
+| [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | fixed |
 | [survive_takes_continue_for_top](survive_takes_continue_for_top.md) | fixed |
 | [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |

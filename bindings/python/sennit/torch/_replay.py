@@ -82,9 +82,12 @@ class Replay:
             self._goal, self._missed, self._missed_elsewhere = _digests_of(self._state, has_trained), set(), False
             with contextlib.suppress(Exception):  # Nor can what an object of the program's own refuses to load.
                 at_top.restore()
-                if _digests_of(self._state, has_trained) == self._goal:
+                differing = {part for part, _ in _digests_of(self._state, has_trained).items() ^ self._goal.items()}
+                if not differing:
                     self._starts = [at_forward if is_doubtful else at_top]
                 else:
+                    if all(part.endswith(".modes") for part in differing):  # Then no other difference speaks for the second start.
+                        self._goal = {part: digest for part, digest in self._goal.items() if part in differing}
                     self._starts = [at_forward, at_top, at_forward] if is_doubtful else [at_top, at_forward, at_top]
 
     def restore(self) -> None:
@@ -135,7 +138,8 @@ class Replay:
         """`train` has come to the step's first `forward` or `backward`, or has returned."""
         if self._starts and not self.has_failed:
             reached = self._reached or _digests_of(self._state)
-            missed = {name for name in self._goal.keys() | (reached.keys() & vars(self._state)) if reached.get(name) != self._goal.get(name)}
+            added = reached.keys() & vars(self._state) if "step" in self._goal else set()
+            missed = {name for name in self._goal.keys() | added if reached.get(name) != self._goal.get(name)}
             if self._missed_elsewhere:
                 self.has_failed = missed > self._missed
             else:

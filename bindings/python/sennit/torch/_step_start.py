@@ -133,8 +133,8 @@ class StepStart:
         self._loop_end, self._has_run_backward = None, False
 
     def _has_gradients_of(self, earlier: _Round) -> bool:
-        """A counted round's are used up once a parameter has changed, although the loop may clear them only later, or never."""
-        return (self._is_present(earlier.top) or earlier.snapshot.has_values_of(self._learning_parameters())) and self._has_gradients()
+        """They are used up once a parameter has changed, although the loop may clear them only later, or never."""
+        return earlier.snapshot.has_values_of(self._learning_parameters()) and self._has_gradients()
 
     def _learning_parameters(self) -> Iterator[torch.Tensor]:
         """Those that the loop has added come last, since it takes long to look through a state."""
@@ -145,6 +145,8 @@ class StepStart:
         """Before its `backward` the loop may yet clear the gradients. To go back is then safe only if the state says where to."""
         if earlier.top is None and self._is_present(earlier.snapshot):
             return False  # It may have been a validation.
+        if earlier.snapshot.structure != Snapshot(self._state, [], False, earlier.snapshot).structure:
+            return False  # A new layer or group of parameters cannot be taken back.
         return self._has_run_backward or (self._has_gradients_of(earlier) and earlier.position_at_top != position_of(self._state))
 
     def _begin_replay(self, at_forward: Snapshot, has_trained: bool) -> None:
