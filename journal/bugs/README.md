@@ -135,6 +135,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [early_halt_hangs_joining_rank](early_halt_hangs_joining_rank.md) | fixed |
 | [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
+| [evicted_notice_hangs_late_maker](evicted_notice_hangs_late_maker.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
 | [mpi_accumulates_are_reordered](mpi_accumulates_are_reordered.md) | fixed |
 | [mpi_calls_pass_window_lock](mpi_calls_pass_window_lock.md) | fixed |
@@ -160,6 +161,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_numpy_hides_rehearsal_failure](python_numpy_hides_rehearsal_failure.md) | fixed |
 | [python_stand_ins_stay_in_caches](python_stand_ins_stay_in_caches.md) | fixed |
 | [python_surrogates_merge](python_surrogates_merge.md) | fixed |
+| [recovered_counter_hangs_wait](recovered_counter_hangs_wait.md) | fixed |
 | [replacement_outwaited_by_long_step](replacement_outwaited_by_long_step.md) | fixed |
 | [save_returns_unsaved](save_returns_unsaved.md) | fixed |
 | [several_adapters_delay_join](several_adapters_delay_join.md) | fixed |

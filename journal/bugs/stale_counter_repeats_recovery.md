@@ -8,7 +8,10 @@ One rank is killed once. Five jobs then had 13, 3, 24, 73 and 18 recoveries. Wit
 **Cause.** The revocation fails the pending receives, but the program hears of the failure from the collective. So the counter keeps a failure that nobody has seen.
 The next epoch's first `wait` returns it, the program recovers, and that fails its pending operations again.
 
-**Fix.** A peer's failure from before a recovery counts as seen once the counter is given an operation of the new epoch. `errors` still counts it. A post with a counter costs two more tests.
+**Fix.** A peer's failure from before a recovery counts as seen once the program sets the counter's value anew. `errors` still counts it. That costs nothing.
+A program that never sets it must read `errors` after `recover`: its threshold may still include what has failed, and then only the failure ends its wait.
+
+**An attempt that was undone** hid the failure once the counter was given an operation of the new epoch. [That hung a correct program](recovered_counter_hangs_wait.md).
 
 **Rejected.** To mark it as seen in `recover`, as for counters of remote accesses. A thread that came later to wait for the old epoch's operations would hang.
 

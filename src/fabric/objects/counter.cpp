@@ -51,6 +51,7 @@ void Counter::add(std::uint64_t successes, std::uint64_t errors) {
 void Counter::set_value(std::uint64_t successes) {
   const auto locked = state_->lock();
   state_->successes = successes;
+  if (state_->failure_recovered_from) state_->failure_unseen = false;
   state_->changed.raise();
 }
 

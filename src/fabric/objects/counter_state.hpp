@@ -34,8 +34,8 @@ class CounterState : public InDomain {
   /// Whether a failure has been counted that neither `errors` nor `wait` has reported yet. It ends the next wait at
   /// once.
   bool failure_unseen = false;
-  /// Whether the last failure is a peer's, and the job has recovered since. A wait for the old operations must still
-  /// end, so it counts as seen only once the counter is given an operation of the new epoch.
+  /// Whether the last failure is a peer's, and the job has recovered since. A wait whose threshold includes the old
+  /// operations must still end, so it counts as seen only once the program sets the value anew.
   bool failure_recovered_from = false;
   bool counts_remote_accesses = false;  ///< Whether it has ever been given to a region, or to an endpoint for that.
   ReadyFlag changed;

@@ -195,13 +195,6 @@ void EndpointState::leave_epoch(Status reason) {
   stop(reason);
 }
 
-void EndpointState::forget_earlier_epochs(const Counter* counter, const void* context) {
-  if (counter == RequestState::marker()) counter = static_cast<const RequestState*>(context)->counter;
-  if (counter == nullptr) return;
-  CounterState& state = *Access::state(*counter);
-  if (state.failure_recovered_from) state.failure_unseen = false;
-}
-
 std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<AddressVectorState>& peers,
                                                         const Bindings& bindings, std::uint32_t epoch) {
   if (epoch <= port_.epoch() && port_.epoch() != kWaitingEpoch)

@@ -41,7 +41,6 @@ class EndpointState : public InDomain {
     const std::scoped_lock locked(progress);
     if (options.counter != nullptr || !stack_ || !stack_->running()) [[unlikely]] {
       if (const Status refusal = refusal_of(options.counter); !refusal.ok()) return refusal;
-      if (port_.epoch() != 0) forget_earlier_epochs(options.counter, options.context);
     }
     progress.wind_clock();
     Status status;
@@ -110,7 +109,6 @@ class EndpointState : public InDomain {
   void start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
   void stop(Status reason);
   void leave_epoch(Status reason);
-  static void forget_earlier_epochs(const Counter* counter, const void* context);
   Status health() const {
     if (stack_) return stack_->health();
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;

@@ -184,9 +184,9 @@ void FailureNotices::received_for(Communicator& communicator, const Notice& noti
 }
 
 void FailureNotices::received_for_unknown_group(const Notice& notice) {
-  const bool is_news = find(notice.context) == nullptr;
+  const std::optional<Failure> heard = heard_about(notice.context);
   FailedGroup& group = remember(notice.context);
-  if (is_news || (!group.layout && notice.failure.sequence < group.failure.sequence)) group.failure = notice.failure;
+  if (!group.layout) group.failure = heard && heard->sequence <= notice.failure.sequence ? *heard : notice.failure;
   // A rank that has yet to make the group will need the messages of the calls before the one that failed.
   if (group.failure.sequence == 0 || engine_.may_have_removed(notice.context)) {
     refuse_messages(notice.context);
