@@ -255,6 +255,7 @@ def edit_job(story, **values):
 
 
 TAPPED = [(53, "a payload is readable", tamper_with_tap("readable", 1)), (53, "a ciphertext comes twice", tamper_with_tap("repeated", 1)),
+          (53, "a nonce comes twice", tamper_with_tap("reused", 1)),
           (53, "the key is seen", tamper_with_tap("keys", 1)), (52, "an answer is larger", tamper_with_tap("answers", [[30, 31]]))]
 WIDE = [(11, "each peer takes 16 KB", edit("served", "many", grown=128 << 20)), (12, "the hub stands still", edit("served", "incast", longest_gap=6 * SECOND)),
         (12, "a sender fails", edit("sent", "incast", failed=1)), (4, "a message is out of order", edit("served", "incast", wrong=1))]

@@ -12,14 +12,17 @@ import struct
 import sys
 import time
 
+from repeats import SAMPLE, Repeats
+
 KEY = os.environ["SENNIT_KEY"].encode()
 STRANGERS = range(20000, 30000)  # Their ports, which no node has. What goes from or to them is left alone.
-SAMPLE = slice(700, 740)
+SO_RCVBUFFORCE, SOL_PACKET, PACKET_STATISTICS = 33, 263, 6
 wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
+wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
 wire.bind(("eth0", 0))
 wire.settimeout(0.01)
-seen = dict(packets=0, large=0, readable=0, repeated=0, keys=0, answers=[]) | {"relayed again": 0}
-samples, arrived, probes, ports = set(), set(), collections.deque(), itertools.cycle(STRANGERS)
+seen = dict(packets=0, large=0, readable=0, missed=0, keys=0, answers=[])
+repeats, probes, ports = Repeats(), collections.deque(), itertools.cycle(STRANGERS)
 
 
 def is_readable(sample):
@@ -31,16 +34,13 @@ def is_readable(sample):
     return False
 
 
-def inspect(payload):
+def inspect(payload, sender_ip):
     seen["packets"] += 1
     seen["keys"] += KEY in payload
+    repeats.take(payload, sender_ip)
     if len(payload) > 1000:
-        # A packet that is sent again under the same nonce has the same ciphertext. So has one that is only relayed again.
-        sample = payload[SAMPLE]
         seen["large"] += 1
-        seen["readable"] += is_readable(sample)
-        seen["relayed again" if sample in arrived else "repeated"] += sample in samples
-        samples.add(sample)
+        seen["readable"] += is_readable(payload[SAMPLE])
 
 
 def probe(payload, address):
@@ -64,8 +64,9 @@ def report():
     for path in glob.glob("/proc/*/cmdline"):
         with contextlib.suppress(OSError):
             seen["keys"] += KEY in open(path, "rb").read()
+    seen["missed"] += struct.unpack("II", wire.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))[1]
     with open(sys.argv[1] + ".new", "w") as file:
-        json.dump(seen, file)
+        json.dump(seen | repeats.counts, file)
     os.replace(sys.argv[1] + ".new", sys.argv[1] + ".json")
 
 
@@ -73,12 +74,10 @@ next_probe = next_report = 0
 while True:
     with contextlib.suppress(TimeoutError):
         data, source = wire.recvfrom(2000)
-        if source[2] != socket.PACKET_OUTGOING:
-            arrived.add(data[42:][SAMPLE])
-        elif data[12:14] == b"\x08\x00" and data[23] == 17 and len(data) > 42:
+        if source[2] == socket.PACKET_OUTGOING and data[12:14] == b"\x08\x00" and data[23] == 17 and len(data) > 42:
             port, to_port = struct.unpack_from(">HH", data, 34)
             if port not in STRANGERS and to_port not in STRANGERS:
-                inspect(data[42:])
+                inspect(data[42:], data[26:30])
                 if time.monotonic() > next_probe and (len(data) < 600 or random.random() < 0.1):
                     probe(data[42:], (socket.inet_ntoa(data[30:34]), to_port))
                     next_probe = time.monotonic() + 0.05
