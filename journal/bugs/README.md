@@ -136,6 +136,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [early_halt_hangs_joining_rank](early_halt_hangs_joining_rank.md) | fixed |
 | [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
 | [evicted_notice_hangs_late_maker](evicted_notice_hangs_late_maker.md) | fixed |
+| [first_save_outwaits_aborting_rank](first_save_outwaits_aborting_rank.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
 | [mpi_accumulates_are_reordered](mpi_accumulates_are_reordered.md) | fixed |
 | [mpi_calls_pass_window_lock](mpi_calls_pass_window_lock.md) | fixed |

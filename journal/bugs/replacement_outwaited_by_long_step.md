@@ -10,6 +10,6 @@ With a step of 100 s, or without the crash, the job finishes. Each further two m
 
 **Fix.** `JoinOptions::timeout` stands still while the rank's place is vacant and it is in touch with a member. It still runs while the predecessor lives, or the job is out of reach.
 
-**Cost.** If the survivors live and never call `recover`, a replacement waits as long as they do. `JoinOptions::on_wait` can end that.
+**Cost.** If the survivors live but never call `recover`, lack another replacement or have no majority, a replacement waits as long as they do. `JoinOptions::on_wait` can end that.
 
 **Test.** `tests/bugs/replacement_outwaited_by_long_step`.

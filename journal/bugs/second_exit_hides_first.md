@@ -13,6 +13,8 @@ It asked nobody else, and only about the latest exit. Rank 3's neighbour was ran
 waits for, and each of them that waits too passes it on. That way always ends at a late member, if there is one. It answers, and the asker accuses the leaver as in [leaver_is_blamed](leaver_is_blamed.md).
 If all have begun, nothing fails, however long the result takes. The first report leaves at once, and is repeated every second.
 
+A notice for an unknown group is looked up in a list of up to 65,536 removed ones. With that list full, a reviewer's flood of forged notices was handled 8 to 20 times more slowly, and once stalled collectives for 4 s.
+
 **Tests.** `tests/bugs/second_exit_hides_first`: 1 s. `RanksThatHaveClosedAreFoundWhoeverElseIsLate` failed at seed 23, and passes 3,000 seeds. `RanksThatLeaveAfterTheirCallDoNotFailItForOthers` guards the other side.
 So did 3,000 simulated jobs with loss, pauses and cuts, whose ranks left as they finished. In 1,200 some had finished while others were still held up, and no call failed.
 

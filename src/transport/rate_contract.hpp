@@ -146,10 +146,9 @@ class RateContract {
   void answered(PeerIndex peer, Time then, bool padded, Time now);
   /// Call when any peer answers a packet for the first time. That allows two more probes, enough at 30% loss each way.
   void earn_probes() {
-    for (Budget* budget : {&for_those_in_touch_, &for_the_others_}) {
-      budget->probes.add(2);
-      budget->earned = std::min(budget->earned + 2, kProbesAtOnce);
-    }
+    Budget& budget = for_those_in_touch_.earned < kProbesAtOnce ? for_those_in_touch_ : for_the_others_;
+    budget.probes.add(2);
+    budget.earned = std::min(budget.earned + 2, kProbesAtOnce);
   }
   /// Call when the peer answers a probe sent at `then` with a roll call, which lists the awake processes of its
   /// machine.

@@ -230,21 +230,22 @@ void Runtime::leave(const Group& group) {
 }
 
 Group Runtime::duplicate(Group& group, const OnWait& on_wait) {
-  if (!on_wait) return group.split(0);
   const auto parent = group.state();
   Lock lock = parent->runtime->enter();
   const Sequence sequence = parent->communicator.next_sequence();
+  const bool had_failed = parent->communicator.failure().has_value();
   lock.unlock();
-  return group.split(0, 0, [&] {
-    try {
-      on_wait();
-    } catch (...) {
-      std::vector<Rank> all(parent->communicator.layout().size());
-      std::iota(all.begin(), all.end(), 0);
-      if (!parent->runtime->owner_.inherited()) parent->part(all, sequence, 0).abort();
-      throw;
-    }
-  });
+  try {
+    return group.split(0, 0, on_wait);
+  } catch (...) {
+    if (had_failed || parent->runtime->owner_.inherited()) throw;
+    const std::optional<Failure> failure = parent->runtime->failure_of(parent->communicator).first;
+    if (!failure || failure->code != Errc::canceled) throw;  // The new group finds a member's failure by itself.
+    std::vector<Rank> all(parent->communicator.layout().size());
+    std::iota(all.begin(), all.end(), 0);
+    parent->part(all, sequence, 0).abort();
+    throw;
+  }
 }
 
 void Runtime::abort(Communicator& group, Errc code) {

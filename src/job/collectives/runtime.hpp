@@ -61,7 +61,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void abort(Communicator& group, Errc code = Errc::canceled);
   /// Aborts a group that this rank leaves for good. The others get `peer_closed`, as if its job had ended first.
   static void leave(const Group& group);
-  /// Splits all members off into a new group. If `on_wait` throws, that fails too: the others may have it already.
+  /// Splits all members off into a new group. If the call is aborted, so is that: the others may have it already.
   static Group duplicate(Group& group, const OnWait& on_wait);
   void fail(Communicator& group, const Failure& failure);
   void fail_groups_of_restarted(const Address& member);
