@@ -55,7 +55,7 @@ struct Calls {
   SENNIT_CALL(PMPI_Type_create_resized, int(Datatype, Offset, Offset, Datatype*));
   SENNIT_CALL(PMPI_Type_commit, int(Datatype*));
   SENNIT_CALL(PMPI_Type_free, int(Datatype*));
-  SENNIT_CALL(PMPI_Wait, int(void**, void*));
+  SENNIT_CALL(PMPI_Test, int(void**, int*, void*));
   SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
   SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
   SENNIT_CALL(mca_base_var_find_by_name, int(const char*, int*));
@@ -360,12 +360,13 @@ struct LocalFlush {
 };
 
 /// MPI_Win_lock and MPI_Win_lock_all wait until the earlier locks are granted, and on the rank's own window for whoever
-/// holds it. `KindAndTarget` is empty for the second.
+/// holds it. `KindAndTarget` is empty for the second. The only assertion, MPI_MODE_NOCHECK, is left out: with it,
+/// osc/pt2pt takes locks that it never releases, and a long call waits for a grant that was never asked for.
 template <class... KindAndTarget>
 struct Lock {
-  static int repaired(KindAndTarget... kind_and_target, int assertions, MpiWindow window) {
+  static int repaired(KindAndTarget... kind_and_target, int /*assertions*/, MpiWindow window) {
     const AwaitedRanks awaited(window, AwaitedRanks::kOwingOrHolders);
-    return original(kind_and_target..., assertions, window);
+    return original(kind_and_target..., 0, window);
   }
   static inline decltype(&repaired) original;
 };
@@ -385,7 +386,7 @@ struct Fence {
 /// takes it away, and asks no other rank.
 struct LockAll {
   static int repaired(int assertions, MpiWindow window) {
-    if (assertions == 0 && fenced_windows.erase(window) != 0) {
+    if (fenced_windows.erase(window) != 0) {
       if (const int error = Lock<>::repaired(0, window)) return error;
       if (const int error = UnlockAll::repaired(window)) return error;
     }
@@ -429,7 +430,10 @@ struct ReceiveWithCallback {
       return original(buffer, count, type, from, tag, group, request, callback, context);
     void* receive = nullptr;
     if (const int error = original(buffer, count, type, from, tag, group, &receive, nullptr, context)) return error;
-    if (const int error = mpi().PMPI_Wait(&receive, nullptr)) return error;
+    // Above MPI_THREAD_SINGLE, MPI_Wait inside another wait would sleep until that one polls.
+    for (int is_complete = 0; !is_complete;) {
+      if (const int error = mpi().PMPI_Test(&receive, &is_complete, nullptr)) return error;
+    }
     callback(receive);  // It frees the request.
     return 0;
   }

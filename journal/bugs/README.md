@@ -135,12 +135,17 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [early_halt_hangs_joining_rank](early_halt_hangs_joining_rank.md) | fixed |
 | [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
+| [empty_program_counts_as_success](empty_program_counts_as_success.md) | fixed |
 | [evicted_notice_hangs_late_maker](evicted_notice_hangs_late_maker.md) | fixed |
 | [first_save_outwaits_aborting_rank](first_save_outwaits_aborting_rank.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
+| [guard_is_killed_with_ranks](guard_is_killed_with_ranks.md) | fixed |
+| [inherited_words_evict_new_ones](inherited_words_evict_new_ones.md) | fixed |
 | [mpi_accumulates_are_reordered](mpi_accumulates_are_reordered.md) | fixed |
 | [mpi_calls_pass_window_lock](mpi_calls_pass_window_lock.md) | fixed |
 | [mpi_flush_local_hangs_behind_other_target](mpi_flush_local_hangs_behind_other_target.md) | fixed |
+| [mpi_long_datatype_hangs_with_thread_level](mpi_long_datatype_hangs_with_thread_level.md) | fixed |
+| [mpi_nocheck_lock_hangs](mpi_nocheck_lock_hangs.md) | fixed |
 | [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | fixed |
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
@@ -152,6 +157,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [proof_of_exits_expires](proof_of_exits_expires.md) | fixed |
 | [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | **open** |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
+| [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | **open** |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | **open** |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |

@@ -17,4 +17,3 @@ The launcher also raises its own soft limit to the hard one. Its ranks get the o
 **Test.** `tests/bugs/many_exits_overflow_witness`, and `WitnessRoom.AWitnessThatIsOutOfDescriptorsKeepsLastWordsFirst`.
 
 **Cost.** Room is still bounded: a hard limit of 1,024 serves 256 dead ranks a machine. When it is short, other exits are announced once and not answered for, so a peer may need its timeout.
-A program file of no known format is now given to `sh`, as by `env`.

@@ -10,6 +10,6 @@ And a fence sets a flag that allows sending, which `MPI_Win_lock_all` does not c
 
 **Fix.** A local flush first waits for the grants of its targets. The first `MPI_Win_lock_all` after a fence begins with an empty epoch, whose end clears the flag. That asks no other rank.
 
-**Cost.** The first local flush of an epoch takes one more round trip, and waits for whoever holds the lock.
+**Cost.** The first local flush of an epoch takes one more round trip, and waits for whoever holds the lock, and until its target next calls MPI.
 
 **Test.** `tests/bugs/mpi_calls_pass_window_lock`.

@@ -9,7 +9,7 @@ If the launcher alone is killed, they end.
 
 **Cause.** Only the guard ends them. It is a fork with the launcher's command line, and its name `sennit-guard` matches `sennit` too.
 
-**Fix.** The guard's name and whole command line are now `rank-guard`. `PR_SET_PDEATHSIG` was not used: ranks that die before the guard has looked would hide their children from it.
+**Fix.** The guard's name and whole command line are now `lifeline`. `PR_SET_PDEATHSIG` was not used: ranks that die before the guard has looked would hide their children from it.
 
 **Test.** `tests/bugs/ranks_outlive_launcher_and_guard`.
 

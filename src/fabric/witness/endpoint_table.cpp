@@ -182,6 +182,11 @@ void EndpointTable::retire(const Entry& entry, Time since) {
   place.retired = entry.ticket;
 }
 
+std::optional<Time> EndpointTable::retired_since(const Entry& entry) const {
+  const Place& place = layout_->places[entry.place];
+  return place.retired == entry.ticket ? std::optional(time_of(place.gone_since)) : std::nullopt;
+}
+
 bool EndpointTable::claim_announcement(const Entry& entry, std::uint64_t most) {
   return holds(entry) && layout_->places[entry.place].announcements++ < most;
 }

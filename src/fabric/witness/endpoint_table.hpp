@@ -58,6 +58,7 @@ class EndpointTable {
   bool mark_if_ended(const Entry& entry);
   /// Removes an entry that has been gone `since` then. If it has last words, that waits until `add` needs its place.
   void retire(const Entry& entry, Time since);
+  std::optional<Time> retired_since(const Entry& entry) const;
   /// Returns true to the first `most` callers, of all processes.
   bool claim_announcement(const Entry& entry, std::uint64_t most);
   /// The number that the endpoint left for its peers, or nothing unless the entry is marked as gone.

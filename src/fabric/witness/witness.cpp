@@ -77,9 +77,15 @@ void Witness::sweep(Time now) {
       continue;
     }
     table_.tend(entry, now);
-    StandIn& stand_in = stand_ins_.emplace_back(StandIn{entry, std::move(*port), now});
-    stand_in.port.send(entry.address, wire::make_exit_query(0, entry.address.port));
-    serve(stand_in);
+    if (const auto since = table_.retired_since(entry)) {
+      // Another witness has proved and announced this exit. It keeps its age, or it would push out newer ones.
+      const auto place = std::ranges::upper_bound(stand_ins_, *since, {}, &StandIn::since);
+      stand_ins_.insert(place, StandIn{entry, std::move(*port), *since})->announcements = kAnnouncements;
+    } else {
+      StandIn& stand_in = stand_ins_.emplace_back(StandIn{entry, std::move(*port), now});
+      stand_in.port.send(entry.address, wire::make_exit_query(0, entry.address.port));
+      serve(stand_in);
+    }
     if (stand_ins_.size() > most_stand_ins_) drop_a_stand_in(now);
   }
 }

@@ -10,6 +10,7 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <sstream>
 #include <tuple>
 
 #include "base/secret.hpp"
@@ -50,7 +51,7 @@ void await_orphaning(pid_t launcher) {
 
 /// Whoever kills the launcher by its name, or by a word of its command line, must not hit the guard with it.
 void take_own_name() {
-  constexpr std::string_view kName = "rank-guard";
+  constexpr std::string_view kName = "lifeline";
   prctl(PR_SET_NAME, kName.data());
   std::string line;
   std::ifstream file("/proc/self/cmdline");
@@ -99,6 +100,28 @@ std::vector<std::string> environment_with(const std::vector<std::string>& variab
     }
   }
   return all;
+}
+
+/// Where to look for a program, in order.
+std::vector<std::string> paths_of(const std::string& program) {
+  if (program.empty() || program.find('/') != std::string::npos) return {program};
+  const char* const folders = std::getenv("PATH");
+  std::istringstream list(std::string(folders != nullptr ? folders : "/bin:/usr/bin") + ':');
+  std::vector<std::string> paths;
+  for (std::string folder; std::getline(list, folder, ':');)
+    paths.push_back(folder.empty() ? program : folder + '/' + program);
+  return paths;
+}
+
+/// Like `execvpe`, but gives `sh` no file of an unknown format: an empty one would count as a success.
+void execute_first(const std::vector<std::string>& paths, char* const* arguments, char* const* environment) {
+  bool denied = false;
+  for (const std::string& path : paths) {
+    execve(path.c_str(), arguments, environment);
+    denied |= errno == EACCES;
+    if (errno != EACCES && errno != ENOENT && errno != ENOTDIR && errno != ESTALE) return;
+  }
+  if (denied) errno = EACCES;
 }
 
 /// A child inherits its CPUs from the thread that starts it.
@@ -164,11 +187,12 @@ pid_t ProcessGroup::start(const ProcessSpec& spec) {
   if (spec.cpu) pinned.emplace(*spec.cpu);
 
   const std::vector<char*> arguments = pointers_to(spec.command), entries = pointers_to(environment);
+  const std::vector<std::string> paths = paths_of(spec.command[0]);
   auto [failure_read, failure_written] = make_pipe();
   const pid_t pid = fork();
   if (pid < 0) throw_system_error("run " + spec.command[0]);
   if (pid == 0) {
-    if (prepare_child(spec)) execvpe(arguments[0], arguments.data(), entries.data());
+    if (prepare_child(spec)) execute_first(paths, arguments.data(), entries.data());
     const int failure = errno;
     std::ignore = write(failure_written.get(), &failure, sizeof failure);
     _exit(EXIT_FAILURE);
