@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 363, 332 are fixed and 31 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 392, 356 are fixed and 36 are open.
 
 | bug | state |
 |---|---|
@@ -174,22 +174,27 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [several_adapters_delay_join](several_adapters_delay_join.md) | fixed |
 | [split_matches_all_gather](split_matches_all_gather.md) | fixed |
 | [survive_cannot_take_back_new_group](survive_cannot_take_back_new_group.md) | fixed |
+| [survive_checks_at_warm_up_backward](survive_checks_at_warm_up_backward.md) | fixed |
 | [survive_counts_ahead_of_check](survive_counts_ahead_of_check.md) | fixed |
 | [survive_check_blind_within_attribute](survive_check_blind_within_attribute.md) | fixed |
 | [survive_check_ignores_modes](survive_check_ignores_modes.md) | fixed |
 | [survive_checks_at_trial_forward](survive_checks_at_trial_forward.md) | fixed |
 | [survive_drops_carried_gradients](survive_drops_carried_gradients.md) | fixed |
+| [survive_drops_gradients_for_new_copy](survive_drops_gradients_for_new_copy.md) | fixed |
 | [survive_keeps_wrong_second_start](survive_keeps_wrong_second_start.md) | fixed |
 | [survive_drops_gradients_of_counted_batches](survive_drops_gradients_of_counted_batches.md) | fixed |
+| [survive_restarts_frozen_at_noted_position](survive_restarts_frozen_at_noted_position.md) | fixed |
 | [survive_restarts_with_frozen_model](survive_restarts_with_frozen_model.md) | fixed |
-| [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | fixed |
+| [survive_takes_changed_weights_for_step](survive_takes_changed_weights_for_step.md) | fixed |
 | [survive_takes_continue_for_top](survive_takes_continue_for_top.md) | fixed |
 | [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
 | [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |
 | [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | **open** |
 | [survive_repeats_early_counts](survive_repeats_early_counts.md) | fixed |
 | [survive_has_no_exact_start](survive_has_no_exact_start.md) | **open** |
+| [survive_repeats_code_between_loops](survive_repeats_code_between_loops.md) | **open** |
 | [survive_takes_back_late_position](survive_takes_back_late_position.md) | **open** |
+| [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | **open** |
 | [taken_port_notices_are_lost](taken_port_notices_are_lost.md) | **open** |
 | [unread_message_delays_error](unread_message_delays_error.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |

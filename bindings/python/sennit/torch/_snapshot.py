@@ -57,6 +57,10 @@ class Snapshot:
         for parameter, had_gradient in self._gradients:
             set_gradient(parameter, had_gradient)
 
+    def still_fits(self) -> bool:
+        """Whether its own models and optimizers have kept their structure. The state may since hold others in their place."""
+        return self.structure == [part for holder, _, _ in self._holders for part in _structure_of(holder)]
+
     def unchanged_buffers(self, model: torch.nn.Module) -> list[tuple[torch.Tensor, torch.Tensor]]:
         """Each with its copy, which the caller may update."""
         places = {each.data_ptr() for each in model.buffers() if each.layout is torch.strided}
@@ -106,10 +110,8 @@ class Snapshot:
             self._holders.append((value, self._keep(value.state_dict()), switches_of(value)))
             if isinstance(value, torch.nn.Module):
                 for module in value.modules():
-                    self._contents.append((_put_back_members, module, members := _members_of(module)))
-                    self.structure.append((id(module), [member[1] for member in members]))
-            elif isinstance(value, torch.optim.Optimizer):
-                self.structure.append([len(group["params"]) for group in value.param_groups])
+                    self._contents.append((_put_back_members, module, _members_of(module)))
+            self.structure += _structure_of(value)
         elif isinstance(value, dict):
             self._containers.append((functools.partial(_put_back_items, list(value)), value, self._keep_all(value.values())))
         elif isinstance(value, (list, collections.deque, bytearray, set)):
@@ -175,6 +177,12 @@ def _members_of(module: torch.nn.Module) -> list[tuple[Any, str, Any, Any]]:
     tables: list[Any] = [module._parameters, module._buffers]
     return [(table, name, tensor, None if tensor is None else tensor.detach()) for table in tables for name, tensor in table.items()
             if name not in module._non_persistent_buffers_set and not is_lazy(tensor)]
+
+
+def _structure_of(holder: object) -> list[Any]:
+    if isinstance(holder, torch.nn.Module):
+        return [(id(module), [member[1] for member in _members_of(module)]) for module in holder.modules()]
+    return [[len(group["params"]) for group in holder.param_groups]] if isinstance(holder, torch.optim.Optimizer) else []
 
 
 def _put_back_members(_: torch.nn.Module, members: list[tuple[Any, str, Any, Any]]) -> None:

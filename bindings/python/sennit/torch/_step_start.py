@@ -133,8 +133,8 @@ class StepStart:
         self._loop_end, self._has_run_backward = None, False
 
     def _has_gradients_of(self, earlier: _Round) -> bool:
-        """They are used up once a parameter has changed, although the loop may clear them only later, or never."""
-        return earlier.snapshot.has_values_of(self._learning_parameters()) and self._has_gradients()
+        """A counted round's are used up once a parameter has changed, although the loop may clear them only later, or never."""
+        return (self._is_present(earlier.top) or earlier.snapshot.has_values_of(self._learning_parameters())) and self._has_gradients()
 
     def _learning_parameters(self) -> Iterator[torch.Tensor]:
         """Those that the loop has added come last, since it takes long to look through a state."""
@@ -145,7 +145,7 @@ class StepStart:
         """Before its `backward` the loop may yet clear the gradients. To go back is then safe only if the state says where to."""
         if earlier.top is None and self._is_present(earlier.snapshot):
             return False  # It may have been a validation.
-        if earlier.snapshot.structure != Snapshot(self._state, [], False, earlier.snapshot).structure:
+        if not earlier.snapshot.still_fits():
             return False  # A new layer or group of parameters cannot be taken back.
         return self._has_run_backward or (self._has_gradients_of(earlier) and earlier.position_at_top != position_of(self._state))
 
@@ -213,7 +213,7 @@ class StepStart:
                 self._awaited = latest.unchanged_buffers(module)
 
     def _before_gradient(self) -> None:
-        self._replay.check()
+        self._replay.note_backward()
         self._settle(None)
         if self._accumulating is not None and not self._has_run_backward and not self._has_gradients():  # The loop has cleared them.
             self._accumulating = None
