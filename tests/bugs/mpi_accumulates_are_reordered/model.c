@@ -24,8 +24,8 @@ static void make(struct Call* call, enum Kind kind, int target) {
   const int at = rand() % 4, to = rank * kPart + at;
   const MPI_Op op = (MPI_Op[]){MPI_SUM, MPI_REPLACE, MPI_NO_OP}[rand() % (2 + fetches)];
   long* const given = malloc(3 * count * sizeof *given);
-  *call = (struct Call){given, given + count, given + 2 * count, model[target][at] + rand() % 2, fetches * count,
-                        MPI_REQUEST_NULL};
+  *call = (struct Call){given,           given + count,   given + 2 * count, model[target][at] + rand() % 2,
+                        fetches * count, MPI_REQUEST_NULL};
   for (int i = 0; i < count; ++i) {
     long* const word = &model[target][at + (kind == kScatter ? places[i] : i)];
     given[i] = rand(), call->got[i] = -1, call->wanted[i] = *word;

@@ -1,5 +1,5 @@
-// deaths FIRST LAST: in a job of four on two machines, rank 0 computes for 20 s before a barrier. Ranks FIRST to LAST are killed
-// meanwhile, 100 ms apart. The others print how many seconds their barrier took to fail.
+// deaths FIRST LAST: in a job of four on two machines, rank 0 computes for 20 s before a barrier. Ranks FIRST to LAST
+// are killed meanwhile, 100 ms apart. The others print how many seconds their barrier took to fail.
 #include <unistd.h>
 
 #include <csignal>
