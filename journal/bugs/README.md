@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 392, 356 are fixed and 36 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 393, 356 are fixed and 37 are open.
 
 | bug | state |
 |---|---|
@@ -156,6 +156,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
 | [proof_of_exits_expires](proof_of_exits_expires.md) | fixed |
 | [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | **open** |
+| [open_mpi_5_truncated_ssend_hangs](open_mpi_5_truncated_ssend_hangs.md) | **open** |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
 | [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | **open** |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
@@ -554,6 +555,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-queues.md](review-queues.md)
 - [review-receives.md](review-receives.md)
 - [review-record-and-stall.md](review-record-and-stall.md)
+- [review-release.md](review-release.md)
 - [review-replay.md](review-replay.md)
 - [review-second.md](review-second.md)
 - [review-security.md](review-security.md)

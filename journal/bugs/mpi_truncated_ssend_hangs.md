@@ -7,7 +7,7 @@
 
 **Fix.** On that path `mtl/ofi` also compares the entry's length with its buffer's, and sets `MPI_ERR_TRUNCATE` itself. So its queue now gets a truncated receive as an ordinary entry with the message's whole length, and Open MPI sends the answer.
 `MPI_Mrecv` makes no such comparison, and keeps its error entry. So does every other client. Only 4.1.4 was run.
-[Open MPI 5 would exit on such an entry](open_mpi_5_exits_at_truncation.md), so it keeps its error entry too, and by its source its sender still waits.
+[Open MPI 5 would exit on such an entry](open_mpi_5_exits_at_truncation.md), so it keeps its error entry too, and [its sender still waits](open_mpi_5_truncated_ssend_hangs.md).
 
 **A way that was weighed** was for the plug-in to send the answer. The bits that mark it depend on which layout of tags Open MPI has chosen.
 
