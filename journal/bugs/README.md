@@ -115,10 +115,11 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 393, 356 are fixed and 37 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 395, 356 are fixed and 39 are open.
 
 | bug | state |
 |---|---|
+| [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | **open** |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
@@ -184,7 +185,6 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_drops_gradients_for_new_copy](survive_drops_gradients_for_new_copy.md) | fixed |
 | [survive_keeps_wrong_second_start](survive_keeps_wrong_second_start.md) | fixed |
 | [survive_drops_gradients_of_counted_batches](survive_drops_gradients_of_counted_batches.md) | fixed |
-| [survive_restarts_frozen_at_noted_position](survive_restarts_frozen_at_noted_position.md) | fixed |
 | [survive_restarts_with_frozen_model](survive_restarts_with_frozen_model.md) | fixed |
 | [survive_takes_changed_weights_for_step](survive_takes_changed_weights_for_step.md) | fixed |
 | [survive_takes_continue_for_top](survive_takes_continue_for_top.md) | fixed |
@@ -194,6 +194,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_repeats_early_counts](survive_repeats_early_counts.md) | fixed |
 | [survive_has_no_exact_start](survive_has_no_exact_start.md) | **open** |
 | [survive_repeats_code_between_loops](survive_repeats_code_between_loops.md) | **open** |
+| [survive_restarts_frozen_at_noted_position](survive_restarts_frozen_at_noted_position.md) | **open** |
 | [survive_takes_back_late_position](survive_takes_back_late_position.md) | **open** |
 | [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | **open** |
 | [taken_port_notices_are_lost](taken_port_notices_are_lost.md) | **open** |
@@ -481,6 +482,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_stands_in_for_model](survive_stands_in_for_model.md) | fixed |
 | [survive_takes_back_too_much](survive_takes_back_too_much.md) | fixed |
 | [survive_takes_validation_for_step](survive_takes_validation_for_step.md) | fixed |
+| [survive_thaws_frozen_layers](survive_thaws_frozen_layers.md) | fixed |
 | [suspended_machine_takes_old_packets](suspended_machine_takes_old_packets.md) | fixed |
 | [table_has_commands_without_monitors](table_has_commands_without_monitors.md) | fixed |
 | [taken_port_hides_distant_exit](taken_port_hides_distant_exit.md) | fixed |

@@ -12,6 +12,6 @@ And a long call waits for a flag that only a grant sets, while `MPI_Win_lock` wi
 
 **Fix.** The plug-in leaves the assertion out, which MPI allows.
 
-**Cost.** Such an epoch pays the round trip of an ordinary lock.
+**Cost.** Such an epoch pays the round trip of an ordinary lock, and its first local flush waits until the target calls MPI. Conflicting locks with the assertion, which MPI forbids, now wait for each other.
 
 **Test.** `tests/bugs/mpi_nocheck_lock_hangs`.

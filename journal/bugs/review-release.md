@@ -9,7 +9,7 @@ Three testers each had an hour with d654fab, and a fourth half an hour with `sur
 | the operator's tools | 166 jobs with 1,529 rounds of faults and 3,516 restores, none of them wrong. Settings, suspensions, 28 mixtures with 0.3, and five ways of installing. |
 | `survive` | 61 jobs with 681 kills. |
 
-**Fixes that were undone** after their reviews: those of [finish_fails_late](finish_fails_late.md), of [the two holes in Python's keys](python_own_hash_walks_shared_lists.md), and of [survive_takes_back_used_batches](survive_takes_back_used_batches.md).
+**Fixes that were undone** after their reviews: those of [finish_fails_late](finish_fails_late.md), of [the two holes in Python's keys](python_own_hash_walks_shared_lists.md), of [survive_takes_back_used_batches](survive_takes_back_used_batches.md), and of [survive_restarts_frozen_at_noted_position](survive_restarts_frozen_at_noted_position.md).
 
 ## Two alarms that were no bugs
 

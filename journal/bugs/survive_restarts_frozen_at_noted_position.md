@@ -1,13 +1,14 @@
 # `survive` calls `train` with a frozen model if the step also notes its position
 
-**How it showed.** A GAN notes `state.batch = index` and calls `critic.requires_grad_(False)` before its step's first `forward`. After one kill the job ends with
+**How it shows.** A GAN notes `state.batch = index` and calls `critic.requires_grad_(False)` before its step's first `forward`. After one kill the job ends with
 `RuntimeError: DistributedDataParallel is not needed when a module doesn't have any parameter that requires a gradient`. With either line alone it is exact. It is not new: 962aafe2 dies too.
 
 **Found by** a reviewer, from the lead of another.
 
-**Cause.** A changed position makes the top doubtful, so the snapshot from the `forward` was tried first. It had the critic frozen, and `train` died before any check.
+**Cause.** A changed position makes the top doubtful, so the snapshot from the `forward` is tried first. It has the critic frozen, and `train` dies before any check.
 
-**Fix.** In that first try, all learns that did at the top. If the loop does not freeze it again, the check fails for the modes, and the last try is the unchanged snapshot. That takes one more snapshot in such a recovery.
-By reading, a loop that also notes the time still comes to that last try.
+**An attempt that was undone.** In that first try, all learned that did at the top. That mended this loop, but [silently thawed layers that another had frozen for good](survive_thaws_frozen_layers.md).
 
-**Test.** `tests/bugs/survive_restarts_frozen_at_noted_position`.
+**To avoid it,** thaw the model at the top of `train`.
+
+**Test.** `tests/bugs/survive_restarts_frozen_at_noted_position`, an expected failure.

@@ -89,19 +89,6 @@ class Replay:
                     if all(part.endswith(".modes") for part in differing):  # Then no other difference speaks for the second start.
                         self._goal = {part: digest for part, digest in self._goal.items() if part in differing}
                     self._starts = [at_forward, at_top, at_forward] if is_doubtful else [at_top, at_forward, at_top]
-                    if is_doubtful:
-                        self._starts[0] = self._thawed(at_forward)
-
-    def _thawed(self, at_forward: Snapshot) -> Snapshot:
-        """That start, in which all learns that does now. `train` must not make its DistributedDataParallel from what a step has frozen."""
-        parameters = list(parameters_in(vars(self._state)).values())
-        learning = [each for each in parameters if each.requires_grad]
-        at_forward.restore()
-        if all(each.requires_grad for each in learning):
-            return at_forward
-        for each in learning:
-            each.requires_grad = True
-        return Snapshot(self._state, parameters, self._allow_pickle, at_forward)
 
     def restore(self) -> None:
         if self.has_failed:
