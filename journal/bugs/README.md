@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 395, 356 are fixed and 39 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 397, 358 are fixed and 39 are open.
 
 | bug | state |
 |---|---|
@@ -140,6 +140,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [evicted_notice_hangs_late_maker](evicted_notice_hangs_late_maker.md) | fixed |
 | [first_save_outwaits_aborting_rank](first_save_outwaits_aborting_rank.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |
+| [flow_takes_dead_monitors_port](flow_takes_dead_monitors_port.md) | fixed |
 | [guard_is_killed_with_ranks](guard_is_killed_with_ranks.md) | fixed |
 | [inherited_words_evict_new_ones](inherited_words_evict_new_ones.md) | fixed |
 | [mpi_accumulates_are_reordered](mpi_accumulates_are_reordered.md) | fixed |
@@ -170,6 +171,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_numpy_hides_rehearsal_failure](python_numpy_hides_rehearsal_failure.md) | fixed |
 | [python_stand_ins_stay_in_caches](python_stand_ins_stay_in_caches.md) | fixed |
 | [python_surrogates_merge](python_surrogates_merge.md) | fixed |
+| [python_weak_set_swallows_signal](python_weak_set_swallows_signal.md) | fixed |
 | [recovered_counter_hangs_wait](recovered_counter_hangs_wait.md) | fixed |
 | [replacement_outwaited_by_long_step](replacement_outwaited_by_long_step.md) | fixed |
 | [save_returns_unsaved](save_returns_unsaved.md) | fixed |

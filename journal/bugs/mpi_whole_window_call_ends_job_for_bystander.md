@@ -20,6 +20,8 @@ That also ends the first case of [the open hang](mpi_window_call_waits_for_third
 **Rejected.** To watch nobody would bring back the hang for a silent target. To watch only the ranks that the epoch has named would bring back that for a silent holder.
 To end a watch with its receive changes the failure detector for every program, and leaves the long wait.
 
+Its case `answered` failed now and then, by a fault of its own. Rank 1 could answer the flush from within the first barrier, and rank 0 then rightly gave the paused rank up in `MPI_Win_free`. All now wait until rank 1 has left that barrier.
+
 **Test.** `tests/bugs/mpi_whole_window_call_ends_job_for_bystander`. It also has two jobs whose paused rank was needed only earlier, and seven in which it is needed, which must end.
 At first the others slept for a fixed time. On a busy machine the pause then began so late that `MPI_Win_free` rightly failed on it, so they now wait for a mark.
 

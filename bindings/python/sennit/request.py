@@ -94,21 +94,24 @@ class Request(Coroutine[Any, Any, T]):
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
 
 
-_posted: weakref.WeakKeyDictionary[asyncio.Task[Any], weakref.WeakSet[_core.Request]] = weakref.WeakKeyDictionary()
+_posted: weakref.WeakKeyDictionary[asyncio.Task[Any], list[weakref.ref[_core.Request]]] = weakref.WeakKeyDictionary()
 
 
 def _expect_wait(task: asyncio.Task[Any], request: _core.Request) -> None:
     """Times `stop_expecting_wait`, once for all that a task posts in one step. That may never end, as in a notebook."""
     def stop() -> None:
-        for each in list(requests):
+        for each in filter(None, (reference() for reference in requests)):
             each.stop_expecting_wait()
 
     if task not in _posted:
-        _posted[task] = weakref.WeakSet()
+        _posted[task] = []
         task.get_loop().call_soon(_posted.pop, task)
         task.get_loop().call_later(0, stop)  # A timer runs after a new task's first step.
     requests = _posted[task]
-    requests.add(request)
+    # Not a `WeakSet`: its callback is Python code, in which a signal's handler may run and lose what it raises.
+    requests.append(weakref.ref(request))
+    if len(requests).bit_count() == 1:  # Whenever their number has doubled.
+        requests[:] = [each for each in requests if each() is not None]
 
 
 class Receive(Request[T]):

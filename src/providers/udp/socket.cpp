@@ -166,7 +166,7 @@ FileDescriptor Socket::open_flow() const {
   sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog filter{1, &drop_all};
   const bool opened = ::setsockopt(flow.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0 &&
-                      bind_to_free_port(flow.get(), address_);
+                      bind_to_free_port(flow.get(), address_, PortUse::flow);
   set_option(flow.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
   return opened && forbid_fragments(flow.get(), address_) ? std::move(flow) : FileDescriptor();
 }

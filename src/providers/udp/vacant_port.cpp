@@ -112,12 +112,18 @@ std::size_t VacantPort::unsent_bytes() const {
 }
 
 // Somebody may take the port between the two binds. Any port is then better than none.
-bool bind_to_free_port(int socket, const Address& host) {
-  return bind_to(socket, {host.ip, port_free_at_every_address(host.is_ipv4())}) || bind_to(socket, {host.ip, 0});
+bool bind_to_free_port(int socket, const Address& host, PortUse use) {
+  constexpr int kMostDraws = 32;
+  std::uint16_t port = 0;
+  for (int draws = 0; draws < kMostDraws; ++draws) {
+    port = port_free_at_every_address(host.is_ipv4());
+    if (port == 0 || (port % 2 == 0) == (use == PortUse::endpoint)) break;
+  }
+  return bind_to(socket, {host.ip, port}) || bind_to(socket, {host.ip, 0});
 }
 
 bool bind_over_vacant_port(int socket, const Address& address, FileDescriptor& lock) {
-  if (address.port == 0) return bind_to_free_port(socket, address);
+  if (address.port == 0) return bind_to_free_port(socket, address, PortUse::endpoint);
   if (bind_to(socket, address)) return true;
   if (errno != EADDRINUSE) return false;
   FileDescriptor taken = lock_address(address);

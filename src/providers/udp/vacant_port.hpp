@@ -50,13 +50,17 @@ class VacantPort {
   std::array<std::byte, 128> start_{};
 };
 
+/// While there are any, endpoints get even ports and flows odd ones. A flow at the port of an endpoint that has just
+/// died would hide that exit, and its last words, from all who ask there.
+enum class PortUse : std::uint8_t { endpoint, flow };
+
 /// Takes the lock that lets one endpoint bind an address with SO_REUSEPORT, which would otherwise let in any other
 /// socket of the same user. The result is empty if somebody else has the lock.
 FileDescriptor lock_address(const Address& address);
 
 /// Binds the socket to a port that is in use at no address of this machine. The kernel would pick one that is free at
 /// the host's own address alone, and two sockets with one port keep a `VacantPort` from standing in for either.
-bool bind_to_free_port(int socket, const Address& host);
+bool bind_to_free_port(int socket, const Address& host, PortUse use);
 
 /// Binds the socket, also where a `VacantPort` of the same user stands in. It then sets `lock`, which must be kept with
 /// the socket, because the kernel may judge the next comer by the stand-in alone. Fails as `bind` does, with `errno`.

@@ -47,6 +47,10 @@ static void wait_for_rank_2(void) {
 
 /// Rank 2 answers the flush after a second. Rank 1 does so only after the pause.
 static void answer(int rank) {
+  char left[4096];  // Rank 1 would answer a flush that came while it was still in the barrier.
+  snprintf(left, sizeof left, "%s.left", mark);
+  if (rank == 1) mkdir(left, 0700);
+  while (access(left, F_OK) != 0) usleep(10000);
   if (rank == 0) MPI_Win_flush_all(window), MPI_Win_unlock_all(window);
   if (rank == 0) tell(1);
   if (rank == 1) sit_out_pause(rank), hear(0);

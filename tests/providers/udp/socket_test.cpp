@@ -74,6 +74,18 @@ TEST(UdpSocket, PicksNoPortThatIsInUseAtAnotherAddressOfTheMachine) {
   }
 }
 
+TEST(UdpSocket, AFlowNeverDrawsThePortOfAnEndpointThatHasGone) {
+  std::set<std::uint16_t> gone;
+  for (int i = 0; i < 1000; ++i) gone.insert(udp::Socket(on_loopback()).address().port);
+  const udp::Socket socket(on_loopback());
+  for (int i = 0; i < 1000; ++i) {
+    SocketAddress flow{};
+    socklen_t size = sizeof flow;
+    ASSERT_EQ(::getsockname(socket.open_flow().get(), &flow.generic, &size), 0);
+    ASSERT_FALSE(gone.contains(to_address(flow.generic).port));
+  }
+}
+
 TEST(UdpSocket, ARestartedEndpointGetsItsPortAndAllItsPacketsThoughAFlowHasTakenIt) {
   for (const char* interface : {"127.0.0.1", "::1"}) {
     if (std::ranges::none_of(list_interfaces(), [&](auto& each) { return host_text(each.address) == interface; }))

@@ -1,0 +1,9 @@
+# A busy asyncio service could still ignore a SIGTERM
+
+**How it showed.** The handler's `SystemExit` was printed as ignored in `WeakSet`'s callback, and the service went on. **Found by** the check of [python_asyncio_swallows_signal](python_asyncio_swallows_signal.md), which failed once.
+
+**Cause.** A task's new receives were kept in a `WeakSet`. Its callback is Python code that runs when one is freed. A pending handler could run there, where an exception is dropped.
+
+**Fix.** They are kept in a list of weak references without callbacks. It costs nothing.
+
+**Test.** `tests/bugs/python_weak_set_swallows_signal`.
