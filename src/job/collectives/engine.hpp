@@ -102,11 +102,12 @@ class Engine {
   const bool job_survives_;
   PostQueue posts_;
   ScratchPool scratch_;
+  std::deque<PastGroup> past_groups_;  ///< The last of those that have been removed, the oldest first.
+  /// It posts receives into itself as it is made, so no member that can throw comes after it. An empty deque can.
   FailureNotices notices_;
   std::map<Context, Communicator> groups_;
   bool wants_looks_ = false;
   LooseSends loose_sends_;
-  std::deque<PastGroup> past_groups_;  ///< The last of those that have been removed, the oldest first.
   std::vector<Context> recently_removed_;
   std::vector<Context> removed_;  ///< The groups that have been removed, and are destroyed once their calls have ended.
 };

@@ -38,7 +38,13 @@ TEST(Torch, StartsUnderTorchrun) {
 TEST(Torch, StartsFromTorchsVariablesOnlyWithASharedKey) {
   const auto start_with = [](const std::string& home) {
     return script("home() { echo " + home + R"(; }; unset SENNIT_KEY
-        port=$($python -c 'import socket; s = socket.socket(); s.bind(("", 0)); print(s.getsockname()[1])')
+        # A connection leaves the port in TIME_WAIT. The kernel then gives it to no other test, and the store may bind it.
+        port=$($python -c 'if 1:
+            import socket
+            server = socket.create_server(("", 0))
+            client = socket.create_connection(("127.0.0.1", server.getsockname()[1]))
+            server.accept()[0].close()
+            print(server.getsockname()[1])')
         export WORLD_SIZE=2 MASTER_ADDR=localhost MASTER_PORT=$port; mkdir -p $(home 0) $(home 1)
         HOME=$(home 0) RANK=0 $python $here/starting.py 1 & first=$!
         HOME=$(home 1) RANK=1 $python $here/starting.py 1 || kill $first
