@@ -4,6 +4,8 @@
 
 **Cause.** A task's new receives were kept in a `WeakSet`. Its callback is Python code that runs when one is freed. A pending handler could run there, where an exception is dropped.
 
-**Fix.** They are kept in a list of weak references without callbacks. It costs nothing.
+**Fix.** They are kept by their addresses, as weak references without callbacks. It costs nothing.
+
+**An attempt that failed.** A list was pruned whenever its length was a power of two. A reviewer found that a task with 8,190 receives posted then walked it for each further one.
 
 **Test.** `tests/bugs/python_weak_set_swallows_signal`.

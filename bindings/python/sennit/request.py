@@ -94,24 +94,23 @@ class Request(Coroutine[Any, Any, T]):
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
 
 
-_posted: weakref.WeakKeyDictionary[asyncio.Task[Any], list[weakref.ref[_core.Request]]] = weakref.WeakKeyDictionary()
+_posted: weakref.WeakKeyDictionary[asyncio.Task[Any], dict[int, weakref.ref[_core.Request]]] = weakref.WeakKeyDictionary()
 
 
 def _expect_wait(task: asyncio.Task[Any], request: _core.Request) -> None:
     """Times `stop_expecting_wait`, once for all that a task posts in one step. That may never end, as in a notebook."""
     def stop() -> None:
-        for each in filter(None, (reference() for reference in requests)):
+        for each in filter(None, (reference() for reference in list(requests.values()))):
             each.stop_expecting_wait()
 
     if task not in _posted:
-        _posted[task] = []
+        _posted[task] = {}
         task.get_loop().call_soon(_posted.pop, task)
         task.get_loop().call_later(0, stop)  # A timer runs after a new task's first step.
     requests = _posted[task]
     # Not a `WeakSet`: its callback is Python code, in which a signal's handler may run and lose what it raises.
-    requests.append(weakref.ref(request))
-    if len(requests).bit_count() == 1:  # Whenever their number has doubled.
-        requests[:] = [each for each in requests if each() is not None]
+    # A new request mostly gets the memory of one that has gone, and so replaces its entry.
+    requests[id(request)] = weakref.ref(request)
 
 
 class Receive(Request[T]):

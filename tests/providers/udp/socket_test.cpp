@@ -59,10 +59,16 @@ TEST(UdpSocket, AnotherUserCannotBindThePortWhileASecondSocketIsOpened) {
 TEST(UdpSocket, PicksNoPortThatIsInUseAtAnotherAddressOfTheMachine) {
   Settings elsewhere = on_loopback();
   elsewhere.interface = "127.0.0.9";
-  std::map<std::uint16_t, std::unique_ptr<udp::Socket>> in_use;
-  while (in_use.size() < 300) {
+  std::set<std::uint16_t> in_use;
+  std::vector<std::pair<std::unique_ptr<udp::Socket>, FileDescriptor>> holders;
+  while (holders.size() < 300) {  // Endpoints have even ports, and flows odd ones.
     auto socket = std::make_unique<udp::Socket>(elsewhere);
-    in_use[socket->address().port] = std::move(socket);
+    FileDescriptor flow = socket->open_flow();
+    SocketAddress bound{};
+    socklen_t size = sizeof bound;
+    ASSERT_EQ(::getsockname(flow.get(), &bound.generic, &size), 0);
+    in_use.insert({socket->address().port, to_address(bound.generic).port});
+    holders.emplace_back(std::move(socket), std::move(flow));
   }
   for (int round = 0; round < 1000; ++round) {
     const udp::Socket socket(on_loopback());
