@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 398, 359 are fixed and 39 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 399, 360 are fixed and 39 are open.
 
 | bug | state |
 |---|---|
@@ -138,6 +138,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
 | [empty_program_counts_as_success](empty_program_counts_as_success.md) | fixed |
 | [evicted_notice_hangs_late_maker](evicted_notice_hangs_late_maker.md) | fixed |
+| [exit_releases_collective_too_early](exit_releases_collective_too_early.md) | fixed |
 | [failed_engine_leaves_receives](failed_engine_leaves_receives.md) | fixed |
 | [first_save_outwaits_aborting_rank](first_save_outwaits_aborting_rank.md) | fixed |
 | [first_save_outwaits_interrupted_rank](first_save_outwaits_interrupted_rank.md) | fixed |

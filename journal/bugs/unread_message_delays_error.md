@@ -4,7 +4,7 @@
 when a restart ends it. Its deadline would have run out after 13.3 s. That is within 10 s of the match, but a process's own pause is to add nothing to the bound. Nothing is lost or wrong.
 
 **Found by** a sweep of 40,000 simulator seeds, in `sennit sim faults --seed 7105556`. It was the only violation. It has not been reproduced on real processes.
-Seed 82167780 has the same pause and crash. There a receive that is posted 12 s after the crash still gets the dead sender's message, which was read when the pause ended.
+Seeds 82167780 and 93629031 have the same pause and crash. There a receive that is posted 12 s after the crash still gets the dead sender's message, which was read when the pause ended.
 
 **Cause.** The receive waited for nobody in particular, so the sender was not watched during the pause. The watch begins when its packet is read, and the silence is counted from then.
 

@@ -8,6 +8,7 @@
 #include <unistd.h>
 #include <unwind.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdlib>
 #include <cstring>
@@ -81,8 +82,11 @@ bool in_signal_handler() {
   return false;
 }
 
-void for_each_owner(const std::function<void(const AtExit::Actions&)>& visit) {
-  const Entries all = (ForksHeldOff(), entries());
+enum class Order : std::uint8_t { oldest_first, youngest_first };
+
+void for_each_owner(Order order, const std::function<void(const AtExit::Actions&)>& visit) {
+  Entries all = (ForksHeldOff(), entries());
+  if (order == Order::youngest_first) std::ranges::reverse(all);
   for (const auto& entry : all) {
     if (entry->owner.inherited()) continue;
     const std::scoped_lock running(entry->running);
@@ -90,10 +94,12 @@ void for_each_owner(const std::function<void(const AtExit::Actions&)>& visit) {
   }
 }
 
+// At the last step a domain stops holding its peers off. All that works in it must have let its memory go by then.
 void disown(AddressRange gone) {
-  for_each_owner([gone](const AtExit::Actions& actions) {
-    if (actions.disown) actions.disown(gone);
-  });
+  for_each_owner(gone.is_everything() ? Order::youngest_first : Order::oldest_first,
+                 [gone](const AtExit::Actions& actions) {
+                   if (actions.disown) actions.disown(gone);
+                 });
 }
 
 /// The stack pointer of the function that has called `exit`, below which no frame of the program is alive. Nothing if
@@ -149,7 +155,7 @@ void run_at_exit(int /*status*/, void* /*unused*/) {
   if (process_with_entries != getpid()) return;
   run_while_exiting([] {
     disown({});
-    for_each_owner([](const AtExit::Actions& actions) {
+    for_each_owner(Order::oldest_first, [](const AtExit::Actions& actions) {
       if (actions.close) actions.close();
     });
   });
