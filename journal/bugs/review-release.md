@@ -18,6 +18,14 @@ Three testers each had an hour with d654fab, and a fourth half an hour with `sur
 - **Promise 53, twice.** A relay may pass one packet on twice, and the tap excused that only if it had seen the packet arrive. It now judges by what a host sends, and also compares the packets' numbers.
   Somebody else checked it: both judges found all 345 nonces that a patched library reused on retransmission, and only the new one found 278 that it reused after small packets. Under load the tap misses up to 6% of the packets.
 
+## The checks after the last fixes
+
+- **The owner's check of the promises,** on seeds 235148, 209890 and 719030: 929 faults and 12.5 million operations. The last had one alarm of promise 1. A sender was restarted at another port, and the check's Python node
+  [asks only the current address](promise-check.md), so it never asked for a message that it had evidently handed back. The record cannot prove that the library still held it.
+- **`sennit chaos`** with 1,000 faults, on seed 471903: 12.6 million operations, with no loss, wrong result or late error. But one event had "no cause". A worker woke from a pause and read an event without an error, 15 s after that peer had
+  closed and restarted, which is 0.6 s beyond what the checker looks back. It is probably a true report of that restart. That has not been shown.
+- **784,000 fresh seeds of the simulator** had no wrong answer, and two cases of [unread_message_delays_error](unread_message_delays_error.md): 93629031 and 93743179.
+
 ## Leads that have no test
 
 - `sennit doctor` reports no fault if machines differ in encryption or version, and `--survey` fails with `SENNIT_PORT`. The mismatch with 0.3 can take 8.6 s to show.
