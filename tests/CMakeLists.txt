@@ -94,6 +94,7 @@ endif()
 
 # These load the library into programs that were not built with the sanitizers.
 if(NOT SENNIT_SANITIZE)
+  add_subdirectory(scenario)
   sennit_test_folder(install)
   add_dependencies(test_install sennit sennit_tool)
   if(TARGET sennit_python)

@@ -12,6 +12,7 @@ function(sennit_test_folder name)
     list(PREPEND ARGN sennit_internal)
   endif()
   sennit_sources(sources ${name})
+  list(FILTER sources EXCLUDE REGEX "/scenarios/[^/]*$") # tests/scenario builds these.
   string(REGEX REPLACE /tests$ "" name ${name})
   string(REPLACE / _ target test_${name})
   add_executable(${target} ${sources})

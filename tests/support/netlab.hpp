@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "support/skip.hpp"
+
 namespace sennit::test {
 
 /// Runs the command that follows on a lab's host whose default route leads to no other.
@@ -52,4 +54,4 @@ class Netlab {
 }  // namespace sennit::test
 
 #define SENNIT_SKIP_WITHOUT_NETLAB() \
-  if (!::sennit::test::Netlab::possible()) GTEST_SKIP() << "needs root, to make network namespaces"
+  SENNIT_SKIP_WITHOUT(::sennit::test::Netlab::possible(), "root, to make network namespaces")
