@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Sennit VERSION 0.4.0 LANGUAGES C CXX DESCRIPTION "Reliable messages, remote memory and atomics for clusters")
+project(Sennit VERSION 0.5.0 LANGUAGES C CXX DESCRIPTION "Reliable messages, remote memory and atomics for clusters")
 
 # It gains what it lists, and no speed. It is off because it needs more packages and a far longer build, which was not
 # timed. Turn it on to change the library, as ./test does. See journal/layout.md.

@@ -37,15 +37,15 @@ TEST(Install, PkgConfigBuildsCppAndC) {
     export LD_LIBRARY_PATH=$(pkg-config --variable libdir sennit)
     c++ -std=c++20 -Wall -Werror hello.cpp -o hello $(pkg-config --cflags --libs sennit)
     cc -std=c99 -pedantic -Wall -Werror ring.c -o ring $(pkg-config --cflags --libs sennit)
-    readelf -d ring | grep -F '[libsennit.so.0.4]'
+    readelf -d ring | grep -F '[libsennit.so.0.5]'
     sennit run -n 2 -- ./hello; sennit run -n 3 -- ./ring)"));
 }
 
 TEST(Install, FindPackageRefusesTheSeriesBefore) {
   const ShellResult result = with_installation(R"(
-    sed -i 's/Sennit 0.4/Sennit 0.3/' CMakeLists.txt; cmake -S . -B out -G Ninja -DCMAKE_PREFIX_PATH=$dir/usr)");
+    sed -i 's/Sennit 0.5/Sennit 0.3/' CMakeLists.txt; cmake -S . -B out -G Ninja -DCMAKE_PREFIX_PATH=$dir/usr)");
   EXPECT_NE(result.status, 0);
-  EXPECT_THAT(result.output, HasSubstr("version: 0.4")) << result;
+  EXPECT_THAT(result.output, HasSubstr("version: 0.5")) << result;
 }
 
 TEST(Install, EveryLinkInTheDocumentsLeadsSomewhere) {
@@ -111,7 +111,7 @@ TEST(Install, TheLibraryExportsOnlyWhatThePublicHeadersName) {
   const ShellResult symbols =
       shell("nm -DC --defined-only -j " SENNIT_BUILD_DIR "/lib/libsennit.so | grep -v '^SENNIT_0\\|^exit@@'");
   const std::regex api(
-      R"((?:\w+ (?:name )?for )?(?:sennit::(?:(\w+)::(?:\w+::)?)?([~\w]+)(?:=| co_await|\[abi:cxx11\])?(?:\(.*)?|(sennit_\w+))@@SENNIT_0\.4)");
+      R"((?:\w+ (?:name )?for )?(?:sennit::(?:(\w+)::(?:\w+::)?)?([~\w]+)(?:=| co_await|\[abi:cxx11\])?(?:\(.*)?|(sennit_\w+))@@SENNIT_0\.5)");
   std::istringstream lines(symbols.output);
   int count = 0;
   for (std::string line; std::getline(lines, line); ++count) {
@@ -132,7 +132,7 @@ TEST(Install, TheDebianPackagePutsThingsWhereTheSystemLooks) {
     dpkg-deb --field sennit_*.deb Depends | grep libisal
     dpkg-deb --raw-extract sennit_*.deb root
     libraries=root/usr/lib/$(c++ -print-multiarch)
-    ls $libraries/{libsennit.so.0.4,pkgconfig/sennit.pc,cmake/Sennit/SennitConfig.cmake} root/usr/include/sennit/sennit.h
+    ls $libraries/{libsennit.so.0.5,pkgconfig/sennit.pc,cmake/Sennit/SennitConfig.cmake} root/usr/include/sennit/sennit.h
     grep ldconfig root/DEBIAN/*
     root/usr/bin/sennit run -n 2 -- true
     grep Apache-2.0 root/usr/share/doc/sennit/copyright

@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(Consumer C CXX)
 
-find_package(Sennit 0.4 REQUIRED)
+find_package(Sennit 0.5 REQUIRED)
 add_executable(hello hello.cpp)
 add_executable(ring ring.c)
 target_link_libraries(hello PRIVATE Sennit::sennit)
