@@ -19,6 +19,10 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 9. [real-machines.md](real-machines.md): what hundreds of real machines showed that the simulator had not.
 10. [chaos.md](chaos.md): checking the promises between real processes, and all that it found.
 
+## Decisions of version 0.5
+
+- [plain-keys.md](plain-keys.md): why Python's plain data refuses keys with their own hash or comparison.
+
 ## The others
 
 **Measurements**

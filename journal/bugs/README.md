@@ -163,8 +163,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [open_mpi_5_truncated_ssend_hangs](open_mpi_5_truncated_ssend_hangs.md) | **open** |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
 | [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | **open** |
-| [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | **open** |
-| [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | **open** |
+| [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
+| [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |

@@ -1,6 +1,6 @@
 # Forged keys that hold a column and a row exhaust memory
 
-**This bug is open.** A holder of the key forges a set of two dataclasses with one hash. One holds an array of the shape (N, 1), and the other one of (1, N). With 60 kB, `all_gather` took 860 MB before it raised `ValueError`, and that grows with the square.
+A holder of the key forges a set of two dataclasses with one hash. One holds an array of the shape (N, 1), and the other one of (1, N). With 60 kB, `all_gather` took 860 MB before it raised `ValueError`, and that grows with the square.
 An array against a long range does the same with 200 bytes, and so do two arrays whose elements take no room. It takes a dataclass that the rank has imported, and whose `==` compares a field that its hash leaves out.
 
 **Found by** [a reviewer](review-python-values-2.md), who was given it as a lead. It is older than the fixes under review.
@@ -12,4 +12,6 @@ To tell those apart, the loader would have to walk each pair of keys in step, as
 
 **An attempt that was undone** [rehearsed the comparison on stand-ins](python_own_hash_walks_shared_lists.md).
 
-**Test.** `tests/bugs/python_compared_arrays_broadcast`, which is expected to fail.
+**Test.** `test_compared_arrays_broadcast` in `tests/bindings/python/keys.py`.
+
+**Since 0.5,** [plain data refuses keys with their own hash or comparison](../plain-keys.md), which closes this kind of bug. The counting of comparisons is gone.

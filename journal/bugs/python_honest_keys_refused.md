@@ -9,6 +9,8 @@ As soon as some coordinates were negative, `save` and `all_gather` raised `Value
 
 **Fix.** Fields with `compare=False` are not counted.
 
-**Tests.** `tests/bugs/python_honest_keys_refused`. `tests/bindings/python/values.py` shows that the other fields of such a class still count.
+**Tests.** `test_honest_keys_refused` in `tests/bindings/python/keys.py`. `tests/bindings/python/values.py` shows that the other fields of such a class still count.
 
 **Cost.** A hand-written `__eq__` that reads such a field in spite of its declaration now belongs to [the open bug](python_own_hash_walks_shared_lists.md).
+
+**Since 0.5,** [plain data refuses keys with their own hash or comparison](../plain-keys.md), which closes this kind of bug. The counting of comparisons is gone.

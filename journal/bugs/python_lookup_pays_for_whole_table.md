@@ -11,4 +11,6 @@ The time grows with the product of the two numbers, until the value is refused, 
 
 **Fix.** [The rehearsal](python_own_hash_walks_shared_lists.md) was undone. No release had it.
 
-**Test.** `tests/bugs/python_lookup_pays_for_whole_table`.
+**Test.** `test_lookup_pays_for_whole_table` in `tests/bindings/python/keys.py`.
+
+**Since 0.5,** [plain data refuses keys with their own hash or comparison](../plain-keys.md), which closes this kind of bug. The counting of comparisons is gone.

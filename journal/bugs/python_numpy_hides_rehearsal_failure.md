@@ -10,4 +10,6 @@ This came with an attempt to rehearse the keys of a peer on stand-ins.
 
 **Fix.** [The rehearsal](python_own_hash_walks_shared_lists.md) was undone. No release had it.
 
-**Test.** `tests/bugs/python_numpy_hides_rehearsal_failure`.
+**Test.** `test_numpy_hides_rehearsal_failure` in `tests/bindings/python/keys.py`.
+
+**Since 0.5,** [plain data refuses keys with their own hash or comparison](../plain-keys.md), which closes this kind of bug. The counting of comparisons is gone.

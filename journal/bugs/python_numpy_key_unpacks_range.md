@@ -9,9 +9,11 @@ A dtype did the same as the integer. In a dataclass that compares what it does n
 
 **Fix.** Keys that hold a range, a dtype or a NumPy scalar are counted too. Where such keys have one hash and NumPy is among them, a range counts by its length.
 
-**Tests.** `tests/bugs/python_numpy_key_unpacks_range`, and `test_numpy_is_not_compared_with_what_it_would_take_long_to_unpack` in `tests/bindings/python/values.py`. Both failed before the fix.
+**Tests.** `test_numpy_key_unpacks_range` in `tests/bindings/python/keys.py`, and `test_numpy_is_not_compared_with_what_it_would_take_long_to_unpack` in `tests/bindings/python/values.py`. Both failed before the fix.
 
 **Cost.** Such keys are hashed twice more. Honest keys are refused if they have equal hashes, and hold both NumPy's scalars and ranges of many hundreds of numbers.
 So are colliding keys that are themselves sets of colliding keys, if those hold NumPy's scalars and most of the value's bytes: each level counts the bytes again.
 
 **Left.** [Arrays in keys](python_compared_arrays_broadcast.md).
+
+**Since 0.5,** [plain data refuses keys with their own hash or comparison](../plain-keys.md), which closes this kind of bug. The counting of comparisons is gone.

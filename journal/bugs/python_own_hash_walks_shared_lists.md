@@ -1,6 +1,6 @@
 # What happened
 
-**Open.** A holder of the key forges a key that holds a list which doubles 60 times, by references. Its class's `__hash__` walks that list, as `hash(repr(self))` would, so `all_gather` or `restore` never returns.
+A holder of the key forges a key that holds a list which doubles 60 times, by references. Its class's `__hash__` walks that list, as `hash(repr(self))` would, so `all_gather` or `restore` never returns.
 It takes a dataclass that the rank has imported, with a hand-written `__hash__` that walks nested containers, or such an `__eq__` that looks into objects which compare by identity, or fields with `compare=False`. Those that `dataclasses` writes are safe.
 
 **Found by** [a reviewer](review-bindings.md), by reading, as part of [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md).
@@ -18,4 +18,6 @@ A time limit cannot end a `repr` or a comparison that runs in C.
 But a rehearsal is not the real thing. [An older hole opened again](python_numpy_hides_rehearsal_failure.md), [stand-ins stayed in a program's caches](python_stand_ins_stay_in_caches.md), and [honest keys took quadratic time](python_lookup_pays_for_whole_table.md).
 Each had a small mend, but the program's methods may keep or tell a stand-in in any number of ways. A walk that chooses by `type(x) is list`, or over an array of the shape (2 ** 55, 0), still never ended.
 
-**Test.** `tests/bugs/python_own_hash_walks_shared_lists`, an expected failure.
+**Test.** `test_own_hash_walks_shared_lists` in `tests/bindings/python/keys.py`.
+
+**Since 0.5,** [plain data refuses keys with their own hash or comparison](../plain-keys.md), which closes this kind of bug. The counting of comparisons is gone.

@@ -11,4 +11,6 @@ Some hundreds of look-ups later, the program's own `key in keys` raises `sennit.
 
 **Fix.** [The rehearsal](python_own_hash_walks_shared_lists.md) was undone. No release had it.
 
-**Test.** `tests/bugs/python_stand_ins_stay_in_caches`.
+**Test.** `test_stand_ins_stay_in_caches` in `tests/bindings/python/keys.py`.
+
+**Since 0.5,** [plain data refuses keys with their own hash or comparison](../plain-keys.md), which closes this kind of bug. The counting of comparisons is gone.

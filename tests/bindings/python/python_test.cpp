@@ -218,6 +218,11 @@ TEST(Python, APeersValueIsOnlyDataUnlessPicklesAreAllowed) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST(Python, NoKeyOfAPeerRunsTheProgramsOwnHashOrComparison) {
+  const ShellResult result = python("-n 1", "tests/bindings/python/keys.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Python, ARankThatClosesItsJobAndExitsAbruptlyFailsNoCallOfAnother) {
   for (int attempt = 0; attempt < 5; ++attempt)
     expect_all_ok(python("-n 2 --providers udp", "tests/bindings/python/abrupt_exit.py"), 2);
