@@ -24,7 +24,8 @@ set_target_properties(sennit_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_
                                                INSTALL_RPATH $ORIGIN/${to_libraries})
 install(TARGETS sennit_python DESTINATION ${SENNIT_PYTHON_DIR}/sennit COMPONENT runtime)
 
-file(GLOB_RECURSE modules RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS sennit/*.py sennit/*.pyi sennit/py.typed)
+file(GLOB_RECURSE modules RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS sennit/*.py sennit/*.pyi sennit/py.typed
+     sennit/*.cpp)
 foreach(module ${modules})
   configure_file(${module} ${PROJECT_BINARY_DIR}/python/${module} COPYONLY)
   cmake_path(GET module PARENT_PATH folder)

@@ -29,6 +29,10 @@ def strided(tensor):
     return tensor.T.contiguous().T
 
 
+def calls_of(group):
+    return (group if hasattr(group, "_calls") else group._get_backend(torch.device("cpu")))._calls
+
+
 def equal(got, expected):
     assert_close(got, expected, rtol=0, atol=0, check_stride=False)
 
@@ -81,6 +85,13 @@ class Results(unittest.TestCase):
         for dtype in (torch.float16, torch.bfloat16, torch.float32):
             dist.all_reduce(tensor := everyone[rank].to(dtype), Op.AVG)
             equal(tensor, ((a + b + c) / 3).to(dtype))
+
+    def test_sparse_sums(self):
+        for dimensions in 1, 2:
+            for least in (3, 9, 0), (9, 9, 9):  # No value is above 9.
+                everyone = [of(member) * (of(member) > least[member]) for member in range(size)]
+                future = dist.all_reduce(tensor := everyone[rank].to_sparse(dimensions), async_op=True).get_future()
+                equal([future.wait()[0].to_dense(), tensor.to_dense()], [sum(everyone)] * 2)
 
     def test_uneven_blocks_and_outputs_that_overlap_their_inputs(self):
         dist.all_gather(tensors := [torch.empty(member, 3) for member in range(size)], of(rank, rank))
@@ -209,10 +220,18 @@ class Futures(unittest.TestCase):
 
 class Errors(unittest.TestCase):
     def test_a_tensor_that_one_rank_cannot_send_fails_all(self):
-        for wrong, text in ((torch.eye(2).to_sparse(), "is sparse"), (torch.empty(4, device="meta"), "is on meta")):
-            group = dist.new_group()
+        freed, sparse = torch.ones(4), torch.eye(2).to_sparse()
+        freed.storage().resize_(0)
+        cases = [(sparse, "is sparse"), (freed, "has no memory"), (torch.empty(4, device="meta"), "is on meta")]
+        for wrong, text in cases:
+            calls = calls_of(dist.new_group())  # torch 2 would not pass all of these on.
             with self.assertRaisesRegex(RuntimeError, text if rank == 1 else "rank 1 aborted"):
-                dist.all_reduce(wrong if rank == 1 else torch.ones(4), group=group)
+                calls.allreduce_coalesced([wrong if rank == 1 else torch.ones(4)]).wait()
+
+    def test_ranks_that_disagree_about_a_sparse_sum_all_fail(self):
+        for odd in torch.ones(2, 2), torch.eye(3).to_sparse(), torch.eye(2).double().to_sparse():
+            with self.assertRaisesRegex(RuntimeError, r"ranks (1 and \d|\d and 1) \w+ different"):
+                dist.all_reduce(odd if rank == 1 else torch.eye(2).to_sparse(), group=dist.new_group())
 
     def test_ranks_that_disagree_are_named(self):
         for call, text in ((lambda g: dist.all_reduce(torch.ones(2 if rank == 2 else 1), group=g), "numbers of bytes"),
@@ -275,7 +294,7 @@ class Errors(unittest.TestCase):
 
     def test_a_collective_that_is_only_polled_has_its_groups_timeout(self):
         group = dist.new_group()
-        group._channel.timeout = 0.2
+        calls_of(group)._channel.timeout = 0.2
         if rank == 0:
             work = dist.barrier(group, async_op=True)
             while not work.is_completed():
@@ -289,7 +308,7 @@ class Errors(unittest.TestCase):
     def test_a_send_that_has_timed_out_no_longer_reads_its_tensor(self):
         group, tensor = dist.new_group(), torch.full((1 << 20,), rank)
         if rank == 0:
-            group._channel.timeout = 0.1
+            calls_of(group)._channel.timeout = 0.1
             self.assertRaisesRegex(RuntimeError, "timeout", dist.send, tensor, 1, group)
             tensor.fill_(7)
         dist.barrier()
@@ -305,13 +324,13 @@ class Errors(unittest.TestCase):
             work = dist.irecv(tensor, 0, group)
             while tensor[0] != 1:
                 pass
-            work._operation.give_up(0.1)  # As when the timeout runs out just now.
+            work._work._operation.give_up(0.1)  # As when the timeout runs out just now.
             work.wait()
             self.assertTrue((tensor == 1).all())
 
     def test_a_receive_has_its_groups_timeout(self):
         group = dist.new_group()
-        group._channel.timeout = 0.1  # Given to `new_group`, it would also limit the wait for a slow rank there.
+        calls_of(group)._channel.timeout = 0.1  # Given to `new_group`, it would also limit the wait for a slow rank there.
         self.assertRaisesRegex(sennit.TimedOut, "timeout of 0.1 s", dist.recv, torch.ones(1), None, group)
 
 

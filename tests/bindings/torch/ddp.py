@@ -57,6 +57,15 @@ class WeightsMatchGloos(unittest.TestCase):
         self.compare(find_unused_parameters=True)
         self.compare(static_graph=True, gradient_as_bucket_view=True)
 
+    def test_with_sparse_gradients(self):
+        def gradient(group):
+            torch.manual_seed(rank)
+            ddp = nn.parallel.DistributedDataParallel(nn.Embedding(10, 3, sparse=True), process_group=group)
+            ddp(torch.randint(10, (4,))).square().sum().backward()
+            return ddp.module.weight.grad.to_dense()
+
+        assert_close(gradient(None), gradient(gloo), rtol=0, atol=0)
+
     def test_with_uneven_inputs(self):
         self.compare(uneven=True, batches=3 + 2 * rank)
 

@@ -67,9 +67,12 @@ class Channel:
             raise error_for("invalid_argument", f"the group has {len(self.ranks)} ranks, so there is no rank {member}")
         return self.ranks[member]
 
+    def calls_started(self) -> int:
+        return int(self._calls.item())
+
     def count_call(self) -> int:
-        number = self._calls[0] = self._calls.item() + 1
-        return int(number)
+        number = self._calls[0] = self.calls_started() + 1
+        return number
 
     def ranks_before_call(self, number: int) -> list[int]:
         """The ranks in the job that have yet to start this collective. Those that do not answer are left out."""
@@ -77,7 +80,7 @@ class Channel:
         reads = []
         for member, rank in enumerate(self.ranks):
             with contextlib.suppress(Error):
-                reads.append(self.job.read(rank, RemoteAddress(self._label), calls[member:member + 1]))
+                reads.append(self.job.read(rank, RemoteAddress(self._label), calls[member : member + 1]))
         deadline = time.monotonic() + _INQUIRY_SECONDS
         for read in reads:
             with contextlib.suppress(Error):
@@ -85,7 +88,8 @@ class Channel:
         return [rank for rank, started in zip(self.ranks, calls) if started < number]
 
     def watch_senders(self) -> None:
-        """Only a receive that names a peer fails when that peer dies. So this keeps one for each, which no message matches."""
+        """Only a receive that names a peer fails when that peer dies. So this keeps one for each, which no message
+        matches."""
         with self._watching:
             if len(self._watches) < len(self.ranks) - 1:
                 for rank in set(self.ranks) - {self.job.rank, *self._watches}:
@@ -93,7 +97,9 @@ class Channel:
 
     def failure_of_a_sender(self) -> Error | None:
         """A rank that has merely finished is no failure, unless it was the last."""
-        failures = {rank: failure for rank in self.ranks if rank != self.job.rank and (failure := self._failure_of(rank))}
+        failures = {
+            rank: failure for rank in self.ranks if rank != self.job.rank and (failure := self._failure_of(rank))
+        }
         unreachable = {rank for rank, failure in failures.items() if failure.code == "peer_unreachable"}
         if self._finishers is not None:
             silent = unreachable | {rank for rank in self.ranks if self.job._core.is_silent(rank)}

@@ -1,13 +1,13 @@
-"""A thread for each process group, which ends the operations that nobody waits for, and runs their futures' callbacks."""
+"""A thread for each process group, which ends the operations that nobody waits for, and runs their futures'
+callbacks."""
 
 from __future__ import annotations
 
 import queue
 import threading
 import time
-from typing import Any, NamedTuple
-
-import torch
+from collections.abc import Callable
+from typing import NamedTuple
 
 from ._operation import Operation
 
@@ -17,7 +17,7 @@ _LOOK_PERIOD_SECONDS = 0.02
 
 class _Entry(NamedTuple):
     operation: Operation
-    future: torch.futures.Future[Any] | None
+    report: Callable[[], None] | None
     deadline: float
 
 
@@ -31,9 +31,9 @@ class Completer:
     def is_current_thread(self) -> bool:
         return threading.current_thread() is self._thread
 
-    def add(self, operation: Operation, future: torch.futures.Future[Any] | None = None) -> None:
-        """Once the operation has ended, the future gets `None`. A finalizer may call this, so it never blocks on a lock."""
-        self._arrivals.put(_Entry(operation, future, time.monotonic() + operation.timeout))
+    def add(self, operation: Operation, report: Callable[[], None] | None = None) -> None:
+        """Calls `report` once the operation has ended. A finalizer may call this, so it never blocks on a lock."""
+        self._arrivals.put(_Entry(operation, report, time.monotonic() + operation.timeout))
         if self._unstarted.acquire(blocking=False):
             self._thread.start()
 
@@ -41,7 +41,8 @@ class Completer:
         self._arrivals.put(None)
 
     def stop(self) -> None:
-        """Gives up what is pending. A thread that is inside torch when the interpreter exits would abort the process."""
+        """Gives up what is pending. A thread that is inside torch when the interpreter exits would abort the
+        process."""
         self._stopping = True
         self.stop_when_idle()
         if self._thread.is_alive() and not self.is_current_thread():
@@ -71,5 +72,5 @@ class Completer:
                     continue
                 operation.give_up(operation.timeout - max(entry.deadline - time.monotonic(), 0))
             pending.remove(entry)
-            if entry.future is not None:
-                entry.future.set_result(None)
+            if entry.report is not None:
+                entry.report()

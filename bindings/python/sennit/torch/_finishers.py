@@ -1,9 +1,9 @@
 """Which ranks of a job have finished.
 
-A rank's close reaches only the peers that it has sessions with, and the others cannot tell it from a machine that has died.
-So a rank that finishes leaves word, of itself and of all that have left word with it, with one that is still running.
-Whoever finds a rank silent asks all the others. A session for each pair of ranks would do too, but no large job could afford it.
-"""
+A rank's close reaches only the peers that it has sessions with, and the others cannot tell it from a machine that has
+died. So a rank that finishes leaves word, of itself and of all that have left word with it, with one that is still
+running. Whoever finds a rank silent asks all the others. A session for each pair of ranks would do too, but no large
+job could afford it."""
 
 from __future__ import annotations
 
@@ -43,13 +43,15 @@ class Finishers:
         return _has(self._known, rank) or _has(self._table, rank)
 
     def inquire(self, ranks: list[int], silent: set[int]) -> set[int]:
-        """Asks the job if one of the ranks has newly fallen silent. Returns those for which answers are still due, and does
-        not block."""
+        """Asks the job if one of the ranks has newly fallen silent. Returns those for which answers are still due, and
+        does not block."""
         with self._lock, contextlib.suppress(Error):
             suspects = {rank for rank in silent if rank not in self}
             if new := suspects - self._suspects:
                 others = set(range(self._job.size)) - suspects - {self._job.rank}
-                self._inquiries |= {self._exchange(rank, np.zeros_like(self._table)): new for rank in others if rank not in self}
+                self._inquiries |= {
+                    self._exchange(rank, np.zeros_like(self._table)): new for rank in others if rank not in self
+                }
             self._suspects = self._suspects.difference(ranks) | suspects
             for inquiry in [each for each in self._inquiries if each.done()]:
                 del self._inquiries[inquiry]
@@ -58,7 +60,8 @@ class Finishers:
         return set()
 
     def leave_word(self) -> None:
-        """Call before the job closes. A rank that leaves word here from now on sees this one's bit, and tries another."""
+        """Call before the job closes. A rank that leaves word here from now on sees this one's bit, and tries
+        another."""
         job, own = self._job, np.zeros_like(self._table)
         own[job.rank // 8] = 1 << job.rank % 8
         with self._lock, contextlib.suppress(Error):
@@ -67,9 +70,13 @@ class Finishers:
             attempts: dict[int, Request[Any]] = {}
             for doublings in range(job.size.bit_length() + 1):
                 attempts |= {rank: self._exchange(rank, self._known) for _, rank in zip(range(1 << doublings), untried)}
-                deadline = time.monotonic() + (_ATTEMPT_SECONDS if 1 << doublings <= job.size else _PEER_TIMEOUT_SECONDS)
-                if any(self._learn(attempt, deadline - time.monotonic()) and not _has(attempt.wait(), rank)
-                       for rank, attempt in attempts.items()):
+                deadline = time.monotonic() + (
+                    _ATTEMPT_SECONDS if 1 << doublings <= job.size else _PEER_TIMEOUT_SECONDS
+                )
+                if any(
+                    self._learn(attempt, deadline - time.monotonic()) and not _has(attempt.wait(), rank)
+                    for rank, attempt in attempts.items()
+                ):
                     break
         if self._messenger is not None:
             self._messenger.close()

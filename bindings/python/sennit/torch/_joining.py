@@ -1,13 +1,13 @@
 """The job behind torch's process groups, and the two ways to join it.
 
-If torch has found the ranks (env://, tcp://, file:// or a store), rank 0 passes the address of Sennit's bootstrap server
-through torch's store. Anybody may read or write that, so the key never goes there. If only a launcher knows the ranks,
-Sennit joins first, and gives torch a store that goes through the job.
-"""
+If torch has found the ranks (env://, tcp://, file:// or a store), rank 0 passes the address of Sennit's bootstrap
+server through torch's store. Anybody may read or write that, so the key never goes there. If only a launcher knows the
+ranks, Sennit joins first, and gives torch a store that goes through the job."""
 
 from __future__ import annotations
 
 import atexit
+import collections
 import contextlib
 import itertools
 import multiprocessing.util
@@ -23,9 +23,10 @@ import torch.distributed as dist
 
 from ..errors import Error, error_for
 from ..job import Job, ManualLaunch, join
+from ._calls import Calls
+from ._channel import Channel
 from ._errors import for_torch
 from ._finishers import Finishers
-from ._group import ProcessGroup
 from ._same_store import host_of, require_same_store
 from ._stores import JobStore
 
@@ -38,9 +39,11 @@ class JoinedJob:
 
     def __init__(self, job: Job, from_launcher: bool, survives: bool):
         self.job, self._survives = job, survives
-        self.from_launcher = from_launcher  # A launcher's job can be joined only once, so it serves every default group.
-        self.groups: weakref.WeakSet[ProcessGroup] = weakref.WeakSet()
-        self.default_groups = 0  # How many this epoch has had. torch numbers its groups afresh with each.
+        self.from_launcher = (
+            from_launcher  # A launcher's job can be joined only once, so it serves every default group.
+        )
+        self.groups: weakref.WeakSet[Calls] = weakref.WeakSet()
+        self._made: collections.Counter[str] = collections.Counter()  # This epoch's groups, for each list of ranks.
         self.store: JobStore | None = None  # torch does not keep the Python half of a store alive.
         self._finishers = None if survives else Finishers(job)  # A surviving job's ranks finish together.
         self.process = os.getpid()
@@ -48,10 +51,11 @@ class JoinedJob:
         # A process that `multiprocessing` has forked runs no `atexit` handlers, and its last messages would be lost.
         self._finalizer = multiprocessing.util.Finalize(None, self._exit, exitpriority=0)
 
-    def make_group(self, name: str, ranks: list[int], timeout: timedelta) -> ProcessGroup:
-        self.default_groups += not ranks
-        label = zlib.crc32(f"{self.default_groups}/{name}".encode())
-        group = ProcessGroup(self.job, self._finishers, ranks or list(range(self.job.size)), label, timeout.total_seconds())
+    def make_group(self, ranks: list[int], timeout: timedelta) -> Calls:
+        """The members make their groups in the same order. torch's names for them are not unique."""
+        self._made[members := str(ranks)] += 1
+        label = zlib.crc32(f"{self._made[members]} of {members}".encode())
+        group = Calls(Channel(self.job, self._finishers, ranks, label, timeout.total_seconds()), self.make_group)
         self.groups.add(group)
         return group
 
@@ -68,7 +72,7 @@ class JoinedJob:
         for group in list(self.groups):
             group.close()
         self.groups.clear()
-        self.default_groups = 0
+        self._made.clear()
 
     def _exit(self) -> None:
         self.close(has_crashed=_exits_by_error())
@@ -80,7 +84,9 @@ class JoinedJob:
             if self._survives:  # Closing a group amid a call aborts it, and the others would not outlive that.
                 self.revoke()
             self.close_groups()
-            if has_crashed and not self._survives:  # An orderly close would tell the others that this rank has finished.
+            if (
+                has_crashed and not self._survives
+            ):  # An orderly close would tell the others that this rank has finished.
                 with contextlib.suppress(Error):
                     self.job._core.abort_job()
             elif self._finishers is not None:
@@ -89,12 +95,16 @@ class JoinedJob:
 
 
 def _exits_by_error() -> bool:
-    """`multiprocessing` runs its finalizers while the exception is in flight. A prompt's last error has ended nothing."""
+    """`multiprocessing` runs its finalizers while the exception is in flight. A prompt's last error has ended
+    nothing."""
     error = sys.exc_info()[1] or (None if hasattr(sys, "ps1") else getattr(sys, "last_value", None))
     return bool(error.code) if isinstance(error, SystemExit) else error is not None
 
 
 _current: JoinedJob | None = None
+# The jobs of Sennit's groups under a default group of another back end, by their members' ranks in that.
+_side_jobs: dict[tuple[int, ...], JoinedJob] = {}
+_side_jobs_default: weakref.ref[Any] | None = None  # That default group.
 _rendezvous_numbers = itertools.count()  # Each rendezvous gets keys of its own.
 
 
@@ -121,18 +131,23 @@ def store_under_launcher(timeout: timedelta) -> tuple[dist.Store, int, int]:
     return dist.PrefixStore(str(next(_rendezvous_numbers)), joined.store), joined.job.rank, joined.job.size
 
 
-def meet_in_job(timeout: timedelta) -> bool:
-    """A barrier of the job, if the default group is Sennit's. Returns whether it is."""
-    if _current is None or not isinstance(dist.group.WORLD, ProcessGroup):
-        return False
+def is_sennits(group: Any) -> bool:
+    """Whether this is a group of which this rank is a member, and whose CPU tensors go through Sennit. `None` stands
+    for the default group."""
+    is_member = dist.is_initialized() and dist.get_rank(group) >= 0
+    return is_member and not {"sennit", "cpu:sennit"}.isdisjoint(dist.get_backend(group).lower().split(","))
+
+
+def meet_in_job(timeout: timedelta) -> None:
+    assert _current is not None
     try:
         _current.job.world.async_barrier().wait(timeout.total_seconds())
     except Error as error:
         raise for_torch(error, "making a process group") from None
-    return True
 
 
-def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -> Job:
+def _join_through(options: Any) -> Job:
+    store, rank, size, timeout = options.store, options.group_rank, options.group_size, options.timeout
     # The store may outlive a default group, and still hold the entry of an earlier one.
     entry = f"sennit/root/{store.add(f'sennit/joins/{rank}', 1)}"
     if rank == 0:
@@ -152,23 +167,33 @@ def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -
     return job
 
 
-def create_group(options: Any, _: object) -> ProcessGroup:
+def create_group(options: Any) -> Calls:
     """torch calls this on each member of a new group. The default group has an empty list of ranks."""
-    ranks = list(options.global_ranks_in_group)
+    ranks, everyone = list(options.global_ranks_in_group), list(range(options.group_size))
     try:
-        if ranks:
-            return _create_subgroup(options, ranks)
-        joined = _launchers_job()
-        if joined is None:
-            if _current is not None:
-                _current.close()
-            joined = adopt(_join_through(options.store, options.group_rank, options.group_size, options.timeout), False)
-        return joined.make_group(options.group_id, [], options.timeout)
+        if not ranks:
+            return _default_job(options).make_group(everyone, options.timeout)
+        if _current is not None and (is_sennits(None) or _launchers_job() is not None):
+            return _current.make_group(ranks, options.timeout)
+        return _side_job(options).make_group(everyone, options.timeout)
     except Error as error:
         raise for_torch(error, "making a process group") from None
 
 
-def _create_subgroup(options: Any, ranks: list[int]) -> ProcessGroup:
-    if _current is None or not isinstance(dist.group.WORLD, ProcessGroup):
-        raise RuntimeError('a "sennit" group needs a "sennit" default group: call init_process_group("sennit")')
-    return _current.make_group(options.group_id, ranks, options.timeout)
+def _default_job(options: Any) -> JoinedJob:
+    if (joined := _launchers_job()) is not None:
+        return joined
+    if _current is not None:
+        _current.close()
+    return adopt(_join_through(options), from_launcher=False)
+
+
+def _side_job(options: Any) -> JoinedJob:
+    global _side_jobs_default
+    if _side_jobs_default is None or _side_jobs_default() is not dist.group.WORLD:
+        while _side_jobs:
+            _side_jobs.popitem()[1].close()
+        _side_jobs_default = weakref.ref(dist.group.WORLD)
+    if (ranks := tuple(options.global_ranks_in_group)) not in _side_jobs:
+        _side_jobs[ranks] = JoinedJob(_join_through(options), from_launcher=False, survives=False)
+    return _side_jobs[ranks]

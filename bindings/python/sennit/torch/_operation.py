@@ -26,6 +26,7 @@ class Operation:
 
     def __init__(self, channel: Channel, name: str, request: Request[Any], output: Flat | None = None):
         self.channel, self.name, self.request, self.output = channel, name, request, output
+        self.outputs = [] if output is None else output.tensors  # The result, once the operation has succeeded.
         self.timeout = channel.timeout  # Seconds from the start of a wait until the operation is given up.
         self.began = time.monotonic()
         self.ended = False
@@ -46,6 +47,11 @@ class Operation:
         """As `ends_within`, for a caller that may never make a wait without a timeout of its own."""
         return self.ends_within(seconds)
 
+    def finish(self) -> None:
+        """Waits for its end, and gives it up when its timeout has run out."""
+        if not self.ends_within(self.timeout):
+            self.give_up(self.timeout)
+
     def give_up(self, waited: float) -> None:
         """Ends it with `TimedOut`."""
         self._end(None, timed_out(waited))
@@ -53,7 +59,7 @@ class Operation:
     def result(self) -> list[torch.Tensor]:
         if self.error is not None:
             raise for_torch(self.error)
-        return [] if self.output is None else self.output.tensors
+        return self.outputs
 
     def _end(self, outcome: Any, error: Error | None) -> None:
         with self._ending:
@@ -103,20 +109,25 @@ class Collective(Operation):
         if not late:
             return ""
         listed = ", ".join(map(str, late))
-        return f"; rank {listed} has not made this call" if len(late) == 1 else f"; ranks {listed} have not made this call"
+        return (
+            f"; rank {listed} has not made this call" if len(late) == 1 else f"; ranks {listed} have not made this call"
+        )
 
 
-class Barrier(Collective):
-    """As with gloo, it ends only after the group's earlier collectives, and fails if one of them does."""
+class LastCollective(Collective):
+    """It ends only after some earlier collectives, and fails if one of them does."""
 
-    def __init__(self, channel: Channel, name: str, request: Request[Any], output: Flat | None):
-        self._earlier = list(channel.unfinished.values())
+    def __init__(
+        self, channel: Channel, name: str, request: Request[Any], output: Flat | None, earlier: list[Operation]
+    ):
+        self._earlier = earlier
         super().__init__(channel, name, request, output)
 
     def ends_within(self, seconds: float) -> bool:
         deadline = time.monotonic() + seconds
-        return (all(each.ends_within(max(deadline - time.monotonic(), 0)) for each in self._earlier) or self.ended) and \
-            super().ends_within(max(deadline - time.monotonic(), 0))
+        return (
+            all(each.ends_within(max(deadline - time.monotonic(), 0)) for each in self._earlier) or self.ended
+        ) and super().ends_within(max(deadline - time.monotonic(), 0))
 
     def _end(self, outcome: Any, error: Error | None) -> None:
         super()._end(outcome, error or next((each.error for each in self._earlier if each.error is not None), None))
@@ -137,8 +148,10 @@ class Receive(Operation):
         assert self.output is not None and isinstance(outcome.peer, int) and outcome.immediate is not None
         require_described(self.output.tensors[0], outcome.immediate, outcome.peer)
         if outcome.size != self.output.array.nbytes:
-            raise error_for("invalid_argument", f"rank {outcome.peer} sent {outcome.size} bytes, and the tensor has "
-                                                f"{self.output.array.nbytes}")
+            raise error_for(
+                "invalid_argument",
+                f"rank {outcome.peer} sent {outcome.size} bytes, and the tensor has {self.output.array.nbytes}",
+            )
         self.source = self.channel.ranks.index(outcome.peer)
         super()._succeed(outcome)
 

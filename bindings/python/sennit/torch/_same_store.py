@@ -1,10 +1,10 @@
 """Checks that the ranks of a job were all given one store.
 
-Whoever can reach the stores of two jobs with one key can copy rank 0's entry from one to the other, and whoever takes a store's
-port can pass on every word. So the ranks compare, through the job, what each knows without the store's help: where its store
-really is. Jobs may also share a store under different prefixes, which torch does not show. So rank 0 leaves a mark there, a key
-with a random name, and nobody else may be able to copy that. Where none of this can be shown, the user must name the job.
-"""
+Whoever can reach the stores of two jobs with one key can copy rank 0's entry from one to the other, and whoever takes a
+store's port can pass on every word. So the ranks compare, through the job, what each knows without the store's help:
+where its store really is. Jobs may also share a store under different prefixes, which torch does not show. So rank 0
+leaves a mark there, a key with a random name, and nobody else may be able to copy that. Where none of this can be
+shown, the user must name the job."""
 
 from __future__ import annotations
 
@@ -21,8 +21,11 @@ import torch.distributed as dist
 from ..errors import error_for
 from ..job import Job
 from . import _store_file, _store_server
+from ._extension import HAS_BACKENDS
 
 _NAME_VARIABLE = "SENNIT_JOB_NAME"
+# Those that torch puts before any store, for the group and from 2.0 on for the device. All jobs have the same.
+_TORCHS_PREFIXES = 2 if HAS_BACKENDS else 1
 _NOWHERE = 0  # In place of the hash of a place.
 
 
@@ -45,23 +48,27 @@ def require_same_store(job: Job, store: dist.Store, timeout: timedelta) -> None:
     places = world.async_all_gather(np.array([own], np.int64)).wait(seconds)
     vouches = set(places.ravel().tolist()) <= set(map(_hash, vouched_for))
     if not world.async_all_reduce(np.array([vouches], np.int64)).wait(seconds)[0]:
-        raise error_for("protocol_error", f"torch's store may have led to a job that has another store, since {doubt}. "
-                        f"Set {_NAME_VARIABLE} to a text that all ranks of this job have, and no other job")
+        raise error_for(
+            "protocol_error",
+            f"torch's store may have led to a job that has another store, since {doubt}. "
+            f"Set {_NAME_VARIABLE} to a text that all ranks of this job have, and no other job",
+        )
 
 
 def _locate(store: Any, own_mark: str, first_mark: str) -> tuple[str, set[str]]:
-    """Where this rank's store is, and all places that it knows to be the same. Raises `LookupError` with a reason for doubt."""
+    """Where this rank's store is, and all places that it knows to be the same. Raises `LookupError` with a reason for
+    doubt."""
     name, inner = os.environ.get(_NAME_VARIABLE), _innermost(store)
     if not name and isinstance(inner, dist.FileStore):
-        place = _store_file.locate(getattr(inner, "path"), own_mark, first_mark)
+        place = _store_file.locate(inner.path, own_mark, first_mark)  # type: ignore[attr-defined]
     elif store.add(first_mark, 0) == 0:
         raise LookupError("rank 0's mark is not in this one")
     elif name:
         place = f"job {name}"
     elif isinstance(inner, dist.TCPStore):
-        # torch itself adds one prefix, which is the same for all jobs.
-        has_no_prefix = type(getattr(store, "underlying_store", None)) is dist.TCPStore
-        return _store_server.locate(inner.host, inner.port, may_be_shared=not has_no_prefix)
+        for _ in range(_TORCHS_PREFIXES):
+            store = getattr(store, "underlying_store", None)
+        return _store_server.locate(inner.host, inner.port, may_be_shared=type(store) is not dist.TCPStore)
     elif isinstance(inner, dist.HashStore):
         place = f"process {os.getpid()} of {_store_server.this_machine()}"
     else:
@@ -82,7 +89,7 @@ def _innermost(store: Any) -> Any:
             if isinstance(part, (dist.TCPStore, dist.FileStore, dist.HashStore)):
                 found.append(part)
             elif isinstance(part, dist.PrefixStore):
-                parts.append(getattr(part, "underlying_store"))
+                parts.append(part.underlying_store)
             elif isinstance(part, (dist.Store, dict, list, tuple)):
                 parts += gc.get_referents(part)
     return found[0] if len(found) == 1 else None

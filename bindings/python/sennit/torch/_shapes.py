@@ -1,4 +1,5 @@
-"""Which shapes may be filled from each other, and the few bits in which a tensor's dtype and shape travel with its data.
+"""Which shapes may be filled from each other, and the few bits in which a tensor's dtype and shape travel with its
+data.
 
 One shape *fits* another if it merely runs some of the other's dimensions together, as a flat buffer does with all of
 them. So 2 x 3 x 4 fits 6 x 4 and 24. But 2 x 3 does not fit 3 x 2: its rows would be cut apart."""
@@ -9,7 +10,7 @@ import functools
 import itertools
 import operator
 import zlib
-from typing import Sequence
+from collections.abc import Sequence
 
 from torch import Tensor
 
@@ -35,14 +36,20 @@ def require_fit(input: Tensor, output: Tensor, block: int | None = None) -> None
     if input.shape == output.shape:
         return
     block = min(input.numel(), output.numel()) if block is None else block
-    ours, theirs = ({size for size in _row_sizes(tensor.shape) if block == 0 or size % block} for tensor in (input, output))
+    ours, theirs = (
+        {size for size in _row_sizes(tensor.shape) if block == 0 or size % block} for tensor in (input, output)
+    )
     if not (ours <= theirs or theirs <= ours):
-        raise error_for("invalid_argument", f"the rows of an input of shape {list(input.shape)} do not fit an output of "
-                                            f"shape {list(output.shape)}: reshape one of them")
+        raise error_for(
+            "invalid_argument",
+            f"the rows of an input of shape {list(input.shape)} do not fit an output of "
+            f"shape {list(output.shape)}: reshape one of them",
+        )
 
 
 def identity_of(tensors: Sequence[Tensor]) -> int:
-    """A hash of the shapes, without dimensions of 1, for the ranks of a reduction to compare. It is 0 for one flat tensor."""
+    """A hash of the shapes, without dimensions of 1, for the ranks of a reduction to compare. It is 0 for one flat
+    tensor."""
     if len(tensors) == 1 and not _row_sizes(tensors[0].shape):
         return 0
     shapes = [[length for length in tensor.shape if length != 1] for tensor in tensors if tensor.numel()]
@@ -62,7 +69,9 @@ def require_described(tensor: Tensor, description: int, sender: int) -> None:
     """Raises unless the tensor may take the message that came with this description."""
     theirs, number = divmod(description, 1 << _DTYPE_BITS)
     if _DTYPE_LIST[number] is not tensor.dtype:
-        raise error_for("invalid_argument", f"rank {sender} sent {_DTYPE_LIST[number]}, and the tensor is {tensor.dtype}")
+        raise error_for(
+            "invalid_argument", f"rank {sender} sent {_DTYPE_LIST[number]}, and the tensor is {tensor.dtype}"
+        )
     ours = _row_bits(tensor)
     if ours & theirs not in (ours, theirs):
         raise error_for("invalid_argument", f"rank {sender} sent rows that do not fit the shape {list(tensor.shape)}")

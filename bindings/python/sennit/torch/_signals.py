@@ -1,7 +1,7 @@
-"""Signals amid `backward`.
+"""Signals amid `backward`, for the groups of _python_group.py.
 
-gloo is C++, so no handler runs until `backward` has returned. This back end is Python, so a handler would run when torch
-calls it, or even looks for it. torch would turn what that raised, such as `KeyboardInterrupt`, into a `RuntimeError`.
+torch runs Python code to call such a group, and to unpack its futures. A handler could run there, and torch would turn
+what it raised, such as `KeyboardInterrupt`, into a `RuntimeError`. So handlers are put off until `backward` returns.
 """
 
 from __future__ import annotations
@@ -11,8 +11,9 @@ import contextlib
 import functools
 import signal
 import threading
+from collections.abc import Callable
 from types import CodeType, FrameType
-from typing import Any, Callable
+from typing import Any
 
 import torch
 from torch.jit._builtins import _register_builtin
@@ -24,7 +25,8 @@ _CALLED_FOR_THE_BACK_END = ("sennit.torch.", "torch._jit_internal")
 
 
 class _PutOff:
-    """Stands in for the handlers during one call of torch's `backward`, whose code it is given."""
+    """Stands in for the handlers during one call of torch's `backward`, and is given the code that starts its
+    engine."""
 
     latest: _PutOff | None = None
 
@@ -36,7 +38,9 @@ class _PutOff:
     def __init__(self, backward: CodeType):
         self._backward = backward
         self._replaced: list[tuple[int, object, Any]] = []  # The signal, the stand-in and the program's handler.
-        self._due: contextlib.ExitStack | None = contextlib.ExitStack()  # The calls that were put off, until they are made.
+        self._due: contextlib.ExitStack | None = (
+            contextlib.ExitStack()
+        )  # The calls that were put off, until they are made.
 
     def begin(self) -> None:
         _PutOff.latest = self
@@ -66,17 +70,20 @@ class _PutOff:
         callee = None
         while frame is not None and frame.f_code is not self._backward:
             callee, frame = frame, frame.f_back
-        return not (frame is None or callee is None or callee.f_globals.get("__name__", "").startswith(_CALLED_FOR_THE_BACK_END))
+        return not (
+            frame is None or callee is None or callee.f_globals.get("__name__", "").startswith(_CALLED_FOR_THE_BACK_END)
+        )
 
 
 def put_off_handlers_in_backward(is_in_use: Callable[[], bool]) -> None:
     original = torch.autograd.backward
+    starts_engine = getattr(torch.autograd, "_engine_run_backward", original)
 
     @functools.wraps(original)
     def backward(*arguments: Any, **keywords: Any) -> None:
         if not is_in_use() or _PutOff.is_in_force() or threading.current_thread() is not threading.main_thread():
             return original(*arguments, **keywords)
-        put_off = _PutOff(original.__code__)
+        put_off = _PutOff(starts_engine.__code__)
         try:
             put_off.begin()
             original(*arguments, **keywords)

@@ -1,4 +1,5 @@
-"""Where a `FileStore` is. Honest ranks may know its file by different paths, and a stranger can make two paths lead to one file."""
+"""Where a `FileStore` is. Honest ranks may know its file by different paths, and a stranger can make two paths lead to
+one file."""
 
 from __future__ import annotations
 
@@ -13,8 +14,8 @@ from pathlib import Path
 
 
 def locate(name: str, own_mark: str, first_mark: str) -> str:
-    """Others may be able to read the marks, and to swap the file for a moment. So they count only in a file that was opened
-    here, and that no stranger can write to."""
+    """Others may be able to read the marks, and to swap the file for a moment. So they count only in a file that was
+    opened here, and that no stranger can write to."""
     path = Path(name).absolute()
     place, device = _follow(path)
     with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
@@ -32,8 +33,9 @@ def locate(name: str, own_mark: str, first_mark: str) -> str:
 
 
 def _follow(path: Path) -> tuple[str, int | None]:
-    """The place of a file, and the device that it must be on. If no stranger can change where the ranks' paths lead, the user has
-    led them to one file. Otherwise their paths must agree from the first folder in which a stranger could, or a mount below it."""
+    """The place of a file, and the device that it must be on. If no stranger can change where the ranks' paths lead,
+    the user has led them to one file. Otherwise their paths must agree from the first folder in which a stranger could,
+    or a mount below it."""
     private = "a private path", None
     found: tuple[str, int | None] = private
     folder, rest = Path("/"), list(path.parts)
@@ -69,7 +71,8 @@ def _owner_of_new_files(folder: Path) -> int | None:
 
 
 def _others_may_write(path: Path, status: os.stat_result) -> bool:
-    """Many systems give each user a group of their own, and let that write. With an access list the group's bits are a mask."""
+    """Many systems give each user a group of their own, and let that write. With an access list the group's bits are a
+    mask."""
     if status.st_mode & (stat.S_IWGRP | stat.S_IWOTH) == stat.S_IWGRP:
         with contextlib.suppress(KeyError, OSError):
             user, group = pwd.getpwuid(os.geteuid()).pw_name, grp.getgrgid(status.st_gid)

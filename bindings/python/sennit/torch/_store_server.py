@@ -1,4 +1,5 @@
-"""Where a `TCPStore` is served. Honest ranks may know its machine by different names, so the connection itself is asked."""
+"""Where a `TCPStore` is served. Honest ranks may know its machine by different names, so the connection itself is
+asked."""
 
 from __future__ import annotations
 
@@ -20,12 +21,17 @@ _LISTENING, _MAPPED_IPV4 = "0A", "0000000000000000FFFF0000"  # A state and a pre
 class _Interface(ctypes.Structure):
     """How a `struct ifaddrs` begins."""
 
-    _fields_ = [("next", ctypes.c_void_p), ("name", ctypes.c_char_p), ("flags", ctypes.c_uint), ("address", ctypes.c_void_p)]
+    _fields_ = [
+        ("next", ctypes.c_void_p),
+        ("name", ctypes.c_char_p),
+        ("flags", ctypes.c_uint),
+        ("address", ctypes.c_void_p),
+    ]
 
 
 def locate(host: str, port: int, may_be_shared: bool) -> tuple[str, set[str]]:
-    """The store's place, and all places that this rank vouches for. Whoever serves a store that jobs share can swap their
-    prefixes, so only a rank that sees its own user serve such a store vouches for it."""
+    """The store's place, and all places that this rank vouches for. Whoever serves a store that jobs share can swap
+    their prefixes, so only a rank that sees its own user serve such a store vouches for it."""
     peers, own = _peers_at(port), _own_addresses()
     if len(peers) > 1:  # The program has other connections.
         peers = peers & {_plain(ipaddress.ip_address(each[4][0])) for each in socket.getaddrinfo(host, port)} or peers
@@ -40,8 +46,12 @@ def locate(host: str, port: int, may_be_shared: bool) -> tuple[str, set[str]]:
 
     ways = {(machine, 4), (machine, 6)} | {(str(address), address.version) for address in own if machine == here}
     served = _versions_served_by_own_user(port)
-    vouched_for = {place(name, version, is_shared) for name, version in ways for is_shared in (False, True)
-                   if version in served or not (is_shared or may_be_shared)}
+    vouched_for = {
+        place(name, version, is_shared)
+        for name, version in ways
+        for is_shared in (False, True)
+        if version in served or not (is_shared or may_be_shared)
+    }
     return place(machine, max(peer.version for peer in peers), may_be_shared), vouched_for
 
 
@@ -55,7 +65,8 @@ def _peers_at(port: int) -> set[Address]:
     peers = set()
     for descriptor in os.listdir("/proc/self/fd"):
         peer, size = ctypes.create_string_buffer(_SOCKET_ADDRESS_BYTES), ctypes.c_uint(_SOCKET_ADDRESS_BYTES)
-        if _libc.getpeername(int(descriptor), peer, ctypes.byref(size)) == 0 and peer.raw[2:4] == port.to_bytes(2, "big"):
+        is_connected = _libc.getpeername(int(descriptor), peer, ctypes.byref(size)) == 0
+        if is_connected and peer.raw[2:4] == port.to_bytes(2, "big"):
             peers |= _address_at(ctypes.addressof(peer))
     return peers
 
@@ -86,9 +97,9 @@ def _plain(address: Address) -> Address:
 
 
 def _versions_served_by_own_user(port: int) -> set[int]:
-    """None, unless this process listens there, or its connections end on this machine in sockets of its own user's or root's.
-    torch's server takes both versions of IP, or else only 4, if somebody has the port for 6.
-    A socket that anybody has closed is listed as root's, but without an inode."""
+    """None, unless this process listens there, or its connections end on this machine in sockets of its own user's or
+    root's. torch's server takes both versions of IP, or else only 4, if somebody has the port for 6. A socket that
+    anybody has closed is listed as root's, but without an inode."""
     suffix, own_inodes = f":{port:04X}", set()
     for descriptor in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):

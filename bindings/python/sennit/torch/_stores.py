@@ -6,8 +6,9 @@ import contextlib
 import itertools
 import threading
 import time
+from collections.abc import Sequence
 from datetime import timedelta
-from typing import Any, Sequence
+from typing import Any
 
 import numpy as np
 import torch.distributed as dist
@@ -26,9 +27,15 @@ _REQUEST_TAG = STORE_TAGS[0]
 _TICKETS = STORE_TAGS[1:-1:2]  # The tag after each is for its answer's header.
 
 
-class NoStore(dist.Store):
-    """For a job that survives failures. A real store lives on one machine, and would die with it. Groups of Sennit's need
-    none."""
+class _SharedStore(dist.Store):
+    def clone(self) -> dist.Store:
+        """torch wants a store for another thread, and these serve any number."""
+        return self
+
+
+class NoStore(_SharedStore):
+    """For a job that survives failures. A real store lives on one machine, and would die with it. Groups of Sennit's
+    need none."""
 
     def set(self, *_: Any) -> Any:
         raise RuntimeError('a job that survives failures has no store, so all of its groups must be "sennit" groups')
@@ -36,11 +43,11 @@ class NoStore(dist.Store):
     add = get = wait = set  # type: ignore[assignment]
 
 
-class JobStore(dist.Store):
+class JobStore(_SharedStore):
     """Rank 0 holds the values, and a thread there answers the others through the job. gloo's groups need it.
 
-    A request is two messages: some bytes under a new tag, its ticket, and a header with that ticket and their length. So
-    is an answer. The bytes go first, so that Ctrl-C between the two leaves nobody waiting."""
+    A request is two messages: some bytes under a new tag, its ticket, and a header with that ticket and their length.
+    So is an answer. The bytes go first, so that Ctrl-C between the two leaves nobody waiting."""
 
     timeout: timedelta
 
@@ -105,8 +112,8 @@ class JobStore(dist.Store):
                     self._send(asker, ticket + 1, ticket, self._table.answer(*request))
                 except (Canceled, Closed):
                     raise
-                except (Error, TypeError, ValueError, MemoryError):  # One rank has died amid a request, or made no sense.
-                    continue
+                except (Error, TypeError, ValueError, MemoryError):
+                    continue  # One rank has died amid a request, or made no sense.
 
     def _send(self, to: int, tag: int, ticket: int, value: Any) -> None:
         data = _values.dumps(value)

@@ -12,7 +12,7 @@ import contextlib
 import gc
 import sys
 from datetime import timedelta
-from typing import Callable, Iterator, TypeVar, cast
+from typing import Callable, Iterator, TypeVar
 
 import numpy as np
 import torch
@@ -21,7 +21,6 @@ import torch.distributed as dist
 from ..errors import Error, PeerFailed
 from ..job import Job, join
 from . import _joining
-from ._group import ProcessGroup
 from ._replay import Replay, Verdict, WrongStart
 from ._state import State
 from ._step_start import StepStart
@@ -122,7 +121,7 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             start = StepStart(state, allow_pickle, sys._getframe(), replay)
             if job.size > 1:
-                cast(ProcessGroup, dist.group.WORLD).before_all_reduce = start.last_updates.before_all_reduce
+                next(iter(joined.groups)).before_all_reduce = start.last_updates.before_all_reduce
             with _unspecialized_scripts():
                 result = train(state)
             replay.check()

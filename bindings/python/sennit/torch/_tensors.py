@@ -1,18 +1,28 @@
-"""Tensors as the flat arrays that Sennit moves. One contiguous tensor is used where it is, and anything else is copied."""
+"""Tensors as the flat arrays that Sennit moves. One contiguous tensor is used where it is, and anything else is
+copied."""
 
 from __future__ import annotations
 
-from typing import Sequence
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 import torch
 
 from .._collective import bfloat16
 from ..errors import error_for
+from ._extension import TORCH_RELEASE
 
-DTYPES = {getattr(torch, name): np.dtype(name) for name in
-          "bool uint8 int8 int16 int32 int64 float16 float32 float64 complex64 complex128".split()}
-DTYPES[torch.bfloat16] = bfloat16
+_NUMBERS = "bool uint8 int8 int16 int32 int64 float16 float32 float64 complex64 complex128 uint16 uint32 uint64"
+# The bytes in an element of each type that can be moved, but not reduced.
+_OPAQUE = {"complex32": 4, **{f"float8_{kind}": 1 for kind in "e4m3fn e4m3fnuz e5m2 e5m2fnuz e8m0fnu".split()}}
+_BY_NAME: dict[str, np.dtype[Any]] = {
+    "bfloat16": bfloat16,
+    **{name: np.dtype(name) for name in _NUMBERS.split()},
+    **{name: np.dtype([(name, f"u{size}")]) for name, size in _OPAQUE.items()},
+}
+DTYPES = {getattr(torch, name): dtype for name, dtype in _BY_NAME.items() if hasattr(torch, name)}
+_CHECK_INDICES: dict[str, Any] = {"check_invariants": True} if TORCH_RELEASE >= (2, 0) else {}
 
 
 class _Memory:
@@ -22,10 +32,15 @@ class _Memory:
 
     def __init__(self, tensor: torch.Tensor, size_bytes: int):
         self.tensor = tensor.detach()  # This keeps the memory, even if the caller gives the tensor another `data`.
-        self.__array_interface__ = {"data": (tensor.data_ptr(), False), "shape": (size_bytes,), "typestr": "|u1", "version": 3}
+        self.__array_interface__ = {
+            "data": (tensor.data_ptr(), False),
+            "shape": (size_bytes,),
+            "typestr": "|u1",
+            "version": 3,
+        }
 
 
-def _array_of(tensor: torch.Tensor) -> np.ndarray:
+def _array_of(tensor: torch.Tensor) -> np.ndarray[Any, Any]:
     dtype, count = DTYPES[tensor.dtype], tensor.numel()
     return np.asarray(_Memory(tensor, count * dtype.itemsize)).view(dtype) if count else np.empty(0, dtype)
 
@@ -35,14 +50,26 @@ def _check(tensors: Sequence[torch.Tensor]) -> None:
         raise error_for("invalid_argument", "the list of tensors is empty")
     for tensor in tensors:
         if tensor.layout is not torch.strided:
-            raise error_for("unsupported", "the tensor is sparse, and Sennit takes only dense ones: use `to_dense`, or "
-                                           "make the embedding with `sparse=False`")
+            raise error_for("unsupported", "the tensor is sparse, and this call takes only dense ones: use `to_dense`")
         if not tensor.is_cpu:  # type: ignore[attr-defined]
             raise error_for("unsupported", f"the tensor is on {tensor.device}, and Sennit takes only those on the CPU")
         if tensor.dtype not in DTYPES:
             raise error_for("unsupported", f"Sennit takes no tensors of {tensor.dtype}")
         if tensor.dtype is not tensors[0].dtype:
-            raise error_for("invalid_argument", f"the tensors must have one dtype, not {tensors[0].dtype} and {tensor.dtype}")
+            raise error_for(
+                "invalid_argument", f"the tensors must have one dtype, not {tensors[0].dtype} and {tensor.dtype}"
+            )
+        if (
+            tensor.data_ptr() == tensor.storage_offset() * tensor.element_size()
+            and tensor.numel()
+            and not _is_wrapper(tensor)
+        ):
+            raise error_for("invalid_argument", "the tensor has no memory: its storage has been freed")
+
+
+def _is_wrapper(tensor: torch.Tensor) -> bool:
+    """A subclass such as the result of a functional collective. Only torch's operators can reach its elements."""
+    return type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__
 
 
 class Flat:
@@ -57,7 +84,14 @@ class Flat:
         self.tensors = list(tensors)
         self.is_written = True  # False if the call leaves the array as it is.
         self._copy: torch.Tensor | None = None
-        if private or len(tensors) > 1 or not first.is_contiguous() or first.is_conj() or first.is_neg():
+        if (
+            private
+            or len(tensors) > 1
+            or not first.is_contiguous()
+            or first.is_conj()
+            or first.is_neg()
+            or _is_wrapper(first)
+        ):
             self._copy = torch.empty(sum(tensor.numel() for tensor in tensors), dtype=first.dtype, device="cpu")
         self.array = _array_of(first if self._copy is None else self._copy)
         if read and self._copy is not None:
@@ -76,3 +110,18 @@ class Flat:
         assert self._copy is not None
         parts = self._copy.split([tensor.numel() for tensor in self.tensors])
         return [(tensor.data, part.view(tensor.shape)) for tensor, part in zip(self.tensors, parts)]
+
+
+class SparseSum(Flat):
+    """Takes the values of all ranks' sparse tensors. Once `indices` has theirs too, `total` gets the sum."""
+
+    __slots__ = ("_indices", "_total")
+
+    def __init__(self, indices: torch.Tensor, values: torch.Tensor, total: torch.Tensor):
+        super().__init__([values], read=False)
+        self._indices, self._total = indices, total
+
+    def write_back(self) -> None:
+        with torch.inference_mode(self._total.is_inference()), torch.no_grad():
+            entries = torch.sparse_coo_tensor(self._indices.T, self.tensors[0], self._total.shape, **_CHECK_INDICES)
+            self._total.copy_(entries.coalesce())
