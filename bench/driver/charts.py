@@ -27,26 +27,45 @@ def draw_bars(axes, results):
     for row, runs in enumerate(everyone):
         wall = runs.spread("wall_s")
         if wall:
-            colour = "tab:blue" if runs.label.startswith("sennit") else "darkgray" if runs.is_fair_baseline else "gainsboro"
+            colour = (
+                "tab:blue" if runs.label.startswith("sennit") else "darkgray" if runs.is_fair_baseline else "gainsboro"
+            )
             axes.barh(row, wall[0], xerr=whiskers([wall]), color=colour, capsize=2)
         text = ", ".join(filter(None, [wall and number(wall[0]), runs.failures()]))
         axes.text(1.01, row, text, va="center", fontsize=8, transform=axes.get_yaxis_transform())
     axes.set_yticks(range(len(everyone)), [runs.label for runs in everyone])
-    axes.set(xlim=(0, edge), ylim=(len(everyone) - 0.4, -0.6), xlabel="seconds: median and range",
-             title="{network}, {shape}, {pattern}".format(**results[0]))
+    axes.set(
+        xlim=(0, edge),
+        ylim=(len(everyone) - 0.4, -0.6),
+        xlabel="seconds: median and range",
+        title="{network}, {shape}, {pattern}".format(**results[0]),
+    )
 
 
 def draw_sweep(axes, results):
     losses = [network for (network,) in grouped(results, "network")]
     for runs in by_contender(results):
-        walls = {losses.index(network): by_contender(group)[0].spread("wall_s")
-                 for (network,), group in grouped(runs.results, "network").items()}
+        walls = {
+            losses.index(network): by_contender(group)[0].spread("wall_s")
+            for (network,), group in grouped(runs.results, "network").items()
+        }
         walls = {place: wall for place, wall in walls.items() if wall}
-        axes.errorbar(list(walls), [wall[0] for wall in walls.values()], yerr=whiskers(walls.values()), marker="o",
-                      capsize=2, label=runs.label, linewidth=2.5 if runs.label.startswith("sennit") else 1)
+        axes.errorbar(
+            list(walls),
+            [wall[0] for wall in walls.values()],
+            yerr=whiskers(walls.values()),
+            marker="o",
+            capsize=2,
+            label=runs.label,
+            linewidth=2.5 if runs.label.startswith("sennit") else 1,
+        )
     axes.set_xticks(range(len(losses)), [loss.removeprefix(LOSS_PREFIX) for loss in losses])
-    axes.set(yscale="log", xlabel="packets lost, % (no point: no run finished)", ylabel="seconds: median and range",
-             title="time against loss, {shape}, {pattern}".format(**results[0]))
+    axes.set(
+        yscale="log",
+        xlabel="packets lost, % (no point: no run finished)",
+        ylabel="seconds: median and range",
+        title="time against loss, {shape}, {pattern}".format(**results[0]),
+    )
     axes.yaxis.set_major_locator(ticker.LogLocator(subs=(1, 2, 5)))
     axes.yaxis.set_major_formatter(ticker.FormatStrFormatter("%g"))
     axes.yaxis.set_minor_formatter(ticker.NullFormatter())
@@ -78,8 +97,15 @@ def draw_networks(axes, results):
         bars += [(runs, *BEST_BASELINE) for runs in baselines[:1]]
         for slot, (runs, label, colour) in enumerate(bars):
             step_ms = [1000 * wall / runs.good[0]["steps"] for wall in runs.spread("wall_s")]
-            bar = axes.bar(place + 0.27 * (slot - 1), step_ms[0], 0.26, yerr=whiskers([step_ms]), color=colour, capsize=2,
-                           label=None if place else label)
+            bar = axes.bar(
+                place + 0.27 * (slot - 1),
+                step_ms[0],
+                0.26,
+                yerr=whiskers([step_ms]),
+                color=colour,
+                capsize=2,
+                label=None if place else label,
+            )
             axes.bar_label(bar, fmt="%.1f" if step_ms[0] < 10 else "%.0f", fontsize=9)
     axes.set_xticks(range(len(cases)), [f"{network}\n{CAPTIONS.get(network, '')}" for (network,) in cases])
     axes.set_title("{} hosts of {} processes".format(*results[0]["shape"].split("x")))
@@ -89,7 +115,9 @@ def draw_networks(axes, results):
 def draw_overview(results, path):
     """The night's step on every network, for Sennit and the best baseline. This is docs/images/night.png."""
     shapes = grouped([result for result in results if result["pattern"] == "night"], "shape")
-    figure, [panels] = pyplot.subplots(1, len(shapes), figsize=(5.5 * len(shapes), 4), layout="constrained", squeeze=False)
+    figure, [panels] = pyplot.subplots(
+        1, len(shapes), figsize=(5.5 * len(shapes), 4), layout="constrained", squeeze=False
+    )
     for axes, of_shape in zip(panels, shapes.values()):
         draw_networks(axes, of_shape)
     panels[0].set_ylabel("milliseconds a step (lower is better)")

@@ -116,7 +116,9 @@ def parse(label, build):
     for change in changes:
         contender.change(change)
     if not Path(contender.command()[0]).exists():
-        sys.exit(f"bench/run: {contender.command()[0]} is not built; `packaging/install-packages bench` has what it needs")
+        sys.exit(
+            f"bench/run: {contender.command()[0]} is not built; `packaging/install-packages bench` has what it needs"
+        )
     return contender
 
 

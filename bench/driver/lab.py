@@ -37,8 +37,14 @@ def add_options(add, *, entrants, on, rounds, shapes=None, timeout=None):
     add("-n", "--networks", nargs="+", default=on, help=", ".join(networks.NAMES))
     add("-r", "--rounds", type=int, default=rounds)
     if shapes:
-        add("-s", "--shapes", nargs="+", type=Shape.parse, default=[Shape.parse(shape) for shape in shapes],
-            help=f"hosts x ranks on each ({' '.join(shapes)})")
+        add(
+            "-s",
+            "--shapes",
+            nargs="+",
+            type=Shape.parse,
+            default=[Shape.parse(shape) for shape in shapes],
+            help=f"hosts x ranks on each ({' '.join(shapes)})",
+        )
     if timeout:
         add("--timeout", type=float, default=timeout, help=f"seconds for one run ({timeout})")
 
@@ -64,8 +70,14 @@ class Lab:
         self.shape, self.network = shape, network
         self._ports = itertools.count(7000)
         self._counts_after_launch = {}
-        self._environment = {**os.environ, **netlab_variables, "NETLAB": f"bench{os.getpid()}", "SLOTS": str(shape.slots),
-                             "DELAY_LINE": str(build.resolve() / "bin/delay-line"), "SENNIT_KEY": secrets.token_hex(16)}
+        self._environment = {
+            **os.environ,
+            **netlab_variables,
+            "NETLAB": f"bench{os.getpid()}",
+            "SLOTS": str(shape.slots),
+            "DELAY_LINE": str(build.resolve() / "bin/delay-line"),
+            "SENNIT_KEY": secrets.token_hex(16),
+        }
 
     def __enter__(self):
         try:
@@ -88,7 +100,12 @@ class Lab:
         reports = reports_in(lines, "library")
         if reports:
             return {"outcome": "wrong" if reports[0]["wrong"] else "ok", "ending": ending, **reports[0], **result}
-        return {"outcome": "timeout" if ending == "timeout" else "crash", "timeout_s": timeout, "log": lines[:8], **result}
+        return {
+            "outcome": "timeout" if ending == "timeout" else "crash",
+            "timeout_s": timeout,
+            "log": lines[:8],
+            **result,
+        }
 
     def launch_and_count(self, contender, command, timeout):
         """As `launch_ranks`, and also returns what the switch counted meanwhile."""
@@ -118,14 +135,19 @@ class Lab:
 
     def netlab(self, *arguments):
         """Runs a netlab command, such as `cut 0 1`, also while a job runs. Returns its output."""
-        return subprocess.run([NETLAB, *map(str, arguments)], env=self._environment, check=True, text=True,
-                              stdout=subprocess.PIPE).stdout
+        return subprocess.run(
+            [NETLAB, *map(str, arguments)], env=self._environment, check=True, text=True, stdout=subprocess.PIPE
+        ).stdout
 
     def start(self, netlab_command, **how):
-        return subprocess.Popen([NETLAB, *map(str, netlab_command)], env=self._environment, stdin=subprocess.DEVNULL, **how)
+        return subprocess.Popen(
+            [NETLAB, *map(str, netlab_command)], env=self._environment, stdin=subprocess.DEVNULL, **how
+        )
 
     def bytes_sent(self, host, rail=0):
-        counts = next(line for line in Path(f"/proc/{self._pid(host)}/net/dev").read_text().splitlines() if f"eth{rail}:" in line)
+        counts = next(
+            line for line in Path(f"/proc/{self._pid(host)}/net/dev").read_text().splitlines() if f"eth{rail}:" in line
+        )
         return int(counts.split(":")[1].split()[8])
 
     def in_network_of(self, host):
@@ -140,9 +162,15 @@ class Lab:
             return [["mpirun", "-np", ranks, *(word for each in variables for word in ("-x", each)), *command]]
         job = ["-n", ranks, "--nodes", str(self.shape.hosts), "--root", f"h0:{next(self._ports)}", "--grace", "1"]
         # The launcher holds the rendezvous, which must agree with the ranks about encryption.
-        launcher = ["env", *(each for each in variables if each.startswith("SENNIT_ENCRYPT=")), contender.program("sennit")]
-        return [["on", str(host), *launcher, "run", *job, "--node-rank", str(host), "--", "env", *variables, *command]
-                for host in range(self.shape.hosts)]
+        launcher = [
+            "env",
+            *(each for each in variables if each.startswith("SENNIT_ENCRYPT=")),
+            contender.program("sennit"),
+        ]
+        return [
+            ["on", str(host), *launcher, "run", *job, "--node-rank", str(host), "--", "env", *variables, *command]
+            for host in range(self.shape.hosts)
+        ]
 
     def _pid(self, host):
         return Path(f"/run/netlab/{self._environment['NETLAB']}/h{host}.pid").read_text().strip()

@@ -1,4 +1,5 @@
-"""The programs of bench/run mpi. Each prepares the current folder, gives its command, and turns its output into figures.
+"""The programs of bench/run mpi. Each prepares the current folder, gives its command, and turns its output into
+figures.
 
 The figures are times, so less is better. A figure named `checksum` must be the same in every run.
 """
@@ -47,16 +48,20 @@ class Lammps:
 class Gromacs:
     """A box of 2,165 water molecules with particle-mesh Ewald, for 1,000 steps, in GROMACS's reproducible mode."""
 
-    PARAMETERS = ("integrator = md\ndt = 0.002\nnsteps = 1000\ncoulombtype = PME\nrcoulomb = 0.9\nrvdw = 0.9\n"
-                  "gen-vel = yes\ngen-seed = 1\nconstraints = h-bonds\n")
+    PARAMETERS = (
+        "integrator = md\ndt = 0.002\nnsteps = 1000\ncoulombtype = PME\nrcoulomb = 0.9\nrvdw = 0.9\n"
+        "gen-vel = yes\ngen-seed = 1\nconstraints = h-bonds\n"
+    )
     TOPOLOGY = '#include "oplsaa.ff/forcefield.itp"\n#include "oplsaa.ff/spce.itp"\n[ system ]\nwater\n[ molecules ]\n'
 
     def command(self, contender):
         if not Path("water.tpr").exists():
             Path("water.mdp").write_text(self.PARAMETERS)
             Path("water.top").write_text(self.TOPOLOGY)
-            for words in ("solvate -cs spc216.gro -box 4 -o water.gro -p water.top",
-                          "grompp -f water.mdp -c water.gro -p water.top -o water.tpr -maxwarn 2"):
+            for words in (
+                "solvate -cs spc216.gro -box 4 -o water.gro -p water.top",
+                "grompp -f water.mdp -c water.gro -p water.top -o water.tpr -maxwarn 2",
+            ):
                 subprocess.run(["gmx", *words.split()], check=True, capture_output=True)
         return "gmx_mpi -nobackup mdrun -s water.tpr -deffnm run -ntomp 1 -npme 0 -pin off -reprod".split()
 
@@ -77,9 +82,11 @@ class Hpcc:
         summary = dict(re.findall(r"(?m)^(\w+)=(\S+)$", Path("hpccoutf.txt").read_text()))
         if summary["Success"] != "1":
             raise ValueError("hpcc reports an error")
-        return {"HPL, s": float(summary["HPL_time"]),
-                "random access, ns an update": 1 / float(summary["MPIRandomAccess_GUPs"]),
-                "random ring, us": float(summary["RandomlyOrderedRingLatency_usec"])}
+        return {
+            "HPL, s": float(summary["HPL_time"]),
+            "random access, ns an update": 1 / float(summary["MPIRandomAccess_GUPs"]),
+            "random ring, us": float(summary["RandomlyOrderedRingLatency_usec"]),
+        }
 
 
 PROGRAMS = {"solver": Solver, "collectives": Collectives, "lammps": Lammps, "gromacs": Gromacs, "hpcc": Hpcc}

@@ -19,7 +19,12 @@ def parse_label(label, build):
     """NAME[:CHANGE...] as its name, build folder, variables and flags."""
     name, *changes = label.split(":")
     variables = dict(change.split("=", 1) for change in changes if not change.startswith("--"))
-    return name, Path(variables.pop("build", build)).resolve(), variables, [each for each in changes if each.startswith("--")]
+    return (
+        name,
+        Path(variables.pop("build", build)).resolve(),
+        variables,
+        [each for each in changes if each.startswith("--")],
+    )
 
 
 def mpirun(layer):

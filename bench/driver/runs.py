@@ -26,8 +26,11 @@ class Runs:
         return 100 * sum(result[part] for result in self.good) / total if total else None
 
     def failures(self):
-        counts = Counter(f"over {result['timeout_s']:g} s" if result["outcome"] == "timeout" else result["outcome"]
-                         for result in self.results if result["outcome"] != "ok")
+        counts = Counter(
+            f"over {result['timeout_s']:g} s" if result["outcome"] == "timeout" else result["outcome"]
+            for result in self.results
+            if result["outcome"] != "ok"
+        )
         return ", ".join(f"{count} {outcome}" for outcome, count in counts.items())
 
 

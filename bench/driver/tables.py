@@ -44,13 +44,18 @@ def packets_per_operation(runs):
 
 def row(runs, best_baseline_s, more_fields):
     wall = runs.spread("wall_s")
-    return [runs.label, spread_text(wall), f"{best_baseline_s / wall[0]:.2f}x" if wall and best_baseline_s else "",
-            spread_text(runs.spread("p99_step_ms")), spread_text(runs.spread("cpu_s_per_gb")),
-            percent_text(runs.percent("queue_drops", "offered_packets")),
-            percent_text(runs.percent("retransmissions", "packets_sent")),
-            packets_per_operation(runs),
-            *(spread_text(runs.spread(field)) for field in more_fields),
-            "; ".join(filter(None, [f"{len(runs.good)} of {len(runs.results)}", runs.failures()]))]
+    return [
+        runs.label,
+        spread_text(wall),
+        f"{best_baseline_s / wall[0]:.2f}x" if wall and best_baseline_s else "",
+        spread_text(runs.spread("p99_step_ms")),
+        spread_text(runs.spread("cpu_s_per_gb")),
+        percent_text(runs.percent("queue_drops", "offered_packets")),
+        percent_text(runs.percent("retransmissions", "packets_sent")),
+        packets_per_operation(runs),
+        *(spread_text(runs.spread(field)) for field in more_fields),
+        "; ".join(filter(None, [f"{len(runs.good)} of {len(runs.results)}", runs.failures()])),
+    ]
 
 
 def table(header, rows):
@@ -61,10 +66,14 @@ def table(header, rows):
 
 def times_table(samples, entrants, rounds, brief=False):
     """A row for each figure of `turns.alternate`, and a column for each contender."""
+
     def row(figure, values):
         best = min((median(values[each]) for each in entrants if each.is_fair_baseline and values[each]), default=None)
-        speeds = [f"{best / median(values[each]):.2f}x" if best and values[each] else ""
-                  for each in entrants if each.label.startswith("sennit")]
+        speeds = [
+            f"{best / median(values[each]):.2f}x" if best and values[each] else ""
+            for each in entrants
+            if each.label.startswith("sennit")
+        ]
         return [figure, *(cell(values[each], rounds, brief) for each in entrants), " ".join(speeds)]
 
     header = ["", *(entrant.label for entrant in entrants), "speed against best baseline"]
@@ -73,9 +82,21 @@ def times_table(samples, entrants, rounds, brief=False):
 
 def case_text(results, more_fields):
     everyone = by_contender(results)
-    best_baseline_s = min((runs.spread("wall_s")[0] for runs in everyone if runs.is_fair_baseline and runs.good), default=0)
-    header = ["contender", "wall, s", "speed against best baseline", "p99 step, ms", "CPU s/GB", "queue drops", "resent",
-              "packets an operation", *more_fields, "good runs"]
+    best_baseline_s = min(
+        (runs.spread("wall_s")[0] for runs in everyone if runs.is_fair_baseline and runs.good), default=0
+    )
+    header = [
+        "contender",
+        "wall, s",
+        "speed against best baseline",
+        "p99 step, ms",
+        "CPU s/GB",
+        "queue drops",
+        "resent",
+        "packets an operation",
+        *more_fields,
+        "good runs",
+    ]
     title = "**{network}**, {shape}, {pattern}".format(**results[0])
     bounds = [runs.spread("line_rate_s") for runs in everyone if runs.spread("line_rate_s")]
     if bounds and results[0]["network"] == "shallow":

@@ -1,4 +1,5 @@
-"""examples/python/training.py as it would be written for gloo and torchrun: every failure restarts every rank, from a file."""
+"""examples/python/training.py as it would be written for gloo and torchrun: every failure restarts every rank, from a
+file."""
 
 import os
 import sys

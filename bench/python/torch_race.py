@@ -50,8 +50,14 @@ def all_reduce(size_bytes, dtype=torch.float32):
 def training_steps(width, name):
     """A perceptron of seven layers, on 32 samples a rank."""
     torch.manual_seed(rank)
-    model = nn.Sequential(*(layer for _ in range(6) for layer in (nn.Linear(width, width), nn.ReLU())), nn.Linear(width, 10))
-    optimizer, inputs, labels = torch.optim.SGD(model.parameters(), lr=0.01), torch.randn(32, width), torch.randint(10, (32,))
+    model = nn.Sequential(
+        *(layer for _ in range(6) for layer in (nn.Linear(width, width), nn.ReLU())), nn.Linear(width, 10)
+    )
+    optimizer, inputs, labels = (
+        torch.optim.SGD(model.parameters(), lr=0.01),
+        torch.randn(32, width),
+        torch.randint(10, (32,)),
+    )
 
     def step(module):
         optimizer.zero_grad()
@@ -67,8 +73,13 @@ def training_steps(width, name):
     return {f"training step, {name}": together, f"the same alone, {name}": alone}
 
 
-figures = {"all-reduce 4 KB": all_reduce(4 << 10), "all-reduce 1 MB": all_reduce(1 << 20), "all-reduce 25 MB": all_reduce(25 << 20),
-           "all-reduce 25 MB of float16": all_reduce(25 << 20, torch.float16),
-           **training_steps(256, "1.6 MB of weights"), **training_steps(1024, "25 MB of weights")}
+figures = {
+    "all-reduce 4 KB": all_reduce(4 << 10),
+    "all-reduce 1 MB": all_reduce(1 << 20),
+    "all-reduce 25 MB": all_reduce(25 << 20),
+    "all-reduce 25 MB of float16": all_reduce(25 << 20, torch.float16),
+    **training_steps(256, "1.6 MB of weights"),
+    **training_steps(1024, "25 MB of weights"),
+}
 if rank == 0:
     print(json.dumps(figures))

@@ -1,5 +1,5 @@
-"""follow_links.py FOLDER: checks that each relative link of its Markdown and HTML pages leads to a file, and that a link
-to a Markdown heading finds it."""
+"""follow_links.py FOLDER: checks that each relative link of its Markdown and HTML pages leads to a file, and that a
+link to a Markdown heading finds it."""
 
 import re
 import sys

@@ -33,8 +33,13 @@ def commands_for(fault, hosts, chance):
     pairs = list(itertools.combinations(range(hosts), 2))
     chance.shuffle(pairs)
     kind, _, number = fault.partition("-")
-    return {"flows": [("blackhole", number)], "pair": [("cut", *pairs[0])], "one": [("cut-one-way", *pairs[0])],
-            "quarter": [("cut", *pair) for pair in pairs[:len(pairs) // 4]], "unplug": [("unplug", 0, number)]}[kind]
+    return {
+        "flows": [("blackhole", number)],
+        "pair": [("cut", *pairs[0])],
+        "one": [("cut-one-way", *pairs[0])],
+        "quarter": [("cut", *pair) for pair in pairs[: len(pairs) // 4]],
+        "unplug": [("unplug", 0, number)],
+    }[kind]
 
 
 class Night:
@@ -69,8 +74,10 @@ def run_night(options, lab, seed, fault=None, host_bytes=0):
     if fault in (None, "one-adapter"):
         return night.finish()
     night.await_that(lambda: night.bytes_sent() > host_bytes / 5)
-    strikes = [threading.Thread(target=lab.netlab, args=command)
-               for command in commands_for(fault, lab.shape.hosts, random.Random(seed))]
+    strikes = [
+        threading.Thread(target=lab.netlab, args=command)
+        for command in commands_for(fault, lab.shape.hosts, random.Random(seed))
+    ]
     for action in (threading.Thread.start, threading.Thread.join):
         for strike in strikes:
             action(strike)
@@ -99,13 +106,18 @@ def measure(options, lab):
     for name, results in runs.items():
         speeds = (healthy["second_half_s"] / run["second_half_s"] for healthy, run in zip(runs["none"], results))
         again = spread_of((run["used_again_s"] for run in results), ".2f") if name.startswith("unplug") else ""
-        print(f"| {lab.network.name} | {name} | {spread_of((run['wall_s'] for run in results), '.2f')} "
-              f"| {spread_of(speeds, '.0%')} | {spread_of((run['slowest_step_ms'] for run in results), '.0f')} "
-              f"| {median(run['paths_changed'] for run in results):.0f} "
-              f"| {median(run['packets_relayed'] / run['packets_sent'] for run in results):.1%} | {again} |", flush=True)
+        print(
+            f"| {lab.network.name} | {name} | {spread_of((run['wall_s'] for run in results), '.2f')} "
+            f"| {spread_of(speeds, '.0%')} | {spread_of((run['slowest_step_ms'] for run in results), '.0f')} "
+            f"| {median(run['paths_changed'] for run in results):.0f} "
+            f"| {median(run['packets_relayed'] / run['packets_sent'] for run in results):.1%} | {again} |",
+            flush=True,
+        )
 
 
 def run(options):
-    print(f"seed {options.seed}\n\n| network | fault | seconds | speed afterwards | slowest step, ms | paths changed "
-          "| packets relayed | used again after, s |\n|---|---|---|---|---|---|---|---|")
+    print(
+        f"seed {options.seed}\n\n| network | fault | seconds | speed afterwards | slowest step, ms | paths changed "
+        "| packets relayed | used again after, s |\n|---|---|---|---|---|---|---|---|"
+    )
     in_each_lab(options, lambda lab: measure(options, lab), RAILS=str(options.rails))

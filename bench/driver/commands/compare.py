@@ -42,14 +42,28 @@ def run_case(options, lab, entrants, pattern):
     failures = dict.fromkeys(entrants, 0)
     for number in range(options.rounds):
         seed = options.seed + number
-        night = ["--json", f"--pattern={pattern}", f"--seed={seed}", f"--steps={options.steps}",
-                 f"--step-bytes={options.step_bytes}", f"--warmup={options.warmup}"]
+        night = [
+            "--json",
+            f"--pattern={pattern}",
+            f"--seed={seed}",
+            f"--steps={options.steps}",
+            f"--step-bytes={options.step_bytes}",
+            f"--warmup={options.warmup}",
+        ]
         for entrant in in_turn(entrants, number):
             if failures[entrant] >= options.give_up or not entrant.can_run(pattern):
                 continue
-            result = {"contender": entrant.label, "position": entrants.index(entrant), "baseline": entrant.is_fair_baseline,
-                      "network": lab.network.name, "shape": str(lab.shape), "pattern": pattern, "seed": seed,
-                      "load_average": os.getloadavg()[0], **lab.run(entrant, night, options.timeout)}
+            result = {
+                "contender": entrant.label,
+                "position": entrants.index(entrant),
+                "baseline": entrant.is_fair_baseline,
+                "network": lab.network.name,
+                "shape": str(lab.shape),
+                "pattern": pattern,
+                "seed": seed,
+                "load_average": os.getloadavg()[0],
+                **lab.run(entrant, night, options.timeout),
+            }
             failures[entrant] = 0 if result["outcome"] == "ok" else failures[entrant] + 1
             print(tables.progress_line(result), file=sys.stderr, flush=True)
             yield result

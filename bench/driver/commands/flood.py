@@ -52,7 +52,11 @@ def measure(options, lab):
     undisturbed = median(seconds for seconds, _ in runs["none"])
     for name, results in runs.items():
         times, rates = zip(*results)
-        print(f"| {lab.network.name} | {name} | {min(rates):,} | {spread_of(times, '.3f')} | {undisturbed / median(times):.0%} |", flush=True)
+        print(
+            f"| {lab.network.name} | {name} | {min(rates):,} | {spread_of(times, '.3f')} | "
+            f"{undisturbed / median(times):.0%} |",
+            flush=True,
+        )
 
 
 def run(options):

@@ -23,10 +23,14 @@ def run(options):
     with Lab(Shape(options.ranks // 8, 8), networks.named(options.network), options.build) as lab:
         for _ in range(options.runs):
             began = time.monotonic()
-            ending, lines, counts = lab.launch_and_count(plugin, [plugin.program("plugin-gather"), "--steps", options.steps],
-                                                         options.timeout)
+            ending, lines, counts = lab.launch_and_count(
+                plugin, [plugin.program("plugin-gather"), "--steps", options.steps], options.timeout
+            )
             failed |= ending != "ok"
             print(*lines, sep="\n")
-            print(f"finished={ending == 'ok':d} wall_s={time.monotonic() - began:.0f}",
-                  *(f"{name}={count}" for name, count in counts.items()), flush=True)
+            print(
+                f"finished={ending == 'ok':d} wall_s={time.monotonic() - began:.0f}",
+                *(f"{name}={count}" for name, count in counts.items()),
+                flush=True,
+            )
     return failed

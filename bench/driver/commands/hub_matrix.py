@@ -22,12 +22,20 @@ def define(add):
 def run(options):
     def held(case):
         seed, (cost, loss), (queue, fault, ms) = case
-        words = (f"sim hub --round-trip-us 1000 --socket 8M --tunnel-us {cost} --loss {loss} --queue {queue} --fault {fault} "
-                 f"--fault-ms {ms} --network-seed {seed}")
+        words = (
+            f"sim hub --round-trip-us 1000 --socket 8M --tunnel-us {cost} --loss {loss} --queue {queue} "
+            f"--fault {fault} --fault-ms {ms} --network-seed {seed}"
+        )
         result = subprocess.run([options.build / "bin/sennit", *words.split()], stdout=subprocess.PIPE, text=True)
-        figures = ["=".join(line.split()[:2]) for line in result.stdout.splitlines() if re.search("undisturbed|fail", line)]
+        figures = [
+            "=".join(line.split()[:2]) for line in result.stdout.splitlines() if re.search("undisturbed|fail", line)
+        ]
         verdict = "FAILS" if result.returncode else "ok"
-        print(f"{verdict} us={cost} loss={loss} queue={queue} {fault} ms={ms} seed={seed} {' '.join(figures)}\n", end="", flush=True)
+        print(
+            f"{verdict} us={cost} loss={loss} queue={queue} {fault} ms={ms} seed={seed} {' '.join(figures)}\n",
+            end="",
+            flush=True,
+        )
         return result.returncode == 0
 
     with ThreadPoolExecutor(options.jobs) as pool:

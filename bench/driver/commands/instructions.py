@@ -30,8 +30,15 @@ CASES = {
     "mpi-own-shm": Case("mpi", OWN_SHM, "", 200),
     "mpi-own-tcp": Case("mpi", OWN_TCP, "", 4000),
 }
-FOLDERS = {"reliability": "src/(reliable|paths|wire)", "udp": "src/providers/(?!shm)", "shm": "src/providers/shm",
-           "messaging": "src/messaging", "fabric": "src/(fabric|observe)", "plug-in": "bindings/libfabric/", "program": "bench/"}
+FOLDERS = {
+    "reliability": "src/(reliable|paths|wire)",
+    "udp": "src/providers/(?!shm)",
+    "shm": "src/providers/shm",
+    "messaging": "src/messaging",
+    "fabric": "src/(fabric|observe)",
+    "plug-in": "bindings/libfabric/",
+    "program": "bench/",
+}
 LAYERS = [*FOLDERS, "Open MPI", "other"]
 TURNS = 2000
 
@@ -55,12 +62,16 @@ class Profile:
 
     def read(self, path, weight):
         names, in_call, clock = {}, False, {}
+        layer = source = ""
         for line in path.read_text().splitlines():
             if line.startswith("0x"):
                 address, number, instructions, system_calls, *_ = [*line.split(), 0, 0]
                 if not in_call:
-                    for counter, key in ((self.layers, layer), (self.functions, names["fn"][:110]),
-                                         (self.lines, f"{Path(source).name}:{number}")):
+                    for counter, key in (
+                        (self.layers, layer),
+                        (self.functions, names["fn"][:110]),
+                        (self.lines, f"{Path(source).name}:{number}"),
+                    ):
                         counter[key] += int(instructions) * weight
                     if names["fn"] == "clock_gettime":
                         clock[int(address, 16)] = int(instructions)
@@ -87,20 +98,41 @@ def measure(contender, options):
     case, libraries = CASES[name], str(build / "lib")
     variables |= {"FI_PROVIDER_PATH": libraries, "LD_LIBRARY_PATH": libraries, "SENNIT_PROVIDERS": case.providers}
     with tempfile.TemporaryDirectory() as folder:
-        callgrind = ("valgrind -q --tool=callgrind --toggle-collect=counted --dump-after=end_of_part --dump-instr=yes "
-                     "--collect-systime=yes --compress-strings=no --compress-pos=no --fair-sched=yes "
-                     f"--callgrind-out-file={folder}/%p")
-        job = subprocess.run(["timeout", "100", *mpirun(case.layer), *callgrind.split(), options.build / "bin/pair-steps",
-                              case.interface, *map(str, (options.size, TURNS, case.turn_ns))],
-                             env=os.environ | variables, text=True, capture_output=True)
+        callgrind = (
+            "valgrind -q --tool=callgrind --toggle-collect=counted --dump-after=end_of_part --dump-instr=yes "
+            "--collect-systime=yes --compress-strings=no --compress-pos=no --fair-sched=yes "
+            f"--callgrind-out-file={folder}/%p"
+        )
+        job = subprocess.run(
+            [
+                "timeout",
+                "100",
+                *mpirun(case.layer),
+                *callgrind.split(),
+                options.build / "bin/pair-steps",
+                case.interface,
+                *map(str, (options.size, TURNS, case.turn_ns)),
+            ],
+            env=os.environ | variables,
+            text=True,
+            capture_output=True,
+        )
         if job.returncode != 0:
             raise SystemExit(f"{contender} failed:\n{job.stdout}{job.stderr}")
         return Profile(Path(folder).glob("*.1"), 2 * TURNS), Profile(Path(folder).glob("*.2"), TURNS)
 
 
 def report(title, profiles, options):
-    rows = [[name, f"{profile.layers.total():.0f}", *(f"{profile.layers[layer]:.0f}" for layer in LAYERS),
-             f"{profile.system_calls:.2f}", f"{profile.clock_readings:.2f}"] for name, profile in profiles.items()]
+    rows = [
+        [
+            name,
+            f"{profile.layers.total():.0f}",
+            *(f"{profile.layers[layer]:.0f}" for layer in LAYERS),
+            f"{profile.system_calls:.2f}",
+            f"{profile.clock_readings:.2f}",
+        ]
+        for name, profile in profiles.items()
+    ]
     print(table([title, "instructions", *LAYERS, "system calls", "clock readings"], rows), end="\n\n")
     for name, profile in profiles.items():
         for largest in (profile.functions.most_common(options.functions), profile.lines.most_common(options.lines)):
@@ -109,7 +141,13 @@ def report(title, profiles, options):
 
 
 def define(add):
-    add("-c", "--contenders", nargs="+", default=list(CASES), help=f"NAME, or NAME:CHANGE:CHANGE..., of {', '.join(CASES)}")
+    add(
+        "-c",
+        "--contenders",
+        nargs="+",
+        default=list(CASES),
+        help=f"NAME, or NAME:CHANGE:CHANGE..., of {', '.join(CASES)}",
+    )
     add("--size", type=int, default=8, help="in bytes, up to the 2,048 that Open MPI sends without waiting")
     add("--functions", type=int, default=0, metavar="N", help="also list the N largest functions")
     add("--lines", type=int, default=0, metavar="N", help="also list the N largest source lines")

@@ -1,7 +1,7 @@
 """One machine's workers of `sennit chaos` on a real cluster, while somebody else crashes, pauses and cuts off machines.
 
-Run it on every machine, and again on each that comes back. Every fourth has the direct adapter. Further options go to the
-workers. Gather the results, add the faults that you made to those in them, and run `sennit chaos check`.
+Run it on every machine, and again on each that comes back. Every fourth has the direct adapter. Further options go to
+the workers. Gather the results, add the faults that you made to those in them, and run `sennit chaos check`.
 """
 
 import os
@@ -29,15 +29,30 @@ def run(options):
     chaos, roster = [options.build / "bin/sennit", "chaos"], options.records / "roster"
     for folder in (options.records, options.results):
         folder.mkdir(parents=True, exist_ok=True)
-    roster.write_text("".join(f"{ip}:{options.first_port + i}\n" for ip in map(socket.gethostbyname, options.hosts.read_text().split())
-                              for i in range(options.ranks)))
+    roster.write_text(
+        "".join(
+            f"{ip}:{options.first_port + i}\n"
+            for ip in map(socket.gethostbyname, options.hosts.read_text().split())
+            for i in range(options.ranks)
+        )
+    )
     os.environ["SENNIT_PROVIDERS"] = "shm,direct" if options.index % 4 == 3 else "shm,udp"
 
     def work(rank):
         seconds = max(1, options.until - int(time.time()))
         with open(options.results / "statistics", "a") as statistics:
-            status = subprocess.call([*chaos, "worker", f"--roster={roster}", f"--seat={rank}", f"--folder={options.records}",
-                                      f"--seconds={seconds}", *options.passed_on], stdout=statistics)
+            status = subprocess.call(
+                [
+                    *chaos,
+                    "worker",
+                    f"--roster={roster}",
+                    f"--seat={rank}",
+                    f"--folder={options.records}",
+                    f"--seconds={seconds}",
+                    *options.passed_on,
+                ],
+                stdout=statistics,
+            )
         if status not in (0, -signal.SIGKILL):
             with open(options.results / "faults", "a") as faults:
                 faults.write("crash {0} {1:.6f} {1:.6f}\n".format(rank, time.time()))

@@ -7,7 +7,8 @@ Prints medians, ranges and Sennit's speed against the best baseline as Markdown 
   bench/run mpi lammps gromacs hpcc
 
 Contenders and networks are written as for bench/run compare. `mpi-tcp` uses Open MPI's shared memory within a host.
-`sennit-mpi` completes a send on delivery, as the plug-in does by default. `sennit-mpirun` buffers it, as `--buffered-sends` does.
+`sennit-mpi` completes a send on delivery, as the plug-in does by default. `sennit-mpirun` buffers it, as
+`--buffered-sends` does.
 """
 
 import contextlib
@@ -25,8 +26,14 @@ ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 def define(add):
     add("programs", nargs="+", choices=PROGRAMS)
-    add_options(add, entrants=["sennit-mpi", "sennit-mpirun", "mpi-tcp", "mpi-ucx", "mpi-net"], on=["clean"], shapes=["4x1"],
-                rounds=5, timeout=60)
+    add_options(
+        add,
+        entrants=["sennit-mpi", "sennit-mpirun", "mpi-tcp", "mpi-ucx", "mpi-net"],
+        on=["clean"],
+        shapes=["4x1"],
+        rounds=5,
+        timeout=60,
+    )
 
 
 def figures_of(contender, lab, name, timeout, checksums):
@@ -56,8 +63,14 @@ def run(options):
     def measure(lab):
         for name in options.programs:
             checksums = set()
-            samples = alternate(entrants, options.rounds, lambda entrant: figures_of(entrant, lab, name, options.timeout, checksums))
-            print(f"\n**{name}**, {lab.network.name}, {lab.shape}\n\n{tables.times_table(samples, entrants, options.rounds)}", flush=True)
+            samples = alternate(
+                entrants, options.rounds, lambda entrant: figures_of(entrant, lab, name, options.timeout, checksums)
+            )
+            print(
+                f"\n**{name}**, {lab.network.name}, {lab.shape}\n\n"
+                f"{tables.times_table(samples, entrants, options.rounds)}",
+                flush=True,
+            )
 
     with tempfile.TemporaryDirectory() as scratch, contextlib.chdir(scratch):
         in_each_lab(options, measure)

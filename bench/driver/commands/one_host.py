@@ -34,8 +34,9 @@ BASELINES = ["ucx", "mpi", "mpi-ucx", "libfabric"]
 
 
 def output_of(command, **variables):
-    return subprocess.run(["timeout", "20", *command], env=os.environ | variables, check=True, text=True,
-                          capture_output=True).stdout
+    return subprocess.run(
+        ["timeout", "20", *command], env=os.environ | variables, check=True, text=True, capture_output=True
+    ).stdout
 
 
 def priority(options):
@@ -49,16 +50,32 @@ def on_core(core, options):
 def run_sennit(contender, test, options):
     _, build, variables, flags = pair.parse_label(contender, options.build)
     sennit = build / "bin/sennit"
-    command = [sennit, "run", "-n", "2", "--", *pair.pinned(options.cores, "SENNIT_JOB_RANK", priority(options)), sennit, "bench",
-               *test.sennit.split(), "--sizes", str(test.size), "--json", *flags]
+    command = [
+        sennit,
+        "run",
+        "-n",
+        "2",
+        "--",
+        *pair.pinned(options.cores, "SENNIT_JOB_RANK", priority(options)),
+        sennit,
+        "bench",
+        *test.sennit.split(),
+        "--sizes",
+        str(test.size),
+        "--json",
+        *flags,
+    ]
     row = json.loads(output_of(command, **variables))["rows"][0]
     return row["million_per_s"] * 1e6 if test.buffers else row["mean_us"]
 
 
 def run_under_mpi(name, test, options):
     program = [str(options.build / "bin/pair-baselines"), name.split("-")[0], str(test.size), str(test.buffers)]
-    command = [*pair.mpirun(pair.UCX if name == "mpi-ucx" else pair.OWN_SHM),
-               *pair.pinned(options.cores, "OMPI_COMM_WORLD_RANK", priority(options)), *program]
+    command = [
+        *pair.mpirun(pair.UCX if name == "mpi-ucx" else pair.OWN_SHM),
+        *pair.pinned(options.cores, "OMPI_COMM_WORLD_RANK", priority(options)),
+        *program,
+    ]
     variables = {"LD_LIBRARY_PATH": options.libfabric} if name == "libfabric-other" else {}
     return float(output_of(command, **variables))
 
@@ -69,10 +86,26 @@ def run_ucx(test, options):
     with socket.create_server(("127.0.0.1", 0)) as unused:
         port = str(unused.getsockname()[1])
     count = max(5000, (4 << 30) // (test.size + 1000) // (1 if test.buffers else 4))
-    common = ["ucx_perftest", "-p", port, "-t", "tag_bw" if test.buffers else "tag_lat", "-s", str(test.size),
-              "-n", str(count), "-w", str(count // 20), "-f", *(["-O", "64"] if test.buffers else [])]
-    with subprocess.Popen(["timeout", "20", *on_core(options.cores[1], options), *common], stdout=subprocess.DEVNULL,
-                          stderr=subprocess.DEVNULL):
+    common = [
+        "ucx_perftest",
+        "-p",
+        port,
+        "-t",
+        "tag_bw" if test.buffers else "tag_lat",
+        "-s",
+        str(test.size),
+        "-n",
+        str(count),
+        "-w",
+        str(count // 20),
+        "-f",
+        *(["-O", "64"] if test.buffers else []),
+    ]
+    with subprocess.Popen(
+        ["timeout", "20", *on_core(options.cores[1], options), *common],
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+    ):
         time.sleep(0.3)
         output = output_of([*on_core(options.cores[0], options), *common, "127.0.0.1"])
     final = output.splitlines()[-1].split()
@@ -134,7 +167,9 @@ def run(options):
 
     values, lines = measure(options)
     rows = [[c, *(spread_of(values[c, test]) for test in options.tests)] for c in options.contenders]
-    rows.append(["speed against best baseline", *(against_best_baseline(values, test, options) for test in options.tests)])
+    rows.append(
+        ["speed against best baseline", *(against_best_baseline(values, test, options) for test in options.tests)]
+    )
     print(table(["", *(TESTS[test].title for test in options.tests)], rows))
     fewest = min((len(found) for found in values.values() if found), default=0)
     print(f"\nA cache line took {spread_of(lines)} ns. Each figure is of at least {fewest} runs.")

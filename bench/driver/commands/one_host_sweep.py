@@ -1,12 +1,13 @@
 """Two pinned processes of one machine, at each message size: Sennit, Open MPI through the plug-in, and the baselines.
 
-In a virtual machine the cores move and their speed changes from one second to the next. So all contenders run at once and
-take turns of a few milliseconds. Prints Markdown: the median microseconds for a message, and the median of each turn's speed
-against the better baseline's. --line keeps only the turns in which a cache line's time between the cores lay in a range.
+In a virtual machine the cores move and their speed changes from one second to the next. So all contenders run at once
+and take turns of a few milliseconds. Prints Markdown: the median microseconds for a message, and the median of each
+turn's speed against the better baseline's. --line keeps only the turns in which a cache line's time between the cores
+lay in a range.
 
   bench/run one-host-sweep
   bench/run one-host-sweep -r 15 --line 0 200 --ratios
-  bench/run one-host-sweep -p pingpong exchange-fresh -s 8 32768 -c sennit sennit:SENNIT_ATTACH=0 sennit:build=../old/build mpi
+  bench/run one-host-sweep -p exchange-fresh -s 8 32768 -c sennit sennit:SENNIT_ATTACH=0 sennit:build=../old/build mpi
 """
 
 import os
@@ -33,12 +34,23 @@ class Contender:
         variables["FI_PROVIDER_PATH"] = str(build / "lib")
         path = stack.enter_context(tempfile.TemporaryDirectory()) + "/cases"
         pinned = pair.pinned(options.cores, "OMPI_COMM_WORLD_RANK", "nice -n -20" if options.priority else "")
-        command = ["timeout", "900", *pair.mpirun(LAYERS[name]), *pinned, build / "bin/pair-sweep",
-                   "sennit" if name == "sennit" else "mpi", str(options.seconds), path]
+        command = [
+            "timeout",
+            "900",
+            *pair.mpirun(LAYERS[name]),
+            *pinned,
+            build / "bin/pair-sweep",
+            "sennit" if name == "sennit" else "mpi",
+            str(options.seconds),
+            path,
+        ]
         for rank in (0, 1):
             os.mkfifo(f"{path}.{rank}")
         self.job = stack.enter_context(
-            subprocess.Popen(command, env=os.environ | variables, text=True, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE))
+            subprocess.Popen(
+                command, env=os.environ | variables, text=True, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE
+            )
+        )
         self.pipes = [stack.enter_context(open(f"{path}.{rank}", "w")) for rank in (0, 1)]
 
     def measure(self, pattern, size):

@@ -18,8 +18,11 @@ def run(options):
     os.environ.update(PYTHONPATH=str(options.build / "python"), OPENBLAS_NUM_THREADS="1")
     for provider, rounds in (("shm", "4000"), ("udp", "1000")):
         launch = [options.build / "bin/sennit", "run", "-n", "2", "--providers", provider, "--"]
-        rates = alternate(list(programs), options.runs,
-                          lambda language: {"rate": float(subprocess.check_output([*launch, *programs[language], rounds]))})["rate"]
+        rates = alternate(
+            list(programs),
+            options.runs,
+            lambda language: {"rate": float(subprocess.check_output([*launch, *programs[language], rounds]))},
+        )["rate"]
         for language in programs:
             print(f"{provider} {language:6} {spread_of(rates[language])} GB/s")
         print(f"{provider} Python / C++ = {median(rates['Python']) / median(rates['C++']):.0%}")

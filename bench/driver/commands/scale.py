@@ -15,13 +15,16 @@ TIMEOUT_S = 900
 STOCK_BUFFER = "SENNIT_SOCKET_BYTES=208K"
 
 
+def text(value):
+    return f"{value:.3f}" if isinstance(value, float) else str(value)
+
+
 def show(title, lines):
     """Returns whether there was a report."""
     reports = reports_in(lines, "test")
     print(f"\n**{title}**", *(line for line in lines[:8] if not line.startswith("{")), sep="\n")
     for report in reports:
         rows = report.pop("rows")
-        text = lambda value: f"{value:.3f}" if isinstance(value, float) else str(value)
         print(*(f"{name}={text(value)}" for name, value in report.items()), end="\n\n")
         print(tables.table(list(rows[0]), [[text(value) for value in row.values()] for row in rows]), flush=True)
     return bool(reports)
@@ -72,8 +75,25 @@ class Scenarios:
         commands = [["on", host, "sh", "-c", meter] for host in "12"]
         for host, over in (("1", []), ("2", ["--tcp"])):
             bench = [sennit, "bench", "incast", "--sizes=1M", "--volume=768M", "--rounds=1", *over]
-            commands += [["on", place, sennit, "run", "-n", "2", "--nodes", "2", "--node-rank", str(rank),
-                          "--root", f"h0:700{host}", "--", *bench] for rank, place in enumerate(("0", host))]
+            commands += [
+                [
+                    "on",
+                    place,
+                    sennit,
+                    "run",
+                    "-n",
+                    "2",
+                    "--nodes",
+                    "2",
+                    "--node-rank",
+                    str(rank),
+                    "--root",
+                    f"h0:700{host}",
+                    "--",
+                    *bench,
+                ]
+                for rank, place in enumerate(("0", host))
+            ]
         rows = []
         for queue in ("128kb", "512kb", "2mb"):
             with Lab(Shape(3, 1), networks.named("shallow"), self.build, QUEUE=queue) as lab:

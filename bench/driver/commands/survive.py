@@ -39,11 +39,36 @@ class Night:
     def launch(self, machine):
         options, sennit = self.options, self.options.build / "bin/sennit"
         launcher = self.lab.start(
-            ["on", str(self.hosts[machine]), sennit, "run", "-n", str(options.hosts * options.per_host),
-             "--nodes", str(options.hosts), "--node-rank", str(machine), *self.contacts[machine], "--restart", "10000", "--",
-             sennit, "night", "--survive", "--json", "--steps", str(self.steps), "--seed", str(options.seed),
-             "--step-bytes", options.step_bytes],
-            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            [
+                "on",
+                str(self.hosts[machine]),
+                sennit,
+                "run",
+                "-n",
+                str(options.hosts * options.per_host),
+                "--nodes",
+                str(options.hosts),
+                "--node-rank",
+                str(machine),
+                *self.contacts[machine],
+                "--restart",
+                "10000",
+                "--",
+                sennit,
+                "night",
+                "--survive",
+                "--json",
+                "--steps",
+                str(self.steps),
+                "--seed",
+                str(options.seed),
+                "--step-bytes",
+                options.step_bytes,
+            ],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
         threading.Thread(target=self.listen, args=(machine, launcher), daemon=True).start()
         return launcher
 
@@ -113,6 +138,7 @@ def any_machine(night):
 
 # Each fault returns the time from which its cost counts, or None if it must cost no recovery.
 
+
 def killed_rank(night):
     victim, began = night.any_rank(), time.monotonic()
     send([victim], signal.SIGKILL)
@@ -139,7 +165,7 @@ def silent_machine(night, meanwhile=lambda: None):
     began = time.monotonic()
     night.kill_machine(machine)
     night.hosts[machine], night.spare = night.spare, night.hosts[machine]
-    night.contacts[machine] = ["--join", f"h{random.choice(night.hosts[:machine] + night.hosts[machine + 1:])}:{PORT}"]
+    night.contacts[machine] = ["--join", f"h{random.choice(night.hosts[:machine] + night.hosts[machine + 1 :])}:{PORT}"]
     night.launchers[machine] = night.launch(machine)
     meanwhile()
     return began
@@ -175,8 +201,16 @@ def partition(night):
     return time.monotonic()
 
 
-FAULTS = {killed_rank: 8, second_kill_in_recovery: 4, killed_machine: 3, silent_machine: 2, silent_machine_and_kill: 1,
-          short_pause: 1, long_pause: 1, partition: 2}
+FAULTS = {
+    killed_rank: 8,
+    second_kill_in_recovery: 4,
+    killed_machine: 3,
+    silent_machine: 2,
+    silent_machine_and_kill: 1,
+    short_pause: 1,
+    long_pause: 1,
+    partition: 2,
+}
 
 
 def suffer(night, kinds):
@@ -214,7 +248,12 @@ def run(options):
     random.seed(options.seed)
     print(f"seed {options.seed}")
 
-    with Lab(Shape(options.hosts + 1, options.per_host), networks.named(options.profile), options.build, SENNIT_INTERFACE="eth0") as lab:
+    with Lab(
+        Shape(options.hosts + 1, options.per_host),
+        networks.named(options.profile),
+        options.build,
+        SENNIT_INTERFACE="eth0",
+    ) as lab:
         trial = Night(lab, options, 100).finish()
         warm_up_s = 2 + 2 * trial["join_s"]
         # Three times what should fit between the faults, since the machine's speed varies.
@@ -226,7 +265,10 @@ def run(options):
             sys.exit(f"the night has not gone on for {TIMEOUT_S} s")
         report = night.finish()
 
-    rows = [[kind, str(len(times)), f"{statistics.median(times):.2f}", f"{max(times):.2f}"] for kind, times in sorted(costs.items())]
+    rows = [
+        [kind, str(len(times)), f"{statistics.median(times):.2f}", f"{max(times):.2f}"]
+        for kind, times in sorted(costs.items())
+    ]
     print("\n" + table(["fault", "count", "median s", "worst s"], rows))
     print(", ".join(f"{name} {report[name]}" for name in ("steps", "recoveries", "wrong")))
     return report["wrong"] != 0

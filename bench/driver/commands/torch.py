@@ -1,7 +1,8 @@
 """PyTorch over Sennit and over gloo, in turn, on netlab. Needs root and python3-torch.
 
-Prints microseconds for all-reduces and for a training step, and Sennit's speed against the best gloo. Results are checked.
-gloo gets tuned TCP. A contender may be changed as for bench/run compare: gloo:tcp=cubic, sennit:SENNIT_PROVIDERS=udp.
+Prints microseconds for all-reduces and for a training step, and Sennit's speed against the best gloo. Results are
+checked. gloo gets tuned TCP. A contender may be changed as for bench/run compare: gloo:tcp=cubic,
+sennit:SENNIT_PROVIDERS=udp.
 """
 
 from .. import tables
@@ -18,7 +19,9 @@ def define(add):
 
 def contender_for(label, build):
     backend, *changes = label.split(":")
-    entrant = Contender(label, build, [backend], {"PYTHONPATH": "{build}/python", "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "eth0"})
+    entrant = Contender(
+        label, build, [backend], {"PYTHONPATH": "{build}/python", "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "eth0"}
+    )
     for change in changes:
         entrant.change(change)
     return entrant
@@ -38,6 +41,9 @@ def run(options):
 
     def measure(lab):
         samples = alternate(entrants, options.rounds, lambda entrant: figures_of(entrant, lab, options))
-        print(f"\n**{lab.network.name}**, {lab.shape}\n\n{tables.times_table(samples, entrants, options.rounds)}", flush=True)
+        print(
+            f"\n**{lab.network.name}**, {lab.shape}\n\n{tables.times_table(samples, entrants, options.rounds)}",
+            flush=True,
+        )
 
     in_each_lab(options, measure)

@@ -42,8 +42,13 @@ class Training:
 
     def launch(self, host):
         # In our own process group, a paused rank would get SIGHUP if that group were orphaned.
-        launcher = self.lab.start(["on", host, *self.command_for(host)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
-                                  start_new_session=True)
+        launcher = self.lab.start(
+            ["on", host, *self.command_for(host)],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            start_new_session=True,
+        )
         threading.Thread(target=self.listen, args=(host, launcher), daemon=True).start()
         return launcher
 
@@ -88,7 +93,9 @@ def killed_rank(training, host, _):
 
 
 def killed_machine(training, host, _):
-    send(victims := training.processes(host), signal.SIGSTOP)  # Or the launcher would have time to report its rank's exit.
+    send(
+        victims := training.processes(host), signal.SIGSTOP
+    )  # Or the launcher would have time to report its rank's exit.
     send(victims, signal.SIGKILL)
     training.launchers[host].kill()  # netlab's nsenter stops itself when its child stops, and would then never exit.
 
@@ -107,15 +114,25 @@ def cut(training, host, seconds):
 
 SHORT, LONG, NONE = (0.5, 4), (11, 12), (0, 0)
 # The fault, how long it lasts, and how many of every 25 are of this kind.
-FAULTS = {"killed rank": (killed_rank, NONE, 11), "killed machine": (killed_machine, NONE, 4), "short pause": (pause, SHORT, 3),
-          "short cut": (cut, SHORT, 3), "long pause": (pause, LONG, 2), "long cut": (cut, LONG, 2)}
+FAULTS = {
+    "killed rank": (killed_rank, NONE, 11),
+    "killed machine": (killed_machine, NONE, 4),
+    "short pause": (pause, SHORT, 3),
+    "short cut": (cut, SHORT, 3),
+    "long pause": (pause, LONG, 2),
+    "long cut": (cut, LONG, 2),
+}
 
 
 def draw_faults(options):
     """Each kind of fault takes the hosts in turn, from host 0, which has rank 0."""
     deck = [kind for kind, (_, _, share) in FAULTS.items() for _ in range(share)]
-    kinds = [kind for _ in range(0, options.faults, len(deck)) for kind in random.sample(deck, len(deck))][:options.faults]
-    return [(kind, kinds[:i].count(kind) % options.hosts, random.uniform(*FAULTS[kind][1])) for i, kind in enumerate(kinds)]
+    kinds = [kind for _ in range(0, options.faults, len(deck)) for kind in random.sample(deck, len(deck))][
+        : options.faults
+    ]
+    return [
+        (kind, kinds[:i].count(kind) % options.hosts, random.uniform(*FAULTS[kind][1])) for i, kind in enumerate(kinds)
+    ]
 
 
 def suffer(training, faults):
@@ -129,7 +146,9 @@ def suffer(training, faults):
         times = sorted(when for step, when in firsts.items() if step >= number * options.gap)
         cost, resumed = max((later - earlier, later) for earlier, later in zip(times, times[1:]))
         started = [when for when in training.starts if began < when < resumed]
-        records.append({"kind": kind, "at": began, "cost": cost, "after_start": resumed - max(started) if started else None})
+        records.append(
+            {"kind": kind, "at": began, "cost": cost, "after_start": resumed - max(started) if started else None}
+        )
         print(f"{number:4} {kind} on host {host}: {cost:.2f} s", flush=True)
     training.wait_until(lambda: len(training.digests) >= options.hosts)
     for launcher in training.launchers:
@@ -140,23 +159,75 @@ def suffer(training, faults):
 def run_one(library, faults, options):
     steps = options.gap * (options.faults + 1)
     variables = {"PYTHONPATH": str(options.build / "python"), "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "eth0"}
-    with Lab(Shape(options.hosts + 1, 1), networks.named(options.network), options.build, **variables) as lab, \
-            tempfile.TemporaryDirectory() as folder:
+    with (
+        Lab(Shape(options.hosts + 1, 1), networks.named(options.network), options.build, **variables) as lab,
+        tempfile.TemporaryDirectory() as folder,
+    ):
+
         def sennit(host):
-            return [options.build / "bin/sennit", "run", "-n", options.hosts, "--nodes", options.hosts, "--node-rank", host,
-                    "--root", f"h0:{PORT}", "--restart", 1000, "--",
-                    PYTHON, BENCH.parent / "examples/python/training.py", "--steps", steps, "--report-every", 1]
+            return [
+                options.build / "bin/sennit",
+                "run",
+                "-n",
+                options.hosts,
+                "--nodes",
+                options.hosts,
+                "--node-rank",
+                host,
+                "--root",
+                f"h0:{PORT}",
+                "--restart",
+                1000,
+                "--",
+                PYTHON,
+                BENCH.parent / "examples/python/training.py",
+                "--steps",
+                steps,
+                "--report-every",
+                1,
+            ]
 
         def gloo(_):
-            return [PYTHON, "-u", "-m", "torch.distributed.run", "--nnodes", options.hosts, "--max_restarts", 1000,
-                    "--monitor_interval", 0.1, "--rdzv_backend", "c10d", "--rdzv_endpoint", f"h{options.hosts}:{PORT}",
-                    "--rdzv_conf", "is_host=false", "--log_dir", folder, "--redirects", 1, "--tee", 1,
-                    BENCH / "python/restarted_training.py", steps, f"{folder}/saved.pt"]
+            return [
+                PYTHON,
+                "-u",
+                "-m",
+                "torch.distributed.run",
+                "--nnodes",
+                options.hosts,
+                "--max_restarts",
+                1000,
+                "--monitor_interval",
+                0.1,
+                "--rdzv_backend",
+                "c10d",
+                "--rdzv_endpoint",
+                f"h{options.hosts}:{PORT}",
+                "--rdzv_conf",
+                "is_host=false",
+                "--log_dir",
+                folder,
+                "--redirects",
+                1,
+                "--tee",
+                1,
+                BENCH / "python/restarted_training.py",
+                steps,
+                f"{folder}/saved.pt",
+            ]
 
         if library == "gloo":
             lab.netlab("tune-tcp", "congctl", lab.network.best_tcp)
-            lab.start(["on", options.hosts, PYTHON, "-c", "import signal, torch.distributed as dist\n"
-                       f"store = dist.TCPStore('h{options.hosts}', {PORT}, is_master=True); signal.pause()"])
+            lab.start(
+                [
+                    "on",
+                    options.hosts,
+                    PYTHON,
+                    "-c",
+                    "import signal, torch.distributed as dist\n"
+                    f"store = dist.TCPStore('h{options.hosts}', {PORT}, is_master=True); signal.pause()",
+                ]
+            )
         print(f"{library}, {len(faults)} faults", flush=True)
         return suffer(Training(lab, options, {"sennit": sennit, "gloo": gloo}[library]), faults)
 
@@ -169,8 +240,15 @@ def summary(results):
     for library, result in results.items():
         for kind in FAULTS:
             records = [record for record in result["faults"] if record["kind"] == kind]
-            rows.append([library, kind, str(len(records)), spread([record["cost"] for record in records]),
-                         spread([record["after_start"] for record in records if record["after_start"] is not None])])
+            rows.append(
+                [
+                    library,
+                    kind,
+                    str(len(records)),
+                    spread([record["cost"] for record in records]),
+                    spread([record["after_start"] for record in records if record["after_start"] is not None]),
+                ]
+            )
     return table(["", "fault", "count", "seconds lost", "of those, after the last new process had started"], rows)
 
 
@@ -181,13 +259,18 @@ def draw(results, path):
     styles = {"sennit": ("tab:blue", "Sennit, with replacements"), "gloo": ("gray", "gloo, restarted by torchrun")}
     for library, result in results.items():
         (colour, label), (times, _, losses) = styles[library], zip(*result["steps"])
-        smooth = [statistics.fmean(losses[max(0, i - 299):i + 1]) for i in range(len(losses))]
+        smooth = [statistics.fmean(losses[max(0, i - 299) : i + 1]) for i in range(len(losses))]
         axes.plot(times, smooth, color=colour, drawstyle="steps-post", label=f"{label}: {times[-1]:.0f} s")
         hits = [sum(when <= fault["at"] for when in times) - 1 for fault in result["faults"]]
         axes.plot([times[i] for i in hits], [smooth[i] for i in hits], "x", color="tab:red", markersize=4)
     axes.plot([], [], "x", color="tab:red", label="a kill, pause or cut")
-    axes.set(xlabel="seconds", ylabel="loss, mean of 300 steps", xlim=0, ylim=(0.8 * min(smooth), 3 * min(smooth)),
-             title=f"The same training through the same {len(hits)} faults")
+    axes.set(
+        xlabel="seconds",
+        ylabel="loss, mean of 300 steps",
+        xlim=0,
+        ylim=(0.8 * min(smooth), 3 * min(smooth)),
+        title=f"The same training through the same {len(hits)} faults",
+    )
     axes.spines[["top", "right"]].set_visible(False)
     axes.legend(frameon=False)
     figure.savefig(path, dpi=100)
@@ -218,7 +301,9 @@ def run(options):
         print(f"weights without faults: {expected}; with them: {results['sennit']['digests']}")
         right = len(expected) == 1 and results["sennit"]["digests"] == expected
     if options.results:
-        results = {file.stem: json.loads(file.read_text()) for file in sorted(options.results.glob("*.json"), reverse=True)}
+        results = {
+            file.stem: json.loads(file.read_text()) for file in sorted(options.results.glob("*.json"), reverse=True)
+        }
     print("\n" + summary(results))
     if options.picture:
         draw(results, options.picture)

@@ -39,7 +39,16 @@ SENNIT_RUNS = {
 
 
 def define(add):
-    everyone = [LOWER_BOUND, "sennit", "sennit:SENNIT_PROVIDERS=direct", "mpi-tcp", "mpi-ucx", "ofi-rxm", "ofi-net-rxm", "ofi-rxd"]
+    everyone = [
+        LOWER_BOUND,
+        "sennit",
+        "sennit:SENNIT_PROVIDERS=direct",
+        "mpi-tcp",
+        "mpi-ucx",
+        "ofi-rxm",
+        "ofi-net-rxm",
+        "ofi-rxd",
+    ]
     add_options(add, entrants=everyone, on=["clean", "wire", "lossy"], rounds=5, timeout=20)
 
 
@@ -86,12 +95,21 @@ def ratio(values, ours, others, best):
 
 
 def table(samples, entrants, rounds):
-    rows = [[label, *(tables.cell(samples[name][label], rounds) if samples[name][label] else "-" for name in FIGURES)]
-            for label in entrants]
-    yardsticks = {"lower bound": [label for label in entrants if label == LOWER_BOUND],
-                  "best baseline": [label for label, entrant in entrants.items() if entrant and entrant.is_fair_baseline]}
-    rows += [[f"{label} / {title}", *(ratio(samples[name], label, others, best) for name, (_, best) in FIGURES.items())]
-             for label in entrants if label.startswith("sennit") for title, others in yardsticks.items() if others]
+    rows = [
+        [label, *(tables.cell(samples[name][label], rounds) if samples[name][label] else "-" for name in FIGURES)]
+        for label in entrants
+    ]
+    yardsticks = {
+        "lower bound": [label for label in entrants if label == LOWER_BOUND],
+        "best baseline": [label for label, entrant in entrants.items() if entrant and entrant.is_fair_baseline],
+    }
+    rows += [
+        [f"{label} / {title}", *(ratio(samples[name], label, others, best) for name, (_, best) in FIGURES.items())]
+        for label in entrants
+        if label.startswith("sennit")
+        for title, others in yardsticks.items()
+        if others
+    ]
     return tables.table(["", *(heading for heading, _ in FIGURES.values())], rows)
 
 
@@ -101,5 +119,9 @@ def run(options):
         entrants[entrant.label] = entrant
     for network in networks.choose(options.networks):
         with Lab(Shape(2, 1), network, options.build) as lab:
-            samples = alternate(list(entrants), options.rounds, lambda label: figures_of(label, entrants[label], lab, options))
-        print(f"\n**{network.name}**, {options.rounds} rounds\n\n{table(samples, entrants, options.rounds)}", flush=True)
+            samples = alternate(
+                list(entrants), options.rounds, lambda label: figures_of(label, entrants[label], lab, options)
+            )
+        print(
+            f"\n**{network.name}**, {options.rounds} rounds\n\n{table(samples, entrants, options.rounds)}", flush=True
+        )

@@ -5,7 +5,7 @@ from array import array
 import mpi4py
 
 mpi4py.rc.recv_mprobe = False  # Open MPI 4.1 loses a synchronous send that MPI_Mrecv receives, on any provider.
-from mpi4py import MPI
+from mpi4py import MPI  # noqa: E402
 
 world = MPI.COMM_WORLD
 rank, size = world.rank, world.size

@@ -1,11 +1,12 @@
-"""MPI's put, get, accumulate, fetch-and-op and compare-and-swap through mpi4py. Rank 0 prints "passed" if all is well."""
+"""MPI's put, get, accumulate, fetch-and-op and compare-and-swap through mpi4py. Rank 0 prints "passed" if all is
+well."""
 
 from array import array
 
 import mpi4py
 
 mpi4py.rc.thread_level = "serialized"  # Open MPI 4's osc/pt2pt refuses MPI_THREAD_MULTIPLE.
-from mpi4py import MPI
+from mpi4py import MPI  # noqa: E402
 
 COUNT = 100_000
 TICKETS = 50
