@@ -58,6 +58,8 @@ def _blocking(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[
 def _view(data: Any) -> np.ndarray | None:
     """The array over the memory of a buffer. Anything else, such as a number or a list, is a value and has none."""
     if isinstance(data, np.ndarray):
+        if np.ma.is_masked(data):
+            raise error_for("invalid_argument", "a collective would use the masked elements too: give `array.filled(value)`")
         return np.asarray(data)
     if isinstance(data, np.generic) and not isinstance(data, bytes):
         return None
@@ -94,6 +96,7 @@ class Group:
     such as `np.hypot`. That gets flat pieces, so it must work element by element. Unless it is `commutative`, its left operand comes
     from lower ranks. The result keeps the dtype, as with `np.add`: small integers wrap around, and the sum of booleans is their "or".
 
+    As in MPI, ranks compare the type and the number of their elements, which lie in C's order, and not their shapes.
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
     Ctrl-C in a blocking call, or a call that cannot start, aborts the group or, if the job survives failures, revokes the epoch.
     """

@@ -172,6 +172,10 @@ class Failures(unittest.TestCase):
         for data in memoryview(b"read only"), Tensor(), [b"a\0"], "a\0":
             self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).broadcast, data)
 
+    def test_masked_elements_are_not_summed(self):
+        data = np.ma.array([1, 100], mask=[False, True])
+        self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, data)
+
     def test_an_operation_must_exist_for_the_type(self):
         for value, op in ((1, "average"), (1.0, "mean"), (1.0, sennit.Op.read)):
             self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, value, op)
