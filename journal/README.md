@@ -21,6 +21,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 ## Decisions of version 0.5
 
+- [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it.
 - [plain-keys.md](plain-keys.md): why Python's plain data refuses keys with their own hash or comparison.
 
 ## The others

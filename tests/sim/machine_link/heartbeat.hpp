@@ -14,7 +14,7 @@ inline constexpr std::uint32_t kMostProcesses = 256;
 /// Every period of the link is a fraction of the peer timeout.
 struct Timing {
   Duration timeout;
-  /// Keeps the interval at its longest, however near the deadline. That takes a third of the packets in an outage. It
+  /// Keeps the interval at its longest, however near the deadline. That takes half of the packets in an outage. It
   /// is off because live machines are then given up under heavy loss. Turn it on to repeat journal/machine-link.md.
   bool fixed_interval = false;
 

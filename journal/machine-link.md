@@ -1,0 +1,54 @@
+# The machine link
+
+## The problem
+
+Each process works out alone whether a silent peer is dead or overloaded, so the cost follows the number of ranks. A simulated process for which 32,000 others
+wait handles 28,000 packets a second while idle. The plan is one detector for each machine. The open choice was who speaks for the machine.
+
+## The trial in the simulator
+
+`sennit sim machine-link` ran a model of the link alone, on the simulator's network. Every machine watches the first one, which watches them all.
+Each remote process has one deadline, which only the echo of our own clock advances. A heartbeat lists for how long each local process has been stopped.
+The model has no data, no authentication, and no forwarding for a blocked port. Two speakers were tried:
+
+- **An agent** is a process of its own with the only socket. A rank starts another when it has died or has not run for a quarter of a second.
+- **A lease** can be held by any rank's thread. Every rank has a socket and answers what arrives there. Any rank that is awake repeats an unanswered
+  heartbeat, half of the time to another port of the other machine.
+
+All figures are simulated, from one seed each, with a timeout of 8.5 s. A wrong view is one machine's view of another in which a live rank was given up.
+There are 2,046 views at 1,024 x 64, and 510 at 256 x 192.
+
+| | agent | lease |
+|---|---|---|
+| idle, packets a second at the first machine: 1,024 x 64; 256 x 192 | 4,132; 1,135 | 4,091; 997 |
+| the same at 1,024 x 64, with round trips of 1 ms and 50 µs a packet | 5,057 | 5,311 |
+| wake-ups a second on an idle machine of 64 ranks; of 192 | 138; 378 | 136; 377 |
+| a pause, a freeze, a cut in either or both directions or a narrow path, for 4.9 s, at 256 x 192 and 1% loss | nothing fails | nothing fails |
+| the same for 11 s: the last report | 8.49 s | 8.31 s |
+| a killed rank: the last report, at 1% loss | 0.14 ms | 66 ms |
+| the speaker is killed on every machine | nothing fails | reported after 332 ms |
+| the speaker is paused on every machine | nothing fails | only it is given up |
+| the speaker's port is blocked for 11 s | **510 wrong views** | nothing fails |
+| all ranks but one of each machine are paused for 11 s | only they are given up | **432 wrong views** |
+| threads wait up to 0.5 s for a core, and a cut of 4.9 s; up to 2 s | **793; 2,046 wrong views** | nothing fails |
+
+The last row is partly the model's fault: its ranks replace an agent that only waits for a core, and the new one waits too. But it shows what a lease gains.
+Sixty-four threads that each wait for a core are rarely all late.
+
+The interval between heartbeats was either fixed, at a sixteenth of the timeout, or a sixteenth of what is left of it. These are wrong views after a cut of 4.9 s at 1,024 x 64:
+
+| | agent, fixed | agent, quickening | lease, fixed | lease, quickening |
+|---|---|---|---|---|
+| 50 µs a packet, no loss; 100 µs and 1% | 0 | 0 | 0 | 0 |
+| 50 µs a packet, 30% loss | 44 | 1 | 30 | 2 |
+| 200 µs a packet, 1% loss | 0 | 2,046 | 4 | 2,046 |
+
+## The choice
+
+**The lease.** It needs no program to be found and started, which a plug-in inside somebody else's MPI cannot do well. It has no single port or thread whose trouble
+makes a whole machine look dead. The trial leaves three things for the real one to mend:
+
+1. A retry to a random port rarely finds the one rank of 192 that runs. A machine whose socket is no longer read must send from one that is, and the other side must answer there.
+2. The guess that quickening heartbeats are always better was wrong. They save a lossy path and swamp a slow machine. The rate must follow the measured loss, or
+   what the other machine says it can take.
+3. A second thread should watch the holder's `pidfd` and repeat the news at once, or its death takes more than 0.1 s to report under loss.
