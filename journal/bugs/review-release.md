@@ -32,7 +32,7 @@ Three testers each had an hour with d654fab, and a fourth half an hour with `sur
 - `join` waits with a misleading message for an IPv6 root beside an IPv4 interface, or with `SENNIT_UNLISTED_PEERS=0`. A root on another adapter's network delays it by 6 to 16 s.
 - Once, a rank that was paused in `join` until the others had finished went on waiting for another job to end.
 - Of two threads in `refresh` across a cut, only one gets the detour.
-- Python's `all_reduce` drops the mask of a masked array, and takes the shapes (2, 3) and (3, 2) for the same.
+- Python's `all_reduce` drops the mask of a masked array, and takes the shapes (2, 3) and (3, 2) for the same. Settled: masked elements are refused, and shapes are not compared, as in MPI.
 - Open MPI's `MPI_Finalize` waited for over 15 s for a paused rank, probably in PMIx.
 - By reading, `save` on one rank against a barrier of the world on another waits, and does not fail; and a group of one ignores a revocation.
 - By reading, `survive` loses carried gradients if the loop counts every batch and a parameter changes in each, or if a rank's own gradients are exactly zero under `no_sync`.
