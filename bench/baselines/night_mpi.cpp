@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <cstring>
 
+#include "bulk_figures.hpp"
 #include "night/process/program.hpp"
 #include "pair_figures.hpp"
 
@@ -143,10 +144,14 @@ int main(int argc, char** argv) {
   sennit::night::Program program(app);
   bool flush_fetches = false;
   app.add_flag("--flush-fetches", flush_fetches, "Finish reads and atomics by MPI_Win_flush, not through requests");
+  std::size_t bulk_bytes = 0;
+  app.add_option("--bulk", bulk_bytes, "Instead of the night, measure transfers of this size between two ranks");
   bool pair = false;
   app.add_flag("--pair", pair, "Instead of the night, measure latency and rates between two ranks");
   CLI11_PARSE(app, argc, argv);
 
   sennit::night::MpiLibrary library(flush_fetches);
-  return pair ? sennit::night::print_pair_figures(library) : program.print(program.run("MPI", library));
+  return bulk_bytes != 0 ? sennit::night::print_bulk_figures(library, bulk_bytes)
+         : pair          ? sennit::night::print_pair_figures(library)
+                         : program.print(program.run("MPI", library));
 }

@@ -1,5 +1,6 @@
 """Who runs the night, and how each is configured. journal/rivals.md has the measurements behind the settings."""
 
+import os
 import sys
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -30,6 +31,8 @@ MPI_SENNIT = {**MPI_OFI, **PLUGIN, "OMPI_MCA_opal_common_ofi_provider_include": 
 RXM = {"FI_TCP_IFACE": "eth0", "FI_OFI_RXM_BUFFER_SIZE": "131072"}
 NET = {"FI_NET_IFACE": "eth0"}
 RXD = {"FI_UDP_IFACE": "eth0"}
+MPICH_OFI = {"MPIR_CVAR_CH4_NETMOD": "ofi"}
+MPICH_UCX = {"MPIR_CVAR_CH4_NETMOD": "ucx", **{name: MPI_UCX[name] for name in MPI_UCX if name.startswith("UCX_")}}
 
 # The program under BUILD/bin with its arguments, and its environment.
 RECIPES = {
@@ -40,6 +43,9 @@ RECIPES = {
     "mpi-tcp": (["night-mpi"], MPI_TCP),
     "mpi-ucx": (["night-mpi", "--flush-fetches"], MPI_UCX),
     "mpi-net": (["night-mpi"], {**MPI_OFI, **NET, "OMPI_MCA_opal_common_ofi_provider_include": "net"}),
+    "sennit-mpich": (["night-mpi"], {**MPICH_OFI, **PLUGIN, "FI_PROVIDER": "sennit"}),
+    "mpich-tcp": (["night-mpi"], {**MPICH_OFI, **RXM, "FI_PROVIDER": "tcp"}),
+    "mpich-ucx": (["night-mpi", "--flush-fetches"], MPICH_UCX),
     "ofi-rxm": (["night-libfabric", "--provider=tcp;ofi_rxm"], RXM),
     "ofi-net": (["night-libfabric", "--provider=net"], NET),
     "ofi-net-rxm": (["night-libfabric", "--provider=net;ofi_rxm"], NET),
@@ -48,6 +54,7 @@ RECIPES = {
 OVER_TCP = ["mpi-tcp", "mpi-ucx", "ofi-rxm", "ofi-net", "ofi-net-rxm"]
 GROUPS = {"baselines": OVER_TCP, "rivals": OVER_TCP, "stock": [name + ":tcp=stock" for name in OVER_TCP]}
 GROUPS["all"] = ["sennit", "sennit-plugin", *OVER_TCP, "ofi-rxd", *GROUPS["stock"]]
+GROUPS["latest"] = ["mpi-tcp:latest", "mpi-ucx:latest", "mpich-tcp", "mpich-ucx", "ofi-rxm:latest"]
 NAMES = [*RECIPES, *GROUPS]
 
 # libfabric 1.17's `net` offers atomics, but implements them only under `ofi_rxm`.
@@ -65,6 +72,11 @@ class Contender:
     variables: dict
     tcp: str = "tuned"
     flags: list = field(default_factory=list)  # those of the arguments that were given in the label
+    prefix: Path | None = None  # of its MPI and libfabric, unless those are the system's
+
+    @property
+    def uses_mpich(self):
+        return "mpich" in self.label.split(":")[0]
 
     @property
     def uses_mpirun(self):
@@ -79,6 +91,8 @@ class Contender:
         return pattern not in PATTERNS_WITH_ATOMICS or self.label.split(":")[0] not in WITHOUT_ATOMICS
 
     def program(self, name):
+        if self.uses_mpich:
+            name += "-mpich"
         return str(self.build.resolve() / "bin" / name)
 
     def command(self):
@@ -92,11 +106,21 @@ class Contender:
             return ["stock-tcp"]
         return ["tune-tcp", "congctl", network.best_tcp if self.tcp == "tuned" else self.tcp]
 
+    def take_from(self, variable):
+        if not os.environ.get(variable):
+            sys.exit(f"bench/run: '{self.label}' needs {variable}, the folder in which that MPI is installed")
+        self.prefix = Path(os.environ[variable]).resolve()
+        self.variables["LD_LIBRARY_PATH"] = str(self.prefix / "lib")
+
     def change(self, text):
         name, _, value = text.partition("=")
         if text.startswith("--"):
             self.arguments.append(text)
             self.flags.append(text)
+        elif text == "latest":
+            self.take_from("OPEN_MPI_5")
+            if self.variables.get("OMPI_MCA_osc") == "pt2pt":  # Open MPI 5 has dropped it.
+                self.variables["OMPI_MCA_osc"] = "rdma"
         elif name == "build":
             self.build = Path(value)
         elif name == "tcp" and value in TCP_CHOICES:
@@ -113,6 +137,8 @@ def parse(label, build):
         sys.exit(f"bench/run: no contender '{name}'; there are {', '.join(NAMES)}")
     arguments, variables = RECIPES[name]
     contender = Contender(label, build, list(arguments), dict(variables))
+    if contender.uses_mpich:
+        contender.take_from("MPICH")
     for change in changes:
         contender.change(change)
     if not Path(contender.command()[0]).exists():

@@ -45,13 +45,17 @@ def add_options(add, *, entrants, on, rounds, shapes=None, timeout=None):
             default=[Shape.parse(shape) for shape in shapes],
             help=f"hosts x ranks on each ({' '.join(shapes)})",
         )
+        add("--no-spare-cores", action="store_true", help="confine each job to as many cores as it has ranks")
     if timeout:
         add("--timeout", type=float, default=timeout, help=f"seconds for one run ({timeout})")
 
 
 def in_each_lab(options, measure, **netlab_variables):
     """Calls `measure(lab)` for each shape and network of the options."""
+    cores = sorted(os.sched_getaffinity(0))
     for shape, network in itertools.product(options.shapes, networks.choose(options.networks)):
+        if options.no_spare_cores:
+            os.sched_setaffinity(0, cores[: shape.hosts * shape.slots])
         with Lab(shape, network, options.build, **netlab_variables) as lab:
             measure(lab)
 
@@ -72,6 +76,7 @@ class Lab:
         self._counts_after_launch = {}
         self._environment = {
             **os.environ,
+            **({"MTU": str(network.mtu)} if network.mtu else {}),
             **netlab_variables,
             "NETLAB": f"bench{os.getpid()}",
             "SLOTS": str(shape.slots),
@@ -158,8 +163,11 @@ class Lab:
         """The netlab commands that start a job."""
         ranks = str(self.shape.hosts * self.shape.slots)
         variables = [f"{name}={value}" for name, value in contender.environment().items()]
+        if contender.uses_mpich:
+            return [["mpich", contender.prefix, "-np", ranks, "env", *variables, *command]]
         if contender.uses_mpirun:
-            return [["mpirun", "-np", ranks, *(word for each in variables for word in ("-x", each)), *command]]
+            launcher = ["open-mpi-5", contender.prefix] if contender.prefix else ["mpirun"]
+            return [[*launcher, "-np", ranks, *(word for each in variables for word in ("-x", each)), *command]]
         job = ["-n", ranks, "--nodes", str(self.shape.hosts), "--root", f"h0:{next(self._ports)}", "--grace", "1"]
         # The launcher holds the rendezvous, which must agree with the ranks about encryption.
         launcher = [

@@ -32,6 +32,11 @@ class Collectives:
         return reports_in(lines)[0]
 
 
+class Stencil(Collectives):
+    def command(self, contender):
+        return [contender.program("mpi-stencil")]
+
+
 class Lammps:
     """4,000 atoms melt for 1,000 steps. The system is chaotic, so one wrong bit would show in the 15 digits printed."""
 
@@ -89,4 +94,11 @@ class Hpcc:
         }
 
 
-PROGRAMS = {"solver": Solver, "collectives": Collectives, "lammps": Lammps, "gromacs": Gromacs, "hpcc": Hpcc}
+PROGRAMS = {
+    "solver": Solver,
+    "stencil": Stencil,
+    "collectives": Collectives,
+    "lammps": Lammps,
+    "gromacs": Gromacs,
+    "hpcc": Hpcc,
+}

@@ -9,6 +9,7 @@ class Network:
     name: str
     profile: str
     fault: tuple = ()  # a netlab command
+    mtu: int | None = None
 
     @property
     def best_tcp(self):
@@ -30,12 +31,14 @@ GROUPS = {
     "conditions": list(FAULTS),
     "sweep": [f"{LOSS_PREFIX}{percent}" for percent in (0, 0.01, 0.1, 1, 5, 10, 30)],
 }
-NAMES = [*PROFILES, *FAULTS, LOSS_PREFIX + "PERCENT", *GROUPS]
+NAMES = [*PROFILES, "jumbo", *FAULTS, LOSS_PREFIX + "PERCENT", *GROUPS]
 
 
 def named(name):
     if name in PROFILES:
         return Network(name, name)
+    if name == "jumbo":
+        return Network(name, "clean", mtu=9000)
     if name in FAULTS:
         return Network(name, "wire", FAULTS[name])
     if name.startswith(LOSS_PREFIX):

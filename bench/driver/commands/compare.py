@@ -10,6 +10,8 @@ Prints medians and ranges as a Markdown table, and with --out also writes the ra
 
 A contender is NAME[:CHANGE...]. A change is VARIABLE=VALUE, a --flag for its program, build=FOLDER,
 or tcp=stock|tuned|cubic|bbr. Tuned, the default, is `netlab tune-tcp` with the better of the last two for the network.
+The change `latest` takes Open MPI, UCX and libfabric from the folder $OPEN_MPI_5. MPICH is taken from $MPICH, which
+must also be set when the build is configured. The group `latest` is all of those baselines.
 """
 
 import json
@@ -28,6 +30,8 @@ def define(add):
     add("-p", "--patterns", nargs="+", default=["night"], choices=["night", "all-to-all", "chain", "phases"])
     add("--steps", type=int, default=500)
     add("--step-bytes", default="1MB")
+    add("--compute-ms", default="0", help="each rank also computes for up to so long in every step")
+    add("--sleep-ms", default="0", help="or sleeps")
     add("--warmup", type=int, default=10, help="untimed steps, in which the baselines make their connections (10)")
     add("--seed", type=int, default=random.randrange(10**6), help="of the first round; by default a fresh one")
     add("--give-up", type=int, default=2, help="failures in a row after which a contender skips the case (2)")
@@ -48,6 +52,8 @@ def run_case(options, lab, entrants, pattern):
             f"--seed={seed}",
             f"--steps={options.steps}",
             f"--step-bytes={options.step_bytes}",
+            f"--compute-ms={options.compute_ms}",
+            f"--sleep-ms={options.sleep_ms}",
             f"--warmup={options.warmup}",
         ]
         for entrant in in_turn(entrants, number):

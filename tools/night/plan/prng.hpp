@@ -27,6 +27,7 @@ enum class Draw : std::uint8_t {
   phase_peers,
   phase_message,
   phase_computing,
+  pause,
 };
 
 /// Random numbers by name rather than in sequence, so that any rank can work out any other's without asking.

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/clock.hpp"
+#include "night/plan/prng.hpp"
 #include "night/process/arguments.hpp"
 #include "night/process/progress_bar.hpp"
 #include "night/process/usage.hpp"
@@ -26,14 +27,19 @@ struct CheckpointKeeper {
   Duration cpu_before = kForever;  ///< The timed steps, once they have begun.
 };
 
-void run_steps(const Options& options, Rank& rank, Library& library, Checkpoint& checkpoint, bool crash_half_way) {
+void run_steps(const Options& options, const Pauses& pauses, Rank& rank, Library& library, Checkpoint& checkpoint,
+               bool crash_half_way) {
   const std::uint32_t steps = options.warmup_steps + options.steps;
   ProgressBar bar(library.place().rank == 0, steps);
   CheckpointKeeper keeper{rank, checkpoint};
   std::vector<Library::Finished> finished;
+  std::uint32_t paused_in_step = steps;
   for (rank.start(now()); !rank.done();) {
     if (keeper.cpu_before == kForever && rank.steps_done() >= options.warmup_steps) keeper.cpu_before = cpu_time();
     if (crash_half_way && rank.steps_done() >= steps / 2) std::raise(SIGKILL);
+    if (std::exchange(paused_in_step, rank.steps_done()) != rank.steps_done()) {
+      pauses.take(Prng(options.seed)(Draw::pause, paused_in_step, library.place().rank));
+    }
     library.advance(finished);
     for (const auto [token, size_bytes] : finished) rank.complete(token, size_bytes, now());
     bar.update(rank.steps_done());
@@ -44,6 +50,12 @@ void run_steps(const Options& options, Rank& rank, Library& library, Checkpoint&
 
 Program::Program(CLI::App& app) : began_(now()), bytes_before_joining_(peak_resident_bytes()) {
   add_arguments(app, options_);
+  const CLI::Range up_to_an_hour(0.0, 3.6e6);
+  app.add_option("--compute-ms", pauses_.compute_ms,
+                 "In each step, also compute for between a tenth of this and all of it")
+      ->check(up_to_an_hour);
+  app.add_option("--sleep-ms", pauses_.sleep_ms, "In each step, also sleep for between a tenth of this and all of it")
+      ->check(up_to_an_hour);
   app.add_flag("--json", json_, "Report as one line of JSON");
 }
 
@@ -66,7 +78,7 @@ Report Program::run(std::string library_name, Library& library, Checkpoint& chec
 
   Rank rank(options_, report.place, library, checkpoint);
   library.share_windows();
-  run_steps(options_, rank, library, checkpoint, first_attempt && report.place.rank == crashing_rank_);
+  run_steps(options_, pauses_, rank, library, checkpoint, first_attempt && report.place.rank == crashing_rank_);
   totals.cpu = checkpoint.cpu;
 
   report.steps = StepSummary(rank.step_times());

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "night/checkpoint.hpp"
+#include "night/process/pauses.hpp"
 #include "night/process/report.hpp"
 
 namespace sennit::night {
@@ -25,6 +26,7 @@ class Program {
 
  private:
   Options options_;
+  Pauses pauses_;
   bool json_ = false;
   int crashing_rank_ = -1;
   Time began_;

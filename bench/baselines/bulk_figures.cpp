@@ -1,0 +1,101 @@
+#include "bulk_figures.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <stdexcept>
+
+#include "base/clock.hpp"
+#include "night/contents.hpp"
+
+namespace sennit::night {
+namespace {
+
+using Kind = Request::Kind;
+
+constexpr std::size_t kRegionBytes = 1 << 30, kInFlight = 4;
+constexpr int kTimedPasses = 2;
+
+class Bulk {
+ public:
+  Bulk(Library& library, std::size_t size_bytes)
+      : library_(library),
+        leads_(library.place().rank == 0),
+        size_(size_bytes),
+        count_(std::max(kRegionBytes / size_, 1UL)) {
+    window_ = library.allocate_window(count_ * size_);
+    const Bytes buffers = library.allocate_buffers(window_.size() + sizeof(std::uint64_t));
+    buffer_ = buffers.first(window_.size());
+    signal_ = buffers.subspan(window_.size());
+    library.share_windows();
+  }
+
+  void print(const char* name, Kind kind) {
+    pass(kind);  // Connections are made, and windows opened, on first use.
+    Duration total{};
+    for (int i = 0; i < kTimedPasses; ++i) total += pass(kind);
+    if (leads_)
+      fmt::print("{{\"{}, ms a GB\":{}}}\n", name, to_seconds(total) * 1e12 / (kTimedPasses * window_.size()));
+    std::fflush(stdout);
+  }
+
+ private:
+  /// Returns the time until all data has arrived. Making and checking it is left out.
+  Duration pass(Kind kind) {
+    const Bytes mine = leads_ || kind == Kind::send ? buffer_ : window_;
+    const bool is_source = leads_ != (kind == Kind::read);
+    ++key_;
+    if (is_source) fill(mine, key_);
+    meet();
+    const Time start = now();
+    if (leads_ || kind == Kind::send) stream(leads_ ? kind : Kind::receive);
+    meet();
+    const Duration time = now() - start;
+    if (!is_source && !holds(mine, key_)) throw std::runtime_error("wrong bytes arrived");
+    return time;
+  }
+
+  void stream(Kind kind) {
+    for (std::size_t posted = 0, done = 0; done < count_; done += wait()) {
+      for (; posted < std::min(count_, done + kInFlight); ++posted) {
+        library_.post({kind, other(), 0, posted * size_, buffer_.subspan(posted * size_, size_), ++last_token_});
+      }
+    }
+  }
+
+  void meet() {
+    for (const bool sends : {leads_, !leads_}) {
+      library_.post({sends ? Kind::send : Kind::receive, other(), 1, 0, signal_, ++last_token_});
+      while (wait() == 0) continue;
+    }
+  }
+
+  std::size_t wait() {
+    finished_.clear();
+    library_.wait(finished_);
+    return finished_.size();
+  }
+
+  int other() const { return leads_ ? 1 : 0; }
+
+  Library& library_;
+  bool leads_;
+  std::size_t size_, count_;
+  Bytes window_, buffer_, signal_;
+  std::uint64_t key_ = 0;
+  Token last_token_ = 0;
+  std::vector<Library::Finished> finished_;
+};
+
+}  // namespace
+
+int print_bulk_figures(Library& library, std::size_t size_bytes) {
+  Bulk bulk(library, size_bytes);
+  bulk.print("send", Kind::send);
+  bulk.print("read", Kind::read);
+  bulk.print("write", Kind::write);
+  return 0;
+}
+
+}  // namespace sennit::night
