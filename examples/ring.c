@@ -41,10 +41,10 @@ int main(void) {
   check(sennit_join(&job, 120));
   const int size = sennit_size(job);
 
-  int64_t* board = calloc(1 + size, sizeof *board);
   sennit_remote* boards = calloc(size, sizeof *boards);
   sennit_region* region;
-  check(sennit_register(job, board, (1 + size) * sizeof *board, SENNIT_READABLE | SENNIT_WRITABLE, &region));
+  check(sennit_allocate(job, (1 + size) * sizeof(int64_t), SENNIT_READABLE | SENNIT_WRITABLE, &region));
+  const int64_t* board = sennit_region_memory(region);
   const sennit_remote mine = sennit_region_remote(region);
   check(sennit_all_gather(job, &mine, sizeof mine, boards));
 
@@ -56,6 +56,5 @@ int main(void) {
   sennit_deregister(region);
   sennit_leave(job);
   free(boards);
-  free(board);
   return 0;
 }

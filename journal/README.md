@@ -91,6 +91,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [pytorch.md](pytorch.md): a back end in Python, training that needs no checkpoint, and where gloo is faster.
 - [observing.md](observing.md): looking into a running process.
 - [explaining.md](explaining.md): finding the critical path of a large job.
+- [identities.md](identities.md): the caller says which incarnation is meant.
+- [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
 - [packaging.md](packaging.md): wire versions, the wheel, and proof that MPI used the provider.
 
 **Testing and security**

@@ -43,6 +43,10 @@ void sennit_close(sennit_endpoint* endpoint) { delete endpoint; }
 
 sennit_address sennit_own_address(sennit_endpoint* endpoint) { return to_c(endpoint->endpoint().address()); }
 
+sennit_identity sennit_own_identity(sennit_endpoint* endpoint) {
+  return to_c(guarded_or(Identity(), [&] { return endpoint->endpoint().identity(); }));
+}
+
 int sennit_next_event(sennit_endpoint* endpoint, sennit_event* event, double timeout) {
   std::optional<PeerEvent> next;
   if (const int error = guarded([&] { next = endpoint->endpoint().next_event(timeout_from_seconds(timeout)); }))
@@ -100,14 +104,46 @@ int sennit_restarted(sennit_endpoint* endpoint, int peer, const sennit_address* 
 int sennit_remove(sennit_endpoint* endpoint, int peer) { return code_of(endpoint->peers().remove(Peer(peer))); }
 
 int sennit_address_of(sennit_endpoint* endpoint, int peer, sennit_address* address) {
-  std::optional<Address> found;
-  if (const int error = guarded([&] { found = endpoint->peers().address_of(Peer(peer)); })) return error;
-  if (!found) return code_of(Errc::unknown_peer);
-  *address = to_c(*found);
+  sennit_identity identity{};
+  if (const int error = sennit_identity_of(endpoint, peer, &identity)) return error;
+  *address = identity.address;
   return SENNIT_OK;
 }
 
 int sennit_find(sennit_endpoint* endpoint, const sennit_address* address) {
   return static_cast<int>(
       guarded_or(kUnlistedPeer, [&] { return endpoint->peers().find(from_c(*address)).value_or(kUnlistedPeer); }));
+}
+
+int sennit_parse_identity(const char* text, sennit_identity* identity) {
+  return guarded([&] {
+    const std::optional<Identity> read = Identity::parse(text);
+    if (!read) {
+      throw Error(Errc::invalid_argument,
+                  fmt::format("'{}' is no identity: write it as 192.0.2.7:4000@5f0c9a31d2e47b68", text));
+    }
+    *identity = to_c(*read);
+  });
+}
+
+char* sennit_format_identity(const sennit_identity* identity, char text[SENNIT_IDENTITY_TEXT_SIZE]) {
+  text[0] = '\0';
+  guarded([&] { std::snprintf(text, SENNIT_IDENTITY_TEXT_SIZE, "%s", from_c(*identity).to_string().c_str()); });
+  return text;
+}
+
+int sennit_insert_identity(sennit_endpoint* endpoint, const sennit_identity* identity, int* peer) {
+  return guarded([&] { *peer = static_cast<int>(endpoint->peers().insert(from_c(*identity))); });
+}
+
+int sennit_restarted_as(sennit_endpoint* endpoint, int peer, const sennit_identity* successor) {
+  return code_of(endpoint->peers().restarted(Peer(peer), from_c(*successor)));
+}
+
+int sennit_identity_of(sennit_endpoint* endpoint, int peer, sennit_identity* identity) {
+  std::optional<Identity> found;
+  if (const int error = guarded([&] { found = endpoint->peers().identity_of(Peer(peer)); })) return error;
+  if (!found) return code_of(Errc::unknown_peer);
+  *identity = to_c(*found);
+  return SENNIT_OK;
 }

@@ -95,6 +95,8 @@ Value guarded_or(Value otherwise, Call call) {
 
 inline Address from_c(const sennit_address& address) { return std::bit_cast<Address>(address); }
 inline sennit_address to_c(const Address& address) { return std::bit_cast<sennit_address>(address); }
+inline Identity from_c(const sennit_identity& identity) { return {from_c(identity.address), identity.incarnation}; }
+inline sennit_identity to_c(const Identity& identity) { return std::bit_cast<sennit_identity>(identity); }
 inline Counter* from_c(sennit_counter* counter) { return counter != nullptr ? &counter->counter : nullptr; }
 /// Also sets the thread's last error, if the operation failed.
 sennit_completion to_c(const Completion& completion);

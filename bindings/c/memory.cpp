@@ -4,6 +4,25 @@
 using namespace sennit;
 using namespace sennit::c;
 
+static RegionOptions region_options(int rights, const uint64_t* key, sennit_counter* writes) {
+  RegionOptions options{.rights = narrowed<Rights>(rights), .write_counter = from_c(writes)};
+  if (key != nullptr) options.key = RegionKey{*key};
+  return options;
+}
+
+int sennit_allocate(sennit_endpoint* endpoint, size_t size, int rights, sennit_region** region) {
+  return sennit_allocate_with(endpoint, size, rights, nullptr, nullptr, region);
+}
+
+int sennit_allocate_with(sennit_endpoint* endpoint, size_t size, int rights, const uint64_t* key,
+                         sennit_counter* writes, sennit_region** region) {
+  *region = nullptr;
+  const RegionOptions options = region_options(rights, key, writes);
+  return guarded([&] { *region = new sennit_region{endpoint->domain().allocate(size, options)}; });
+}
+
+void* sennit_region_memory(const sennit_region* region) { return region->region.bytes().data(); }
+
 int sennit_register(sennit_endpoint* endpoint, void* memory, size_t size, int rights, sennit_region** region) {
   return sennit_register_with(endpoint, memory, size, rights, nullptr, nullptr, region);
 }
@@ -11,8 +30,7 @@ int sennit_register(sennit_endpoint* endpoint, void* memory, size_t size, int ri
 int sennit_register_with(sennit_endpoint* endpoint, void* memory, size_t size, int rights, const uint64_t* key,
                          sennit_counter* writes, sennit_region** region) {
   *region = nullptr;
-  RegionOptions options{.rights = narrowed<Rights>(rights), .write_counter = from_c(writes)};
-  if (key != nullptr) options.key = RegionKey{*key};
+  const RegionOptions options = region_options(rights, key, writes);
   return guarded([&] { *region = new sennit_region{{endpoint->domain(), {memory, size}, options}}; });
 }
 

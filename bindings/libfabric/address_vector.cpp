@@ -87,7 +87,9 @@ fi_addr_t AddressVector::insert_one(const Name& name) {
   // Inserting an address again is libfabric's only way to say that a peer is back. But a client that names the same
   // incarnation again may only have looked it up twice, and must still get what it sent before it closed.
   const bool names_the_same = incarnation != 0 && incarnation == named_before;
-  (names_the_same ? native_.may_have_restarted(peer) : native_.restarted(peer, *address, incarnation)).check();
+  const Status told =
+      names_the_same ? native_.may_have_restarted(peer) : native_.restarted(peer, *address, incarnation);
+  if (told != Errc::peer_restarted) told.check();  // A name that is out of date still gets its address's number.
   return to_fi_addr(peer);
 }
 

@@ -77,6 +77,8 @@ int to_fi_errno(Errc code) {
     case Errc::out_of_resources: return FI_ENOMEM;
     case Errc::system:           return FI_EIO;
     case Errc::data_lost:        return FI_EIO;
+    case Errc::ambiguous_restart:
+    case Errc::device_memory:    return FI_EINVAL;
   }
   // clang-format on
   return FI_EOTHER;

@@ -31,11 +31,12 @@ float ricker_pulse(int step) {
 /// What the teams work on together. Only rank 0's is used, but after a failure any rank may become rank 0.
 struct Stack {
   explicit Stack(sennit::Domain& domain)
-      : counter_region(domain, sennit::bytes_of(next_shot)), image_region(domain, image) {}
+      : counter_region(domain.allocate(sizeof(std::int64_t))),
+        image_region(domain.allocate(sizeof(double) * kColumns * kRows)) {}
 
-  std::int64_t next_shot = 0;
-  std::vector<double> image = std::vector<double>(kColumns * kRows);
   const sennit::MemoryRegion counter_region, image_region;
+  std::int64_t& next_shot = counter_region.as<std::int64_t>()[0];
+  const std::span<double> image = image_region.as<double>();
 };
 
 struct Survey {

@@ -14,8 +14,8 @@ with sennit.join() as job:
     assert (theirs == sender).all()
 
     # The ranks draw row numbers from a counter at rank 0, and fill in a table there.
-    counter, table = np.zeros(1, np.int64), np.zeros((10, 10))
-    with job.register(counter) as counter_region, job.register(table) as table_region:
+    with job.allocate(1, np.int64) as counter_region, job.allocate((10, 10), np.float64) as table_region:
+        table = table_region.array
         counter_at, table_at = job.all_gather((counter_region.remote, table_region.remote))[0]
         while (row := job.fetch_add(0, counter_at, 1).wait()) < len(table):
             job.write(0, table_at + row * table[0].nbytes, row * np.arange(10.0)).wait()

@@ -13,6 +13,7 @@ namespace sennit {
 
 /// Where an endpoint is, on every provider. Plain bytes: copy it to a peer by any means.
 /// It names a place and not an incarnation, so a process that restarts on the same port has the same address.
+/// An `Identity` names both.
 struct SENNIT_API Address {
   std::array<std::uint8_t, 16> ip{};  ///< The IPv6 address, or the IPv4 address mapped into IPv6 (::ffff:a.b.c.d).
   std::uint16_t port = 0;
@@ -25,6 +26,23 @@ struct SENNIT_API Address {
   bool is_ipv4() const;
   std::string to_string() const;
   auto operator<=>(const Address&) const = default;
+};
+
+/// An address together with the incarnation that is there, from `Endpoint::identity`. A process that restarts has a new
+/// one. Pass it on as text, or as its 32 plain bytes, which are those of C's `sennit_identity`.
+struct SENNIT_API Identity {
+  Identity() = default;
+  Identity(const Address& at, std::uint64_t life) : address(at), incarnation(life) {}
+
+  /// Reads "192.0.2.7:4000@5f0c9a31d2e47b68", whose incarnation has all 16 hexadecimal digits, or an address alone.
+  /// White space around it is ignored.
+  static std::optional<Identity> parse(std::string_view text);
+  std::string to_string() const;
+  auto operator<=>(const Identity&) const = default;
+
+  Address address;
+  std::array<std::uint8_t, 6> reserved{};  ///< Zero, in place of padding, so that equal values have equal bytes.
+  std::uint64_t incarnation = 0;           ///< 0 names none: the value then means no more than its address.
 };
 
 /// An entry of an address vector. Entries are numbered from 0 as inserted, so in a job `Peer(r)` is rank r.

@@ -116,6 +116,8 @@ class SENNIT_API Endpoint {
   Address address() const;
   /// A random number that tells this endpoint from all others that ever have its address. A `successor` keeps it.
   std::uint64_t incarnation() const;
+  /// The address and the incarnation as one value, for peers to give to `AddressVector::insert` or `restarted`.
+  Identity identity() const { return {address(), incarnation()}; }
   /// Whether it has been enabled and not closed.
   bool is_open() const;
   /// Replaces the two counters of `Bindings` on an enabled endpoint. Throws `Error` if one is of another domain.

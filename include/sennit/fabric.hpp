@@ -21,6 +21,9 @@ class DomainState;
 struct Access;
 }  // namespace fabric
 
+class MemoryRegion;
+struct RegionOptions;
+
 struct ProviderInfo {
   std::string name;
   bool selected = false;                 ///< Whether endpoints will use this provider.
@@ -56,6 +59,10 @@ class SENNIT_API Domain {
   Domain& operator=(Domain&&) noexcept;
   ~Domain();
 
+  /// Makes a region that owns its memory, so that no peer can reach it after it is freed. The memory is zeroed, starts
+  /// on a page boundary and never moves. A forked child must not use it. See sennit/memory_region.hpp.
+  [[nodiscard]] MemoryRegion allocate(std::size_t size_bytes);
+  [[nodiscard]] MemoryRegion allocate(std::size_t size_bytes, const RegionOptions& options);
   /// Does the work that is ready on every endpoint, without blocking. Polling a queue or counter does so too.
   void progress();
   /// Says that peers' accesses have stopped for this reason, as a job does when its epoch is revoked; or, with ok, that

@@ -33,13 +33,17 @@ struct RegionOptions {
 
 /// Memory that peers with its key may access through any endpoint of the domain. Local buffers need not be
 /// registered, but a provider that needs registration sends from those that are without a copy.
+///
+/// `Domain::allocate` makes one that owns its memory. Prefer that, unless the data must stay where it is.
 class SENNIT_API MemoryRegion {
  public:
+  /// Lends memory of your own, which you must not free or protect until the region is closed, even at exit. Throws
+  /// `Error` if the CPU cannot read all of it or, with the right to write, write it.
   [[nodiscard]] MemoryRegion(Domain& domain, IoVec memory, const RegionOptions& options = {});
   MemoryRegion(MemoryRegion&&) noexcept;
   MemoryRegion& operator=(MemoryRegion&&) noexcept;
   /// Closes the region. Once it returns, no remote operation touches the memory, and those under way fail with
-  /// `bad_key`.
+  /// `bad_key`. Memory that it owns is then freed.
   ~MemoryRegion();
 
   RegionKey key() const&;
@@ -47,12 +51,31 @@ class SENNIT_API MemoryRegion {
   RemoteAddress remote() const&;
   RegionKey key() const&& = delete;  // A temporary region is closed before any peer could use its key.
   RemoteAddress remote() const&& = delete;
+
+  /// The memory that the region owns. It is empty if the memory was lent.
+  Bytes bytes() const&;
+  /// The same, as values of one type.
+  template <class T>
+    requires std::is_trivially_copyable_v<T>
+  std::span<T> as() const& {
+    const Bytes all = bytes();
+    return {reinterpret_cast<T*>(all.data()), all.size() / sizeof(T)};
+  }
+  Bytes bytes() const&& = delete;  // A temporary region's memory is freed at the end of the statement.
+  template <class T>
+  std::span<T> as() const&& = delete;
+  /// Points to the first of `bytes`, and keeps them all from being freed, also after the region is closed to peers.
+  std::shared_ptr<std::byte> keep_memory() const;
+
   /// Sets the counter of the remote writes and atomics that land in the region. Throws `Error` if it is of another
   /// domain.
   void set_write_counter(Counter* counter);
 
  private:
   friend fabric::Access;
+  friend Domain;
+  explicit MemoryRegion(std::shared_ptr<fabric::RegionState> state);
+
   std::shared_ptr<fabric::RegionState> state_;
 };
 

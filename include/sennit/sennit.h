@@ -49,7 +49,9 @@ enum sennit_error {
   SENNIT_OUT_OF_RESOURCES,
   SENNIT_BAD_SETTING,
   SENNIT_SYSTEM,
-  SENNIT_DATA_LOST
+  SENNIT_DATA_LOST,
+  SENNIT_AMBIGUOUS_RESTART,
+  SENNIT_DEVICE_MEMORY
 };
 
 enum sennit_outcome { SENNIT_HAPPENED, SENNIT_DID_NOT_HAPPEN, SENNIT_MAY_HAVE_HAPPENED };
@@ -151,6 +153,16 @@ typedef struct sennit_address {
 /* Room for the text of any address, with its terminator. */
 #define SENNIT_ADDRESS_TEXT_SIZE 56
 
+/* An address together with the incarnation that is there. A process that restarts has a new one. Plain bytes too. */
+typedef struct sennit_identity {
+  sennit_address address;
+  uint8_t reserved[6];  /* Zero. */
+  uint64_t incarnation; /* 0 names none. */
+} sennit_identity;
+
+/* Room for the text of any identity, with its terminator. */
+#define SENNIT_IDENTITY_TEXT_SIZE (SENNIT_ADDRESS_TEXT_SIZE + 17)
+
 /* A place in a peer's registered memory. Plain bytes: send it to whoever should have access. */
 typedef struct sennit_remote {
   uint64_t key;
@@ -214,6 +226,7 @@ int sennit_open(sennit_endpoint** endpoint, const char* address, const char* con
 /* Lets pending operations finish, as `Endpoint::close`, and frees the endpoint. */
 void sennit_close(sennit_endpoint* endpoint);
 sennit_address sennit_own_address(sennit_endpoint* endpoint);
+sennit_identity sennit_own_identity(sennit_endpoint* endpoint);
 /* Takes the oldest unread failure, restart or closing of a peer. Returns SENNIT_TIMED_OUT if there is none in time,
  * or the reason why none can come, such as SENNIT_REVOKED. */
 int sennit_next_event(sennit_endpoint* endpoint, sennit_event* event, double timeout);
@@ -231,12 +244,23 @@ char* sennit_format_address(const sennit_address* address, char text[SENNIT_ADDR
 /* Gives the address the lowest free number, or the one that it has already. It sends nothing. */
 int sennit_insert(sennit_endpoint* endpoint, const sennit_address* address, int* peer);
 int sennit_replace(sennit_endpoint* endpoint, int peer, const sennit_address* address);
-/* As `AddressVector::restarted`: from now on, nothing from the peer's old incarnation is delivered. */
+/* As `sennit_restarted_as`, for whoever is at the address. Returns SENNIT_AMBIGUOUS_RESTART if that is not known. */
 int sennit_restarted(sennit_endpoint* endpoint, int peer, const sennit_address* address);
 int sennit_remove(sennit_endpoint* endpoint, int peer);
 int sennit_address_of(sennit_endpoint* endpoint, int peer, sennit_address* address);
 /* Returns the address's number, or SENNIT_UNLISTED_PEER. */
 int sennit_find(sennit_endpoint* endpoint, const sennit_address* address);
+
+/* Reads "192.0.2.7:4000@5f0c9a31d2e47b68", or an address alone. */
+int sennit_parse_identity(const char* text, sennit_identity* identity);
+/* Returns `text`. */
+char* sennit_format_identity(const sennit_identity* identity, char text[SENNIT_IDENTITY_TEXT_SIZE]);
+/* As `sennit_insert`, and says which incarnation the peer's operations are meant for. */
+int sennit_insert_identity(sennit_endpoint* endpoint, const sennit_identity* identity, int* peer);
+/* As `AddressVector::restarted`: the peer is now this incarnation, and nothing from an earlier one is delivered. */
+int sennit_restarted_as(sennit_endpoint* endpoint, int peer, const sennit_identity* successor);
+/* The peer's address, with the incarnation that was last given for it. */
+int sennit_identity_of(sennit_endpoint* endpoint, int peer, sennit_identity* identity);
 
 /* For the libfabric plug-in to call before it lingers at exit. If an exit has begun, all regions and receives end. */
 void sennit_disown_at_exit(void);
@@ -287,13 +311,19 @@ int sennit_discard(sennit_endpoint* endpoint, uint64_t claim, const sennit_optio
 
 /* ---- Remote memory */
 
-/* `rights` is a sum of enum sennit_rights. */
-int sennit_register(sennit_endpoint* endpoint, void* memory, size_t size, int rights, sennit_region** region);
+/* Makes a region that owns `size` zeroed bytes, as `Domain::allocate`. `rights` is a sum of enum sennit_rights. */
+int sennit_allocate(sennit_endpoint* endpoint, size_t size, int rights, sennit_region** region);
 /* With a key of your choosing unless `key` is null, and a counter of the writes that land unless that is null. */
+int sennit_allocate_with(sennit_endpoint* endpoint, size_t size, int rights, const uint64_t* key,
+                         sennit_counter* writes, sennit_region** region);
+/* The memory that the region owns, which starts on a page boundary. It is null if the region owns none. */
+void* sennit_region_memory(const sennit_region* region);
+/* These two lend memory of your own, which you must not free until `sennit_deregister`, even at exit. */
+int sennit_register(sennit_endpoint* endpoint, void* memory, size_t size, int rights, sennit_region** region);
 int sennit_register_with(sennit_endpoint* endpoint, void* memory, size_t size, int rights, const uint64_t* key,
                          sennit_counter* writes, sennit_region** region);
 sennit_remote sennit_region_remote(const sennit_region* region);
-/* Once it returns, no peer touches the memory. */
+/* Once it returns, no peer touches the memory. Memory that the region owns is freed. */
 void sennit_deregister(sennit_region* region);
 
 int sennit_read(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size, void* context);

@@ -45,6 +45,9 @@ enum class Errc : std::uint8_t {
   bad_setting,       ///< A setting is mistyped or out of range.
   system,            ///< The operating system refused; the message says what.
   data_lost,         ///< A checkpoint cannot be restored: every copy of some rank's part is gone or corrupt.
+
+  ambiguous_restart,  ///< `AddressVector::restarted` cannot tell which incarnation is meant. Give it an `Identity`.
+  device_memory,      ///< A buffer is in a GPU's memory, which the CPU cannot touch.
 };
 
 /// What a failed operation did at its peer.

@@ -122,7 +122,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | **open** |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |
-| [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | **open** |
+| [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | a rule of the interface |
 | [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
 | [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | **open** |
 | [finish_fails_late](finish_fails_late.md) | **open** |
@@ -165,7 +165,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | **open** |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
-| [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | **open** |
+| [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | fixed |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
 | [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
@@ -579,6 +579,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-values.md](review-values.md)
 - [suspected-bootstrap.md](suspected-bootstrap.md)
 - [suspected-membership.md](suspected-membership.md)
+- [settled-leads.md](settled-leads.md)
 - [suspected-messaging.md](suspected-messaging.md)
 - [suspected-plugin.md](suspected-plugin.md)
 - [suspected-python.md](suspected-python.md)

@@ -1,6 +1,9 @@
 # What happened
 
-**Open.** This is what is left of [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md). Memory that an exit has freed under an open region or a pending operation is still served in two cases.
+**Closed as a rule of the interface:** lent memory must not be freed, even at exit. [Regions that own their memory](../owned-regions.md) need no such care, and the test now makes both exits with one.
+The guards are unchanged, and a program that breaks the rule fares as before.
+
+This is what is left of [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md). Memory that an exit has freed under an open region or a pending operation is still served in two cases.
 In both the program breaks the rule of `buffers.hpp`, "The memory must last until the operation completes", or has not closed its region.
 
 **While a handler, or another thread, waits or polls in the library.** No fix is possible. Take two programs that make the same calls: one has freed the memory, and the other waits for

@@ -1,19 +1,21 @@
 # `restarted` at the old address takes a successor that has closed for the old life, if it knows no other
 
-**Open.** A peer that was inserted without an incarnation dies before it has spoken. Its replacement, at the same address, hands a message over and closes. The program then calls `restarted` without an incarnation, and the message is gone.
+**Fixed** by [a change of the interface](../identities.md): the call now keeps such a message and fails with `ambiguous_restart`, until it is given an identity.
+
+**How it showed.** A peer that was inserted without an incarnation dies before it has spoken. Its replacement, at the same address, hands a message over and closes. The program then calls `restarted` without an incarnation, and the message is gone.
 It also goes if the old life was known, but nothing shows the address to be vacant, as when the successor's machine has gone.
 
 **Found by** [a reviewer](review-incarnations.md), as what is left of [restarted_in_place_drops_successors_messages](restarted_in_place_drops_successors_messages.md).
 
 **Cause.** One life has been met, and has closed. The call does not say whether that was the old one or the new.
 
-**No fix is possible,** with any protocol. A second reviewer checked this. Take two runs in which the receiver inserts the address, a life X then starts there, hands a message over and closes, and the receiver says `restarted`.
+**No protocol could have fixed it.** A second reviewer checked this. Take two runs in which the receiver inserts the address, a life X then starts there, hands a message over and closes, and the receiver says `restarted`.
 
 1. Before X, another life ran there and died without a word. X is the successor, and its message must stay.
 2. After X, another life ran there and died without a word. X is the old one, and P5 says that its message must go.
 
 The silent life does not know the receiver, and need leave nothing on its machine, which may reboot. So the receiver and X get the same calls and packets in both runs, at the same times, and whatever the library does is wrong in one.
-`twins.py`, in the test's folder, makes both runs. The silent address is the same: a successor whose machine has gone looks like an old life whose successor is cut off.
+The test makes both runs. The silent address is the same: a successor whose machine has gone looks like an old life whose successor is cut off.
 
 **Weighed, and not built.**
 
@@ -26,6 +28,6 @@ The silent life does not know the receiver, and need leave nothing on its machin
 | `restarted` waits until somebody answers. | Nobody need ever come, in either run. |
 
 The program can say which it is: by the incarnation of either life, given to `insert` for the old one or to `restarted` for the new one. A `Job` always does, and so does a libfabric name that holds one.
-C cannot name an incarnation. It can take the waiting messages before it calls `sennit_restarted`.
+C and Python now can too.
 
-**Test.** `tests/bugs/restarted_takes_only_known_life_for_old`, an expected failure. It now also fails if the message of run 2 is kept.
+**Test.** `tests/bugs/restarted_takes_only_known_life_for_old` demands the refusal in both runs, and then the right result of each. So does `Replaced.TheOnlyKnownLifesMessageWaitsForTheProgramToSayWhoseItIs`.

@@ -16,4 +16,4 @@ The plug-in takes failures from the queue before its client reads them, and says
 
 **Cost.** One more failed access, or two, for a client that knows of the restart in another way, such as from a counter, and leaves a failure unread. In the plug-in that may be any peer's failure. One new call in the interface.
 
-**Limit.** A failure counts as read if it goes to a `Request`, if its queue has been destroyed, and for the moment in which a device still holds its buffer and so keeps it from the queue. An endpoint that reads events is told by the event, as before.
+**Limit.** A failure counts as read if its `Request` or its queue has been destroyed, if it went to a `Request` of another endpoint, and for the moment in which a device still holds its buffer and so keeps it from the queue. An endpoint that reads events is told by the event, as before.

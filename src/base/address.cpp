@@ -12,6 +12,8 @@ namespace sennit {
 namespace {
 
 constexpr std::array<std::uint8_t, 12> kIpv4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+// All of them are required, so that text which was cut short names no other incarnation.
+constexpr std::size_t kIncarnationDigits = 16;
 
 }  // namespace
 
@@ -47,6 +49,28 @@ std::string Address::to_string() const {
   std::array<char, INET6_ADDRSTRLEN> host{};
   inet_ntop(AF_INET6, ip.data(), host.data(), host.size());
   return fmt::format("[{}]:{}", host.data(), port);
+}
+
+std::optional<Identity> Identity::parse(std::string_view text) {
+  constexpr std::string_view kSpace = " \t\r\n";
+  text = text.substr(0, text.find_last_not_of(kSpace) + 1);
+  text.remove_prefix(std::min(text.find_first_not_of(kSpace), text.size()));
+  const std::size_t mark = text.find('@');
+  const std::optional<Address> at = Address::parse(text.substr(0, mark));
+  if (!at) return std::nullopt;
+  if (mark == std::string_view::npos) return Identity(*at, 0);
+
+  const std::string_view digits = text.substr(mark + 1);
+  std::uint64_t life = 0;
+  const char* end = digits.data() + digits.size();
+  if (digits.size() != kIncarnationDigits || std::from_chars(digits.data(), end, life, 16).ptr != end)
+    return std::nullopt;
+  return Identity(*at, life);
+}
+
+std::string Identity::to_string() const {
+  if (incarnation == 0) return address.to_string();
+  return fmt::format("{}@{:0{}x}", address.to_string(), incarnation, kIncarnationDigits);
 }
 
 }  // namespace sennit

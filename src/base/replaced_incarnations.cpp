@@ -16,7 +16,7 @@ struct Listening {
 };
 
 struct Registry {
-  std::set<std::uint64_t> replaced, presumed;
+  std::set<std::uint64_t> replaced, unidentified;
   std::multimap<Address, Meeting> meetings;  ///< Those of closed endpoints.
   std::vector<Listening> listeners;
 };
@@ -71,14 +71,14 @@ bool note_replaced_unannounced(std::span<const std::uint64_t> incarnations) {
   return true;
 }
 
-void presume_replaced(std::uint64_t incarnation) {
+void refuse_unidentified(std::uint64_t incarnation) {
   const ForksHeldOff locked;
-  open_registry(locked).presumed.insert(incarnation);
+  open_registry(locked).unidentified.insert(incarnation);
 }
 
-void withdraw_presumption(std::uint64_t incarnation) {
+void admit_identified(std::uint64_t incarnation) {
   const ForksHeldOff locked;
-  open_registry(locked).presumed.erase(incarnation);
+  open_registry(locked).unidentified.erase(incarnation);
 }
 
 void end_sessions_with_replaced() {
@@ -105,7 +105,8 @@ std::vector<Meeting> meetings_at(const Address& address) {
 
 bool is_replaced(std::uint64_t incarnation) {
   const ForksHeldOff locked;
-  return registry != nullptr && (registry->replaced.contains(incarnation) || registry->presumed.contains(incarnation));
+  return registry != nullptr &&
+         (registry->replaced.contains(incarnation) || registry->unidentified.contains(incarnation));
 }
 
 }  // namespace sennit

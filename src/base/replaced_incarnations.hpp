@@ -1,8 +1,7 @@
 // The incarnations that this process knows to have been replaced (P5).
 //
 // One that was only paused or cut off may come back, and call at any of our endpoints from any of its own. So the list
-// belongs to the process, and nothing that is certain ever leaves it. An incarnation is a random number, and needs no
-// address beside it.
+// belongs to the process. An incarnation is a random number, and needs no address beside it.
 #pragma once
 
 #include <atomic>
@@ -18,8 +17,7 @@ namespace sennit {
 /// Whom an endpoint last met at an address.
 struct Meeting {
   std::uint64_t incarnation = 0;
-  bool is_successor = false;  ///< Whether another had been met there before.
-  bool is_named = false;      ///< Whether its own address vector gives this incarnation for the address.
+  bool is_named = false;  ///< Whether its own address vector gives this incarnation for the address.
 };
 
 class ReplacementListener {
@@ -38,9 +36,10 @@ void note_replaced(std::span<const std::uint64_t> incarnations);
 bool note_replaced_unannounced(std::span<const std::uint64_t> incarnations);
 /// A domain that finds this changed must end its sessions with replaced incarnations before it takes anything more in.
 inline constinit std::atomic<std::uint32_t> unannounced_replacements = 0;
-/// Lists an incarnation until `withdraw_presumption`. Both may be called under a domain's lock, and call no listener.
-void presume_replaced(std::uint64_t incarnation);
-void withdraw_presumption(std::uint64_t incarnation);
+/// Lists an incarnation that the application has not identified, until `admit_identified`. That undoes no
+/// `note_replaced`. Both may be called under a domain's lock, and call no listener.
+void refuse_unidentified(std::uint64_t incarnation);
+void admit_identified(std::uint64_t incarnation);
 /// Calls every listener. The caller must hold no domain's lock.
 void end_sessions_with_replaced();
 /// Call for each peer of an endpoint that closes, since no listener can report those afterwards.

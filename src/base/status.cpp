@@ -65,6 +65,12 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(bad_setting, "a setting is mistyped or out of range; `sennit info` lists them");
     SENNIT_CASE(system, "the operating system refused a request");
     SENNIT_CASE(data_lost, "more copies of a checkpoint were lost than it had to spare; raise `copies`");
+    SENNIT_CASE(ambiguous_restart,
+                "nobody answers at the peer's address, and the messages that wait from there may be its old or its new "
+                "incarnation's; write `restarted(peer, identity)` with the new endpoint's `identity` (in C, "
+                "`sennit_restarted_as` with its `sennit_own_identity`), or receive those messages first");
+    SENNIT_CASE(device_memory,
+                "the buffer is in a GPU's memory, which the CPU cannot touch; copy it to host memory, and pass that");
   }
 #undef SENNIT_CASE
   return {"unknown", "an unknown error"};

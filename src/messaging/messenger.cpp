@@ -34,28 +34,22 @@ struct Messenger::Parts : Mechanisms {
     if (!initiator.ping(peer, Ping::for_answer).ok()) peer_states.abort(peer, Errc::out_of_resources);
   }
 
-  /// Whether the incarnation that was last met is taken for the new one, now that its ping has failed for this reason.
-  bool has_met_successor(PeerIndex peer, Errc reason) const {
-    const auto met = successor_met.find(peer);
-    if (met == successor_met.end() || reason == Errc::peer_restarted) return false;
-    // Silence may be a later life's. After a reset the ping is repeated.
-    return met->second == LastMet::successor || reason == Errc::peer_closed || reason == Errc::peer_exited ||
-           reason == Errc::session_reset;
-  }
-
   /// Fails every operation with the peer, and drops all that is kept for it. Returns how many injects were lost.
   std::uint64_t end_session(PeerState& peer_state, Errc reason) {
     sender.session_ended(peer_state);
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
     matcher.session_ended(peer_state, reason);
-    const bool was_old = was_pinged && !has_met_successor(peer, reason);
+    const bool was_old = was_pinged && (reason == Errc::peer_restarted || !successor_met.contains(peer));
     if (was_old && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
     if (was_old || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
     if (was_pinged) matcher.returned().fence(peer);
     const std::uint64_t lost_injects = forget_session(peer_state);
     // The next session may be with an incarnation that has died too, if its handshake was delayed.
-    if (was_pinged && (reason == Errc::peer_restarted || reason == Errc::session_reset)) (void)initiator.ping(peer);
+    const bool may_be_stale = reason == Errc::peer_restarted || reason == Errc::session_reset;
+    const bool has_left = reason == Errc::peer_closed || reason == Errc::peer_exited;
+    const bool asks_address = pinged_beyond_session.erase(peer) != 0 && has_left;
+    if (was_pinged && (may_be_stale || asks_address)) (void)initiator.ping(peer);
     return lost_injects;
   }
 
@@ -162,7 +156,8 @@ struct Messenger::Parts : Mechanisms {
   /// The peers whose last ping was for a restart that the application only suspected.
   std::set<PeerIndex> only_suspected;
   /// The peers whose last ping was for a restart whose new incarnation had been met. It may fail since that has ended.
-  std::map<PeerIndex, LastMet> successor_met;
+  std::set<PeerIndex> successor_met;
+  std::set<PeerIndex> pinged_beyond_session;
   /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
   std::uint64_t lost_while_closing = 0;
 };
@@ -250,8 +245,8 @@ void Messenger::told_of_restart(PeerIndex peer, LastMet last_met) {
   if (!parts_->has_unsent_accesses(peer)) parts_->forget_unseen(peer);
   parts_->only_suspected.erase(peer);
   parts_->successor_met.erase(peer);
-  const bool is_successor = last_met == LastMet::successor || last_met == LastMet::likely_successor;
-  if (is_successor) parts_->successor_met.emplace(peer, last_met);
+  const bool is_successor = last_met == LastMet::successor || last_met == LastMet::unidentified;
+  if (is_successor) parts_->successor_met.insert(peer);
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr) return;
   if (is_successor) {
@@ -261,6 +256,12 @@ void Messenger::told_of_restart(PeerIndex peer, LastMet last_met) {
   }
   if (last_met == LastMet::old) UnexpectedMessages::disown(*peer_state);
   parts_->peer_states.tidy(*peer_state);
+}
+
+void Messenger::ping_beyond_session(PeerIndex peer) { parts_->pinged_beyond_session.insert(peer); }
+
+void Messenger::successor_found(PeerIndex peer) {
+  if (parts_->requests.is_pinging(peer)) parts_->successor_met.insert(peer);
 }
 
 void Messenger::pin_accesses(PeerIndex peer, std::uint64_t incarnation) {

@@ -70,14 +70,20 @@ class Messenger final : public TransportClient {
   void fence_returned_messages(PeerIndex peer, bool may_have_met_successor);
   /// Whether any message of the peer's waits for its receive, or has been put back.
   bool keeps_messages_of(PeerIndex peer) const;
-  /// Which incarnation of a restarted peer the endpoint has last met. A `likely_successor` is taken for the successor
-  /// if it answers the `ping` that must follow, or if that finds its address vacant.
-  enum class LastMet { unknown, old, successor, likely_successor };
+  /// Which incarnation of a restarted peer the endpoint has last met. One that is `unidentified` may be the old or the
+  /// new. Its messages stay, like a successor's, unless another answers the `ping` that must follow.
+  enum class LastMet { unknown, old, successor, unidentified };
   /// Call when the application says that the peer has restarted. Drops the messages that were adopted in earlier
   /// sessions, but for the successor's. The present session's go with it if it is old, or is unknown and fails a
   /// `ping`.
   void told_of_restart(PeerIndex peer, LastMet last_met = LastMet::unknown);
-  /// Call instead if the application cannot tell. Adopted messages stay, even if their session fails the `ping`.
+  /// Call after that if a session is open, and messages wait for the answer. If that session's peer has closed or
+  /// exited, another may be at its address already, so the `ping` is then repeated once.
+  void ping_beyond_session(PeerIndex peer);
+  /// Call if the session that has just opened may be with that successor. It may close before it answers the `ping`.
+  void successor_found(PeerIndex peer);
+  /// Call in place of `told_of_restart` if the application cannot tell. Adopted messages stay, even if their session
+  /// fails the `ping`.
   void restart_suspected(PeerIndex peer);
   /// Call once a session has shown whether the incarnation that the application named is the one that is there. If it
   /// is not, that is a restart, though the old one was never met.

@@ -102,7 +102,7 @@ class Model {
 
   void list(Place& place, Peer peer, Life* named) {
     if (!place.peer) place.first_met = place.is_in_session() ? place.occupant : nullptr;
-    if ((!place.peer || named != nullptr) && place.occupant->standing == suspected) place.occupant->standing = rightful;
+    if (named != nullptr && place.occupant->standing == suspected) place.occupant->standing = rightful;
     place.peer = peer;
     if (named != nullptr) place.named = named;
   }
@@ -129,8 +129,9 @@ class Model {
     const Peer peer = *from.peer;
     program_.peers.restarted(peer, to.address).check();
 
-    // Where nobody was named or met by the vector, only one that is all that the process has met must be the peer.
+    // Where nobody was named or met by the vector, one that is all that the process has met is refused until named.
     Life* meant = from.meant();
+    const Life::Standing verdict = meant != nullptr ? replaced : suspected;
     if (meant == nullptr && from.ever_met.size() == 1) meant = *from.ever_met.begin();
     for (Life* life : from.ever_met) {
       if (life == meant || life == to.occupant || life->standing == replaced) continue;
@@ -139,7 +140,7 @@ class Model {
       if (!is_newcomer || is_known) life->standing = is_newcomer ? suspected : unknowable;
     }
     if (from.ever_met.contains(to.occupant) && !moves) from.announced.emplace(to.occupant, unknowable);
-    if (meant != nullptr) from.announced[meant] = replaced;
+    if (meant != nullptr) from.announced[meant] = moves ? verdict : replaced;
     if (moves || to.is_in_session()) confirm_restart(from, {to.occupant});
     from.peer.reset();
     from.named = nullptr;

@@ -226,7 +226,7 @@ TEST_P(Replaced, AnotherPeerThatHasMovedToTheOldAddressIsNotRefused) {
   EXPECT_EQ(send_to(movers_other_endpoint, survivor), Errc::ok);
 }
 
-TEST_P(Replaced, ANewcomerAtTheOldAddressIsTakenBackOnceThatIsListedAgain) {
+TEST_P(Replaced, ANewcomerAtTheOldAddressIsTakenBackOnceItIsIdentified) {
   const Address address = old_incarnation.endpoint.address();
   survivor.peers.insert(address);
   for (int i = 0; i < 4; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
@@ -239,6 +239,8 @@ TEST_P(Replaced, ANewcomerAtTheOldAddressIsTakenBackOnceThatIsListedAgain) {
   EXPECT_FALSE(send_to(newcomer, survivor).ok());
   EXPECT_EQ(send_to(newcomer, survivor), Errc::written_off);
   survivor.peers.insert(address);
+  EXPECT_EQ(send_to(newcomer, survivor), Errc::written_off);
+  survivor.peers.insert(newcomer.endpoint.identity());
   EXPECT_EQ(send_to(newcomer, survivor), Errc::ok);
 }
 
@@ -310,7 +312,7 @@ TEST_P(Replaced, OneThatCrashedAtItsAddressIsRefusedElsewhereThoughANewcomerHasC
   Node newcomer(settings, {address});
   ASSERT_EQ(send_to(newcomer, survivor), Errc::ok);
   survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
-  survivor.peers.insert(address);
+  survivor.peers.insert(newcomer.endpoint.identity());
   EXPECT_EQ(send_to(its_other_endpoint, survivor), Errc::written_off);
   EXPECT_TRUE(send_to(newcomer, survivor).ok() || send_to(newcomer, survivor).ok());
 }
@@ -345,7 +347,7 @@ TEST_P(Replaced, ANewcomerIsTakenBackThoughAnotherEndpointMetThePeer) {
   ASSERT_EQ(send_to(newcomer, survivor), Errc::ok);
   survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
   EXPECT_FALSE(send_to(newcomer, survivor).ok());
-  survivor.peers.insert(address);
+  survivor.peers.insert(newcomer.endpoint.identity());
   EXPECT_TRUE(send_to(newcomer, survivor).ok() || send_to(newcomer, survivor).ok());
 }
 
@@ -477,7 +479,7 @@ TEST_P(Replaced, WhatTheSuccessorHasLeftAtClosingStaysAndWhatCameFromThereEarlie
     Node successor(settings, {address});
     inject_and_close(successor, told, 2);
 
-    told.peers.restarted(kOther, address).check();
+    EXPECT_EQ(told.peers.restarted(kOther, address), moves ? Errc::ok : Errc::ambiguous_restart);
     EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 1)), Errc::no_message) << moves;
     EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 2)), Errc::ok) << moves;
   }
@@ -497,19 +499,21 @@ TEST_P(Replaced, WhatASecondLifeHasLeftAtClosingGoesIfAnythingShowsThatItIsOld) 
     std::optional<Node> third_life;
     if (sign == third_answers) third_life.emplace(settings, EndpointOptions{address});
     if (sign == third_is_named_before) told.peers.insert(address, third);
-    if (sign == is_said_twice) told.peers.restarted(kOther, address).check();
-    told.peers.restarted(kOther, address, sign == third_is_named_now ? third : 0).check();
+    // Neither an earlier name nor a second call says which life is the new one.
+    const int refusals = sign == is_said_twice ? 2 : sign == third_is_named_before ? 1 : 0;
+    for (int i = 0; i < refusals; ++i) EXPECT_EQ(told.peers.restarted(kOther, address), Errc::ambiguous_restart);
+    told.peers.restarted(kOther, address, sign == third_answers ? 0 : third).check();
     EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 0, PeekAction::look, {.ignore = kAnyTag})), Errc::no_message)
         << sign;
   }
 }
 
-TEST(Told, WhatASecondLifeHasLeftAtClosingGoesIfAThirdIsSilent) {
+TEST(Told, WhatASecondLifeHasLeftAtClosingGoesOnceASilentThirdIsIdentified) {
   Settings settings = private_settings("udp");
   settings.peer_timeout = 2s;
   Process third_life([&](const Channel& test) {
     const Node node(settings, {test.get<Address>()});
-    test.put();
+    test.put(node.endpoint.identity());
     test.get();
   });
   Node told(settings);
@@ -520,9 +524,10 @@ TEST(Told, WhatASecondLifeHasLeftAtClosingGoesIfAThirdIsSilent) {
   ASSERT_TRUE(second_life.endpoint.hand_over(Sends::copied));
   second_life.endpoint.close();
   third_life.channel().put(address);
-  third_life.channel().get();
+  const auto third = third_life.channel().get<Identity>();
   third_life.pause();
-  told.peers.restarted(kOther, address).check();
+  EXPECT_EQ(told.peers.restarted(kOther, address), Errc::ambiguous_restart);
+  told.peers.restarted(kOther, third).check();
   EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, kOld)), Errc::no_message);
 }
 
@@ -534,6 +539,79 @@ TEST_P(Replaced, WhatANamedSuccessorHasLeftAtClosingStaysThoughNoOtherLifeWasMet
   survivor.peers.restarted(kOther, address, successor).check();
   EXPECT_EQ(survivor.outcome(survivor.endpoint.peek(kAnyPeer, kNew)), Errc::ok);
   EXPECT_EQ(survivor.peers.incarnation_of(kOther), successor);
+}
+
+TEST_P(Replaced, TheOnlyKnownLifesMessageWaitsForTheProgramToSayWhoseItIs) {
+  for (const bool is_successor : {false, true}) {
+    Node told(settings), speaker(settings);
+    const Identity spoke = speaker.endpoint.identity(), silent(spoke.address, ~spoke.incarnation);
+    told.peers.insert(spoke.address);
+    inject_and_close(speaker, told, kNew);
+    for (int i = 0; i < 2; ++i) {
+      EXPECT_EQ(told.peers.restarted(kOther, spoke.address), Errc::ambiguous_restart);
+      EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, kNew)), Errc::ok);
+    }
+    told.peers.restarted(kOther, is_successor ? spoke : silent).check();
+    EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, kNew)), is_successor ? Errc::ok : Errc::no_message);
+    EXPECT_EQ(told.peers.identity_of(kOther), is_successor ? spoke : silent);
+  }
+}
+
+TEST_P(Replaced, WhatANamedPredecessorHasLeftAtClosingGoesThoughNoSuccessorIsNamed) {
+  const Identity old = old_incarnation.endpoint.identity();
+  survivor.peers.insert(old);
+  inject_and_close(old_incarnation, survivor, kOld);
+  EXPECT_EQ(survivor.peers.restarted(kOther, old.address), Errc::ok);
+  EXPECT_EQ(survivor.outcome(survivor.endpoint.peek(kAnyPeer, kOld)), Errc::no_message);
+}
+
+TEST_P(Replaced, ANamedPredecessorIsRefusedAtOnceThoughItStillHasItsSuccessorsAddress) {
+  for (const bool was_met : {false, true}) {
+    Node told(settings), first_life(settings);
+    const Identity old = first_life.endpoint.identity();
+    told.peers.insert(old);
+    for (int i = 0; i < 3; ++i) told.endpoint.receive(kAnyPeer, kOld, {}).check();
+    ASSERT_EQ(send_to(was_met ? first_life : other_domain, told), Errc::ok);
+    told.peers.restarted(kOther, Identity(old.address, ~old.incarnation)).check();
+    EXPECT_FALSE(send_to(first_life, told).ok()) << was_met;
+    EXPECT_EQ(send_to(first_life, told), Errc::written_off) << was_met;
+  }
+}
+
+TEST_P(Replaced, LateNewsOfAnEarlierRestartChangesNothing) {
+  survivor.peers.insert(other_domain.endpoint.identity());
+  for (const Node* life : {&old_incarnation, &new_incarnation, &new_incarnation})
+    survivor.peers.restarted(kOther, life->endpoint.identity()).check();
+  EXPECT_EQ(survivor.peers.restarted(kOther, old_incarnation.endpoint.identity()), Errc::peer_restarted);
+  EXPECT_EQ(survivor.peers.identity_of(kOther), new_incarnation.endpoint.identity());
+  for (int i = 0; i < 2; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  EXPECT_EQ(send_to(new_incarnation, survivor), Errc::ok);
+  EXPECT_EQ(send_to(old_incarnation, survivor), Errc::written_off);
+}
+
+TEST_P(Replaced, APeerThatRestartsAtAnothersOldAddressGetsInOnceItsOwnRestartIsTold) {
+  const Address address = old_incarnation.endpoint.address();
+  const Peer first = survivor.peers.insert(old_incarnation.endpoint.identity());
+  const Peer second = survivor.peers.insert(other_domain.endpoint.identity());
+  old_incarnation.endpoint.close();
+  Node heir(settings, {address});
+  for (int i = 0; i < 3; ++i) survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  ASSERT_EQ(send_to(heir, survivor), Errc::ok);
+  survivor.peers.restarted(first, new_incarnation.endpoint.identity()).check();
+  survivor.peers.restarted(second, heir.endpoint.identity()).check();
+  EXPECT_TRUE(send_to(heir, survivor).ok() || send_to(heir, survivor).ok());
+}
+
+TEST_P(Replaced, ASendThatWaitsForASessionAtTheCallSucceedsOnlyIfTheSuccessorHasIt) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address);
+  old_incarnation.endpoint.close();
+  Node successor(settings, {address});
+  Request arrival = successor.endpoint.async_receive(kAnyPeer, kNew, {});
+  survivor.endpoint.send(kOther, kNew, {}, {.more = true}).check();
+  survivor.peers.restarted(kOther, successor.endpoint.identity()).check();
+  const bool has_succeeded = survivor.next().status.ok();
+  EXPECT_EQ(!arrival.cancel() && arrival.wait().status.ok(), has_succeeded);
 }
 
 TEST_P(Replaced, TheStaleSessionOfAClosingEndpointGetsNoSuccessorRefused) {
@@ -670,6 +748,18 @@ TEST_P(UnreadFailure, TheNextAccessIsRefusedOnce) {
   write(client.endpoint).check();
   EXPECT_EQ(client.next().status, Errc::peer_restarted);
   EXPECT_EQ(client.next().status, Errc::ok);
+}
+
+TEST_P(UnreadFailure, OneInARequestTellsOnlyOnceThatIsWaitedFor) {
+  for (const bool is_waited_for : {false, true}) {
+    Node writer(settings, {.reads_no_events = true});
+    writer.peers.insert(successor.endpoint.address(), ~successor.endpoint.incarnation());
+    Request first = writer.endpoint.async_write(kOther, region.remote(), bytes_of(kNew));
+    while (!first.test()) std::this_thread::yield();
+    EXPECT_TRUE(!is_waited_for || first.wait().status == Errc::peer_restarted);
+    EXPECT_EQ(writer.outcome(write(writer.endpoint)), is_waited_for ? Errc::ok : Errc::peer_restarted);
+    EXPECT_EQ(writer.outcome(write(writer.endpoint)), Errc::ok);
+  }
 }
 
 TEST_P(UnreadFailure, ANewEndpointsAccessIsRefusedOnce) {

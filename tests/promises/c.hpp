@@ -24,7 +24,7 @@ class Wire {
     MUST(sennit_register(endpoint_, &exposed, sizeof exposed, SENNIT_READABLE | SENNIT_WRITABLE, &region_));
     const sennit_address address = sennit_own_address(endpoint_);
     sennit_format_address(&address, me.name);
-    me.key = sennit_region_remote(region_).key;
+    me.key = sennit_region_remote(region_).key, me.incarnation = sennit_own_identity(endpoint_).incarnation;
   }
 
   void insert(const Board::Entry& peer, bool) {
@@ -32,9 +32,15 @@ class Wire {
     int number;
     MUST(sennit_insert(endpoint_, &address, &number));
   }
-  void restarted(u64 node, const Board::Entry& peer) {
-    const sennit_address address = address_of(peer);
-    MUST(sennit_restarted(endpoint_, node, &address));
+  bool restarted(u64 node, const Board::Entry& peer) {
+    const sennit_identity successor{address_of(peer), {}, peer.incarnation};
+    int error = sennit_restarted(endpoint_, node, &successor.address);
+    if (error == SENNIT_AMBIGUOUS_RESTART) {
+      if (peer.incarnation == 0) return false;
+      error = sennit_restarted_as(endpoint_, node, &successor);
+    }
+    MUST(error);
+    return true;
   }
 
   sennit::Errc post(Row& row, void* data, u64 key) { return sennit::Errc(call(row, data, {key, row.tag})); }

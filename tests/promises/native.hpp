@@ -21,8 +21,16 @@ class Wire {
     const auto address = *sennit::Address::parse(peer.name);
     named&& peer.incarnation ? peers_.insert(address, peer.incarnation) : peers_.insert(address);
   }
-  void restarted(u64 node, const Board::Entry& peer) {
-    peers_.restarted(sennit::Peer(node), *sennit::Address::parse(peer.name)).check();
+  /// Returns false if the library asks which incarnation is meant, and the peer has not published its own.
+  bool restarted(u64 node, const Board::Entry& peer) {
+    const sennit::Identity successor(*sennit::Address::parse(peer.name), peer.incarnation);
+    sennit::Status status = peers_.restarted(sennit::Peer(node), successor.address);
+    if (status == sennit::Errc::ambiguous_restart) {
+      if (peer.incarnation == 0) return false;
+      status = peers_.restarted(sennit::Peer(node), successor);
+    }
+    status.check();
+    return true;
   }
 
   /// For remote memory, `row.tag` is the offset.

@@ -154,8 +154,8 @@ class Node {
     for (u64 n = 0; n < board_.nodes; ++n) {
       const u64 life = std::atomic_ref(board_.current[n]), old = peers_[n].life;
       if (life == old || n == node_) continue;
-      const bool moved = board_.lives[life].port != board_.lives[old].port, report = moved || draw(2);
-      if (report) wire_.restarted(n, board_.lives[life]);
+      const bool moved = board_.lives[life].port != board_.lives[old].port;
+      const bool report = (moved || draw(2)) && wire_.restarted(n, board_.lives[life]);
       while (take(0ms)) {
       }
       add({.kind = kTold,

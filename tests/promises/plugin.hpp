@@ -46,8 +46,11 @@ class Wire {
   }
 
   void insert(const Board::Entry& peer, bool) { peers_.emplace_back(), restarted(peers_.size() - 1, peer); }
-  void restarted(u64 node, const Board::Entry& peer) {
-    MUST(fi_av_insert(vector_, peer.name, 1, &peers_[node], 0, nullptr));
+  bool restarted(u64 node, const Board::Entry& peer) {
+    const int inserted = fi_av_insert(vector_, peer.name, 1, &peers_[node], 0, nullptr);
+    if (inserted == -FI_EINVAL) return false;  // The name holds no incarnation, and the library cannot tell.
+    MUST(inserted);
+    return true;
   }
 
   sennit::Errc post(Row& row, void* data, u64 key) {

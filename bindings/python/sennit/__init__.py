@@ -19,11 +19,11 @@ from .errors import (Canceled, Closed, DataLost, Error, InvalidArgument, PeerFai
                      Truncated, TryAgain, WrittenOff)
 from .group import Group
 from .job import Job, ManualLaunch, Recovery, join
-from .memory import Region, RemoteAddress
-from .peers import Peers
+from .memory import OwnedRegion, Region, RemoteAddress
+from .peers import Identity, Peers
 from .request import Request
 
 __all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "Group", "InvalidArgument", "Job",
            "Op", "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
            "Truncated", "TryAgain", "WrittenOff", "Recovery", "Checkpoint", "DataLost", "Protection", "Restored",
-           "ManualLaunch", "bfloat16", "join", "__version__"]
+           "ManualLaunch", "Identity", "OwnedRegion", "bfloat16", "join", "__version__"]

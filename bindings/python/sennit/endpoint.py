@@ -13,8 +13,8 @@ from ._core import Completion, Op, PeerEvent
 from ._loop import change_of, seconds, task_number
 from .counter import Counter, core_of
 from .errors import Closed, error_for
-from .memory import Region, RemoteAddress
-from .peers import Peer, Peers, resolve
+from .memory import OwnedRegion, Region, RemoteAddress
+from .peers import Identity, Peer, Peers, resolve
 from .request import Receive, Request
 
 Buffer = Any
@@ -58,11 +58,16 @@ class Endpoint:
         self.peers = Peers(core)
 
     def _number(self, peer: Peer) -> int:
-        return self.peers.insert(peer) if isinstance(peer, str) else peer
+        return self.peers.insert(peer) if isinstance(peer, (str, Identity)) else peer
 
     @property
     def address(self) -> str:
         return self._core.address()
+
+    @property
+    def identity(self) -> Identity:
+        """The address and the incarnation as one value, for peers to give to `Peers.insert` or `Peers.restarted`."""
+        return Identity(*self._core.identity())
 
     def send(self, to: Peer, tag: int, data: Buffer, *, immediate: int | None = None, counter: Counter | None = None,
              fence: bool = False) -> Request[Completion]:
@@ -103,6 +108,15 @@ class Endpoint:
     def discard(self, claimed: Completion) -> Request[Completion]:
         """Drops a claimed message. Its send succeeds."""
         return Request(self._core, self._core.discard(claimed))
+
+    def allocate(self, shape: int | tuple[int, ...], dtype: Any = np.uint8, *, readable: bool = True,
+                 writable: bool = True, key: int | None = None, counter: Counter | None = None) -> OwnedRegion:
+        """Makes a region that owns its memory, a zeroed `array` of this shape and dtype. The rest is as in `register`."""
+        item = np.zeros((), dtype)
+        if item.dtype.hasobject:
+            raise TypeError("an array of Python objects holds pointers, which mean nothing to a peer")
+        like = np.broadcast_to(item, (*np.broadcast_shapes(shape), *item.shape))  # It takes no memory.
+        return OwnedRegion(_core.Region.allocate(self._core, like.nbytes, readable, writable, key, core_of(counter)), like)
 
     def register(self, array: Buffer, readable: bool = True, writable: bool = True, *, key: int | None = None,
                  counter: Counter | None = None) -> Region:

@@ -47,7 +47,7 @@ class RemoteAccessError(Error):
 class InvalidArgument(Error, ValueError):
     """A call or a setting makes no sense."""
 
-    codes = ("invalid_argument", "unknown_peer", "too_large", "unsupported", "bad_setting")
+    codes = ("invalid_argument", "unknown_peer", "too_large", "unsupported", "bad_setting", "ambiguous_restart", "device_memory")
 
 
 class Truncated(Error):

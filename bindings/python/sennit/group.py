@@ -66,6 +66,7 @@ def _view(data: Any) -> np.ndarray | None:
     try:
         memory = memoryview(data)
     except TypeError:
+        _core.refuse_device_array(data)
         return None
     return np.asarray(memory)
 

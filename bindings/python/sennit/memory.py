@@ -3,8 +3,14 @@
 from __future__ import annotations
 
 import dataclasses
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 from . import _core
+
+_Self = TypeVar("_Self", bound="Region")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -29,8 +35,27 @@ class Region:
         """Once this returns, no peer touches the memory."""
         self._core.close()
 
-    def __enter__(self) -> Region:
+    def __enter__(self: _Self) -> _Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+class OwnedRegion(Region):
+    """From `Endpoint.allocate`. Closing it shuts peers out, and its memory is freed once no view of that is left."""
+
+    def __init__(self, core: _core.Region, like: NDArray[Any]):
+        super().__init__(core)
+        self._array = np.frombuffer(core.memory(), like.dtype).reshape(like.shape) if like.nbytes else like.copy()
+
+    @property
+    def array(self) -> NDArray[Any]:
+        """The memory that peers reach."""
+        return self._array
+
+    @array.setter
+    def array(self, values: Any) -> None:
+        """Copies into that memory. `region.array += 1` ends here too, and must not write a second time."""
+        if values is not self._array:
+            self._array[...] = values

@@ -2,14 +2,15 @@
 
 from __future__ import annotations
 
+import dataclasses
 import socket
 from typing import Union
 
 from . import _core
 from .errors import error_for
 
-Peer = Union[int, str]
-"""A number from `Peers`, which in a job is a rank, or an address such as "server.example.org:7000"."""
+Peer = Union[int, str, "Identity"]
+"""A number from `Peers`, which in a job is a rank, an address such as "server.example.org:7000", or an `Identity`."""
 
 
 def resolve(address: str) -> str:
@@ -24,15 +25,59 @@ def resolve(address: str) -> str:
     return f"{found[0]}:{port}" if family == socket.AF_INET else f"[{found[0]}]:{port}"
 
 
+@dataclasses.dataclass(frozen=True)
+class Identity:
+    """An address together with the incarnation that is there, from `Endpoint.identity`. A restart makes a new one.
+
+    Pass it on by `Job.all_gather`, or as `str(identity)` or `bytes(identity)`, which C and C++ read too.
+    """
+
+    address: str
+    incarnation: int
+
+    @classmethod
+    def parse(cls, value: str | bytes) -> Identity:
+        """Reads what `str` or `bytes` has made of an identity."""
+        core = _core.Endpoint
+        parts = core.identity_from_text(value) if isinstance(value, str) else core.identity_from_bytes(bytes(value))
+        if parts is None:
+            raise error_for("invalid_argument", f"{value!r} is no identity: give its 32 bytes, or a string such as "
+                                                "'192.0.2.7:4000@5f0c9a31d2e47b68'")
+        return cls(*parts)
+
+    def __str__(self) -> str:
+        return f"{self.address}@{self.incarnation:016x}" if self.incarnation else self.address
+
+    def __bytes__(self) -> bytes:
+        return _core.Endpoint.identity_bytes(self.address, self.incarnation)
+
+
+def _parts_of(who: Identity | str) -> tuple[str, int]:
+    if isinstance(who, str) and "@" not in who:
+        return resolve(who), 0
+    identity = who if isinstance(who, Identity) else Identity.parse(who)
+    return resolve(identity.address), identity.incarnation
+
+
 class Peers:
     """An endpoint's address vector. Inserting sends nothing, and an address that a call names is inserted by itself."""
 
     def __init__(self, core: _core.Endpoint):
         self._core = core
 
-    def insert(self, address: str) -> int:
-        """Gives the address the lowest free number, or the one that it has already."""
-        return self._core.insert(resolve(address))
+    def insert(self, address: Identity | str) -> int:
+        """Gives the address the lowest free number, or the one that it has already. An identity, or its text, also says
+        which incarnation the peer's operations are meant for."""
+        return self._core.insert(*_parts_of(address))
+
+    def restarted(self, peer: int, successor: Identity | str) -> None:
+        """Says that the peer is now this incarnation. Once it returns, nothing from an earlier one is delivered, and
+        that is refused if it still runs. It may block for the peer timeout: see sennit/address_vector.hpp."""
+        address, incarnation = _parts_of(successor)
+        if not incarnation:
+            raise error_for("ambiguous_restart", f"'{successor}' names no incarnation: write `restarted(peer, identity)` "
+                                                 "with the new endpoint's `identity`")
+        self._core.restarted(peer, address, incarnation)
 
     def replace(self, peer: int, address: str) -> None:
         """Points a number at another address. What is pending stays with the old one."""
@@ -42,7 +87,13 @@ class Peers:
         self._core.remove(peer)
 
     def address_of(self, peer: int) -> str | None:
-        return self._core.address_of(peer)
+        parts = self._core.identity_of(peer)
+        return parts[0] if parts else None
+
+    def identity_of(self, peer: int) -> Identity | None:
+        """The peer's address, with the incarnation that was last given for it, or 0."""
+        parts = self._core.identity_of(peer)
+        return Identity(*parts) if parts else None
 
     def find(self, address: str) -> int | None:
         return self._core.find(resolve(address))

@@ -5,6 +5,9 @@
 
 namespace sennit::python {
 
+/// Throws `Error` if the object is an array on a GPU, such as CuPy's or torch's. Needs the GIL.
+void refuse_device_array(py::handle object);
+
 /// A view of a Python object's memory, which can be neither freed nor resized while this exists. Needs the GIL.
 class Buffer {
  public:
@@ -12,6 +15,9 @@ class Buffer {
 
   Buffer(py::handle object, Access access) {
     if (PyObject_GetBuffer(object.ptr(), &view_, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT | access) != 0) {
+      py::error_already_set no_buffer;
+      refuse_device_array(object);
+      no_buffer.restore();
       throw py::error_already_set();
     }
     if (!holds_objects(view_.format)) return;

@@ -52,6 +52,34 @@ void renumber(EndpointHandle& self, Peer peer, Change change) {
   self.polled_peers.forget(peer);
 }
 
+void restarted(EndpointHandle& self, int number, const std::string& at, std::uint64_t incarnation) {
+  const Peer peer{static_cast<std::uint32_t>(number)};
+  const Identity successor(address_from(at), incarnation);
+  renumber(self, peer, [&] { return GilReleased(), self.peers().restarted(peer, successor); });
+  self.receives.note_discarded(
+      [&](const Completion& message) { return message.peer == peer && message.address != successor.address; });
+}
+
+using IdentityParts = std::optional<std::pair<std::string, std::uint64_t>>;
+
+IdentityParts parts_of(const std::optional<Identity>& identity) {
+  if (!identity) return std::nullopt;
+  return std::pair(identity->address.to_string(), identity->incarnation);
+}
+
+py::bytes identity_bytes(const std::string& at, std::uint64_t incarnation) {
+  const Identity identity(address_from(at), incarnation);
+  return {reinterpret_cast<const char*>(&identity), sizeof identity};
+}
+
+IdentityParts identity_from_bytes(const std::string& bytes) {
+  std::array<char, sizeof(Identity)> plain{};
+  if (bytes.size() != plain.size()) return std::nullopt;
+  std::ranges::copy(bytes, plain.begin());
+  const auto identity = std::bit_cast<Identity>(plain);
+  return identity.reserved == Identity().reserved ? parts_of(identity) : std::nullopt;
+}
+
 std::map<std::string, std::uint64_t> statistics(EndpointHandle& self) {
   std::map<std::string, std::uint64_t> values;
   const InUse use(self);
@@ -152,20 +180,23 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
   using Self = EndpointHandle;
   endpoint.def(py::init(&open))
       .def("address", [](Self& self) { return InUse(self), self.endpoint().address().to_string(); })
+      .def("identity", [](Self& self) { return InUse(self), parts_of(self.endpoint().identity()); })
+      .def("identity_of",
+           [](Self& self, int peer) { return InUse(self), parts_of(self.peers().identity_of(Peer(peer))); })
+      .def_static("identity_from_text", [](const std::string& text) { return parts_of(Identity::parse(text)); })
+      .def_static("identity_from_bytes", &identity_from_bytes)
+      .def_static("identity_bytes", &identity_bytes)
       .def("insert",
-           [](Self& self, const std::string& at) { return InUse(self), int(self.peers().insert(address_from(at))); })
+           [](Self& self, const std::string& at, std::uint64_t incarnation) {
+             return InUse(self), int(self.peers().insert(Identity(address_from(at), incarnation)));
+           })
+      .def("restarted", &restarted)
       .def("replace",
            [](Self& self, int peer, const std::string& at) {
              renumber(self, Peer(peer), [&] { return self.peers().replace(Peer(peer), address_from(at)); });
            })
       .def("remove",
            [](Self& self, int peer) { renumber(self, Peer(peer), [&] { return self.peers().remove(Peer(peer)); }); })
-      .def("address_of",
-           [](Self& self, int peer) {
-             const InUse use(self);
-             const std::optional<Address> address = self.peers().address_of(Peer(peer));
-             return address ? std::optional(address->to_string()) : std::nullopt;
-           })
       .def("find",
            [](Self& self, const std::string& at) {
              const InUse use(self);

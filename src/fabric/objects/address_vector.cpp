@@ -51,7 +51,7 @@ Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnatio
   incarnations_[index] = incarnation;
   if (incarnation != 0) {
     named_by_ = now();
-    readmit(index);
+    identify(incarnation);
   }
   const Peer peer = insert(address);
   for (Stack* stack : domain().inspector.stacks()) {
@@ -105,7 +105,6 @@ void AddressVectorState::pin_accesses(PeerIndex index) {
 
 void AddressVectorState::note_listed(PeerIndex index) {
   table_.note_listed(index);
-  readmit(index);
   const std::uint64_t first = first_met_at(index);
   if (first == 0) return;
   const std::uint64_t present = present_at(index);
@@ -115,13 +114,8 @@ void AddressVectorState::note_listed(PeerIndex index) {
   }
 }
 
-void AddressVectorState::readmit(PeerIndex index) {
-  const std::uint64_t named = incarnation_of(index);
-  for (auto [each, end] = presumed_replaced_.equal_range(index); each != end;) {
-    const bool is_meant = named == 0 || named == each->second;
-    if (is_meant) withdraw_presumption(each->second);
-    each = is_meant ? presumed_replaced_.erase(each) : std::next(each);
-  }
+void AddressVectorState::identify(std::uint64_t incarnation) {
+  if (unidentified_.erase(incarnation) != 0) admit_identified(incarnation);
 }
 
 std::uint64_t AddressVectorState::first_met_at(PeerIndex index) const {
@@ -144,7 +138,7 @@ void AddressVectorState::confirm_restart(PeerIndex index, std::uint64_t present)
   auto announced = unconfirmed_.extract(index);
   if (!announced) return;
   std::vector<std::uint64_t>& replaced = announced.mapped().certain;
-  std::ranges::copy(announced.mapped().presumed, std::back_inserter(replaced));
+  std::ranges::copy(announced.mapped().unidentified, std::back_inserter(replaced));
   std::erase_if(replaced, [&](std::uint64_t each) { return each == present || each == incarnation_of(index); });
   if (note_replaced_unannounced(replaced)) domain().abort_sessions_with_replaced();
 }
@@ -174,10 +168,9 @@ Replacements AddressVectorState::incarnations_at(PeerIndex index, std::vector<Me
     // Another peer may have moved to the address since this one left it.
     if (met.incarnation == meant || (incarnation_of(index) != 0 && (met.is_named || is_named(met.incarnation))))
       continue;
-    const bool may_be_stranger = meant != 0 || met.is_successor;
-    (may_be_stranger ? incarnations.presumed : incarnations.certain).push_back(met.incarnation);
+    incarnations.unidentified.push_back(met.incarnation);
   }
-  for (std::vector<std::uint64_t>* list : {&incarnations.certain, &incarnations.presumed}) {
+  for (std::vector<std::uint64_t>* list : {&incarnations.certain, &incarnations.unidentified}) {
     std::ranges::sort(*list);
     list->erase(std::ranges::unique(*list).begin(), list->end());
   }
@@ -195,71 +188,67 @@ std::vector<std::uint64_t> AddressVectorState::incarnations_before_move(Peer pee
   return incarnations;
 }
 
-LastMet AddressVectorState::judge_last_met(const Stack& stack, PeerIndex was_at, PeerIndex now_at,
-                                           std::uint64_t successor, const Replacements& earlier) const {
-  const std::uint64_t met = stack.last_met_at(now_at);
-  if (met == 0 || is_replaced(met)) return LastMet::unknown;
-  if (successor != 0) return met == successor ? LastMet::successor : LastMet::unknown;
-  if (std::ranges::count(earlier.certain, met) != 0) return LastMet::unknown;
-  if (now_at != was_at) return LastMet::successor;
-  // It has followed the one that was meant, unless it was met before that was. But it may have a successor of its own.
-  return stack.was_renamed(now_at) ? LastMet::unknown : LastMet::likely_successor;
-}
-
-Status AddressVectorState::restarted(Peer peer, const Address& address, std::uint64_t successor, bool keeps_adopted,
-                                     std::vector<Meeting> meetings, Replacements& replaced) try {
-  const std::optional<PeerIndex> was_at = index_of(peer);
-  if (!was_at) return Errc::unknown_peer;
-  Replacements earlier = incarnations_at(*was_at, std::move(meetings));
-  std::ranges::copy(incarnations_before_move(peer), std::back_inserter(earlier.certain));
-  if (const Status moved = renumber(peer, address); !moved.ok()) return moved;
-  pin_accesses(table_.intern(address));
-  if (std::uint64_t* named = incarnations_.find(table_.intern(address)); named != nullptr && !keeps_adopted) *named = 0;
-  first_met_[table_.intern(address)] = 0;
-  restarts_.insert({*was_at, table_.intern(address)});
+std::uint64_t AddressVectorState::fence(const Restart& restart) {
   const std::vector<Stack*>& stacks = domain().inspector.stacks();
   for (Stack* stack : stacks) {
-    if (&stack->peers() != this) continue;
-    const PeerIndex now_at = table_.intern(address);
-    stack->fence_old_incarnation(
-        *was_at, now_at, keeps_adopted,
-        keeps_adopted ? LastMet::unknown : judge_last_met(*stack, *was_at, now_at, successor, earlier));
+    if (&stack->peers() == this) stack->fence_old_incarnation(restart);
   }
   progress().posted();
   progress().poll();
   progress().wait([&] { return std::ranges::none_of(stacks, &Stack::fencing); }, kForever);
-  // A peer that has kept its address may not have restarted after all. Only an answer from there can tell.
-  bool is_certain = table_.address_of(*was_at) != address;
+  std::uint64_t answered = 0;
   for (Stack* stack : stacks) {
     if (&stack->peers() != this) continue;
-    stack->relisted(table_.intern(address));
-    if (!keeps_adopted) stack->messenger().forget_queued_failure(table_.intern(address));
+    stack->relisted(restart.now_at);
+    if (!restart.is_only_suspected) stack->messenger().forget_queued_failure(restart.now_at);
     if (stack->messenger().closing()) continue;  // It could not ask, and its session may be with a dead incarnation.
-    for (const Acquaintance& met : stack->acquaintances_at(table_.intern(address))) {
-      if (!met.in_session) continue;
-      is_certain = true;
-      note_met(table_.intern(address), met.incarnation);
-      std::erase(earlier.certain, met.incarnation);
-      std::erase(earlier.presumed, met.incarnation);
+    for (const Acquaintance& met : stack->acquaintances_at(restart.now_at)) {
+      if (met.in_session) note_met(restart.now_at, answered = met.incarnation);
     }
   }
-  if (!is_certain) {
-    if (!keeps_adopted) unconfirmed_[*was_at] = std::move(earlier);
-    return {};
+  return answered;
+}
+
+Status AddressVectorState::restarted(Peer peer, const Address& address, std::uint64_t successor, bool is_only_suspected,
+                                     std::vector<Meeting> meetings, Replacements& replaced) try {
+  const std::optional<PeerIndex> was_at = index_of(peer);
+  if (!was_at) return Errc::unknown_peer;
+  if (replaced_.contains(successor)) return Errc::peer_restarted;
+  const Restart restart{*was_at, table_.intern(address), incarnation_of(*was_at), successor, is_only_suspected};
+  Replacements earlier = incarnations_at(*was_at, std::move(meetings));
+  std::ranges::copy(incarnations_before_move(peer), std::back_inserter(earlier.certain));
+  for (const std::uint64_t no_old_life : {std::uint64_t{0}, successor}) earlier.spare(no_old_life);
+  if (const Status moved = renumber(peer, address); !moved.ok()) return moved;
+  identify(successor);
+  pin_accesses(restart.now_at);
+  if (std::uint64_t* named = incarnations_.find(restart.now_at); named != nullptr && !is_only_suspected) *named = 0;
+  first_met_[restart.now_at] = 0;
+  restarts_.insert({*was_at, restart.now_at});
+
+  const std::uint64_t answered = fence(restart);
+  // One that answers in place of the named successor is a later life still, unless it is the named predecessor.
+  if (successor == 0 || answered != restart.predecessor) earlier.spare(answered);
+  const auto is_in_doubt = [&](const Stack* stack) {
+    return &stack->peers() == this && stack->last_met_at(restart.now_at) != answered &&
+           stack->keeps_ambiguous_messages(restart);
+  };
+  const Status verdict =
+      std::ranges::any_of(domain().inspector.stacks(), is_in_doubt) ? Errc::ambiguous_restart : Errc::ok;
+  if (successor == 0 && answered == 0 && !restart.moves()) {  // It may not have restarted after all.
+    if (!is_only_suspected) unconfirmed_[*was_at] = std::move(earlier);
+    return verdict;
   }
   unconfirmed_.erase(*was_at);
   origins_.erase(peer);
-  if (table_.address_of(*was_at) == address) {  // Whoever they were, they have left it.
-    std::ranges::copy(std::exchange(earlier.presumed, {}), std::back_inserter(earlier.certain));
-  } else if (number_of(*was_at) != kUnlistedPeer) {  // Another thread has listed it meanwhile.
-    earlier.presumed.clear();
-  }
-  for (const std::uint64_t incarnation : earlier.presumed) {
-    presumed_replaced_.emplace(*was_at, incarnation);
-    presume_replaced(incarnation);
-  }
+  if (answered != 0 && !restart.moves())  // Whoever they were, they have left the address.
+    std::ranges::copy(std::exchange(earlier.unidentified, {}), std::back_inserter(earlier.certain));
+  // Another thread may have named one meanwhile.
+  if (restart.moves()) std::erase(earlier.unidentified, incarnation_of(*was_at));
   replaced = std::move(earlier);
-  return {};
+  replaced_.insert(replaced.certain.begin(), replaced.certain.end());
+  unidentified_.insert(replaced.unidentified.begin(), replaced.unidentified.end());
+  std::ranges::for_each(replaced.unidentified, refuse_unidentified);
+  return verdict;
 } catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
 }
@@ -351,7 +340,7 @@ Status AddressVector::replace(Peer peer, const Address& address) {
 }
 
 static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, const Address& address,
-                              std::uint64_t successor, bool keeps_adopted) {
+                              std::uint64_t successor, bool is_only_suspected) {
   if (state.inherited()) return Errc::closed;
   fabric::Replacements replaced;
   std::vector<Meeting> meetings;
@@ -362,14 +351,14 @@ static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, cons
     if (!try_allocating([&] { meetings = meetings_at(was_at); })) return Errc::out_of_resources;
     locked.lock();
   }
-  Status status = state.restarted(peer, address, successor, keeps_adopted, std::move(meetings), replaced);
+  Status status = state.restarted(peer, address, successor, is_only_suspected, std::move(meetings), replaced);
   // Another thread may have removed or moved the peer meanwhile.
   const bool names = status.ok() && successor != 0 && state.index_of(peer) == state.table().find(address);
   if (names && !try_allocating([&] { state.insert(address, successor); })) status = Errc::out_of_resources;
   locked.unlock();
   const auto enforce = [&] {
     note_replaced(replaced.certain);
-    if (!replaced.presumed.empty()) end_sessions_with_replaced();
+    if (!replaced.unidentified.empty()) end_sessions_with_replaced();
   };
   return try_allocating(enforce) ? status : Errc::out_of_resources;
 }
@@ -407,6 +396,13 @@ std::uint64_t AddressVector::incarnation_of(Peer peer) const {
   const auto locked = state_->lock();
   const std::optional<PeerIndex> index = state_->index_of(peer);
   return index ? state_->incarnation_of(*index) : 0;
+}
+
+std::optional<Identity> AddressVector::identity_of(Peer peer) const {
+  const auto locked = state_->lock();
+  const std::optional<PeerIndex> index = state_->index_of(peer);
+  if (!index) return std::nullopt;
+  return Identity(state_->table().address_of(*index), state_->incarnation_of(*index));
 }
 
 std::optional<Peer> AddressVector::find(const Address& address) const {

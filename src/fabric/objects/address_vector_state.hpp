@@ -17,11 +17,25 @@
 
 namespace sennit::fabric {
 
-/// The incarnations that a restart shows to be old ones.
+/// What the application has said of a restart. An incarnation that it has not named is 0.
+struct Restart {
+  PeerIndex was_at{}, now_at{};
+  std::uint64_t predecessor = 0, successor = 0;
+  bool is_only_suspected = false;  ///< Whether the call was `may_have_restarted`.
+
+  bool moves() const { return was_at != now_at; }
+};
+
+/// The incarnations that are refused after a restart.
 struct Replacements {
   std::vector<std::uint64_t> certain{};
-  /// Those that came to the peer's old address after it. Each may be a later life of the peer's, or a stranger.
-  std::vector<std::uint64_t> presumed{};
+  /// The others that were met at the peer's old address. They are refused until the application names them.
+  std::vector<std::uint64_t> unidentified{};
+
+  void spare(std::uint64_t incarnation) {
+    std::erase(certain, incarnation);
+    std::erase(unidentified, incarnation);
+  }
 };
 
 class QueueState;
@@ -48,7 +62,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Status replace(Peer peer, const Address& address);
   /// The caller must note the `replaced` that are certain, and end the sessions with all of them.
   /// `meetings` are the process's at the peer's old address. `successor` is the new incarnation, or 0 if it is unknown.
-  Status restarted(Peer peer, const Address& address, std::uint64_t successor, bool keeps_adopted,
+  Status restarted(Peer peer, const Address& address, std::uint64_t successor, bool is_only_suspected,
                    std::vector<Meeting> meetings, Replacements& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
@@ -121,9 +135,10 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void release_number(Peer peer, PeerIndex index);
   /// Call when the address gets a number.
   void note_listed(PeerIndex index);
-  /// Whoever was only presumed to be a replaced peer at the address is another one after all, unless the application
-  /// has named somebody else.
-  void readmit(PeerIndex index);
+  /// Call when the application names an incarnation.
+  void identify(std::uint64_t incarnation);
+  /// Cuts the old incarnation off from this vector's endpoints, and returns the one that answers in its place, or 0.
+  std::uint64_t fence(const Restart& restart);
   /// The first incarnation that one of this vector's endpoints has last met there and that is `wanted`, or 0.
   std::uint64_t find_met(PeerIndex index, const auto& wanted) const;
   /// The incarnation with which one of them has a session there, or 0.
@@ -135,9 +150,6 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Replacements incarnations_at(PeerIndex index, std::vector<Meeting> meetings) const;
   /// Those that a peer was known by before it moved, unless it is now known by another, or they are another peer's.
   std::vector<std::uint64_t> incarnations_before_move(Peer peer) const;
-  /// Whether the last incarnation that the endpoint has met at a restarted peer's address is the new one.
-  LastMet judge_last_met(const Stack& stack, PeerIndex was_at, PeerIndex now_at, std::uint64_t successor,
-                         const Replacements& earlier) const;
   /// Whether an address vector of this domain gives the incarnation for any address.
   bool is_named(std::uint64_t incarnation) const;
 
@@ -153,7 +165,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
   PerPeer<std::optional<std::uint64_t>> first_met_;
   Time named_by_{};
   std::set<PeerIndex> restarts_;
-  std::multimap<PeerIndex, std::uint64_t> presumed_replaced_;  ///< By the address at which each was met.
+  /// The incarnations that this vector's `restarted` has refused: for good, and until they are named.
+  std::set<std::uint64_t> replaced_, unidentified_;
   /// The incarnations that were said to have restarted at their address while nobody answered there. The next session
   /// there shows which of them have been replaced.
   std::map<PeerIndex, Replacements> unconfirmed_;

@@ -82,7 +82,7 @@ bool Request::Awaiter::await_suspend(std::coroutine_handle<> coroutine) {
   return true;
 }
 
-Completion Request::Awaiter::await_resume() const { return state_ ? state_->completion : Completion{}; }
+Completion Request::Awaiter::await_resume() const { return state_ ? state_->result() : Completion{}; }
 
 std::size_t resume_coroutines(Duration timeout) {
   const Time deadline = deadline_after(now(), timeout);

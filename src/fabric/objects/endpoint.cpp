@@ -1,5 +1,6 @@
 #include "sennit/endpoint.hpp"
 
+#include "base/device_memory.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/endpoint_state.hpp"
 #include "fabric/objects/thread_number.hpp"
@@ -32,6 +33,7 @@ Address Endpoint::address() const { return state_->address(); }
 void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->count_remote_accesses(reads, writes); }
 
 [[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+  if (has_device_memory(data.pieces())) return Errc::device_memory;
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
     if (options.buffered) messenger.set_poster(fabric::this_thread_as_poster(state_->options()));
     return messenger.send(peer, tag, data, options);
@@ -40,6 +42,7 @@ void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->
 
 [[gnu::flatten, gnu::hot]] Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data,
                                                    const SendOptions& options) {
+  if (has_device_memory(data.pieces())) return Errc::device_memory;
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
     messenger.set_poster(fabric::this_thread_as_poster(state_->options()));
     return messenger.send(peer, tag, data, options, messaging::Posting::inject);
@@ -51,6 +54,7 @@ Status Endpoint::flush(Duration timeout, const OnWait& on_wait) { return state_-
 
 [[gnu::flatten, gnu::hot]] Status Endpoint::receive(Peer from, Tag tag, const IoVec& buffer,
                                                     const ReceiveOptions& options) {
+  if (has_device_memory(buffer.pieces())) return Errc::device_memory;
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.receive(peer, tag, buffer, options);
   });
@@ -62,6 +66,7 @@ Status Endpoint::peek(Peer from, Tag tag, PeekAction action, const ReceiveOption
 }
 
 Status Endpoint::receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options) {
+  if (has_device_memory(buffer.pieces())) return Errc::device_memory;
   return state_->post(options, [&](Messenger& messenger) { return messenger.receive_claimed(claim, buffer, options); });
 }
 
@@ -88,6 +93,7 @@ void Endpoint::cease_outlasting(void* context) {
 }
 
 Status Endpoint::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
+  if (is_device_memory(bytes)) return Errc::device_memory;
   return state_->put_back(received, bytes, ignore);
 }
 
@@ -96,17 +102,23 @@ bool Endpoint::is_overtaken(void* context, const Completion& received) {
 }
 
 Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
+  if (has_device_memory(buffer.pieces())) return Errc::device_memory;
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.read(peer, source, buffer, options);
   });
 }
 
 Status Endpoint::write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options) {
+  if (has_device_memory(data.pieces())) return Errc::device_memory;
   return state_->post_to(
       to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.write(peer, target, data, options); });
 }
 
 Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) {
+  if (is_device_memory(atomic.operand) || is_device_memory(atomic.compare) || is_device_memory(atomic.result) ||
+      has_device_memory(atomic.result_pieces)) {
+    return Errc::device_memory;
+  }
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.atomic(peer, target, atomic, options);
   });

@@ -1,12 +1,22 @@
 #include "fabric/objects/page_probe.hpp"
 
+#include <fcntl.h>
 #include <linux/futex.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <charconv>
 #include <cstdint>
+#include <fstream>
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.hpp"
+#include "base/memory_range.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -19,6 +29,45 @@ bool is_page_accessible(std::uintptr_t page, bool for_writing) {
                                             FUTEX_OP(FUTEX_OP_ADD, 0, FUTEX_OP_CMP_EQ, -1))
                                   : syscall(SYS_futex, page, FUTEX_CMP_REQUEUE_PRIVATE, 0, 0L, &unused, 0);
   return result >= 0 || errno == EAGAIN;
+}
+
+/// Linux's `procmap_query`, which headers before 6.11 lack. It finds the mapping at an address if that has the rights.
+struct MappingQuery {
+  static constexpr std::uint64_t kReadable = 1, kWritable = 2;
+
+  std::uint64_t size = sizeof(MappingQuery), rights = 0, address = 0;
+  std::uint64_t found_begin = 0, found_end = 0;
+  std::array<std::uint64_t, 8> unused{};
+};
+
+/// Whether mappings with the right cover the range, or nothing if the kernel takes no such question.
+std::optional<bool> query_mappings(AddressRange range, bool for_writing) {
+  const FileDescriptor maps(open("/proc/thread-self/maps", O_RDONLY | O_CLOEXEC));
+  if (!maps) return std::nullopt;
+  while (range.begin < range.end) {
+    MappingQuery query{.rights = for_writing ? MappingQuery::kWritable : MappingQuery::kReadable,
+                       .address = range.begin};
+    if (ioctl(maps.get(), _IOWR('f', 17, MappingQuery), &query) != 0)
+      return errno == ENOENT ? std::optional(false) : std::nullopt;
+    range.begin = query.found_end;
+  }
+  return true;
+}
+
+/// The same, from the list of all mappings, which is sorted and has lines like "7f00-7f10 rw-p ...".
+std::optional<bool> read_mappings(AddressRange range, bool for_writing) {
+  std::ifstream maps("/proc/thread-self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    AddressRange mapping;
+    const char* end = line.data() + line.size();
+    const char* dash = std::from_chars(line.data(), end, mapping.begin, 16).ptr;
+    const char* rights = std::from_chars(dash + 1, end, mapping.end, 16).ptr + 1;
+    if (mapping.end <= range.begin) continue;
+    if (mapping.begin > range.begin || rights[for_writing ? 1 : 0] == '-') return false;
+    if (mapping.end >= range.end) return true;
+    range.begin = mapping.end;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -38,6 +87,18 @@ bool is_accessible(Bytes range, bool for_writing) {
     if (!is_page_accessible(first_page + offset, for_writing)) return false;
   }
   return true;
+}
+
+bool is_mapped_for(Bytes range, bool for_writing) {
+  // Up to here, to touch every page is quicker than to open a file in /proc. See journal/owned-regions.md.
+  constexpr std::size_t kMostBytesTouched = 64 << 10;
+  if (range.size() <= kMostBytesTouched) return is_accessible(range, for_writing);
+  // The ends show a mapping that is longer than its file, and are all that can be checked cheaply without /proc.
+  if (!is_accessible(range.first(1), for_writing) || !is_accessible(range.last(1), for_writing)) return false;
+  const auto start = reinterpret_cast<std::uintptr_t>(range.data());
+  const AddressRange addresses{start, start + range.size()};
+  if (const std::optional<bool> answer = query_mappings(addresses, for_writing)) return *answer;
+  return read_mappings(addresses, for_writing).value_or(true);
 }
 
 }  // namespace sennit::fabric

@@ -29,11 +29,12 @@ bool is_outgoing(Operation operation) {
 
 }  // namespace
 
-Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings, Log log)
+Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings, Log log, bool reads_no_events)
     : peers_(peers),
       log_(log),
       send_queue_(bound(bindings.send_queue, peers)),
-      receive_queue_(bound(bindings.receive_queue, peers)) {
+      receive_queue_(bound(bindings.receive_queue, peers)),
+      reads_no_events_(reads_no_events) {
   count_remote_accesses(bindings.remote_reads, bindings.remote_writes);
 }
 
@@ -119,10 +120,12 @@ inline void Reporter::name_peer(Completion& completion, PeerIndex peer) const {
     completion.address = peers_.table().address_of(peer);
 }
 
-void Reporter::finish_request(Completion& completion, PeerIndex peer) const {
+void Reporter::finish_request(Completion& completion, PeerIndex peer) {
   auto& request = *static_cast<RequestState*>(completion.context);
   if (request.counter != nullptr) Access::state(*request.counter)->count(completion.status);
   name_peer(completion, peer);
+  if (reads_no_events_ && is_peer_failure(completion.status.code()))
+    static_cast<void>(try_allocating([&] { failed_requests_[peer] = request.self; }));
   request.finish(completion);
 }
 
@@ -152,11 +155,15 @@ bool Reporter::has_unread_failure(PeerIndex peer) const {
     return queue && queue->has_unread_failure(peers_.table().address_of(peer));
   };
   if (has_one(send_queue_) || has_one(receive_queue_)) return true;
+  if (const auto failed = failed_requests_.find(peer); failed != failed_requests_.end()) {
+    if (const auto request = failed->second.lock(); request && !request->was_read()) return true;
+  }
   const auto known = peers_.known_restarts().find(peer);
   return known != peers_.known_restarts().end() && has_one(known->second.failed_in.lock());
 }
 
 void Reporter::restart_told(PeerIndex peer) {
+  failed_requests_.erase(peer);
   const auto known = peers_.known_restarts().find(peer);
   if (known != peers_.known_restarts().end()) known->second.failed_in.reset();
 }

@@ -14,11 +14,13 @@
 
 namespace sennit::fabric {
 
+class RequestState;
+
 /// Takes what a messenger reports to the endpoint's queues, counters and events, naming peers as the application does.
 class Reporter final : public messaging::Sink {
  public:
   /// Throws `Error` if something belongs to another domain than `peers`.
-  Reporter(AddressVectorState& peers, const Bindings& bindings, Log log);
+  Reporter(AddressVectorState& peers, const Bindings& bindings, Log log, bool reads_no_events);
 
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
@@ -71,7 +73,7 @@ class Reporter final : public messaging::Sink {
   }
   QueueState* queue_for(const Completion& completion) const;
   void name_peer(Completion& completion, PeerIndex peer) const;
-  void finish_request(Completion& completion, PeerIndex peer) const;
+  void finish_request(Completion& completion, PeerIndex peer);
 
   AddressVectorState& peers_;
   const Log log_;
@@ -85,6 +87,9 @@ class Reporter final : public messaging::Sink {
   bool silent_ = false;
   bool suspended_ = false;
   std::vector<PutOff> put_off_;
+  const bool reads_no_events_;
+  /// With `reads_no_events_`, the last request that each peer's failure has ended.
+  std::map<PeerIndex, std::weak_ptr<RequestState>> failed_requests_;
 };
 
 }  // namespace sennit::fabric

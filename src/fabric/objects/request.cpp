@@ -66,10 +66,10 @@ Completion Request::wait(Duration timeout) {
       state_->advance(time_until(deadline));
     timeout = Duration::zero();
   }
-  if (state_->ended()) return state_->completion;
+  if (state_->ended()) return state_->result();
   const auto locked = state_->lock();
   const auto ended = [this] { return state_->ended(); };
-  if (ended() || state_->progress().wait(ended, timeout)) return state_->completion;
+  if (ended() || state_->progress().wait(ended, timeout)) return state_->result();
   return pending_as(*state_, Errc::timed_out);
 }
 

@@ -42,7 +42,7 @@ class ResumeQueue : public InDomain {
   std::size_t suspended = 0;
 };
 
-/// The state behind a `Request`. Everything but `ended` needs the domain's lock.
+/// The state behind a `Request`. Everything but `ended` and `result` needs the domain's lock.
 class RequestState : public InDomain {
  public:
   using InDomain::InDomain;
@@ -55,6 +55,12 @@ class RequestState : public InDomain {
 
   /// Whether the request has completed. Once it has, `completion` no longer changes and may be read without the lock.
   bool ended() const { return ended_.load(std::memory_order_acquire); }
+  /// The completion of a request that has ended, for the application to see.
+  const Completion& result() {
+    was_read_.store(true, std::memory_order_relaxed);
+    return completion;
+  }
+  bool was_read() const { return was_read_.load(std::memory_order_relaxed); }
   /// Ends the request, with the application's context in place of that of `result`. This may destroy the state.
   void finish(const Completion& result);
 
@@ -72,7 +78,7 @@ class RequestState : public InDomain {
   bool returned_by_wait_any = false;
 
  private:
-  std::atomic<bool> ended_ = false;
+  std::atomic<bool> ended_ = false, was_read_ = false;
 };
 
 /// How long a thread that waits for requests of several domains waits in each before it turns to the next.

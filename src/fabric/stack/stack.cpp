@@ -42,7 +42,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
     : port_(port),
       peers_(std::move(peers)),
       observer_(port.settings(), port.address(), [this](PeerIndex peer) { return name_of(peer); }),
-      reporter_(*peers_, bindings, Log(port.settings())),
+      reporter_(*peers_, bindings, Log(port.settings()), port.options().reads_no_events),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
       router_(
           messenger_, peers_->table(), port.address(), observer_,
@@ -228,10 +228,10 @@ std::optional<Acquaintance> Stack::present_at(PeerIndex peer) const {
 
 void Stack::add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) const {
   const std::uint64_t first = peers_->first_met_at(peer), named = peers_->incarnation_of(peer);
-  if (first != 0) meetings.push_back({first, false, first == named});
+  if (first != 0) meetings.push_back({first, first == named});
   for (const Acquaintance& met : acquaintances_at(peer)) {
     if (met.incarnation != 0 && met.incarnation != first)
-      meetings.push_back({met.incarnation, first != 0, met.incarnation == named});
+      meetings.push_back({met.incarnation, met.incarnation == named});
   }
 }
 
@@ -274,6 +274,9 @@ void Stack::session_opened(PeerIndex peer, Router::Met met) {
   if (present) peers_->note_met(peer, present->incarnation);
   if (renamed_.erase(peer) != 0 || met == Router::Met::first) check_name(peer, met == Router::Met::successor);
   if (present) messenger_.incarnation_met(peer, *present);
+  const auto sought = successors_.find(peer);
+  if (present && sought != successors_.end() && (sought->second == 0 || sought->second == present->incarnation))
+    messenger_.successor_found(peer);
   share_known_restart(peer);
 }
 
@@ -316,23 +319,40 @@ bool Stack::end_sessions_with_replaced() {
   return any;
 }
 
+LastMet Stack::judge_last_met(const Restart& restart) const {
+  const std::uint64_t met = last_met_at(restart.now_at);
+  if (restart.is_only_suspected || met == 0 || is_replaced(met)) return LastMet::unknown;
+  if (restart.successor != 0) return met == restart.successor ? LastMet::successor : LastMet::unknown;
+  if (met == restart.predecessor) return LastMet::unknown;
+  return restart.moves() ? LastMet::successor : LastMet::unidentified;
+}
+
+bool Stack::keeps_ambiguous_messages(const Restart& restart) const {
+  return judge_last_met(restart) == LastMet::unidentified && messenger_.keeps_messages_of(restart.now_at);
+}
+
 // The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
-void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, LastMet last_met) {
-  // Only messages that would be lost are worth a call at an address that may be vacant.
-  const bool calls = last_met == LastMet::likely_successor && messenger_.keeps_messages_of(now_at);
+void Stack::fence_old_incarnation(const Restart& restart) {
+  const PeerIndex was_at = restart.was_at, now_at = restart.now_at;
+  // Only messages whose fate depends on the answer are worth a call at an address that may be vacant.
+  const bool calls = keeps_ambiguous_messages(restart);
   const bool pings = calls || router_.in_contact(now_at);
-  if (last_met == LastMet::likely_successor && !pings) last_met = LastMet::unknown;
+  LastMet last_met = judge_last_met(restart);
+  if (last_met == LastMet::unidentified && !pings) last_met = LastMet::unknown;
+  successors_.erase(now_at);
+  if (!restart.is_only_suspected) successors_.emplace(now_at, restart.successor);
   if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
   if (!calls) router_.forget_close(now_at);
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
     messenger_.fence_returned_messages(peer, peer == now_at && (last_met == LastMet::successor || pings));
-    if (keeps_adopted) {
+    if (restart.is_only_suspected) {
       messenger_.restart_suspected(peer);
     } else {
       messenger_.told_of_restart(peer, peer != now_at ? LastMet::old : last_met);
     }
   }
+  if (calls && present_at(now_at)) messenger_.ping_beyond_session(now_at);
   if (pings && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
 }
 

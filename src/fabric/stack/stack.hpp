@@ -34,9 +34,11 @@ class Stack {
   const Statistics& statistics();
   std::string name_of(PeerIndex peer) const;
 
-  /// Starts to cut off a peer that the application says has restarted at `now_at`, having been at `was_at`. Nothing
-  /// more comes from the old incarnation once `fencing` is false.
-  void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at, bool keeps_adopted, LastMet last_met);
+  /// Starts to cut off a peer that the application says has restarted. Nothing more comes from the old incarnation once
+  /// `fencing` is false.
+  void fence_old_incarnation(const Restart& restart);
+  /// Whether messages wait that may be the old incarnation's or the new one's.
+  bool keeps_ambiguous_messages(const Restart& restart) const;
   /// Whom each transport has last met at the peer's address.
   std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
   /// Adds those, and the first that the address vector has met there.
@@ -92,6 +94,8 @@ class Stack {
  private:
   std::optional<PeerIndex> sender_of(const Completion& received);
   void session_opened(PeerIndex peer, Router::Met met);
+  /// Whether the incarnation that was last met at a restarted peer's address is the new one.
+  LastMet judge_last_met(const Restart& restart) const;
   /// Call before this endpoint may forget whom it has met at the address.
   void keep_acquaintance(PeerIndex peer);
   /// Leaves whom it has met with the address vector and the process, since the transports are about to go.
@@ -130,6 +134,7 @@ class Stack {
   /// The peers for which another incarnation may be meant than was last met, and which have not been found to have it.
   std::set<PeerIndex> renamed_;
   std::map<PeerIndex, KnownRestart> known_restarts_;  ///< As of when this endpoint was enabled.
+  std::map<PeerIndex, std::uint64_t> successors_;     ///< `Restart::successor` of the last restart at each address.
   std::optional<Registration> registration_;
   std::optional<MachineMemory> machine_memory_, path_notes_;
   std::optional<SharedLiveness> shared_liveness_;

@@ -7,6 +7,7 @@
 #include <bit>
 #include <set>
 
+#include "base/device_memory.hpp"
 #include "base/memory_range.hpp"
 
 namespace sennit::checkpoint {
@@ -30,7 +31,7 @@ Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, s
 void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
   std::set<std::string_view> names;
   for (const NamedBuffer& buffer : buffers) {
-    if (!is_impossible(buffer.bytes())) names.insert(buffer.name());
+    if (!is_impossible(buffer.bytes()) && !is_device_memory(buffer.bytes())) names.insert(buffer.name());
   }
   opening_ = own;
   opening_.vote = store_.vote();

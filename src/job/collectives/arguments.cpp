@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/device_memory.hpp"
 #include "job/collectives/combine.hpp"
 #include "sennit/status.hpp"
 
@@ -36,6 +37,7 @@ class Checker {
     require(array.size_bytes() == bytes, "the {} has {} elements, and should have {}", which, array.count,
             bytes / element.size_bytes);
     require(array.data != nullptr || bytes == 0, "the {} is a null pointer", which);
+    if (bytes != 0 && is_device_memory(array.data)) Status(Errc::device_memory).check();
   }
 
   Blocks blocks(Counts counts, ElementType element, std::size_t even_bytes) const {
@@ -53,6 +55,7 @@ class Checker {
     for (const Message& message : listed) {
       const auto other = static_cast<Rank>(message.*peer);
       require(other < group_size_ && other != self, "{} is not another rank of the group", message.*peer);
+      if (is_device_memory(message.bytes)) Status(Errc::device_memory).check();
       if (!message.bytes.empty()) kept.push_back(message);
     }
     return kept;

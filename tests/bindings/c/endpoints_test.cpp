@@ -14,12 +14,15 @@ constexpr double kPatienceSeconds = to_seconds(kPatience);
 
 class CEndpoints : public testing::TestWithParam<std::string> {
  protected:
-  void SetUp() override {
-    const Settings own = private_settings(GetParam());
-    const std::string providers = "providers=" + own.providers, key = "key=" + own.key, at = own.interface + ":0";
+  int open(sennit_endpoint** endpoint, const std::string& at) const {
+    const std::string providers = "providers=" + own.providers, key = "key=" + own.key;
     const char* const settings[] = {providers.c_str(), key.c_str(), nullptr};
-    ASSERT_OK(sennit_open(&server, at.c_str(), settings));
-    ASSERT_OK(sennit_open(&client, at.c_str(), settings));
+    return sennit_open(endpoint, at.c_str(), settings);
+  }
+
+  void SetUp() override {
+    ASSERT_OK(open(&server, own.interface + ":0"));
+    ASSERT_OK(open(&client, own.interface + ":0"));
     sennit_address address = sennit_own_address(server);
     char text[SENNIT_ADDRESS_TEXT_SIZE];
     ASSERT_OK(sennit_parse_address(sennit_format_address(&address, text), &address));
@@ -27,6 +30,7 @@ class CEndpoints : public testing::TestWithParam<std::string> {
   }
   void TearDown() override { sennit_close(client), sennit_close(server); }
 
+  const Settings own = private_settings(GetParam());
   sennit_endpoint* server = nullptr;
   sennit_endpoint* client = nullptr;
   int to_server = -1;
@@ -133,6 +137,44 @@ TEST_P(CEndpoints, ACallWithTooManyPiecesLeavesNoRequest) {
   const sennit_options options{.request = &request, .flags = SENNIT_PIECES};
   EXPECT_EQ(sennit_send_with(client, to_server, 1, pieces.data(), pieces.size(), &options), SENNIT_TOO_LARGE);
   EXPECT_EQ(request, nullptr);
+}
+
+TEST_P(CEndpoints, AnIdentitySaysWhoseMessageIsWaitingAfterARestart) {
+  const sennit_address address = sennit_own_address(server), clients = sennit_own_address(client);
+  char text[SENNIT_IDENTITY_TEXT_SIZE], got[4] = "";
+  sennit_close(server);
+  ASSERT_OK(open(&server, sennit_format_address(&address, text)));
+  const sennit_identity successor = sennit_own_identity(server);
+  int to_client = -1;
+  ASSERT_OK(sennit_insert(server, &clients, &to_client));
+  ASSERT_OK(sennit_inject(server, to_client, 1, "new", 4));
+  sennit_close(std::exchange(server, nullptr));
+
+  EXPECT_EQ(sennit_restarted(client, to_server, &address), SENNIT_AMBIGUOUS_RESTART);
+  EXPECT_THAT(sennit_last_error(), testing::HasSubstr("sennit_restarted_as"));
+  sennit_identity read{}, listed{};
+  EXPECT_EQ(sennit_parse_identity("127.0.0.1:9@5f0c", &read), SENNIT_INVALID_ARGUMENT);
+  ASSERT_OK(sennit_parse_identity(sennit_format_identity(&successor, text), &read));
+  ASSERT_OK(sennit_restarted_as(client, to_server, &read));
+  ASSERT_OK(sennit_identity_of(client, to_server, &listed));
+  EXPECT_EQ(std::memcmp(&listed, &successor, sizeof listed), 0);
+  int again = -1;
+  ASSERT_OK(sennit_insert_identity(client, &read, &again));
+  ASSERT_OK(sennit_receive(client, again, 1, 0, got, sizeof got, nullptr));
+  ASSERT_OK(sennit_next(client, &done, kPatienceSeconds));
+  EXPECT_STREQ(got, "new");
+  EXPECT_EQ(done.peer, to_server);
+}
+
+TEST_P(CEndpoints, AnAllocatedRegionOwnsItsMemoryEvenAfterItsEndpointHasClosed) {
+  sennit_region* region = nullptr;
+  EXPECT_EQ(sennit_allocate(server, SIZE_MAX, SENNIT_WRITABLE, &region), SENNIT_INVALID_ARGUMENT);
+  ASSERT_OK(sennit_allocate(server, 8, SENNIT_WRITABLE, &region));
+  ASSERT_OK(sennit_write(client, to_server, sennit_region_remote(region), "hello", 5, nullptr));
+  ASSERT_OK(sennit_next(client, nullptr, kPatienceSeconds));
+  sennit_close(std::exchange(server, nullptr));
+  EXPECT_STREQ(static_cast<const char*>(sennit_region_memory(region)), "hello");
+  sennit_deregister(region);
 }
 
 INSTANTIATE_TEST_SUITE_P(, CEndpoints, testing::Values("shm", "udp"), [](const auto& info) { return info.param; });

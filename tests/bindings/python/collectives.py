@@ -159,6 +159,10 @@ class Failures(unittest.TestCase):
             with self.assertRaisesRegex(sennit.InvalidArgument, "different types"):
                 world.split(0).all_gather(np.zeros(1, first if rank == 0 else other))
 
+    def test_an_array_on_a_gpu_is_refused(self) -> None:
+        on_gpu = type("DeviceArray", (), {"__cuda_array_interface__": {}})()
+        self.assertRaisesRegex(sennit.InvalidArgument, "GPU", world.split(rank).all_reduce, on_gpu)
+
     def test_even_blocks_never_cut_through_a_row(self):
         data, refused = np.zeros((size + 1, size)), (sennit.InvalidArgument, sennit.Canceled)
         self.assertRaises(refused, world.split(0).all_to_all, data)

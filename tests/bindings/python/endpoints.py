@@ -34,6 +34,66 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         self.assertRaises(sennit.InvalidArgument, peers.insert, "no port")
         self.assertRaises(sennit.InvalidArgument, self.client.receive, -1, 1, bytearray())
 
+    def test_an_identity_survives_text_and_bytes(self) -> None:
+        identity = self.server.identity
+        self.assertEqual(identity.address, self.server.address)
+        self.assertEqual([sennit.Identity.parse(form) for form in (f"{identity}\r\n", bytes(identity))], [identity] * 2)
+        for damaged in str(identity)[:-1], bytes(identity)[:-1], b"127.0.0.1:40000@5f0c9a31d2e47b68":
+            self.assertRaisesRegex(sennit.InvalidArgument, "is no identity", sennit.Identity.parse, damaged)
+        peer = self.client.peers.insert(str(identity))
+        self.assertEqual(self.client.peers.insert(identity.address), peer)
+        self.assertEqual(self.client.peers.identity_of(peer), identity)
+
+    def test_restarted_takes_an_identity_and_shuts_the_old_life_out(self) -> None:
+        peer, successor = self.client.peers.insert(self.server.identity), self.enterContext(sennit.Endpoint())
+        with self.assertRaisesRegex(sennit.InvalidArgument, r"restarted\(peer, identity\)"):
+            self.client.peers.restarted(peer, successor.address)
+        self.client.peers.restarted(peer, successor.identity)
+        arrival = self.client.receive(ANY_PEER, 1, got := bytearray(3))
+        self.assertRaises(sennit.WrittenOff, self.server.send(self.client.identity, 1, b"old").wait)
+        successor.send(self.client.address, 1, b"new").wait()
+        self.assertEqual((arrival.wait().peer, got), (peer, b"new"))
+
+    def test_a_message_that_was_handed_back_stays_at_its_senders_old_address(self) -> None:
+        address = self.server.address
+        peer, successor = self.client.peers.insert(address), self.enterContext(sennit.Endpoint())
+        given_up = self.client.receive(peer, 1, bytearray(3))
+        self.server.send(self.client.address, 1, b"old").wait()
+        given_up.close()
+        self.server.close()
+        self.client.peers.replace(peer, successor.address)
+        self.assertIsNone(self.client.peek(peer, 1).wait())
+        self.assertEqual(self.client.receive(ANY_PEER, 1, got := bytearray(3)).wait(60).address, address)
+        self.assertEqual(got, b"old")
+
+    def test_a_view_of_an_allocated_region_outlives_the_region_and_its_endpoint(self) -> None:
+        region = self.server.allocate((1000, 1000), np.float32)
+        view, remote = region.array[1, :3], region.remote
+        region.array += 1
+        self.client.write(self.server.address, remote + 4004, np.float32([7])).wait()
+        del region
+        self.assertRaises(sennit.RemoteAccessError, self.client.write(self.server.address, remote + 4000, bytes(4)).wait)
+        self.server.close()
+        view += 1
+        self.assertEqual(list(view), [2, 8, 2])
+
+    def test_allocate_takes_what_numpy_does(self) -> None:
+        for shape, dtype in (3, "u1"), ((), "i8"), ((0, 2), "f4"), (2, "i4,f8"), (2, "(3,)f4"), (2, "M8[s]"):
+            with self.server.allocate(shape, dtype) as region:
+                zeros = np.zeros(shape, dtype)
+                self.assertEqual((region.array.shape, region.array.dtype), (zeros.shape, zeros.dtype))
+            self.assertEqual(region.array.tobytes(), zeros.tobytes())
+        self.assertRaises(ValueError, self.server.allocate, -1)
+        self.assertRaises(TypeError, self.server.allocate, 1, object)
+
+    def test_an_array_on_a_gpu_is_refused_as_such(self) -> None:
+        for members in {"__cuda_array_interface__": {}}, {"__dlpack_device__": lambda _: (2, 0)}:
+            array = type("DeviceArray", (), members)()
+            for call in self.client.send, self.client.inject, self.client.receive:
+                self.assertRaisesRegex(sennit.InvalidArgument, "GPU", call, self.server.address, 1, array)
+            self.assertRaisesRegex(sennit.InvalidArgument, "GPU", self.client.register, array)
+        self.assertRaises(TypeError, self.client.register, type("HostArray", (), {"__dlpack_device__": lambda _: (1, 0)})())
+
     async def test_peek_claims_a_message_of_unknown_size(self):
         self.assertIsNone(await self.server.peek(ANY_PEER, 1))
         sends = [self.client.send(self.server.address, 1, data) for data in (b"dropped", bytes(300_000))]

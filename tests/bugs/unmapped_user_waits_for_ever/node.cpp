@@ -39,8 +39,8 @@ int main(int, char** argv) {
     const auto say = [](Status status) { std::cout << name(status.code()); };
     if (what == "insert")
       std::cout << unsigned(a ? peers.insert(*Address::parse(text), a) : peers.insert(*Address::parse(text)));
-    if (what == "restarted") say(peers.restarted(peer, *Address::parse(text)));
-    if (what == "send") say(endpoint.send(peer, b, holding(c, d ? d : 8)));  // peer tag value size
+    if (what == "restarted") say(peers.restarted(peer, Identity(*Address::parse(text), b)));  // peer incarnation
+    if (what == "send") say(endpoint.send(peer, b, holding(c, d ? d : 8)));                   // peer tag value size
     if (what == "inject") say(endpoint.inject(peer, b, holding(c, d ? d : 8)));
     if (what == "receive") say(endpoint.receive(peer, b, {map(c ? c : 8), c ? c : 8}));  // peer tag size
     if (what == "write")
