@@ -95,6 +95,10 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
 - [packaging.md](packaging.md): wire versions, the wheel, and proof that MPI used the provider.
 
+**Jobs**
+
+- [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
+
 **Testing and security**
 
 - [simulator.md](simulator.md): the bugs that it found in the library, and the mistakes in its checkers.

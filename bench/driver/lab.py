@@ -172,6 +172,7 @@ class Lab:
         # The launcher holds the rendezvous, which must agree with the ranks about encryption.
         launcher = [
             "env",
+            "SENNIT_JOB_NAME=bench",
             *(each for each in variables if each.startswith("SENNIT_ENCRYPT=")),
             contender.program("sennit"),
         ]

@@ -129,9 +129,9 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
 | [hub_trusts_any_answer](hub_trusts_any_answer.md) | **open** |
-| [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md) | **open** |
+| [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md) | fixed |
 | [lossy_sender_slows_the_others](lossy_sender_slows_the_others.md) | **open** |
-| [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | **open** |
+| [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | fixed |
 | [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [early_halt_hangs_joining_rank](early_halt_hangs_joining_rank.md) | fixed |

@@ -1,6 +1,6 @@
 # What happened
 
-**Open.** Ranks are started by hand for job A, and then for job B with the same root. A's rank 0 fails before it calls `join`, and B's rank 0 then starts a job with A's rank 1.
+Ranks are started by hand for job A, and then for job B with the same root. A's rank 0 fails before it calls `join`, and B's rank 0 then starts a job with A's rank 1.
 
 **Cause.** A job may consist of different commands, and nothing of Sennit has run in the process that failed.
 
@@ -37,4 +37,4 @@ The first, the third with a read-only /tmp, the fourth and the fifth were shown 
 and starts it again, has made the same history, and that job of mixed commands then failed. Every failing helper that inherits the rank's variables and loads the library would be counted too, on each launch.
 And an uncaught exception or a signal runs no exit handler. So it was not built in.
 
-**Test.** `tests/bugs/mixed_commands_join_another_job`, an expected failure, has the first history, and the first and fifth cases of the table. With `NAMED=1` it passes.
+**Fix.** [A job has a name](../job-names.md), and what this page says of counting and commands is history. The tests are `JobsInARow.DoNotMix/mixed_commands_join_another_job*`.

@@ -30,12 +30,7 @@ Request forge_request(Input& input, std::uint32_t job_size, JobId job) {
       .job_size = job_size + (choice >> 7),
       .rank_address = {Address::ipv4(choice >> 2 & 1, choice >> 3 & 1), 1, std::uint16_t(choice & 1), 1}};
   const JobId named = (more & 8) != 0 ? job : more >> 4 & 1;
-  return {Request::Kind(more & 7),
-          choice >> 4 & 7,
-          {member},
-          named,
-          {choice >> 1 & 1, more >> 6, {more >> 5 & 1, 0, std::uint8_t(choice >> 6 & 1)}},
-          Address::ipv4(1, 1)};
+  return {Request::Kind(more & 7), choice >> 4 & 7, {member}, named, choice >> 1 & 1, Address::ipv4(1, 1)};
 }
 
 }  // namespace
@@ -44,7 +39,7 @@ void attack(Input input) {
   const unsigned choice = input.get();
   if (choice % 2 == 0) return read_as_answer(input.bytes(Request::kMaxBytes));
   const std::uint32_t job_size = 1 + choice / 2 % 6;
-  Registry registry(job_size, {.command = choice >> 5 & 1}, Naming((choice >> 6) % 3));
+  Registry registry(job_size, choice >> 5 & 1);
   JobId job = 3;
   for (Time now{}; !input.empty(); now += std::chrono::seconds(1)) {
     const auto request = input.flag() ? decode_request(input.bytes(input.get())) : forge_request(input, job_size, job);

@@ -16,7 +16,7 @@ TEST(OutOfMemory, TheBootstrapServerGoesOnServing) {
   settings.key = "a key";
   settings.providers = "udp";
   Fabric fabric(settings);
-  const BootstrapServer server(fabric, Address{fabric.default_address().ip}, 2);
+  const BootstrapServer server(fabric, Address{fabric.default_address().ip}, 2, 0);
   Domain domain(fabric);
   const auto ask = [&] {
     auto asker = std::make_unique<Mailbox>(domain, Address{fabric.default_address().ip});

@@ -13,7 +13,6 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/secret.hpp"
-#include "job/bootstrap/succession.hpp"
 #include "observe/stat_channel.hpp"
 #include "support/node.hpp"
 #include "support/process.hpp"
@@ -91,32 +90,6 @@ TEST_F(SharedFolder, AnotherUsersLeaseOnATracesNameBlocksNothing) {
   });
   if (!stranger.channel().get<bool>()) GTEST_SKIP() << "needs leases";
   expect_prompt_error([&] { const Node node(settings); });
-}
-
-TEST_F(SharedFolder, AnotherUsersFileAndLeaseNeitherBlockNorStopTheCountOfLaunches) {
-  const auto count = [name = bootstrap::JobName{.root = unguessable_number()}] {
-    return bootstrap::Succession::count(name, 2, 0);
-  };
-  const std::string path = fmt::format("/tmp/sennit-launches-0-{:016x}", std::stoull(count().to_text()));
-  ASSERT_TRUE(fs::remove(path));
-  Process stranger([&](const Channel& test) {
-    ASSERT_TRUE(setgid(kNobody) == 0 && setuid(kNobody) == 0);
-    const FileDescriptor bait(open(path.c_str(), O_RDWR | O_CREAT, 0666));
-    test.put(take_lease(bait));
-    test.get();
-  });
-  stranger.channel().get<bool>();
-  Process([&](const Channel&) {
-    alarm(20);
-    count().note_start(7);
-    EXPECT_EQ(count().attempts().first, 8U);
-  }).join();
-  EXPECT_EQ(fs::file_size(path), 0U);
-  fs::remove(path);
-  EXPECT_EQ(count().attempts().last(), 9U);
-  for (const auto& entry : fs::directory_iterator("/tmp")) {
-    if (entry.path().native().starts_with(path)) fs::remove(entry);
-  }
 }
 
 // A process with a mount namespace of its own can give any file, or device, the name of a memfd.

@@ -23,13 +23,13 @@ inline void expect_all_ok(const ShellResult& result, int ranks) {
 }
 
 /// Runs a script that has: $dir, a fresh folder; $host, a loopback address of its own, so that any port is free
-/// there; a key; and `wait_all`, which fails if any background command that was noted with `started` did.
-/// Launches at one root are counted for an hour, so the address does not come back with the process id.
+/// there; a key; a name for its jobs; and `wait_all`, which fails if any background command that was noted with
+/// `started` did.
 inline ShellResult job_script(const std::string& script) {
   return shell(R"(
     dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT
     host=127.$((1 + RANDOM % 60)).$(($$ >> 8 & 255)).$(($$ & 255))
-    export SENNIT_KEY=test-$$
+    export SENNIT_KEY=test-$$ SENNIT_JOB_NAME=test-$$
     pids=(); started() { pids+=($!); }
     wait_all() { local status=0; for pid in "${pids[@]}"; do wait $pid || status=$?; done; return $status; }
   )" + script);

@@ -83,6 +83,7 @@ class Scenarios:
                     "run",
                     "-n",
                     "2",
+                    "--name=bench",
                     "--nodes",
                     "2",
                     "--node-rank",

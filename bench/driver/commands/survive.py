@@ -46,6 +46,7 @@ class Night:
                 "run",
                 "-n",
                 str(options.hosts * options.per_host),
+                "--name=bench",
                 "--nodes",
                 str(options.hosts),
                 "--node-rank",

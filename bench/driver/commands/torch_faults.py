@@ -170,6 +170,7 @@ def run_one(library, faults, options):
                 "run",
                 "-n",
                 options.hosts,
+                "--name=bench",
                 "--nodes",
                 options.hosts,
                 "--node-rank",

@@ -11,11 +11,10 @@ constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name,
-                                 Naming naming)
+BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, JobName name)
     : domain_(fabric),
       mailbox_(std::in_place, domain_, address),
-      registry_(job_size, name, naming),
+      registry_(job_size, name),
       log_(fabric.settings()),
       thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 

@@ -17,9 +17,7 @@ namespace sennit::bootstrap {
 /// Serves from a thread of its own for as long as it exists.
 class BootstrapServer {
  public:
-  /// It takes announcements only of a job that matches `name`.
-  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, const JobName& name = {},
-                  Naming naming = Naming::by_command);
+  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, JobName name);
   ~BootstrapServer();
 
   Address address() const { return address_; }

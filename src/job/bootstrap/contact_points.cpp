@@ -23,7 +23,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       root_(options.root),
       local_{mailbox.address().ip, root_.port},
       slots_(options.slots),
-      own_name_(options.name),
+      name_(options.name),
       record_(options.record),
       root_machine_(is_this_machine(root_) ? local_.ip : root_.ip) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
@@ -56,14 +56,13 @@ bool ContactPoints::follow(const Rejoined& referral) {
   membership_.introduce_to(std::move(members), referral.job);
   job_ = referral.job;
   referred_view_ = referral.epoch;
-  job_name_ = referral.name;
   return true;
 }
 
 void ContactPoints::enter_view() {
   const membership::View& view = *membership_.view();
   const Request current = announcement();
-  if (!current.members.empty()) record_.write({root_, local_.ip, {view.number, current.members, view.job, job_name_}});
+  if (!current.members.empty()) record_.write({root_, local_.ip, {view.number, current.members, view.job}});
   if (view.number == 0) root_machine_ = view.members.front().monitor.ip;
   const auto is_here = [this](const membership::Member& member) { return member.shares_machine(membership_.self()); };
   const bool speaks_for_machine = *std::ranges::find_if(view.members, is_here) == membership_.self();
@@ -110,7 +109,7 @@ bool ContactPoints::calls_for_replacements() const {
 }
 
 void ContactPoints::try_to_open() try {
-  if (!server_) server_.emplace(fabric_, local_, slots_);
+  if (!server_) server_.emplace(fabric_, local_, slots_, name_);
 } catch (const Error&) {
   return;  // Another process of this machine has it.
 }
@@ -143,14 +142,14 @@ void ContactPoints::inquire(const Address& at) {
   send(at, {.kind = Request::Kind::inquire,
             .members = {{membership_.self().slot, slots_, {}}},
             .job = job_,
-            .name = at == root_ ? own_name_.at_any_root() : own_name_,
+            .name = name_,
             .reply_to = mailbox_.address()});
 }
 
 // Members from all round the ring, so that some outlive the loss of a machine.
 Request ContactPoints::announcement() const {
   const membership::View& view = *membership_.view();
-  Request request{.kind = Request::Kind::announce, .epoch = view.number, .job = view.job, .name = job_name_};
+  Request request{.kind = Request::Kind::announce, .epoch = view.number, .job = view.job, .name = name_};
   const std::size_t size = view.members.size(), own = view.position_of(membership_.self().slot);
   const std::size_t count = view.phase == membership::Phase::finished ? 0 : std::min(kMembersAnnounced, size);
   for (std::size_t i = 0; i < count; ++i) {

@@ -10,8 +10,8 @@
 // elsewhere therefore watches the job's own server, and announces the job again when that has restarted.
 //
 // Other jobs may use the same port before, after or elsewhere. So a contact point speaks for one job only, a job
-// announces itself only to machines that hold one of its slots, and a replacement asks by the `JobId` that its
-// predecessor has left in the `RankRecord`, or else by its `JobName`. It follows the referrals of one job only.
+// announces itself only to machines that hold one of its slots, and a replacement asks by the job's name, and by
+// the `JobId` if its predecessor has left that in the `RankRecord`. It follows the referrals of one job only.
 #pragma once
 
 #include <optional>
@@ -30,7 +30,7 @@ class ContactPoints {
   struct Options {
     Address root;
     std::uint32_t slots;
-    JobName name;  ///< As this process's launcher gave it.
+    JobName name;
     RankRecord& record;
   };
 
@@ -42,8 +42,6 @@ class ContactPoints {
     inquires_at_root_ = true;
     last_inquiry_ = {};
   }
-  /// Gives the name that the job's ranks have in common. A replacement learns it from a referral.
-  void set_job_name(const JobName& name) { job_name_ = name; }
   void take(const TransferResult& transfer);
   /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);
@@ -71,9 +69,8 @@ class ContactPoints {
   membership::Membership& membership_;
   const Address root_, local_;
   const std::uint32_t slots_;
-  const JobName own_name_;
+  const JobName name_;
   RankRecord& record_;
-  JobName job_name_;
   JobId job_ = 0;                    ///< The job that this replacement is looking for, once it knows.
   std::uint32_t referred_view_ = 0;  ///< The number of the latest view that it has been referred to members of.
   /// The IP address of the ranks on the root's machine, who may use another network than the root.

@@ -18,7 +18,7 @@ struct OwnEnd {
   Address root;
   Member self;
   JobId job;
-  Succession succession;
+  JobName name;
   std::optional<Departures> departures{};
   std::optional<AtExit> at_exit{};
 };
@@ -33,11 +33,10 @@ void report_own_end(int status, void* /*unused*/) {
   run_while_exiting([] {
     OwnEnd* const end = own_end.exchange(nullptr);  // Its own `at_exit` holds it from here on.
     if (end == nullptr) return;
-    end->succession.note_orderly_end(end->job);
     end->at_exit.emplace(AtExit::Actions{.close = [end] {
       if (end->departures) end->departures->flush();
     }});
-    end->departures.emplace(end->settings, end->root).report(end->self, end->job, {});
+    end->departures.emplace(end->settings, end->root).report(end->self, end->job, end->name);
   });
 }
 
@@ -47,14 +46,13 @@ Departures::Departures(const Settings& settings, const Address& root) : fabric_(
 
 void Departures::flush() { mailbox_.endpoint().close(kReportTimeout); }
 
-void Departures::report(const Member& member, JobId job, const JobName& name) {
+void Departures::report(const Member& member, JobId job, JobName name) {
   mailbox_.send(root_, kRequestTag,
                 encode(Request{.kind = Request::Kind::ended, .members = {member}, .job = job, .name = name}));
 }
 
-void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job,
-                        const Succession& succession) {
-  const std::unique_ptr<OwnEnd> earlier(own_end.exchange(new OwnEnd{settings, root, self, job, succession}));
+void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job, JobName name) {
+  const std::unique_ptr<OwnEnd> earlier(own_end.exchange(new OwnEnd{settings, root, self, job, name}));
   process_with_end = getpid();
   if (!earlier) (void)on_exit(report_own_end, nullptr);
 }

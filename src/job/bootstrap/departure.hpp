@@ -3,7 +3,6 @@
 #pragma once
 
 #include "job/bootstrap/mailbox.hpp"
-#include "job/bootstrap/succession.hpp"
 
 namespace sennit::bootstrap {
 
@@ -13,7 +12,7 @@ class Departures {
   ~Departures() { flush(); }
 
   /// Does not wait. `job` is 0 for a rank that never joined.
-  void report(const Member& member, JobId job, const JobName& name);
+  void report(const Member& member, JobId job, JobName name);
   /// Waits briefly for the server to take the reports, and makes no more. It may well be gone.
   void flush();
 
@@ -25,7 +24,6 @@ class Departures {
 };
 
 /// For a rank that has no launcher of ours: makes the report if this process exits with status 0.
-void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job,
-                        const Succession& succession);
+void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job, JobName name);
 
 }  // namespace sennit::bootstrap

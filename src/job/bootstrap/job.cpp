@@ -47,7 +47,7 @@ Pmix* ask_pmix(Launch& launch) {
               .root = root,
               .hosts_root = pmix->rank() == 0,
               .hosts = outer_hosts(pmix->host_list()),
-              .name = name_job(root, process_environment("PMIX_NAMESPACE")),
+              .name = "pmix-" + process_environment("PMIX_NAMESPACE"),
               .follows_other_jobs = !root.empty()};
   } else if (launch.root.empty()) {
     throw Error(Errc::unsupported, "the launcher speaks PMIx, but libpmix.so.2 is not here: install libpmix2");
@@ -64,9 +64,18 @@ Launch launch_of(const ManualLaunch& manual) {
   }
   Launch launch{
       .rank = static_cast<Rank>(manual.rank), .size = static_cast<std::uint32_t>(manual.size), .hosts_root = is_root};
+  launch.name = "manual-" + manual.nonce;  // Its server is at a fresh address, which only its own ranks are told.
   if (!is_root) launch.root = manual.root;
   if (is_root && !manual.root.empty()) launch.hosts = {manual.root};
   return launch;
+}
+
+void require_name(const Launch& launch) {
+  if (launch.size == 1 || !launch.name.empty()) return;
+  throw Error(Errc::bad_setting,
+              fmt::format("this job needs a name, and its launcher gives none. Set one name for all its ranks, and "
+                          "another for each other job, such as:\n    export {}={}",
+                          kNameVariable, fresh_name()));
 }
 
 void leave_out_adapters_that_are_down(Settings& settings) {
@@ -163,9 +172,9 @@ void Job::State::find_root(Pmix* pmix, const JoinOptions& options, const JoinWai
   if (!launch.root.empty()) {
     root = resolve_root(launch.root, address, wait);
     if (launch.hosts_root && options.survive) try_to_host_root();
-    if (launch.hosts_root && !options.survive) server.emplace(fabric, root, size, launch.name, launch.naming);
+    if (launch.hosts_root && !options.survive) server.emplace(fabric, root, size, name);
   } else if (launch.hosts_root) {
-    root = server.emplace(fabric, Address{address.ip}, size).address();
+    root = server.emplace(fabric, Address{address.ip}, size, name).address();
     options.manual ? options.manual->announce(root) : pmix->publish_root(root);
   } else {
     root = pmix->await_root(wait);
@@ -190,8 +199,7 @@ void Job::State::register_rank(const JoinWait& wait) {
   ledger->keep_with([this, job = address_table.job](checkpoint::Ledger::Epoch met_since) {
     record.write({root, address.ip, {.job = job}, incarnation, met_since});
   });
-  if (launch.naming == Naming::by_hand && !server)
-    report_end_at_exit(fabric.settings(), root, self(), address_table.job, launch.succession);
+  if (launch.reports_own_end && !server) report_end_at_exit(fabric.settings(), root, self(), address_table.job, name);
 }
 
 // The restart of a job's only rank begins at epoch 0 again, and has nobody to ask.
@@ -328,13 +336,10 @@ Job Job::join(const JoinOptions& options) {
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
+  require_name(launch);
   // Where the rank's last process found the root, it has no name to look up.
   const auto last = RankRecord(launch.record).read();
   if (last && last->root.ip != Address{}.ip) launch.root = last->root.to_string();
-  if (launch.naming == Naming::by_hand && launch.size > 1 && !launch.says_restart) {
-    launch.succession = Succession::count(launch.name, launch.size, launch.rank);
-    launch.name.attempts = launch.succession.attempts();
-  }
   for (;; std::this_thread::sleep_for(kPauseBeforeStartingOver)) {
     Settings settings = options.settings;
     // Any other address may be one that the job cannot reach, or that every machine has. But it may be gone for good.
@@ -357,9 +362,6 @@ Job Job::join(const JoinOptions& options) {
       if (now() < wait.deadline()) continue;
       throw Error(Errc::timed_out, "cannot join the job: the one at this root has ended, and no other has begun");
     }
-    // A replacement's launch is none of a script's, and so gives its number back.
-    if (state->survival && state->survival->epoch() != 0 && !launch.says_restart)
-      launch.succession.note_start(launch.name.attempts.first - 1);
     if (state->peers.size() == state->size) return Job(std::move(state));
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }

@@ -28,7 +28,7 @@ struct JobState {
   /// Opens the bootstrap server, unless this or another process has it. That may be a contact point of ours or, for a
   /// while, of the job before.
   void try_to_host_root() try {
-    if (!server) server.emplace(fabric, root, size, launch.name, launch.naming);
+    if (!server) server.emplace(fabric, root, size, name);
   } catch (const Error&) {
     return;
   }
@@ -51,6 +51,7 @@ struct JobState {
 
   const OwningProcess owner;
   const Launch launch;
+  const JobName name = hash_of_name(launch.name);
   RankRecord record{launch.record};
   const std::shared_ptr<checkpoint::Ledger> ledger = std::make_shared<checkpoint::Ledger>();
   Rank rank;

@@ -4,8 +4,7 @@
 
 #include <charconv>
 #include <cstdlib>
-#include <fstream>
-#include <sstream>
+#include <filesystem>
 
 #include "base/secret.hpp"
 #include "sennit/limits.hpp"
@@ -39,6 +38,22 @@ Launch place_from(const Environment& environment, const char* rank_name, const c
   return launch;
 }
 
+std::string slurm_step_name(const Environment& environment) {
+  return fmt::format("slurm-{}.{}", environment("SLURM_JOB_ID"), environment("SLURM_STEP_ID"));
+}
+
+/// The name that a launcher has given to a job under torchrun's variables, if it has given one that is unique.
+std::string launchers_name_for_torch(const Environment& environment) {
+  const std::string size = environment("WORLD_SIZE");
+  // On one machine, torchrun makes a fresh folder for each attempt, and in it one for each rank.
+  const std::filesystem::path attempt =
+      std::filesystem::path(environment("TORCHELASTIC_ERROR_FILE")).parent_path().parent_path();
+  if (environment("LOCAL_WORLD_SIZE") == size && attempt.filename().native().starts_with("attempt_")) return attempt;
+  std::string id = trimmed_name(environment("TORCHELASTIC_RUN_ID"));
+  if (!id.empty() && id != kTorchDefaultRunId) return id;
+  return id.empty() && environment("SLURM_STEP_NUM_TASKS") == size ? slurm_step_name(environment) : "";
+}
+
 Launch from_torch(const Environment& environment) {
   Launch launch = place_from(environment, "RANK", "WORLD_SIZE");
   const std::string host = environment("MASTER_ADDR");
@@ -46,6 +61,9 @@ Launch from_torch(const Environment& environment) {
   // PyTorch's own store listens on this port too, but for TCP.
   if (!host.empty()) launch.root = fmt::format("{}:{}", host, port.empty() ? kTorchDefaultPort : port);
   launch.hosts_root = launch.rank == 0;
+  launch.name = trimmed_name(environment(kNameVariable));
+  launch.reports_own_end = !launch.name.empty();
+  if (launch.name.empty()) launch.name = launchers_name_for_torch(environment);
   return launch;
 }
 
@@ -56,22 +74,21 @@ Launch from_slurm(const Environment& environment) {
   const std::vector<std::string> hosts = outer_hosts(environment("SLURM_STEP_NODELIST"));
   if (!hosts.empty()) launch.root = fmt::format("{}:{}", hosts[0], kFirstSlurmPort + step % kSlurmPorts);
   launch.hosts_root = number_in(environment, "SLURM_NODEID") == 0 && number_in(environment, "SLURM_LOCALID") == 0;
+  launch.name = slurm_step_name(environment);
   return launch;
-}
-
-/// This process's program and arguments.
-std::string own_command() {
-  std::ostringstream text;
-  text << "command " << std::ifstream("/proc/self/cmdline").rdbuf();
-  return text.str();
 }
 
 }  // namespace
 
-JobName name_job(std::string_view root, std::string_view command) {
-  const auto hash = [](std::string_view text) { return text.empty() ? 0 : Secret::from_text(text).derive("job name"); };
-  return {hash(root), hash(command)};
+std::string trimmed_name(std::string_view typed) {
+  constexpr std::string_view kAround = " \t\r\n\"'";
+  typed.remove_prefix(std::min(typed.find_first_not_of(kAround), typed.size()));
+  return std::string(typed.substr(0, typed.find_last_not_of(kAround) + 1));
 }
+
+JobName hash_of_name(std::string_view name) { return Secret::from_text(name).derive("job name"); }
+
+std::string fresh_name() { return fmt::format("job-{:016x}", unguessable_number()); }
 
 std::string record_owner(Rank rank, std::uint32_t size) { return fmt::format(" {}/{}", rank, size); }
 
@@ -79,39 +96,24 @@ Launch read_launch(const Environment& environment) {
   const auto has = [&](const char* name) { return !environment(name).empty(); };
   // Launchers nest, and the inner one counts: srun may start torchrun, and either may start `sennit run`.
   Launch launch;
-  std::string command;
-  const bool says_restart = has(kRestartsVariable) && environment(kRestartsVariable) != "0";
   if (has(kRankVariable)) {
     launch = place_from(environment, kRankVariable, kSizeVariable);
     launch.key = environment(kKeyVariable);
     const std::string record = environment(kRecordVariable);
     if (record.ends_with(record_owner(launch.rank, launch.size))) launch.record = record;
-    launch.succession = Succession::from_text(environment(kAttemptsVariable));
-    launch.naming = Naming::by_command;
-    command = environment(kCommandVariable);
+    launch.name = trimmed_name(environment(kNameVariable));
   } else if (has("RANK") && has("WORLD_SIZE")) {
     launch = from_torch(environment);
-    command = has(kNameVariable) ? "name " + environment(kNameVariable) : environment("TORCHELASTIC_RUN_ID");
-    if (command.empty() || command == kTorchDefaultRunId) {
-      launch.naming = Naming::by_hand;
-      command = says_restart ? "" : own_command();
-    }
   } else {
     // mpirun starts its daemons with srun, whose variables then describe those and not us.
-    if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) {
-      launch = from_slurm(environment);
-      command = environment("SLURM_JOB_ID") + "." + environment("SLURM_STEP_ID");
-    }
+    if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = from_slurm(environment);
     launch.pmix = has("PMIX_NAMESPACE");
     launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
     if (has("PMIX_HOSTNAME")) launch.hosts.push_back(environment("PMIX_HOSTNAME"));
   }
-  launch.says_restart = says_restart;
+  launch.says_restart = has(kRestartsVariable) && environment(kRestartsVariable) != "0";
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
-  const bool has_root_name = has(kRankVariable) && has(kRootNameVariable);
-  launch.name = name_job(has_root_name ? environment(kRootNameVariable) : launch.root, command);
-  launch.name.attempts = says_restart ? launch.succession.attempts_of_restart() : launch.succession.attempts();
-  launch.follows_other_jobs = !launch.root.empty() && !(has_root_name && command.empty());
+  launch.follows_other_jobs = !launch.root.empty() && !has(kReplacesVariable);
   if (launch.size > 1 && launch.root.empty()) {
     throw Error(Errc::bad_setting,
                 fmt::format("a job of {} ranks needs a bootstrap server: set MASTER_ADDR to the host of "

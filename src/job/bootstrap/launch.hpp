@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "job/bootstrap/messages.hpp"
-#include "job/bootstrap/succession.hpp"
 
 namespace sennit::bootstrap {
 
@@ -15,11 +14,9 @@ inline constexpr const char* kRankVariable = "SENNIT_JOB_RANK";
 inline constexpr const char* kSizeVariable = "SENNIT_JOB_SIZE";
 inline constexpr const char* kRootVariable = "SENNIT_JOB_ROOT";
 inline constexpr const char* kKeyVariable = "SENNIT_JOB_KEY";
-inline constexpr const char* kRootNameVariable = "SENNIT_JOB_ROOT_NAME";  // The root, as the user wrote it.
-inline constexpr const char* kCommandVariable = "SENNIT_JOB_COMMAND";     // A hash. It is empty under `--join`.
 inline constexpr const char* kRecordVariable = "SENNIT_JOB_RECORD";
-inline constexpr const char* kAttemptsVariable = "SENNIT_JOB_ATTEMPTS";  // A `Succession`, as text.
-inline constexpr const char* kNameVariable = "SENNIT_JOB_NAME";          // The user's. It stands for the command.
+inline constexpr const char* kNameVariable = "SENNIT_JOB_NAME";
+inline constexpr const char* kReplacesVariable = "SENNIT_JOB_REPLACES";  // Not empty under `--join`.
 inline constexpr const char* kRestartsVariable = "SENNIT_JOB_RESTARTS";  // Another launcher may set it too.
 
 struct Launch {
@@ -32,17 +29,20 @@ struct Launch {
   std::string key;  ///< The job's key as `sennit run` gave it, or empty.
   /// The names of a few of the job's machines, if the launcher tells any. They show which interface faces the job.
   std::vector<std::string> hosts;
-  JobName name{};
-  Naming naming = Naming::by_launcher;
+  std::string name{};  ///< The job's name. Empty if neither the launcher nor the user has given one.
+  /// Whether this process must itself tell the bootstrap server of its orderly exit, since no launcher will.
+  bool reports_own_end = false;
   /// Whether the root may be that of an earlier job too, whose server is then waited out.
   bool follows_other_jobs = false;
   bool says_restart = false;  ///< Whether whoever started this process has said that it is a restart.
-  Succession succession{};    ///< This launch, if `sennit run` has counted it.
   std::string record{};       ///< Where the rank's `RankRecord` is, if it has one.
 };
 
-/// Makes a job's name from the texts of its two parts, either of which may be empty.
-JobName name_job(std::string_view root, std::string_view command);
+/// A name as the user typed it, without the spaces, line ends and quotes around it.
+std::string trimmed_name(std::string_view typed);
+JobName hash_of_name(std::string_view name);
+/// A name that no other job has.
+std::string fresh_name();
 
 /// What follows the record's location in its variable. A child of the rank inherits that, and must leave the record
 /// alone if it is given another rank or size.

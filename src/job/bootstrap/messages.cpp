@@ -7,7 +7,7 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr std::uint8_t kVersion = 3;
+constexpr std::uint8_t kVersion = 4;
 
 constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
 
@@ -72,18 +72,6 @@ bool take_adapters(ConstBytes& in, MachineAdapters& machines) {
   return count == 0;
 }
 
-void put_commands(Message& out, const membership::Commands& commands) {
-  put(out, static_cast<std::uint32_t>(commands.from.size()));
-  for (const auto& [first, command] : commands.from) put(out, first, command);
-}
-
-bool take_commands(ConstBytes& in, membership::Commands& commands) {
-  std::uint32_t count = 0;
-  if (!take(in, count)) return false;
-  for (Rank first = 0; count > 0 && take(in, first) && take(in, commands.from[first]);) --count;
-  return count == 0;
-}
-
 bool lists_monitors(const AddressTable& address_table) {
   return std::ranges::any_of(address_table.rank_addresses,
                              [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
@@ -91,11 +79,10 @@ bool lists_monitors(const AddressTable& address_table) {
 
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = lists_monitors(address_table);
-  put(out, address_table.epoch, address_table.job, address_table.name,
+  put(out, address_table.epoch, address_table.job,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   put_replaced(out, address_table.replaced);
   put_adapters(out, address_table.adapters);
-  if (has_monitors) put_commands(out, address_table.commands);
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
     const Ip ip = rank_address->address.ip;
     const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
@@ -110,7 +97,7 @@ void put_body(Message& out, const AddressTable& address_table) {
 }
 
 void put_body(Message& out, const Rejoined& rejoined) {
-  put(out, rejoined.epoch, rejoined.job, rejoined.name, rejoined.question);
+  put(out, rejoined.epoch, rejoined.job, rejoined.question);
   put_replaced(out, rejoined.replaced);
   put_adapters(out, rejoined.adapters);
   for (const Member& member : rejoined.members) put(out, member);
@@ -122,16 +109,15 @@ void put_body(Message& out, const Refusal& refusal) {
 }
 
 void put_body(Message& out, const Notice& notice) {
-  put(out, notice.reason, notice.attempts);
+  put(out, notice.reason);
   for (const Member& member : notice.members) put(out, member);
 }
 
 std::optional<Answer> decode_address_table(ConstBytes in) {
   AddressTable address_table;
   std::uint8_t flags = 0;
-  if (!take(in, address_table.epoch, address_table.job, address_table.name, flags)) return std::nullopt;
+  if (!take(in, address_table.epoch, address_table.job, flags)) return std::nullopt;
   if (!take_replaced(in, address_table.replaced) || !take_adapters(in, address_table.adapters)) return std::nullopt;
-  if ((flags & kHasMonitors) != 0 && !take_commands(in, address_table.commands)) return std::nullopt;
   address_table.pass_on = (flags & kPassOn) != 0;
   while (!in.empty()) {
     RankAddress rank_address;
@@ -145,15 +131,13 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
       address_table.rank_addresses.push_back(rank_address);
     }
   }
-  if (!address_table.commands.from.empty() && !lists_monitors(address_table)) return std::nullopt;
   return address_table;
 }
 
 std::optional<Answer> decode_rejoined(ConstBytes in) {
   Rejoined rejoined;
-  if (!take(in, rejoined.epoch, rejoined.job, rejoined.name, rejoined.question) ||
-      !take_replaced(in, rejoined.replaced) || !take_adapters(in, rejoined.adapters) ||
-      !take_members(in, rejoined.members))
+  if (!take(in, rejoined.epoch, rejoined.job, rejoined.question) || !take_replaced(in, rejoined.replaced) ||
+      !take_adapters(in, rejoined.adapters) || !take_members(in, rejoined.members))
     return std::nullopt;
   return rejoined;
 }
@@ -168,21 +152,12 @@ std::optional<Answer> decode_refusal(ConstBytes in) {
 
 std::optional<Answer> decode_notice(ConstBytes in) {
   Notice notice;
-  if (!take(in, notice.reason, notice.attempts) || notice.reason > Notice::Reason::taken) return std::nullopt;
+  if (!take(in, notice.reason) || notice.reason > Notice::Reason::other_job) return std::nullopt;
   if (!take_members(in, notice.members) || notice.members.size() > Request::kMaxMembers) return std::nullopt;
   return notice;
 }
 
 }  // namespace
-
-bool JobName::matches(const JobName& other) const {
-  const auto agree = [](std::uint64_t a, std::uint64_t b) { return a == 0 || b == 0 || a == b; };
-  return agree(root, other.root) && agree(command, other.command);
-}
-
-JobName JobName::shared_with(const JobName& other) const {
-  return {root == other.root ? root : 0, command == other.command ? command : 0};
-}
 
 membership::Member to_member(Rank slot, const RankAddress& rank_address) {
   return {.slot = slot,

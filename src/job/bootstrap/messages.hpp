@@ -26,48 +26,8 @@ using JobId = std::uint64_t;
 /// How often a process that waits for an answer repeats its request.
 inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
 
-/// Where a launch stands among those on its machine at this root: see `Succession`.
-struct Attempts {
-  std::uint32_t first = 0;    ///< The number of the launch that first tried this command, since a job last started.
-  std::uint16_t repeats = 0;  ///< How many have tried it since. This launch is the last of them.
-  std::uint8_t failures = 0;  ///< How many launches lie between the last that started a job and `first`, up to 255.
-  /// Not 0 if an earlier process of this launch has had the rank.
-  std::uint8_t is_restart = 0;
-
-  /// That value if the root has admitted this launch before, and these are the attempts that it had then.
-  static constexpr std::uint8_t kAfterAdmission = 2;
-
-  std::uint32_t last() const { return first + repeats; }
-  bool precede(const Attempts& other) const { return last() < other.first; }
-  /// Whether the other machine has started a job with this launch's number, or with a higher one.
-  bool precede_start_of(const Attempts& other) const { return last() < other.first - other.failures; }
-  /// The same attempts, numbered from the last start of a job.
-  Attempts since_start() const { return {failures, repeats, failures}; }
-  bool operator==(const Attempts&) const = default;
-};
-
-/// What its launcher tells a process about its job. It keeps jobs apart for a process that knows no `JobId` yet. Each
-/// part is a hash, or 0 if it is not known or the job's ranks differ in it.
-struct JobName {
-  std::uint64_t root = 0;     ///< Of HOST:PORT of the bootstrap server, as it was written.
-  std::uint64_t command = 0;  ///< Of what the launcher was told to run, or of its name for the launch.
-  /// No part of the name, but what says whether ranks with different commands are of one job.
-  Attempts attempts{};
-
-  bool matches(const JobName& other) const;
-  /// The parts on which both agree.
-  JobName shared_with(const JobName& other) const;
-  /// The name to ask by at the machine that a process was told of, which may be any machine of the job.
-  JobName at_any_root() const { return {.command = command}; }
-  bool operator==(const JobName&) const = default;
-};
-
-/// What the `command` of a `JobName` comes from, and so how far it can be trusted.
-enum class Naming : std::uint8_t {
-  by_command,   ///< `sennit run`'s command. The machines of one job may have different ones.
-  by_launcher,  ///< A name that the launcher gives to all ranks of the job, and to no others.
-  by_hand,      ///< The process's own arguments, since no launcher names the job or sees its ranks end.
-};
+/// A hash of the job's name. Processes join the same job only if theirs are equal.
+using JobName = std::uint64_t;
 
 /// Where a rank's endpoints are: the application's, and beside it the library's own.
 struct RankAddress {
@@ -119,7 +79,7 @@ struct Request {
   std::uint32_t epoch = 0;
   std::vector<Member> members;
   JobId job = 0;  ///< The job that the sender is in, or that its rank's last process was in.
-  JobName name{};
+  JobName name = 0;
   Address reply_to{};  ///< Where the sender takes a `Notice`, or the answer to `refresh` or `inquire`.
   /// The addresses of the adapters on the members' machine, if they use several: at most `kMostAdapters`.
   std::vector<Ip> adapters{};
@@ -134,11 +94,9 @@ struct AddressTable {
   bool pass_on = false;     ///< Whether the receiver should send the table on, down the tree of ranks.
   std::vector<RankAddress> rank_addresses;
   JobId job = 0;
-  JobName name{};
   /// The incarnations whose places others have taken, oldest first: at most `most_replaced`. They may still be running.
   std::vector<std::uint64_t> replaced{};
   MachineAdapters adapters{};
-  membership::Commands commands{};  ///< Only in a job that survives failures, whose view carries them on.
 
   bool operator==(const AddressTable&) const = default;
 };
@@ -148,7 +106,6 @@ struct Rejoined {
   std::uint32_t epoch = 0;
   std::vector<Member> members;
   JobId job = 0;
-  JobName name{};
   std::vector<std::uint64_t>
       replaced{};              ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
   MachineAdapters adapters{};  ///< Those of the members' machines, in the answer to `refresh`.
@@ -163,13 +120,10 @@ struct Notice {
     admitted,   ///< They will get the address table.
     running,    ///< A job that survives failures is running, and they can only be its replacements.
     other_job,  ///< The server belongs to another job, or to one in which their ranks have ended.
-    /// The receiver's rank is that of the one member named, and nothing shows that the receiver is its restart.
-    taken,
   };
 
   Reason reason = Reason::admitted;
   std::vector<Member> members;
-  Attempts attempts{};  ///< Those of the server's launch, which the admitted take for theirs.
 
   bool operator==(const Notice&) const = default;
 };

@@ -65,10 +65,6 @@ void Monitor::inquire_at_root() {
   with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
 }
 
-void Monitor::set_job_name(const JobName& name) {
-  with_membership([&](Membership&) { contact_points_->set_job_name(name); });
-}
-
 std::optional<Refusal> Monitor::refusal() {
   const std::scoped_lock lock(mutex_);
   return contact_points_ ? contact_points_->refusal() : std::nullopt;

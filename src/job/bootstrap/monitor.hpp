@@ -51,7 +51,6 @@ class Monitor {
   Milestones milestones();
   void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
   void inquire_at_root();
-  void set_job_name(const JobName& name);
   std::optional<Refusal> refusal();
 
  private:

@@ -21,9 +21,11 @@ struct Page {
   Address root;
   Ip own_ip{};
   std::uint16_t size = 0;
-  std::array<std::byte, 4044> referral{};
+  std::array<std::byte, 4043> referral{};
+  std::uint8_t was_admitted = 1;
 };
 static_assert(sizeof(Page) == 4096);
+constexpr off_t kAdmissionOffset = offsetof(Page, was_admitted);
 
 /// Tells the file from any other that may have its descriptor's number in a rank.
 std::string identity_of(int descriptor) {
@@ -95,6 +97,16 @@ void RankRecord::write(const Contents& contents) {
   if (!file_ || referral.size() > page.referral.size()) return;
   std::ranges::copy(referral, page.referral.begin());
   if (pwrite(file_.get(), &page, sizeof page, offset_) < 0) return;  // A restart then asks the contact points.
+}
+
+void RankRecord::note_admission() {
+  const std::uint8_t yes = 1;
+  if (pwrite(file_.get(), &yes, 1, offset_ + kAdmissionOffset) < 0) return;  // A restart then waits for its timeout.
+}
+
+bool RankRecord::was_admitted() const {
+  std::uint8_t flag = 0;
+  return pread(file_.get(), &flag, 1, offset_ + kAdmissionOffset) == 1 && flag != 0;
 }
 
 }  // namespace sennit::bootstrap

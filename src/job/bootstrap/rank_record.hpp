@@ -33,6 +33,9 @@ class RankRecord {
   std::optional<Contents> read() const;
   /// A process that is killed has written all or nothing.
   void write(const Contents& contents);
+  /// Notes that the bootstrap server has admitted this rank, which may be long before its job starts.
+  void note_admission();
+  bool was_admitted() const;
 
  private:
   FileDescriptor file_;

@@ -7,7 +7,6 @@
 
 #include "base/interface.hpp"
 #include "job/bootstrap/hosts.hpp"
-#include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/rank_tree.hpp"
 
 namespace sennit::bootstrap {
@@ -45,8 +44,7 @@ Registration::Registration(JobState& job, const Member& self, Options options)
       mailbox_(*job.joining),
       self_(self),
       options_(std::move(options)),
-      request_{
-          .name = job.launch.name, .reply_to = mailbox_.address(), .adapters = own_adapters(job.fabric.settings())},
+      request_{.name = job.name, .reply_to = mailbox_.address(), .adapters = own_adapters(job.fabric.settings())},
       target_(job.root),
       arriving_{{self.rank, self}},
       next_repeat_(now() + kRepeatPeriod) {
@@ -61,10 +59,6 @@ Registration::Registration(JobState& job, const Member& self, Options options)
   const Address relay = Relay::address_for(job.root, request_.name);
   relay_ = Relay::try_open(job.domain, relay);
   if (!relay_) target_ = relay;
-}
-
-bool Registration::has_had_job() const {
-  return request_.job != 0 || request_.name.attempts.is_restart == Attempts::kAfterAdmission;
 }
 
 // A surviving job may yet announce itself to a new server. A rank that knows its members waits as long as they live.
@@ -100,7 +94,7 @@ std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWa
     } else if (transfer->message == in_flight_) {
       report_ended(transfer->status);
     } else if (transfer->received(kAnswerTag)) {
-      if (auto address_table = take(*transfer, wait)) return address_table;
+      if (auto address_table = take(*transfer)) return address_table;
       mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self_.job_size));
       wait.interrupt();
     }
@@ -113,12 +107,10 @@ void Registration::still_waiting(const JoinWait& wait) const {
   const std::string_view what = !heard_                      ? "an answer from"
                                 : heard_ == Reason::admitted ? "the other ranks to report to"
                                 : heard_ == Reason::running  ? "a rank of the running job, which is known to"
-                                : heard_ == Reason::taken
-                                    ? "another job to end, or to call `refresh` if this is its restart; it has"
-                                    : "another job to end, which has";
+                                                             : "another job to end, which has";
   const bool speaks = relay_ || (heard_ != Reason::admitted && target_ == job_.root);
-  wait.still_waiting(fmt::format("{} the bootstrap server at {} (this is rank {} of {})", what, job_.root.to_string(),
-                                 self_.rank, self_.job_size),
+  wait.still_waiting(fmt::format("{} the bootstrap server at {} (this is rank {} of {} in '{}')", what,
+                                 job_.root.to_string(), self_.rank, self_.job_size, job_.launch.name),
                      speaks ? LogLevel::warn : LogLevel::info);
 }
 
@@ -218,14 +210,14 @@ void Registration::replace_server() {
                 encode(Request{.kind = Kind::ended, .members = {{0, self_.job_size, {}}}, .name = request_.name}));
 }
 
-std::optional<AddressTable> Registration::take(const TransferResult& transfer, const JoinWait& wait) {
+std::optional<AddressTable> Registration::take(const TransferResult& transfer) {
   if (!transfer.status.ok() && transfer.status != Errc::truncated) return std::nullopt;
   std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer || std::holds_alternative<Rejoined>(*answer)) throw_nonsense();
   if (const auto* refusal = std::get_if<Refusal>(&*answer))
     throw Error(refusal->code, "cannot join the job: " + refusal->text);
   if (const auto* notice = std::get_if<Notice>(&*answer)) {
-    take(*notice, wait);
+    take(*notice);
     return std::nullopt;
   }
   auto& table = std::get<AddressTable>(*answer);
@@ -235,11 +227,6 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
   if (!lists_us && (table.pass_on || options_.rejoins != nullptr)) return std::nullopt;
   if (!lists_us && options_.on_running)
     throw Error(Errc::invalid_argument, "cannot join the job: it is running already, and without `survive`");
-  if (!lists_us && request_.job == 0 && job_.launch.succession.has_left(table.job)) {
-    take(Notice{Reason::other_job, {self_}}, wait);
-    return std::nullopt;
-  }
-  job_.launch.succession.note_start(table.name.attempts.last(), lists_us && !options_.on_running ? table.job : 0);
   note_adapters(table.adapters);
   job_.end_waiting_epoch();  // Passing the table on may take as long as the others' patience.
   if (table.pass_on) pass_on(table, transfer.message);
@@ -247,21 +234,12 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer, c
   return std::move(table);
 }
 
-void Registration::take(const Notice& notice, const JoinWait& wait) {
-  if (notice.reason == Reason::taken) {
-    if (notice.members.size() != 1) throw_nonsense();
-    if (std::exchange(heard_, notice.reason) != notice.reason)
-      refuse_if_held(job_.domain, self_, notice.members[0].rank_address, wait);
-    return;
-  }
+void Registration::take(const Notice& notice) {
   for (const Member& member : notice.members) {
     if (relay_ && member != self_) relay_->tell(member, notice);
   }
   if (std::ranges::count(notice.members, self_) == 0) return;
-  if (notice.reason == Reason::admitted && heard_ != Reason::admitted) {
-    request_.name.attempts = notice.attempts;
-    job_.launch.succession.note_admission(request_.name);
-  }
+  if (notice.reason == Reason::admitted && !std::exchange(was_admitted_, true)) job_.record.note_admission();
   heard_at_ = now();
   if (std::exchange(heard_, notice.reason) != notice.reason) heard_since_ = heard_at_;
   if (heard_ == Reason::other_job && (!job_.launch.follows_other_jobs || has_lost_its_job())) throw_unserved();
@@ -286,20 +264,11 @@ void Registration::throw_unserved() const {
   const std::string root = job_.root.to_string();
   if (heard_ == Reason::running)
     throw Error(Errc::timed_out, "cannot join the job: waited in vain for a running rank to answer");
-  if (heard_ == Reason::taken) {
-    throw Error(Errc::timed_out, fmt::format("cannot join the job: the one at {} has had a rank {} already, and may be "
-                                             "another. If this process restarts that rank, set {}=1",
-                                             root, self_.rank, kRestartsVariable));
-  }
   if (heard_ == Reason::other_job) {
     throw Error(job_.launch.follows_other_jobs ? Errc::timed_out : Errc::written_off,
-                fmt::format("cannot join the job: the one at {} has finished, or is another: it has another size or "
-                            "command, or its rank {} has ended in order. A job whose ranks differ in their commands "
-                            "can be given a SENNIT_JOB_NAME{}",
-                            root, self_.rank,
-                            job_.launch.naming == Naming::by_hand
-                                ? ". A replacement with other arguments needs SENNIT_JOB_RESTARTS=1"
-                                : ""));
+                fmt::format("cannot join the job: the one at {} has finished, or is another: its name is not '{}', its "
+                            "size is not {}, or its rank {} has ended in order. Give all ranks of a job the same name",
+                            root, job_.launch.name, self_.job_size, self_.rank));
   }
   throw Error(
       Errc::timed_out,

@@ -41,8 +41,8 @@ class Registration {
 
   std::optional<AddressTable> work_until(Time deadline, const JoinWait& wait);
   void still_waiting(const JoinWait& wait) const;
-  /// Whether an earlier process of this rank was in a job, or was admitted to one.
-  bool has_had_job() const;
+  /// Whether this process, or an earlier one of its rank, was in a job or was admitted to one.
+  bool has_had_job() const { return request_.job != 0 || was_admitted_; }
   /// Whether such a rank should give up, now that the server is another job's.
   bool has_lost_its_job() const;
   void collect_from_relay();
@@ -52,8 +52,8 @@ class Registration {
   void report_ended(Status status);
   void replace_server();
   bool has_outlived_server();
-  std::optional<AddressTable> take(const TransferResult& answer, const JoinWait& wait);
-  void take(const Notice& notice, const JoinWait& wait);
+  std::optional<AddressTable> take(const TransferResult& answer);
+  void take(const Notice& notice);
   void pass_on(const AddressTable& address_table, const std::shared_ptr<Message>& encoded);
   [[noreturn]] void throw_unserved() const;
 
@@ -66,6 +66,7 @@ class Registration {
   std::unique_ptr<Relay> relay_;  ///< Set if this process is the relay.
   Members arriving_;              ///< The members to report as soon as possible.
   Members repeating_;             ///< The members that have been admitted, to report together with our own repeat.
+  bool was_admitted_ = job_.record.was_admitted();
   bool repeat_due_ = false;
   std::shared_ptr<Message> in_flight_;  ///< The request that is on its way, if one is.
   Time next_repeat_, retry_at_{};

@@ -19,12 +19,6 @@ Refusal also_claimed(Rank rank, const RankAddress& by) {
                       by.address.to_string())};
 }
 
-Refusal overtaken() {
-  return {Errc::written_off,
-          "it has failed on the root's machine, which has gone on to another command. If that is of this very job, "
-          "start this one as often, or give both the same SENNIT_JOB_NAME"};
-}
-
 }  // namespace
 
 std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) {
@@ -37,7 +31,6 @@ std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) 
     case Kind::inquire:
       return answer_inquiry(request);
     case Kind::refresh:
-      refreshed_ |= started() && request.job == job_;
       return {{request.reply_to, answer_refresh(request)}};
     default:
       return take_arrivals(request, now);
@@ -51,50 +44,17 @@ void Registry::belong_to(JobId job) {
   job_ = job;
 }
 
-bool Registry::is_for_our_job(const Request& request, const JobName& name) const {
+bool Registry::is_for_our_job(const Request& request) const {
   const auto fits = [this](const Member& member) { return member.fits(size()); };
-  return std::ranges::all_of(request.members, fits) &&
-         (request.job != 0 ? request.job == job_ : name_.matches(name) && has_its_commands(request));
-}
-
-bool Registry::has_its_commands(const Request& request) const {
-  return !started() || std::ranges::all_of(request.members, [&](const Member& member) {
-    return member.fits(size()) && request.name.matches({.command = commands_[member.rank]});
-  });
-}
-
-// No job starts without a rank from each of its machines. So if a rank arrives for the first time, and one machine has
-// started a job under a number that the other has not passed, they were not in it together, and their counts have
-// nothing to do with each other. Any other request may be from a rank of that very job.
-std::strong_ordering Registry::compare_launch(const Request& request) const {
-  Attempts ours = open_launch(), theirs = request.name.attempts;
-  const bool is_first_arrival = request.kind == Kind::arrive && theirs.is_restart == 0;
-  if (is_first_arrival && (theirs.precede_start_of(ours) || ours.precede_start_of(theirs))) {
-    ours = ours.since_start();
-    theirs = theirs.since_start();
-  }
-  if (theirs.precede(ours)) return std::strong_ordering::less;
-  return ours.precede(theirs) ? std::strong_ordering::greater : std::strong_ordering::equal;
-}
-
-bool Registry::was_admitted_to_earlier_job(const Request& request) const {
-  const Attempts& attempts = request.name.attempts;
-  return request.job == 0 && attempts.is_restart == Attempts::kAfterAdmission &&
-         attempts.precede_start_of(open_launch());
-}
-
-// With no launcher to see how a rank has ended, its next process may be a restart or the next job of a script. So
-// somebody must say which: the newcomer, which then gives no command, or a member, by asking who has restarted.
-bool Registry::may_be_next_job(const Request& request) const {
-  return naming_ == Naming::by_hand && request.job == 0 && request.name.command != 0 &&
-         !(refreshed_ && has_its_commands(request));
+  return request.name == name_ && std::ranges::all_of(request.members, fits) &&
+         (request.job == 0 || request.job == job_);
 }
 
 std::vector<Registry::Reply> Registry::take_announcement(const Request& request) {
   const auto fits = [this](const Member& member) { return member.fits(size()); };
   std::vector<Reply> replies;
-  if (request.job == 0 || !std::ranges::all_of(request.members, fits)) return replies;
-  if (request.job != job_ && open() && !request.members.empty() && own_name_.matches(request.name)) {
+  if (request.name != name_ || request.job == 0 || !std::ranges::all_of(request.members, fits)) return replies;
+  if (request.job != job_ && open() && !request.members.empty()) {
     for (Rank rank = 0; rank < size(); ++rank) {
       const Member waiter{rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]};
       if (registered(rank)) replies.push_back({waiter.rank_address.joining(), Notice{Reason::running, {waiter}}});
@@ -102,24 +62,19 @@ std::vector<Registry::Reply> Registry::take_announcement(const Request& request)
     belong_to(request.job);
   }
   if (request.job != job_ || (announced_ && request.epoch < announced_->epoch)) return replies;
-  if (!announced_ && !started()) name_ = request.name;
-  announced_ = {request.epoch, request.members, job_, name_};
+  announced_ = {request.epoch, request.members, job_};
   return replies;
 }
 
 void Registry::take_ended(const Request& request, Time now) {
-  if (was_admitted_to_earlier_job(request)) return;
-  const bool is_of_this_launch =
-      own_name_.matches(request.name) ||
-      (naming_ == Naming::by_command && own_name_.root == request.name.root && std::is_eq(compare_launch(request)));
-  if (started() ? request.job != job_ : request.job != 0 || !is_of_this_launch) return;
+  if (request.name != name_ || request.job != (started() ? job_ : 0)) return;
   for (const Member& member : request.members) {
-    if (member.fits(size())) ended_.try_emplace(member.rank, End{now, request.name.command});
+    if (member.fits(size())) ended_.try_emplace(member.rank, now);
   }
 }
 
 std::vector<Registry::Reply> Registry::answer_inquiry(const Request& request) const {
-  if (!is_for_our_job(request, request.name)) return {};
+  if (!is_for_our_job(request)) return {};
   if (!announced_ && started() && survives()) return {{request.reply_to, some_founders()}};
   if (!announced_) return {};
   if (finished()) return {{request.reply_to, Refusal{Errc::written_off, "it has finished"}}};
@@ -128,7 +83,7 @@ std::vector<Registry::Reply> Registry::answer_inquiry(const Request& request) co
 
 // They may all have died before one could announce the job.
 Rejoined Registry::some_founders() const {
-  Rejoined referral{.job = job_, .name = name_};
+  Rejoined referral{.job = job_};
   const std::size_t count = std::min(size(), Request::kMaxMembers);
   for (std::size_t i = 0; i < count; ++i) {
     const auto rank = static_cast<Rank>(i * size() / count);
@@ -161,30 +116,22 @@ std::vector<Registry::Reply> Registry::take_arrivals(const Request& request, Tim
   const bool hopeless = request.kind == Kind::give_up || (request.kind == Kind::repeat && awaits_ended_rank(now));
   if (hopeless && must_wait.contains(Reason::admitted) && waiting()) return abandon();
   for (auto& [reason, members] : must_wait) {
-    if (request.reply_to != Address{})
-      replies.push_back({request.reply_to, Notice{reason, std::move(members), open_launch()}});
+    if (request.reply_to != Address{}) replies.push_back({request.reply_to, Notice{reason, std::move(members)}});
   }
   return replies;
 }
 
 bool Registry::awaits_ended_rank(Time now) const {
   return waiting() && std::ranges::any_of(ended_, [&](const auto& entry) {
-           return !registered(entry.first) && now - entry.second.time >= kTimeToRelaunch;
+           return !registered(entry.first) && now - entry.second >= kTimeToRelaunch;
          });
 }
 
 std::optional<Reason> Registry::admit(const Request& request, const Member& member, Time now,
                                       std::vector<Reply>& replies) {
+  if (request.name != name_) return Reason::other_job;
   // A restart whose job this server has never had may have the input of an earlier job than the server's launch.
   if (request.job != 0 && request.job != job_ && request.kind != Kind::rejoin) return Reason::other_job;
-  // So may one that knows no job, if a job has started here since its last process was admitted.
-  if (was_admitted_to_earlier_job(request)) return Reason::other_job;
-  // The ranks of a job may run different commands. But one that has been in a job, or has ended, begins anew only under
-  // the same.
-  const auto end = ended_.find(member.rank);
-  const bool ended_otherwise = end != ended_.end() && end->second.command != request.name.command;
-  if ((request.job != 0 || ended_otherwise) && !own_name_.matches(request.name)) return Reason::other_job;
-  if (naming_ == Naming::by_launcher && !own_name_.matches(request.name.at_any_root())) return Reason::other_job;
   const auto refuse = [&](const RankAddress& whom, Refusal refusal) {
     replies.push_back({whom.joining(), std::move(refusal)});
     return std::nullopt;
@@ -196,12 +143,6 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
         member.rank_address,
         {Errc::invalid_argument, fmt::format("this is rank {} of {}, but the bootstrap server is for a job of {} ranks",
                                              member.rank, member.job_size, size())});
-  }
-  // Nor do different commands make one job if one machine has gone on to a later launch than the other.
-  const bool is_listed = rank_addresses_[member.rank] == member.rank_address;
-  if (!is_listed && !own_name_.matches(request.name.at_any_root())) {
-    if (std::is_gt(compare_launch(request))) return Reason::other_job;
-    if (std::is_lt(compare_launch(request))) return refuse(member.rank_address, overtaken());
   }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;
@@ -217,10 +158,8 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
     all[member.rank] = member.rank_address;
     job_ = job_of(all);  // Before anything has changed, since it needs memory.
   }
-  name_ = arrived_ == 0 ? request.name : name_.shared_with(request.name);
   if (!registered(member.rank)) ++arrived_;
   listed = member.rank_address;
-  commands_[member.rank] = request.name.command;
   ended_.erase(member.rank);
   if (!started()) return Reason::admitted;
   started_at_ = now;
@@ -240,11 +179,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
     replies.push_back({to, table(request.kind != Kind::give_up && epoch_ == 0)});
     return std::nullopt;
   }
-  if (!survives() && member.fits(size()) && !ended_.contains(member.rank) && may_be_next_job(request)) {
-    replies.push_back({to, Notice{Reason::taken, {{member.rank, member.job_size, rank_addresses_[member.rank]}}}});
-    return std::nullopt;
-  }
-  if (!is_for_our_job(request, request.name.at_any_root()) || finished()) return Reason::other_job;
+  if (!is_for_our_job(request) || finished()) return Reason::other_job;
   // A replacement gets the view from some member, so that this one machine need not send every one of them a table.
   if (survives()) return Reason::running;
   if (ended_.contains(member.rank)) return Reason::other_job;
@@ -264,11 +199,8 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
 }
 
 AddressTable Registry::table(bool pass_on) const {
-  AddressTable table{epoch_, pass_on, rank_addresses_, job_, name_, replaced_};
-  table.name.attempts = own_name_.attempts;
+  AddressTable table{epoch_, pass_on, rank_addresses_, job_, replaced_};
   for (const auto& entry : adapters_) list_adapters(entry.first, table.adapters);
-  for (Rank rank = 0; rank < size() && survives() && name_.command == 0; ++rank)
-    table.commands.append(rank, commands_[rank]);
   return table;
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <compare>
 #include <map>
 #include <set>
 #include <vector>
@@ -10,8 +9,9 @@
 
 namespace sennit::bootstrap {
 
-/// All that the bootstrap server knows and decides: requests in, replies out, no I/O. It belongs to one job: the one
-/// that it has started, or else the first that was announced to it. What it keeps is bounded by the size of that job.
+/// All that the bootstrap server knows and decides: requests in, replies out, no I/O. It belongs to one job of its
+/// name: the one that it has started, or else the first that was announced to it. What it keeps is bounded by the size
+/// of that job.
 class Registry {
  public:
   struct Reply {
@@ -23,9 +23,7 @@ class Registry {
   /// The launcher that saw it fail stays for 6 s of that, so a retry has 5 s.
   static constexpr Duration kTimeToRelaunch = std::chrono::seconds(11);
 
-  /// It takes announcements only of a job that matches `name`.
-  explicit Registry(std::uint32_t job_size, const JobName& name = {}, Naming naming = Naming::by_command)
-      : own_name_(name), naming_(naming), rank_addresses_(job_size), commands_(job_size) {}
+  Registry(std::uint32_t job_size, JobName name) : name_(name), rank_addresses_(job_size) {}
 
   std::vector<Reply> handle(const Request& request, Time now = {});
   /// Forgets what any other job has announced, and ignores those from now on.
@@ -39,12 +37,6 @@ class Registry {
   std::string missing_ranks() const;
 
  private:
-  /// What was said of a rank that will not be restarted.
-  struct End {
-    Time time;
-    std::uint64_t command;
-  };
-
   std::size_t size() const { return rank_addresses_.size(); }
   bool finished() const { return announced_ && announced_->members.empty(); }
   /// Whether ranks that arrive are collected for a new job.
@@ -52,15 +44,7 @@ class Registry {
   /// Whether the server's job survives failures. Only such a job is known to a server that has not started it.
   bool survives() const { return !started() || rank_addresses_[0].monitor_port != 0; }
   bool registered(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
-  bool is_for_our_job(const Request& request, const JobName& name) const;
-  /// Whether these members have the commands that their ranks began the job with.
-  bool has_its_commands(const Request& request) const;
-  /// The launch that ranks are collected for: the server's own or, if the job of that has finished, the next.
-  Attempts open_launch() const { return finished() ? Attempts{own_name_.attempts.last() + 1} : own_name_.attempts; }
-  /// Whether the request's launch comes before that one, with it or after it, by their machines' successions.
-  std::strong_ordering compare_launch(const Request& request) const;
-  bool was_admitted_to_earlier_job(const Request& request) const;
-  bool may_be_next_job(const Request& request) const;
+  bool is_for_our_job(const Request& request) const;
   bool awaits_ended_rank(Time now) const;
   AddressTable table(bool pass_on) const;
   /// Adds the rank's machine, if the rank has several adapters.
@@ -81,13 +65,9 @@ class Registry {
   void note_replaced(std::uint64_t incarnation);
   void forget_arrivals();
 
-  const JobName own_name_;  ///< The name that the server's own launcher gave.
-  const Naming naming_;
-  bool refreshed_ = false;  ///< Whether a member of the job has ever asked who has rejoined.
+  const JobName name_;
   JobId job_ = 0;
-  JobName name_;  ///< What the names of the job's ranks have in common.
   std::vector<RankAddress> rank_addresses_;
-  std::vector<std::uint64_t> commands_;       ///< For each rank, the command in the name that it arrived with.
   std::map<Rank, std::vector<Ip>> adapters_;  ///< `Request::adapters`, for each rank that gave any.
   std::size_t arrived_ = 0;
   Time started_at_{};
@@ -95,7 +75,7 @@ class Registry {
   /// For each rank that has restarted, the epoch that began when it last rejoined.
   std::map<Rank, std::uint32_t> rejoined_in_;
   std::vector<std::uint64_t> replaced_;  ///< See `AddressTable::replaced`.
-  std::map<Rank, End> ended_;
+  std::map<Rank, Time> ended_;           ///< When each rank was reported that will not be restarted.
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
 };

@@ -5,11 +5,10 @@
 
 namespace sennit::bootstrap {
 
-Address Relay::address_for(const Address& root, const JobName& name) {
+Address Relay::address_for(const Address& root, JobName name) {
   // In 127.64.0.0/10, where no endpoint of an application is. Two jobs all but never share an address.
   std::uint64_t hash = 0;
-  for (const auto word : {load<std::uint64_t>(&root.ip[0]), load<std::uint64_t>(&root.ip[8]), name.root, name.command,
-                          load<std::uint64_t>(&name.attempts)})
+  for (const auto word : {load<std::uint64_t>(&root.ip[0]), load<std::uint64_t>(&root.ip[8]), name})
     hash = mix(hash ^ word);
   return Address::ipv4(0x7f400000 | (hash & 0x3ffffe), root.port);
 }
@@ -34,8 +33,7 @@ std::optional<Request> Relay::next() {
 }
 
 void Relay::tell(const Member& member, const Notice& notice) {
-  if (!mailbox_.owes_too_much())
-    mailbox_.answer(member.rank_address.joining(), Notice{notice.reason, {member}, notice.attempts});
+  if (!mailbox_.owes_too_much()) mailbox_.answer(member.rank_address.joining(), Notice{notice.reason, {member}});
 }
 
 }  // namespace sennit::bootstrap

@@ -10,7 +10,7 @@ namespace sennit::bootstrap {
 class Relay {
  public:
   /// Where this machine's relay listens for the ranks that have this root and this name.
-  static Address address_for(const Address& root, const JobName& name);
+  static Address address_for(const Address& root, JobName name);
   /// Makes this process the machine's relay. Returns null if another process is that already.
   static std::unique_ptr<Relay> try_open(Domain& domain, const Address& address);
 

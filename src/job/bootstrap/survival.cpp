@@ -21,7 +21,7 @@ using Standing = Membership::Standing;
 /// Ends a wait for the bootstrap server, when the job has been found without it.
 struct FoundJob {};
 
-View first_view(const std::vector<RankAddress>& rank_addresses, membership::Commands commands = {}) {
+View first_view(const std::vector<RankAddress>& rank_addresses) {
   std::vector<membership::Member> members;
   for (const RankAddress& rank_address : rank_addresses) {
     if (rank_address.monitor_port == 0) {
@@ -30,7 +30,7 @@ View first_view(const std::vector<RankAddress>& rank_addresses, membership::Comm
     }
     members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
   }
-  return View::found(std::move(members), std::move(commands));
+  return View::found(std::move(members));
 }
 
 std::vector<std::uint64_t> incarnations_lost(const View& view) {
@@ -47,7 +47,7 @@ void begin_epoch_of_regions(const Domain& domain) {
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
   if (job.size == 1) return std::nullopt;
-  return ContactPoints::Options{job.root, job.size, job.launch.name, job.record};
+  return ContactPoints::Options{job.root, job.size, job.name, job.record};
 }
 
 std::string what_recovery_awaits(const View& view, const membership::SlotSet& suspected) {
@@ -141,17 +141,12 @@ void Survival::register_rank(const JoinWait& wait) {
                             },
                         .on_unserved = [this] { give_up_dead_job(); }});
   const AddressTable table = arrival.run(wait);
-  View view = first_view(table.rank_addresses, table.commands);
-  monitor_.set_job_name(table.name);
+  View view = first_view(table.rank_addresses);
   monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
 }
 
 Time Survival::await_admission(const JoinWait& wait) {
   monitor_.inquire_at_root();
-  // A job of mixed commands has no name, and so contact points refer anybody to it.
-  const bool is_ours = is_restart_ || monitor_.with_membership([this](Membership& membership) {
-    return !membership.view() || membership.view()->commands.allow(slot_, job_.launch.name.command);
-  });
   Time deadline = wait.deadline(), looked = now();
   for (std::optional<std::uint32_t> seen;;) {
     const auto has_news = [&](const Membership& membership) {
@@ -164,7 +159,7 @@ Time Survival::await_admission(const JoinWait& wait) {
     });
     const Duration waited = now() - looked;
     looked += waited;
-    if (is_ours && monitor_.wait_until(&Membership::is_awaited, now())) deadline = deadline_after(deadline, waited);
+    if (monitor_.wait_until(&Membership::is_awaited, now())) deadline = deadline_after(deadline, waited);
     if (standing == Standing::member) return deadline;
     throw_if_broken();
     const bool finished = monitor_.refusal() || monitor_.with_membership([](Membership& membership) {
@@ -182,17 +177,15 @@ Time Survival::await_admission(const JoinWait& wait) {
                            });
     if (is_astray) throw StartOver();
     give_up_dead_job();
-    if (std::exchange(seen, epoch) != epoch && is_ours) {
+    if (std::exchange(seen, epoch) != epoch) {
       prepare(*epoch + 1);
       discard_completions();
       monitor_.with_membership([&](Membership& membership) { membership.set_wish(Wish::replace_all, *seen); });
     }
-    const std::string what = !is_ours ? fmt::format("another job to end, whose rank {} has another command", job_.rank)
-                                      : fmt::format(
-                                            "the job to take this process as rank {}; it does once the last one has "
-                                            "failed and all the others are in "
-                                            "`recover`",
-                                            job_.rank);
+    const std::string what = fmt::format(
+        "the job to take this process as rank {}; it does once the last one has failed and all the others are in "
+        "`recover`",
+        job_.rank);
     if (looked >= deadline) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }

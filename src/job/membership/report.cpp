@@ -64,13 +64,6 @@ struct Stream {
     for (std::size_t i = 0; i < members.size(); ++i) transfer(members[i], i == 0 ? nullptr : &members[i - 1]);
     sound = sound && std::ranges::adjacent_find(members, std::greater_equal(), &Member::slot) == members.end();
   }
-  void transfer(Commands& commands) {
-    std::vector<std::pair<Slot, std::uint64_t>> entries(commands.from.begin(), commands.from.end());
-    entries.resize(count(entries.size()));
-    for (auto& [slot, command] : entries) (*this)(slot, command);
-    if (kReads) commands.from = {entries.begin(), entries.end()};
-    sound = sound && (commands.from.empty() || commands.from.rbegin()->first < slots);
-  }
   void transfer(Change& change) {
     (*this)(change.phase, change.lost, change.admitted, change.checkpoints);
     sound = sound && change.phase <= Phase::finished;
@@ -84,8 +77,7 @@ struct Stream {
             tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders);
     if (count(report.view ? 1 : 0) == 0) return;
     View& view = report.view ? *report.view : report.view.emplace();
-    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted, view.checkpoints,
-            view.commands);
+    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted, view.checkpoints);
     view.former.resize(count(view.former.size()));
     for (Member& member : view.former) transfer(member);
     sound = sound && view.phase <= Phase::finished && !view.members.empty() &&

@@ -7,20 +7,10 @@
 
 namespace sennit::membership {
 
-void Commands::append(Slot slot, std::uint64_t command) {
-  if (from.empty() || from.rbegin()->second != command) from.emplace(slot, command);
-}
-
-bool Commands::allow(Slot slot, std::uint64_t command) const {
-  const auto next = from.upper_bound(slot);
-  const std::uint64_t first = next == from.begin() ? 0 : std::prev(next)->second;
-  return first == 0 || command == 0 || first == command;
-}
-
-View View::found(std::vector<Member> members, Commands commands) {
+View View::found(std::vector<Member> members) {
   std::uint64_t job = 0;
   for (const Member& member : members) job = mix(job + (std::uint64_t{member.monitor.port} << 16) + member.incarnation);
-  return {.job = job | 1, .members = std::move(members), .commands = std::move(commands)};
+  return {.job = job | 1, .members = std::move(members)};
 }
 
 bool View::allows(const Change& change) const {

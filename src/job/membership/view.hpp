@@ -7,7 +7,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -49,22 +48,12 @@ struct Change {
   bool operator==(const Change&) const = default;
 };
 
-/// What the ranks of a job were started to run, if they differ in that: each command's hash, from its first slot on.
-struct Commands {
-  void append(Slot slot, std::uint64_t command);
-  /// Whether a process with this command may be the slot's restart. 0 stands for any command.
-  bool allow(Slot slot, std::uint64_t command) const;
-  bool operator==(const Commands&) const = default;
-
-  std::map<Slot, std::uint64_t> from;
-};
-
 /// How many of the latest processes to be replaced a job of this size remembers.
 constexpr std::size_t most_replaced(std::size_t job_size) { return 1024 + job_size; }
 
 struct View {
   /// The first view of a job. `members` is in the order of slots, from 0.
-  static View found(std::vector<Member> members, Commands commands = {});
+  static View found(std::vector<Member> members);
 
   /// Whether the change is one that could follow this view. No other may be applied.
   bool allows(const Change& change) const;
@@ -99,7 +88,6 @@ struct View {
   /// the others there are at most `most_replaced`. They may still be running.
   std::vector<Member> former;
   std::uint64_t checkpoints = 0;  ///< The members' highest `checkpoint::Ledger::met_since` as the epoch began.
-  Commands commands;
 
   bool operator==(const View&) const = default;
 };

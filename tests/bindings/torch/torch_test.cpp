@@ -9,6 +9,7 @@ using testing::ContainsRegex;
 /// `$python` runs the scripts of this folder, which are in `$here`.
 ShellResult script(const std::string& commands) {
   return job_script(fmt::format(
+      "unset SENNIT_JOB_NAME\n"
       "export PYTHONPATH={}/python OMP_NUM_THREADS=1; python=/usr/bin/python3 here={}/tests/bindings/torch\n{}",
       SENNIT_BUILD_DIR, SENNIT_SOURCE_DIR, commands));
 }

@@ -12,9 +12,9 @@ using namespace sennit;
 using namespace std::chrono_literals;
 
 struct [[gnu::packed]] Question {  // bootstrap::Request, with members of a job of another size.
-  std::uint8_t version = 3, kind = 0;
+  std::uint8_t version = 4, kind = 0;
   std::uint32_t epoch = 0;
-  std::uint64_t job = 0, name[3]{};
+  std::uint64_t job = 0, name = 0xb495cf1171d8bd46;  // `hash_of_name("flood")`
   std::uint8_t reply_to[18]{}, adapters = 0;
   struct [[gnu::packed]] {
     std::uint32_t rank = 0, job_size = 99;

@@ -40,6 +40,7 @@ class IdleTrial {
                                        "SENNIT_INTERFACE=eth0",
                                        options.launcher,
                                        "run",
+                                       "--name=idle",
                                        "-n",
                                        std::to_string(kRanks),
                                        "--nodes",

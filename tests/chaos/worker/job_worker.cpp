@@ -108,6 +108,7 @@ void set_variables(const Life& life, Prng& prng) {
   std::vector<Address> elsewhere = life.roster;
   std::erase_if(elsewhere, [&](const Address& address) { return address.ip == life.roster[life.rank].ip; });
   const std::string contact = (is_replacement ? elsewhere[prng.below(elsewhere.size())] : life.roster[0]).to_string();
+  setenv("SENNIT_JOB_NAME", "chaos", 1);
   setenv("RANK", std::to_string(life.rank).c_str(), 1);
   setenv("WORLD_SIZE", std::to_string(life.roster.size()).c_str(), 1);
   setenv("MASTER_ADDR", contact.substr(0, contact.rfind(':')).c_str(), 1);

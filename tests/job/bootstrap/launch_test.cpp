@@ -39,6 +39,23 @@ TEST(Launch, UnderNestedLaunchersTheInnermostOnesVariablesAreUsed) {
   EXPECT_TRUE(mpirun.pmix && mpirun.root.empty());
 }
 
+TEST(Launch, TakesTheNameFromTheLauncherOnlyWhereThatIsUnique) {
+  EXPECT_EQ(read(kSlurm).name, "slurm-2.1");
+  EXPECT_EQ(read({{kNameVariable, "mine"}}, kSlurm).name, "slurm-2.1");
+  EXPECT_EQ(read(kTorch).name, "");
+  EXPECT_EQ(read({{"TORCHELASTIC_RUN_ID", "77"}}, kTorch).name, "77");
+  EXPECT_EQ(read({{"TORCHELASTIC_RUN_ID", "77"}, {kNameVariable, " 'my job'\r"}}, kTorch).name, "my job");
+  EXPECT_EQ(read(kTorch, kSlurm).name, "");
+  EXPECT_EQ(read({{"RANK", "5"}, {"WORLD_SIZE", "8"}, {"MASTER_ADDR", "n08"}}, kSlurm).name, "slurm-2.1");
+
+  Variables torchrun{{"TORCHELASTIC_RUN_ID", "none"},
+                     {"TORCHELASTIC_ERROR_FILE", "/tmp/t/none_x/attempt_1/0/error.json"},
+                     {"LOCAL_WORLD_SIZE", "4"}};
+  EXPECT_EQ(read(torchrun, kTorch).name, "/tmp/t/none_x/attempt_1");
+  torchrun["LOCAL_WORLD_SIZE"] = "2";
+  EXPECT_EQ(read(torchrun, kTorch).name, "");
+}
+
 TEST(Launch, AChildThatIsGivenAnotherRankOrSizeHasNoRecord) {
   const Variables parent{{kRankVariable, "0"},
                          {kSizeVariable, "3"},

@@ -14,7 +14,7 @@ const std::vector<Answer> kAnswers{AddressTable{3, true, test::rank_addresses(20
                                    Refusal{Errc::timed_out, "late"}, Notice{Notice::Reason::running, {kMember}}};
 
 TEST(Messages, SurviveTheRoundTrip) {
-  const Request largest{Request::Kind::refresh,      9, std::vector(Request::kMaxMembers, kMember), 5, {6, 7},
+  const Request largest{Request::Kind::refresh,      9, std::vector(Request::kMaxMembers, kMember), 5, 6,
                         kMember.rank_address.address};
   EXPECT_EQ(decode_request(encode(largest)), largest);
   EXPECT_LE(encode(largest).size(), Request::kMaxBytes);
@@ -52,7 +52,7 @@ TEST(Messages, ARefusalIsNeverASuccessAndItsTextIsPrintable) {
 
 TEST(Messages, AreSafeToDecodeAndToActOnWhenDamaged) {
   Random random(1);
-  Registry registry(3);
+  Registry registry(3, 0);
   for (int i = 0; i < 100'000; ++i) {
     Message bytes = i % 2 ? encode(kAnswers[i / 2 % kAnswers.size()]) : encode(Request{.members = {kMember, kMember}});
     for (int flips = 0; flips < 2; ++flips) bytes[random.below(bytes.size())] = std::byte(random.below(4) * (i % 86));

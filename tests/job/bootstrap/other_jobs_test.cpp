@@ -55,7 +55,7 @@ TEST(OtherJobs, AJobThatAwaitsReplacementsForAMachineDoesNotTakeTheRanksOfAnothe
     for node in 0 1 2; do VICTIMS='0 1' launch $node $node --root h0:7000 -- surviving_rank; ((node)) || first=$!; done
     wait $first
     node=0
-    for host in 0 3 4; do SURVIVE=1 launch $host $((node++)) --root h0:7000 -- joining_rank; started; done
+    for host in 0 3 4; do SURVIVE=1 launch $host $((node++)) --name other --root h0:7000 -- joining_rank; started; done
     wait_all; cat $dir/log)");
   expect_all_ok(result, 6);
   EXPECT_EQ(occurrences(result, "lost ["), 0) << result;
@@ -83,7 +83,7 @@ TEST(Restart, NeedsNeitherTheRootNorTheContactPointOfItsMachine) {
 TEST(OtherJobs, ARankOfTheNextJobDoesNotStandInForOneThatNeverArrived) {
   const ShellResult result = job_script(R"(
     export SENNIT_INTERFACE=$host dir
-    launch() { timeout 50 sennit run -n 2 --nodes 2 --node-rank $1 --root $host:7000 -- sh -c "$2"; }
+    launch() { timeout 50 sennit run -n 2 --nodes 2 --node-rank $1 --name "$2" --root $host:7000 -- sh -c "$2"; }
     first='[ $SENNIT_JOB_RANK = 0 ] || exit 1; touch $dir/up; until [ -e $dir/go ]; do sleep 0.1; done; joining_rank >&2'
     (launch 0 "$first" 2>$dir/first; launch 0 joining_rank) & started
     until [ -e $dir/up ]; do sleep 0.1; done
@@ -98,7 +98,7 @@ TEST(OtherJobs, ARankOfTheNextJobDoesNotStandInForOneThatNeverArrived) {
 TEST(OtherJobs, AMachineThatMissedTheStartOfAJobIsInStepForTheNext) {
   expect_all_ok(job_script(R"(
     export SENNIT_INTERFACE=$host dir
-    launch() { timeout 60 sennit run -n 3 --nodes 3 --node-rank $1 --root $host:7000 -- sh -c "$2" $1; }
+    launch() { timeout 60 sennit run -n 3 --nodes 3 --node-rank $1 --name "$2" --root $host:7000 -- sh -c "$2" $1; }
     first='echo $$ >$dir/pid.$0; exec joining_rank'
     (launch 0 "$first" 2>$dir/server; launch 0 joining_rank) & started
     (launch 1 "$first" 2>$dir/waiter; launch 1 joining_rank) & started
@@ -109,40 +109,19 @@ TEST(OtherJobs, AMachineThatMissedTheStartOfAJobIsInStepForTheNext) {
                 3);
 }
 
-// The same, where the root has had jobs before, and the machine that misses the start was not in those.
-TEST(OtherJobs, ANewMachineThatMissedTheStartOfAJobIsInStepForTheNext) {
-  expect_all_ok(job_script(R"(
-    export SENNIT_INTERFACE=$host dir
-    launch() { timeout 60 sennit run -n 3 --nodes 3 --node-rank $1 --root $host:7000 -- sh -c "$2" $1; }
-    earlier='printf /tmp/sennit-launches-$(id -u)-%016x ${SENNIT_JOB_ATTEMPTS% *} >$dir/count.$0; exec joining_rank'
-    for job in 1 2; do
-      for node in 0 1 2; do launch $node "$earlier" >/dev/null & done
-      wait
-    done
-    rm $(<$dir/count.1) || exit
-    first='echo $$ >$dir/pid.$0; exec joining_rank'
-    (launch 0 "$first" 2>$dir/server; launch 0 joining_rank) & started
-    (launch 1 "$first" 2>$dir/waiter; launch 1 joining_rank) & started
-    until grep -qs 'so far for rank 2$' $dir/server; do sleep 0.1; done
-    until (($(od -An -tu4 -j8 -N4 $(<$dir/count.1)) != 0 || SECONDS > 30)); do sleep 0.1; done
-    kill -KILL $(<$dir/pid.1)
-    launch 2 "$first" 2>/dev/null; launch 2 joining_rank && wait_all)"),
-                3);
-}
-
-TEST(Restart, UnderHandSetVariablesMustSayThatItIsOneIfItsCommandIsAnother) {
+TEST(Restart, UnderHandSetVariablesNeedsItsJobsNameAndMayHaveAnotherCommand) {
   const ShellResult result = job_script(R"(
     export WORLD_SIZE=2 MASTER_ADDR=$host
     RANK=0 timeout 100 job_rank restart & started
     export RANK=1
     job_rank restart
-    JOIN_SECONDS=5 job_rank ring
-    SENNIT_JOB_RESTARTS=1 job_rank ring && wait_all)");
-  EXPECT_THAT(result.output, HasSubstr("set SENNIT_JOB_RESTARTS=1"));
+    SENNIT_JOB_NAME=other JOIN_SECONDS=5 job_rank ring
+    job_rank ring && wait_all)");
+  EXPECT_THAT(result.output, HasSubstr("its name is not 'other'"));
   expect_all_ok(result, 2);
 }
 
-TEST(Restart, UnderHandSetVariablesNeedsOnlyItsOldCommandIfTheOthersCallRefresh) {
+TEST(Restart, UnderHandSetVariablesMayComeAgainAndAgain) {
   expect_all_ok(job_script(R"(
     export WORLD_SIZE=2 MASTER_ADDR=$host
     RANK=0 timeout 100 job_rank threads & started
@@ -153,6 +132,7 @@ TEST(Restart, UnderHandSetVariablesNeedsOnlyItsOldCommandIfTheOthersCallRefresh)
 
 TEST(OtherJobs, RanksThatTheirLaunchersHaveNamedDifferentlyStartNoJobTogether) {
   const ShellResult result = job_script(R"(
+    unset SENNIT_JOB_NAME
     export WORLD_SIZE=2 MASTER_ADDR=$host JOIN_SECONDS=3
     RANK=0 TORCHELASTIC_RUN_ID=first job_rank ring &
     RANK=1 TORCHELASTIC_RUN_ID=second job_rank ring; wait)");

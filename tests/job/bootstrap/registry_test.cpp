@@ -15,7 +15,7 @@ using testing::IsEmpty;
 class RegistryTest : public testing::Test {
  protected:
   static constexpr Rank kSize = 8;
-  static constexpr JobName kName{1, 2}, kOtherCommand{1, 3}, kOtherRoot{4, 2};
+  static constexpr JobName kName = 2, kOtherName = 3;
 
   /// An arrival that names no address for notices, or a request from a member of the job.
   std::vector<Registry::Reply> ask(Request::Kind kind, Rank rank, std::uint32_t epoch = 0) {
@@ -39,7 +39,7 @@ class RegistryTest : public testing::Test {
     return next;
   }
   Answer table(std::uint32_t epoch, bool pass_on, const std::vector<RankAddress>& all) const {
-    return AddressTable{epoch, pass_on, all, job, kName};
+    return AddressTable{epoch, pass_on, all, job};
   }
   void start() {
     job = job_of(rank_addresses);
@@ -62,7 +62,7 @@ TEST_F(RegistryTest, NamesTheOtherAdaptersOfEachMachineOnceAndOfARankThatHasMove
   Member moved = successor(5);
   const Ip new_first = Address::ipv4(0x0a000009, 0).ip, new_second = Address::ipv4(0x0b000009, 0).ip;
   moved.rank_address.address.ip = new_first;
-  registry.handle({.kind = rejoin, .members = {moved}, .job = job, .adapters = {new_first, new_second}});
+  registry.handle({.kind = rejoin, .members = {moved}, .job = job, .name = kName, .adapters = {new_first, new_second}});
   EXPECT_EQ(std::get<Rejoined>(ask(refresh, 0).at(0).answer).adapters, (MachineAdapters{{new_first, {new_second}}}));
 }
 
@@ -81,7 +81,7 @@ TEST_F(RegistryTest, SendsNoTableToTheReplacementsOfASurvivingJob) {
   start();
   ask(announce, 0);
   EXPECT_THAT(ask(arrive, 1), IsEmpty());
-  EXPECT_THAT(registry.handle({arrive, 0, {successor(1)}}), IsEmpty());
+  EXPECT_THAT(registry.handle({arrive, 0, {successor(1)}, 0, kName}), IsEmpty());
   EXPECT_EQ(notice_for(successor(1)), Reason::running);
 }
 
@@ -95,7 +95,7 @@ TEST_F(RegistryTest, TellsEveryWaitingRankWhichRanksAreMissing) {
 }
 
 TEST_F(RegistryTest, RefusesARankOfAnotherSizeOfJob) {
-  const auto replies = registry.handle({arrive, 0, {{9, 10, rank_addresses[1]}}});
+  const auto replies = registry.handle({arrive, 0, {{9, 10, rank_addresses[1]}}, 0, kName});
   EXPECT_THAT(std::get<Refusal>(replies.at(0).answer).text, HasSubstr("job of 8 ranks"));
 }
 
@@ -121,7 +121,7 @@ TEST_F(RegistryTest, EveryLifeThatWasReplacedIsNamedToNewcomersAndByRefreshUpToA
   Member life = successor(3);
   std::vector<std::uint64_t> replaced{rank_addresses[3].incarnation};
   for (std::uint32_t epoch = 0; epoch < most_replaced(kSize) + 2; ++epoch) {
-    const Answer answer = registry.handle({rejoin, epoch, {life}, job}).at(0).answer;
+    const Answer answer = registry.handle({rejoin, epoch, {life}, job, kName}).at(0).answer;
     ASSERT_EQ(std::get<AddressTable>(answer).replaced, replaced);
     const Answer refreshed = ask(refresh, 0).at(0).answer;
     ASSERT_EQ(std::get<Rejoined>(refreshed).replaced, replaced);
@@ -146,21 +146,21 @@ TEST_F(RegistryTest, ARankThatRepeatsItsRequestGetsATableThatIsOverdueAndPassesI
 
 TEST_F(RegistryTest, ARepeatedRequestDisplacesNoLaterProcess) {
   ask(arrive, 1);
-  registry.handle({arrive, 0, {successor(1)}});
+  registry.handle({arrive, 0, {successor(1)}, 0, kName});
   EXPECT_EQ(ask(repeat, 1).at(0).to, rank_addresses[1].joining());
   rank_addresses[1] = successor(1).rank_address;
   start();
   const Member second = successor(1);
   Member third = second;
   ++third.rank_address.incarnation;
-  registry.handle({rejoin, 0, {second}, job});
-  registry.handle({rejoin, 1, {third}, job});
-  EXPECT_TRUE(std::holds_alternative<Refusal>(registry.handle({rejoin, 0, {second}, job}).at(0).answer));
+  registry.handle({rejoin, 0, {second}, job, kName});
+  registry.handle({rejoin, 1, {third}, job, kName});
+  EXPECT_TRUE(std::holds_alternative<Refusal>(registry.handle({rejoin, 0, {second}, job, kName}).at(0).answer));
 }
 
 TEST_F(RegistryTest, ARankOfTheNextJobWaitsAndIsNotTakenForARestart) {
   start();
-  EXPECT_EQ(notice_for(successor(1), kOtherCommand), Reason::other_job);
+  EXPECT_EQ(notice_for(successor(1), kOtherName), Reason::other_job);
   EXPECT_EQ(notice_for(successor(1), kName, job + 2), Reason::other_job);
   EXPECT_EQ(notice_for({9, 10, successor(1).rank_address}), Reason::other_job);
   ask(ended, 1);
@@ -174,16 +174,11 @@ TEST_F(RegistryTest, TheEndOfAnEarlierJobsRankIsIgnored) {
   EXPECT_THAT(ask(repeat, 0), IsEmpty());
 }
 
-TEST_F(RegistryTest, TheEndOfARankThatWasAdmittedCountsOnlyUntilAJobHasStartedSince) {
-  const auto is_abandoned = [&](Attempts own) {
-    Registry later(kSize, {1, 2, own});
-    later.handle({arrive, 0, {member(0)}, 0, kName}, time);
-    later.handle({ended, 0, {member(1)}, 0, {1, 2, {.first = 4, .is_restart = Attempts::kAfterAdmission}}}, time);
-    return !later.handle({repeat, 0, {member(0)}, 0, kName}, time + Registry::kTimeToRelaunch).empty();
-  };
-  EXPECT_TRUE(is_abandoned({.first = 4}));
-  EXPECT_TRUE(is_abandoned({.first = 4, .repeats = 1}));
-  EXPECT_FALSE(is_abandoned({.first = 5}));
+TEST_F(RegistryTest, TheEndOfARankOfAnotherNameIsIgnored) {
+  ask(arrive, 0);
+  registry.handle({ended, 0, {member(1)}, 0, kOtherName}, time);
+  time += Registry::kTimeToRelaunch;
+  EXPECT_THAT(ask(repeat, 0), IsEmpty());
 }
 
 TEST_F(RegistryTest, NobodyWaitsLongForARankThatHasEndedWithoutArriving) {
@@ -200,14 +195,14 @@ TEST_F(RegistryTest, ARestartedServerRefusesARefreshAndDoesNotAdmitItsAsker) {
 }
 
 TEST_F(RegistryTest, RefersToOneJobOnlyAndOnlyThoseWhoAskForIt) {
-  registry.handle({announce, 9, {member(0)}, job + 2, kOtherCommand});
+  registry.handle({announce, 9, {member(0)}, job + 2, kOtherName});
   EXPECT_EQ(referred_to({}), std::nullopt);
   ask(announce, 0, 1);
   registry.handle({announce, 9, {member(0)}, job + 2, kName});
   EXPECT_EQ(referred_to(kName), job);
-  EXPECT_EQ(referred_to(kOtherCommand, job), job);
-  EXPECT_EQ(referred_to(kOtherCommand), std::nullopt);
-  EXPECT_EQ(referred_to(kOtherRoot), std::nullopt);
+  EXPECT_EQ(referred_to(kName, job), job);
+  EXPECT_EQ(referred_to(kOtherName, job), std::nullopt);
+  EXPECT_EQ(referred_to(kOtherName), std::nullopt);
   EXPECT_EQ(referred_to(kName, job + 2), std::nullopt);
 }
 
@@ -217,92 +212,12 @@ TEST_F(RegistryTest, RefersToTheFoundersOfASurvivingJobThatHasNotAnnouncedItself
   EXPECT_EQ(referred_to(kName), job);
 }
 
-TEST_F(RegistryTest, TakesNoOtherCommandForARankThatHasEndedWithoutArriving) {
+TEST_F(RegistryTest, AdmitsOnlyItsOwnNameAlsoForARankThatHasEndedWithoutArriving) {
   registry.handle({ended, 0, {member(1)}, 0, kName}, time);
-  EXPECT_EQ(notice_for(member(1), kOtherCommand), Reason::other_job);
-  EXPECT_EQ(notice_for(member(2), kOtherCommand), Reason::admitted);
-  EXPECT_EQ(notice_for(member(1)), Reason::admitted);
-}
-
-TEST_F(RegistryTest, TakesAnotherCommandOnlyFromTheSamePlaceInItsMachinesSuccession) {
-  Registry second(kSize, {1, 2, {1, 1, 1}});
-  const auto answer_to = [&](const JobName& name) {
-    second.abandon();
-    return second.handle({arrive, 0, {member(1)}, 0, name, member(1).rank_address.joining()}).at(0).answer;
-  };
-  EXPECT_THAT(std::get<Refusal>(answer_to({1, 3, {0, 0}})).text, HasSubstr("SENNIT_JOB_NAME"));
-  EXPECT_EQ(std::get<Notice>(answer_to({1, 3, {3, 0, 3}})).reason, Reason::other_job);
-  for (const JobName name : {JobName{1, 3, {0, 1, 1}}, {1, 3, {2, 3, 1}}, {1, 2, {0, 0}}, {1, 2, {7, 0}}})
-    EXPECT_EQ(std::get<Notice>(answer_to(name)).reason, Reason::admitted);
-}
-
-TEST_F(RegistryTest, NobodyWaitsLongForARankOfAnotherCommandThatHasEndedInThisLaunch) {
-  const auto is_abandoned = [&] {
-    time += Registry::kTimeToRelaunch;
-    return !ask(repeat, 0).empty();
-  };
-  ask(arrive, 0);
-  registry.handle({ended, 0, {member(1)}, 0, {1, 3, {1, 1}}}, time);
-  EXPECT_FALSE(is_abandoned());
-  registry.handle({ended, 0, {member(1)}, 0, kOtherCommand}, time);
-  EXPECT_TRUE(is_abandoned());
-  EXPECT_EQ(notice_for(member(1), {1, 3, {0, 1}}), Reason::admitted);
-}
-
-TEST_F(RegistryTest, CountsOfLaunchesMayDifferUnlessSomethingHasFailed) {
-  Request request{repeat, 0, {member(1)}, 0, kOtherCommand, member(1).rank_address.joining()};
-  Registry later(kSize, {1, 2, {5}});
-  EXPECT_TRUE(std::holds_alternative<Refusal>(later.handle(request).at(0).answer));
-  for (const Request::Kind kind : {arrive, repeat}) {
-    request.kind = kind;
-    EXPECT_EQ(std::get<Notice>(later.handle(request).at(0).answer).reason, Reason::admitted);
+  for (const Rank rank : {1, 2}) {
+    for (const JobName name : {kOtherName, JobName{}}) EXPECT_EQ(notice_for(member(rank), name), Reason::other_job);
+    EXPECT_EQ(notice_for(member(rank)), Reason::admitted);
   }
-}
-
-TEST_F(RegistryTest, MachinesThatWereNotInOneJobCountFromTheirOwnLastStarts) {
-  // Each has had one command fail since its last start, and is at the next.
-  const Attempts much_used{51, 0, 1}, little_used{3, 0, 1};
-  for (const auto& [ours, theirs] : {std::pair(much_used, little_used), {little_used, much_used}}) {
-    const auto answer_to = [&, ours](const Attempts& attempts) {
-      const Request request{arrive, 0, {member(1)}, 0, {1, 3, attempts}, member(1).rank_address.joining()};
-      return Registry(kSize, {1, 2, ours}).handle(request).at(0).answer;
-    };
-    EXPECT_EQ(answer_to(theirs), Answer(Notice{Reason::admitted, {member(1)}, ours}));
-    EXPECT_TRUE(std::holds_alternative<Refusal>(answer_to({theirs.first - 1})));
-    EXPECT_EQ(std::get<Notice>(answer_to({theirs.first + 1, 0, 2})).reason, Reason::other_job);
-    EXPECT_NE(answer_to({theirs.first, 0, 1, 1}), answer_to(theirs));  // A restart may be of that earlier job.
-  }
-}
-
-TEST_F(RegistryTest, AServerThatOutlastsItsJobTakesTheNextLaunch) {
-  Registry outlasting(kSize, {1, 2, {1, 0, 1}});
-  outlasting.belong_to(job);
-  outlasting.handle({announce, 0, {}, job, kName});
-  const Request next{arrive, 0, {member(1)}, 0, {1, 3, {2}}, member(1).rank_address.joining()};
-  EXPECT_EQ(std::get<Notice>(outlasting.handle(next).at(0).answer).reason, Reason::admitted);
-}
-
-TEST_F(RegistryTest, ARestartInAJobOfMixedCommandsNeedsThatOfItsOwnRank) {
-  registry.handle({arrive, 0, {member(0)}, 0, kName});
-  for (Rank rank = 1; rank < kSize; ++rank) registry.handle({arrive, 0, {member(rank)}, 0, kOtherCommand});
-  EXPECT_EQ(notice_for(successor(1), kName), Reason::other_job);
-  EXPECT_EQ(notice_for(successor(1), {1, 9}), Reason::other_job);
-  for (const JobName name : {kOtherCommand, JobName{}})
-    EXPECT_TRUE(
-        std::holds_alternative<AddressTable>(registry.handle({arrive, 0, {successor(1)}, 0, name}).at(0).answer));
-}
-
-TEST_F(RegistryTest, WithoutALauncherSomebodyMustSayThatANewcomerIsARestart) {
-  Registry by_hand(kSize, kName, Naming::by_hand);
-  for (Rank rank = 0; rank < kSize; ++rank) by_hand.handle({arrive, 0, {member(rank)}, 0, kName});
-  const auto is_taken_for_restart = [&](const JobName& name) {
-    return std::holds_alternative<AddressTable>(by_hand.handle({arrive, 0, {successor(1)}, 0, name}).at(0).answer);
-  };
-  EXPECT_FALSE(is_taken_for_restart(kName));
-  EXPECT_TRUE(is_taken_for_restart({.root = kName.root}));
-  by_hand.handle({refresh, 0, {}, job});
-  EXPECT_TRUE(is_taken_for_restart(kName));
-  EXPECT_FALSE(is_taken_for_restart(kOtherCommand));
 }
 
 TEST_F(RegistryTest, IgnoresAnAnnouncementWithRanksThatTheJobHasNot) {

@@ -17,7 +17,6 @@ Report fullest_report(Slot slots, Slot per_machine = 1) {
     report.candidates.push_back(member);
     report.view->members.push_back(member);
     report.view->former.push_back(member);
-    report.view->commands.append(slot, slot + 1);
     report.view->vacant.push_back(slot);
     report.view->admitted.push_back(slot);
     for (Change* change : {&tally.proposal, &report.last_change}) {
@@ -55,9 +54,6 @@ TEST(Report, OneThatNamesASlotBeyondTheJobIsRefused) {
   EXPECT_FALSE(decode_report(encode(report), 3));
   report = fullest_report(3);
   report.candidates.back().slot = 3;
-  EXPECT_FALSE(decode_report(encode(report), 3));
-  report = fullest_report(3);
-  report.view->commands.append(3, 9);
   EXPECT_FALSE(decode_report(encode(report), 3));
 }
 

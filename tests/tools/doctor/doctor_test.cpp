@@ -37,7 +37,7 @@ ShellResult survey_after(const std::vector<std::string>& faults) {
   for (const std::string& fault : faults) lab.run(fault);
   return shell(lab.preamble() + R"(
     export SENNIT_KEY=right
-    job() { $lab on $1 sennit run -n 5 --nodes 5 --node-rank $1 --root h0:7000 -- sennit doctor --survey; }
+    job() { $lab on $1 sennit run --name survey -n 5 --nodes 5 --node-rank $1 --root h0:7000 -- sennit doctor --survey; }
     for host in 1 2 3 4; do job $host >/dev/null 2>&1 & done
     job 0; status=$?; wait; exit $status)");
 }

@@ -60,7 +60,7 @@ TEST_P(AcrossHosts, TheNightRunsOnTwoDirectAndTwoUdpHosts) {
     set -e
     adapters=(direct udp direct udp)
     for host in 0 1 2 3; do
-      $lab on $host sennit run -n 8 --nodes 4 --node-rank $host --root h0:7000 --providers shm,${adapters[host]} \
+      $lab on $host sennit run --name night -n 8 --nodes 4 --node-rank $host --root h0:7000 --providers shm,${adapters[host]} \
         -- sennit night --json --steps 100 &
       launchers+=($!)
     done
@@ -81,7 +81,7 @@ TEST(Program, EcnMarksReduceTheWindowOverUdpAndDirect) {
     lab.run("ecn 1");
     const nlohmann::json report = clean_report_of(lab.preamble() + "export SENNIT_PROVIDERS=" + provider + R"(
       export SENNIT_KEY=the-key-of-the-night-test
-      run() { $lab on $1 sennit run -n 2 --nodes 2 --node-rank $1 --root h0:7000 -- sennit night --json --steps 30; }
+      run() { $lab on $1 sennit run --name night -n 2 --nodes 2 --node-rank $1 --root h0:7000 -- sennit night --json --steps 30; }
       run 1 & run 0 && wait $!)");
     EXPECT_GT(report["packets_ecn_marked"], 0);
     EXPECT_GT(report["cwnd_reductions"], 0);

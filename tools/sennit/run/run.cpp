@@ -2,6 +2,9 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include <cstring>
+#include <ranges>
+
 #include "base/job_key.hpp"
 #include "command.hpp"
 #include "fabric/witness/witness.hpp"
@@ -32,23 +35,13 @@ struct RunOptions {
   std::vector<std::string> providers;
   FailurePolicy policy;
   std::vector<std::string> command;
-  std::string name = bootstrap::process_environment(bootstrap::kNameVariable);  ///< If set, it stands for the command.
-  bootstrap::Succession succession;
+  std::string name = bootstrap::process_environment(bootstrap::kNameVariable);
 
   /// Blocks that differ by at most one rank, the larger ones first.
   int first_rank_of(int node) const { return node * (ranks / nodes) + std::min(node, ranks % nodes); }
   const std::string& given_root() const { return join.empty() ? root : join; }
-  /// Stands for the command in the job's name. With `--join` the user has said which job is meant, whatever it runs.
-  std::string command_hash() const {
-    if (!join.empty()) return {};
-    const std::string text = name.empty() ? fmt::format("{}", fmt::join(command, "\n")) : "name " + name;
-    return fmt::format("{:x}", bootstrap::name_job({}, text).command);
-  }
-  bootstrap::JobName job_name() const {
-    bootstrap::JobName job = bootstrap::name_job(given_root(), command_hash());
-    job.attempts = succession.attempts();
-    return job;
-  }
+  bool has_other_machines() const { return nodes > 1 || !join.empty(); }
+  bootstrap::JobName job_name() const { return bootstrap::hash_of_name(name); }
 };
 
 void check(const RunOptions& options) {
@@ -57,6 +50,30 @@ void check(const RunOptions& options) {
   if (options.nodes > 1 && options.join.empty() && (options.root.empty() || options.root.ends_with(":0"))) {
     throw CLI::ValidationError("--nodes needs --root HOST:PORT, a free UDP port of the machine with --node-rank 0");
   }
+}
+
+/// The word as a shell must be given it.
+std::string quoted_for_shell(std::string_view word) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::strchr("-_./:,=+@%", letter) != nullptr;
+  };
+  if (!word.empty() && std::ranges::all_of(word, is_plain)) return std::string(word);
+  std::string text = "'";
+  for (const char letter : word) text += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
+  return text + "'";
+}
+
+std::string name_of_job(const RunOptions& options) {
+  if (std::string name = bootstrap::trimmed_name(options.name); !name.empty()) return name;
+  if (!options.has_other_machines()) return bootstrap::fresh_name();
+  std::string line = "sennit run --name " + bootstrap::fresh_name();
+  const auto subcommand = std::ranges::find(given_words, std::string_view("run"));
+  for (const auto& word : std::ranges::subrange(subcommand + 1, given_words.end()))
+    line += ' ' + quoted_for_shell(word);
+  throw CLI::ValidationError(
+      fmt::format("a job on several machines needs a name, from --name or {}. Give one name to all its machines, and "
+                  "another to each other job, such as:\n    {}",
+                  bootstrap::kNameVariable, line));
 }
 
 std::vector<int> allowed_cpus() {
@@ -71,7 +88,7 @@ std::vector<int> allowed_cpus() {
 
 Settings bootstrap_server_settings(const RunOptions& options) {
   Settings settings = Settings::from_environment();
-  if (settings.key.empty() && options.nodes == 1 && options.join.empty()) settings.key = generate_key_text();
+  if (settings.key.empty() && !options.has_other_machines()) settings.key = generate_key_text();
   // A rank exchanges one or two messages with the bootstrap server, which are not worth a ring in shared memory.
   const bool some_have_no_network = settings.providers == "shm" || std::ranges::count(options.providers, "shm") > 0;
   settings.providers = some_have_no_network ? "shm,udp" : "udp";
@@ -102,18 +119,10 @@ class EndReporter {
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
     // A rank that has failed may be restarted by another launcher. A job that survives failures announces its own end.
     if (record && (!succeeded || !record->referral.members.empty())) return;
-    // A rank may be unable to reach its record, as from a PID namespace of its own.
-    bootstrap::JobId job = succeeded ? options_.succession.started_job() : 0;
-    if (record) job = record->referral.job;
-    if (job != 0) options_.succession.note_orderly_end(job);
-    // The next job would take a report that names no job for its own.
-    if (job == 0 && options_.succession.has_started()) return;
     if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
     if (!departures_) return;
-    bootstrap::JobName name = options_.job_name();
-    name.attempts = options_.succession.attempts_of_restart();
-    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}}, job,
-                        name);
+    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}},
+                        record ? record->referral.job : 0, options_.job_name());
   } catch (const Error&) {
     return;  // The root is out of reach.
   }
@@ -135,7 +144,6 @@ class EndReporter {
 void start_ranks(const RunOptions& options, const std::string& root, const std::string& key, const std::string& witness,
                  const FileDescriptor& records, Supervisor& supervisor) {
   const std::vector<int> cpus = allowed_cpus();
-  const std::string command_hash = options.command_hash();
   const int first = options.first_rank_of(options.node_rank);
   for (int rank = first; rank < options.first_rank_of(options.node_rank + 1); ++rank) {
     // The ranks are not the terminal's foreground group, so reading it would stop them.
@@ -146,9 +154,8 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
     set(bootstrap::kRankVariable, rank);
     set(bootstrap::kSizeVariable, options.ranks);
     set(bootstrap::kRootVariable, root);
-    set(bootstrap::kRootNameVariable, options.given_root());
-    set(bootstrap::kCommandVariable, command_hash);
-    set(bootstrap::kAttemptsVariable, options.succession.to_text());
+    set(bootstrap::kNameVariable, options.name);
+    set(bootstrap::kReplacesVariable, options.join);
     set(bootstrap::kRecordVariable,
         bootstrap::RankRecord::location(records, rank - first) + bootstrap::record_owner(rank, options.ranks));
     set(bootstrap::kKeyVariable, key);
@@ -162,16 +169,13 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
 
 int run(RunOptions options) {
   check(options);
-  if (options.nodes > 1 && options.join.empty())
-    options.succession =
-        bootstrap::Succession::count(options.job_name(), options.ranks, options.first_rank_of(options.node_rank));
+  options.name = name_of_job(options);
   const Settings settings = bootstrap_server_settings(options);
   Supervisor supervisor(options.policy);
   std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0 && options.join.empty()) {
     Fabric fabric(settings);
-    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks, options.job_name(),
-                   options.name.empty() ? bootstrap::Naming::by_command : bootstrap::Naming::by_launcher);
+    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks, options.job_name());
   }
   const Secret key = job_key(settings);
   fabric::EndpointTable endpoints(key);
@@ -181,10 +185,13 @@ int run(RunOptions options) {
   start_ranks(options, root, settings.key, fabric::Witness::name_for(endpoints), records, supervisor);
   std::optional<EndReporter> ends(std::in_place, options, settings, root, records);
   const int status = supervisor.wait([&] { witness.sweep_now(); }, [&](int rank, bool ok) { ends->report(rank, ok); });
-  ends.reset();
   // Ranks that are still starting elsewhere are told as the server closes that ours will never come.
-  if (server && server->has_started_a_job()) server.reset();
-  if (supervisor.saw_failure() && (options.nodes > 1 || !options.join.empty())) supervisor.linger(kLingerAfterFailure);
+  if (server && server->has_started_a_job()) {
+    ends.reset();
+    server.reset();
+  }
+  if (supervisor.saw_failure() && options.has_other_machines()) supervisor.linger(kLingerAfterFailure);
+  ends.reset();
   server.reset();
   return status;
 }
@@ -194,6 +201,8 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   app.add_option("-n,--ranks", options->ranks, "Ranks in the whole job, spread over the machines in blocks")
       ->required()
       ->check(CLI::Range(1, 1 << 24));
+  app.add_option("--name", options->name,
+                 "The job's name, which all its machines have and no other job has; needed with --nodes and --join");
   app.add_option("--nodes", options->nodes, "Machines, each of which runs this command")->check(CLI::PositiveNumber);
   app.add_option("--node-rank", options->node_rank, "This machine's number, from 0")->check(CLI::NonNegativeNumber);
   app.add_option("--root", options->root, "HOST:PORT of the bootstrap server: a free UDP port on machine 0");
