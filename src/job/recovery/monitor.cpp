@@ -1,4 +1,4 @@
-#include "job/bootstrap/monitor.hpp"
+#include "job/recovery/monitor.hpp"
 
 #include <poll.h>
 
@@ -7,7 +7,10 @@
 #include "base/library_thread.hpp"
 #include "base/secret.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
+
+using namespace bootstrap;
+
 namespace {
 
 using membership::Membership;
@@ -131,4 +134,4 @@ Time Monitor::take_turn(std::span<const Completion> completions) {
   return std::min(next, contact_points_->run(now()));
 }
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery

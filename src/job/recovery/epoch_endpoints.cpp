@@ -1,8 +1,10 @@
-#include "job/bootstrap/epoch_endpoints.hpp"
+#include "job/recovery/epoch_endpoints.hpp"
 
 #include "fabric/objects/endpoint_state.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
+
+using namespace bootstrap;
 
 void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
   const std::scoped_lock lock(mutex_);
@@ -35,4 +37,4 @@ void EpochEndpoints::enter(std::uint32_t epoch) {
   job_.domain.fail_remote_counters({});
 }
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery

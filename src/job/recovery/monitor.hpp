@@ -8,18 +8,18 @@
 #include <thread>
 
 #include "base/log.hpp"
-#include "job/bootstrap/contact_points.hpp"
 #include "job/collectives/endpoint_channel.hpp"
 #include "job/membership/contacts.hpp"
+#include "job/recovery/contact_points.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
 
 class Monitor {
  public:
   struct Options {
-    Rank slot = 0;
+    bootstrap::Rank slot = 0;
     std::uint32_t slots = 1;
-    RankAddress rank_address;  ///< The addresses of this rank's application and control endpoints.
+    bootstrap::RankAddress rank_address;  ///< The addresses of this rank's application and control endpoints.
     std::optional<ContactPoints::Options> contact_points;  ///< A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
     std::function<void(std::uint32_t epoch)> on_revoked;
@@ -35,7 +35,7 @@ class Monitor {
   ~Monitor();
 
   /// This rank's addresses, with the monitor's own port filled in.
-  const RankAddress& rank_address() const { return options_.rank_address; }
+  const bootstrap::RankAddress& rank_address() const { return options_.rank_address; }
 
   /// Runs `action(membership)` under the lock and returns its result. The thread then acts on whatever it has changed.
   template <class Action>
@@ -51,7 +51,7 @@ class Monitor {
   Milestones milestones();
   void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
   void inquire_at_root();
-  std::optional<Refusal> refusal();
+  std::optional<bootstrap::Refusal> refusal();
 
  private:
   void run();
@@ -67,7 +67,7 @@ class Monitor {
   Log log_;
   Domain domain_;
   Counter wake_{domain_};
-  Mailbox mailbox_;
+  bootstrap::Mailbox mailbox_;
   collectives::EndpointChannel channel_{mailbox_.endpoint(), mailbox_.peers(), wake_};
 
   std::mutex mutex_;
@@ -81,4 +81,4 @@ class Monitor {
   std::jthread thread_;
 };
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery

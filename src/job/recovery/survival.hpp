@@ -9,12 +9,12 @@
 
 #include <atomic>
 
-#include "job/bootstrap/epoch_endpoints.hpp"
 #include "job/bootstrap/join_wait.hpp"
-#include "job/bootstrap/monitor.hpp"
+#include "job/recovery/epoch_endpoints.hpp"
+#include "job/recovery/monitor.hpp"
 #include "sennit/job.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
 
 /// What `Survival::join` throws if this process must begin joining anew, with other endpoints.
 struct StartOver : std::exception {};
@@ -23,13 +23,13 @@ class Survival {
  public:
   /// Sets up this rank's failure monitor. The endpoints in `job` must already be open. If the job has more than one
   /// rank, `job.root` must hold the bootstrap server's address.
-  explicit Survival(JobState& job);
+  explicit Survival(bootstrap::JobState& job);
   ~Survival() { all_entered_.detach(); }
 
   /// Starts the job with the others, or else replaces a member of the one that is running.
   /// It throws `StartOver` if the root's name has begun to resolve, or if the job that it found was the one before
   /// ours.
-  void join(const JoinWait& wait);
+  void join(const bootstrap::JoinWait& wait);
   void revoke();
   Recovery recover(const RecoveryOptions& options);
   void finish(const std::function<void()>& on_wait);
@@ -41,10 +41,10 @@ class Survival {
 
  private:
   /// Waits until the monitor has a view: the job's first, from the address table, or a later one from a member.
-  void find_job(const JoinWait& wait);
-  void register_rank(const JoinWait& wait);
+  void find_job(const bootstrap::JoinWait& wait);
+  void register_rank(const bootstrap::JoinWait& wait);
   /// Returns the wait's deadline, put off by the time for which a live job has kept this rank's place open.
-  Time await_admission(const JoinWait& wait);
+  Time await_admission(const bootstrap::JoinWait& wait);
   /// Throws if all the members that this candidate was referred to have exited, and no others have turned up since.
   void give_up_dead_job();
   /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
@@ -72,7 +72,7 @@ class Survival {
   void throw_if_broken();
   void throw_unless_member();
 
-  JobState& job_;
+  bootstrap::JobState& job_;
   const membership::Slot slot_ = job_.rank;  ///< The rank that the launcher gave this process.
   /// The view of the epoch that the application is in. Null until it has joined.
   std::shared_ptr<const membership::View> view_;
@@ -86,12 +86,12 @@ class Survival {
   std::optional<Recovery> unreported_;
   /// The latest epoch whose completions `recover` has taken off the queue.
   std::optional<std::uint32_t> emptied_in_;
-  std::optional<Time> called_;        ///< When `recover` was first called for the recovery that is under way.
-  std::optional<Reminder> reminder_;  ///< Set while `called_` is.
-  std::optional<Time> entered_;       ///< When the group of all ranks was opened for the present epoch.
+  std::optional<Time> called_;  ///< When `recover` was first called for the recovery that is under way.
+  std::optional<bootstrap::Reminder> reminder_;  ///< Set while `called_` is.
+  std::optional<Time> entered_;                  ///< When the group of all ranks was opened for the present epoch.
 
   /// The thread that runs the membership protocol. It is the last member, because it uses the others.
   Monitor monitor_;
 };
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery

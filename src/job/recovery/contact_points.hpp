@@ -21,7 +21,7 @@
 #include "job/bootstrap/rank_record.hpp"
 #include "job/membership/membership.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
 
 /// Keeps this machine's contact point open and informed, or inquires at one for a replacement. It runs on the monitor's
 /// thread, and shares its mailbox.
@@ -30,11 +30,12 @@ class ContactPoints {
   struct Options {
     Address root;
     std::uint32_t slots;
-    JobName name;
-    RankRecord& record;
+    bootstrap::JobName name;
+    bootstrap::RankRecord& record;
   };
 
-  ContactPoints(Fabric& fabric, Mailbox& mailbox, membership::Membership& membership, const Options& options);
+  ContactPoints(Fabric& fabric, bootstrap::Mailbox& mailbox, membership::Membership& membership,
+                const Options& options);
 
   /// Makes a replacement ask the job's first machine too. Until then it asks only its own, since thousands of ranks may
   /// merely be starting the job.
@@ -42,17 +43,17 @@ class ContactPoints {
     inquires_at_root_ = true;
     last_inquiry_ = {};
   }
-  void take(const TransferResult& transfer);
+  void take(const bootstrap::TransferResult& transfer);
   /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);
   bool sending() const { return !busy_.empty(); }
   /// Why a contact point has turned this replacement away, if one has.
-  const std::optional<Refusal>& refusal() const { return refusal_; }
+  const std::optional<bootstrap::Refusal>& refusal() const { return refusal_; }
 
  private:
   /// Introduces a replacement to these members. Returns false if they are of another job, or older than those that it
   /// has.
-  bool follow(const Rejoined& referral);
+  bool follow(const bootstrap::Rejoined& referral);
   void enter_view();
   bool calls_for_replacements() const;
   void try_to_open();
@@ -60,28 +61,28 @@ class ContactPoints {
   void watch_root();
   void root_failed(Errc reason);
   void inquire(const Address& at);
-  Request announcement() const;
+  bootstrap::Request announcement() const;
   void announce(const Address& at) { send(at, announcement()); }
-  void send(const Address& to, const Request& request);
+  void send(const Address& to, const bootstrap::Request& request);
 
   Fabric& fabric_;
-  Mailbox& mailbox_;
+  bootstrap::Mailbox& mailbox_;
   membership::Membership& membership_;
   const Address root_, local_;
   const std::uint32_t slots_;
-  const JobName name_;
-  RankRecord& record_;
-  JobId job_ = 0;                    ///< The job that this replacement is looking for, once it knows.
+  const bootstrap::JobName name_;
+  bootstrap::RankRecord& record_;
+  bootstrap::JobId job_ = 0;         ///< The job that this replacement is looking for, once it knows.
   std::uint32_t referred_view_ = 0;  ///< The number of the latest view that it has been referred to members of.
   /// The IP address of the ranks on the root's machine, who may use another network than the root.
   decltype(Address::ip) root_machine_;
-  std::optional<BootstrapServer> server_;
+  std::optional<bootstrap::BootstrapServer> server_;
   std::multiset<Address> busy_;  ///< The contact points to which a request of ours is on its way.
   std::optional<std::uint32_t> announced_view_;
-  std::optional<Refusal> refusal_;
+  std::optional<bootstrap::Refusal> refusal_;
   bool inquires_at_root_ = false, referred_ = false;
   bool watching_root_ = false;  ///< Whether the receive is posted that fails when the job's own server does.
   Time next_round_{}, last_inquiry_{};
 };
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery

@@ -8,11 +8,11 @@
 
 #include "job/bootstrap/job_state.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
 
 class EpochEndpoints {
  public:
-  explicit EpochEndpoints(JobState& job) : job_(job) {}
+  explicit EpochEndpoints(bootstrap::JobState& job) : job_(job) {}
 
   /// Ends all earlier epochs here for `reason`, and opens the endpoints of this one. Any thread may call it. If it
   /// throws `Error`, the earlier epochs have ended all the same, and it may be called again.
@@ -22,7 +22,7 @@ class EpochEndpoints {
   void enter(std::uint32_t epoch);
 
  private:
-  JobState& job_;
+  bootstrap::JobState& job_;
   std::mutex mutex_;  ///< Guards the job's two endpoint handles and all the members below.
   /// The latest epoch for which the application's endpoint, and the control endpoint, were opened.
   std::uint32_t endpoint_epoch_ = 0, control_epoch_ = 0;
@@ -32,7 +32,7 @@ class EpochEndpoints {
   std::optional<Endpoint> endpoint_;
   /// The control endpoint for the next epoch, between `prepare` and `enter`. It has taken over the sockets of the
   /// job's.
-  std::unique_ptr<Mailbox> control_;
+  std::unique_ptr<bootstrap::Mailbox> control_;
 };
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery

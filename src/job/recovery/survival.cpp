@@ -1,4 +1,4 @@
-#include "job/bootstrap/survival.hpp"
+#include "job/recovery/survival.hpp"
 
 #include <fmt/core.h>
 
@@ -10,7 +10,10 @@
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
+
+using namespace bootstrap;
+
 namespace {
 
 using membership::Membership;
@@ -439,4 +442,4 @@ void Survival::throw_unless_member() {
           : fmt::format("rank {} was written off: {}", job_.rank, explain(Errc::written_off)));
 }
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery

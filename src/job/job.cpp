@@ -23,12 +23,14 @@
 #include "job/bootstrap/pmix.hpp"
 #include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/registration.hpp"
-#include "job/bootstrap/survival.hpp"
+#include "job/recovery/survival.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit {
 
 using namespace bootstrap;
+using recovery::StartOver;
+using recovery::Survival;
 
 namespace {
 

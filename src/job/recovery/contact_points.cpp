@@ -1,8 +1,12 @@
-#include "job/bootstrap/contact_points.hpp"
+#include "job/recovery/contact_points.hpp"
 
 #include "job/bootstrap/hosts.hpp"
 
-namespace sennit::bootstrap {
+namespace sennit::recovery {
+
+using namespace bootstrap;
+using bootstrap::Request;
+
 namespace {
 
 using membership::Membership;
@@ -167,4 +171,4 @@ void ContactPoints::send(const Address& to, const Request& request) {
   mailbox_.send(to, kRequestTag, encode(request));
 }
 
-}  // namespace sennit::bootstrap
+}  // namespace sennit::recovery
