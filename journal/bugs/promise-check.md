@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-[`tests/promises`](../../tests/promises/README.md) was run by someone who wrote none of the library, on four cores that the trials kept fully busy. A seed fixes the draws, and not the timing.
+`tests/promises`, which is now [part of `sennit chaos`](../one-check.md), was run by someone who wrote none of the library, on four cores that the trials kept fully busy. A seed fixes the draws, and not the timing.
 
 ## Runs
 
@@ -83,7 +83,7 @@ Someone else, who wrote neither the library nor the check, repeated it on four b
 
 ### New trials
 
-The judges found each of the 20 errors that were planted for these. [The list](../../tests/promises/PROMISES.md) says what remains unjudged, and why.
+The judges found each of the 20 errors that were planted for these. [The list](../../docs/internals/checks.md) says what remains unjudged, and why.
 
 | trial | adds | on 0.3 |
 |---|---|---|

@@ -1,5 +1,5 @@
 # It sees the public headers alone: it judges the library by what its documents say, not by how it is made.
-sennit_sources(sources check idle lab record worker)
+sennit_sources(sources check lab record worker)
 add_library(sennit_chaos STATIC ${sources})
 target_include_directories(sennit_chaos PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sennit_chaos PUBLIC test_support fmt::fmt CLI11::CLI11 Threads::Threads)
@@ -26,3 +26,36 @@ if(TARGET sennit_python AND Python_FOUND AND NOT SENNIT_SANITIZE)
   list(APPEND bindings python)
 endif()
 set(chaos_bindings ${bindings} PARENT_SCOPE)
+
+# The programs of the trials, in build/chaos.
+function(chaos_client name source)
+  add_executable(chaos_${name} clients/${source})
+  target_link_libraries(chaos_${name} PRIVATE Threads::Threads ${ARGN})
+  target_include_directories(chaos_${name} PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  set_target_properties(chaos_${name} PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/chaos)
+  add_dependencies(chaos_programs chaos_${name})
+endfunction()
+
+# A node of the mesh, over one interface.
+function(chaos_node name wire)
+  chaos_client(${name} node.cpp ${ARGN})
+  target_compile_definitions(chaos_${name} PRIVATE WIRE="${wire}")
+endfunction()
+
+# All that `sennit chaos` may start.
+list(TRANSFORM bindings PREPEND chaos- OUTPUT_VARIABLE workers)
+add_custom_target(chaos_programs)
+add_dependencies(chaos_programs sennit_developer_tool ${workers})
+foreach(client details leaver rank wide)
+  chaos_client(${client} ${client}.cpp Sennit::sennit)
+endforeach()
+chaos_node(node native.hpp Sennit::sennit)
+chaos_node(c c.hpp Sennit::sennit)
+if(libfabric IN_LIST bindings)
+  chaos_node(plugin plugin.hpp PkgConfig::libfabric)
+  pkg_check_modules(chaos_mpi QUIET IMPORTED_TARGET ompi-c)
+  if(chaos_mpi_FOUND)
+    chaos_client(mpi mpi.cpp PkgConfig::chaos_mpi)
+    target_compile_definitions(chaos_mpi PRIVATE OMPI_SKIP_MPICXX)
+  endif()
+endif()

@@ -5,6 +5,7 @@ import random
 import time
 
 import numpy as np
+
 import sennit
 
 OUTCOMES = ["happened", "did not happen", "may have happened"]
@@ -78,7 +79,7 @@ class Library:
             while done is None and time.monotonic() < patient_from and not self.closing:
                 try:
                     done = await asyncio.wait_for(post(), random.choice([0, 1e-4, 1e-3, 0.02]))
-                except asyncio.TimeoutError:
+                except TimeoutError:
                     stamps.add(bytes(buffer[:STAMP_BYTES]))
         finally:
             self.impatient -= 1
@@ -86,8 +87,9 @@ class Library:
             done = await post()
         # An empty message overwrites no stamp, so only a peer's failure meanwhile tells that the stamp is another's.
         if stamps - {bytes(STAMP_BYTES), bytes(buffer[:STAMP_BYTES])} or (
-                done.size == 0 and stamps - {bytes(STAMP_BYTES)} and self.events_seen != events_before):
-            buffer[done.size:] = 0  # A cancelled attempt had part of another message, whose sender then failed.
+            done.size == 0 and stamps - {bytes(STAMP_BYTES)} and self.events_seen != events_before
+        ):
+            buffer[done.size :] = 0  # A cancelled attempt had part of another message, whose sender then failed.
         return done
 
     async def become_patient(self):
@@ -117,19 +119,34 @@ class Library:
             if result:
                 result[:] = fetched.tobytes()
 
-        return store(self.endpoint.atomic(to, sennit.RemoteAddress(key, offset), sennit.Op(op), np.frombuffer(operand, np.uint64),
-                                          np.frombuffer(compare, np.uint64) if compare else None, fetch=bool(result)))
+        return store(
+            self.endpoint.atomic(
+                to,
+                sennit.RemoteAddress(key, offset),
+                sennit.Op(op),
+                np.frombuffer(operand, np.uint64),
+                np.frombuffer(compare, np.uint64) if compare else None,
+                fetch=bool(result),
+            )
+        )
 
     async def watch_events(self):
         async for event in self.endpoint.events():
-            self.events.append((event.peer, event.reason))
-            self.events_seen += 1
+            self.keep(event)
+
+    def keep(self, event):
+        self.events.append((event.peer, event.reason))
+        self.events_seen += 1
 
     async def drop_landings(self):
         while True:
             await self.endpoint.next_write()
 
     def next_event(self):
+        """None tells the record that there is no event so far. So the library is asked too: `watch_events` runs only in
+        `wait`."""
+        if not self.events and (event := self.endpoint.next_event()):
+            self.keep(event)
         return self.events.pop(0) if self.events else None
 
     def wind_down(self):

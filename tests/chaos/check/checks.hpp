@@ -18,9 +18,11 @@ struct Figures {
 void check_messages(const History& history, Verdict& verdict, Figures& figures);
 void check_regions(const History& history, Verdict& verdict);
 void check_paths(const History& history, Verdict& verdict, Figures& figures);
-void check_job(const History& history, Verdict& verdict);
 /// Prints the figures of an incarnation that is long enough to judge.
 void check_footprint(const Digest& digest, Verdict& verdict);
+
+/// Prints the latency between the ranks that the fault spared, in the 10 s before it and in the 10 s after.
+void print_latency_around(const std::string& folder, const Fault& fault);
 
 struct CheckOptions {
   std::vector<std::string> folders;

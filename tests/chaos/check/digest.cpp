@@ -14,7 +14,7 @@ constexpr std::size_t kThreads = 6;
 constexpr Instant kAfterClose = 200 * kMillisecond;
 
 void report_flaw(const Entry& entry, Digest& digest) {
-  constexpr std::array<std::pair<Check, std::string_view>, 11> kMeanings = {{
+  constexpr std::array<std::pair<Check, std::string_view>, 10> kMeanings = {{
       {},
       {Check::delivered, "its buffer does not hold a whole message"},
       {Check::true_reports, "its completion's peer, tag, size or outcome is wrong"},
@@ -25,7 +25,6 @@ void report_flaw(const Entry& entry, Digest& digest) {
       {Check::buffers_untouched, "memory was written while it was not the library's"},
       {Check::one_completion, "it completed twice"},
       {Check::one_completion, "the counter disagrees with the completions"},
-      {Check::right_results, "its result is wrong, or of another step or epoch"},
   }};
   const auto& [check, meaning] = kMeanings[static_cast<std::size_t>(entry.flaw)];
   digest.verdict.violation(check, "{}: {}", describe(digest.incarnation(), entry), meaning);

@@ -57,9 +57,7 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
              seconds(std::ranges::max(figures.longest_to_error)), seconds(figures.longest_undisturbed),
              seconds(figures.longest_half_received));
   fmt::print("longest interval on an untroubled path: {:.3f} s\n", seconds(figures.longest_interval));
-  const Workload workload = workload_of(history);
-  const std::vector<Kind> needed = workload == Workload::job ? std::vector{Kind::step}
-                                   : workload == Workload::crowd
+  const std::vector<Kind> needed = workload_of(history) == Workload::crowd
                                        ? std::vector{Kind::fetch_add}
                                        : std::vector{Kind::send, Kind::write, Kind::read, Kind::fetch_add};
   for (const Kind kind : needed) {
@@ -97,7 +95,6 @@ bool check_and_report(const CheckOptions& options) {
   check_messages(history, verdict, figures);
   check_regions(history, verdict);
   check_paths(history, verdict, figures);
-  if (workload_of(history) == Workload::job) check_job(history, verdict);
   print_operations(history, figures, verdict);
   verdict.print();
   fmt::print("{}\n", verdict.clean() ? "no violation" : "PROMISES BROKEN");

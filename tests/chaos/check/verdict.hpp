@@ -27,13 +27,11 @@ enum class Check : std::uint8_t {
   no_crash,
   memory_flat,
   true_events,
-  right_results,
-  survivors_agree,
 };
-inline constexpr std::array<std::string_view, 17> kCheckNames = {
-    "P1-delivered", "P1-not-twice",   "P2-ordered",        "P3-once",       "P3-visible",          "P4-bounded",
-    "P5-fresh",     "one-completion", "buffers-untouched", "true-reports",  "no-needless-failure", "progress",
-    "no-crash",     "memory-flat",    "true-events",       "right-results", "survivors-agree"};
+inline constexpr std::array<std::string_view, 15> kCheckNames = {
+    "P1-delivered",        "P1-not-twice", "P2-ordered",     "P3-once",           "P3-visible",
+    "P4-bounded",          "P5-fresh",     "one-completion", "buffers-untouched", "true-reports",
+    "no-needless-failure", "progress",     "no-crash",       "memory-flat",       "true-events"};
 
 /// Counts each check's violations, and keeps the evidence of the first few.
 struct Verdict {

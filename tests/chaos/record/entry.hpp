@@ -58,13 +58,12 @@ enum class Kind : std::uint8_t {
   trespass,  ///< An access that the target must refuse.
   landing,   ///< A peer's write with immediate data.
   watch,     ///< A receive that nothing matches, so that only its peer's failure ends it.
-  step,      ///< A collective of a job, and the message beside it.
 };
-inline constexpr std::array<std::string_view, 24> kKindNames = {
+inline constexpr std::array<std::string_view, 23> kKindNames = {
     "send",          "introduction", "oversized send", "inject",      "named receive", "any-source receive",
     "multi-receive", "peek",         "discard",        "write",       "read",          "swap",
     "fetch-add",     "add",          "vector add",     "slate write", "slate read",    "slate atomic",
-    "annex write",   "annex read",   "trespass",       "landing",     "watch",         "step"};
+    "annex write",   "annex read",   "trespass",       "landing",     "watch"};
 inline constexpr std::size_t kKinds = kKindNames.size();
 
 inline std::string_view name(Kind kind) { return kKindNames[static_cast<std::size_t>(kind)]; }
@@ -91,7 +90,6 @@ enum class Flaw : std::uint8_t {
   touched_late,     ///< A buffer changed after its completion or beyond its message, or a region once closed.
   completed_again,  ///< A second completion came.
   miscounted,       ///< The counter disagrees with the completions.
-  wrong_result,     ///< A step of a job got a wrong result, or a message of another step.
 };
 
 struct Entry {
@@ -124,13 +122,9 @@ struct Note {
     starved,    ///< The main thread was runnable and got no processor.
     computing,  ///< It stayed out of the library on purpose, or was closing.
     footprint,
-    in_send,        ///< A call that posts a send took this long to return.
-    told,           ///< The library has been told, by `end`, that the incarnation `value` has taken its rank.
-    event,          ///< Between `begin` and `end` the library raised an event about `rank`, for the reason `code`.
-    entered_epoch,  ///< From here on they are about a job. `value` is a hash of the epoch's incarnations.
-    left_epoch,
-    recovered,  ///< `value` is how many ranks were lost.
-    gave_up,    ///< With the error `code`.
+    in_send,  ///< A call that posts a send took this long to return.
+    told,     ///< The library has been told, by `end`, that the incarnation `value` has taken its rank.
+    event,    ///< Between `begin` and `end` the library raised an event about `rank`, for the reason `code`.
   };
 
   Instant begin = 0;
@@ -140,7 +134,6 @@ struct Note {
   std::uint64_t resident_bytes = 0;  ///< Not counting the record and the worker's buffers.
   Rank rank = 0;
   Errc code = Errc::ok;
-  std::uint32_t epoch = 0;
   std::uint64_t value = 0;
 };
 

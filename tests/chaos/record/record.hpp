@@ -16,7 +16,6 @@ struct Neighbour {
 
 enum class Workload : std::uint8_t {
   operations,  ///< Every kind of operation, between neighbours.
-  job,
   crowd,
 };
 

@@ -152,6 +152,27 @@ TEST_F(Trial, IdleSessionsOutliveRestartsAndAPartition) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+#ifdef SENNIT_WITH_PYTHON
+// The worker used to date these events from the end of its computation, so that they seemed to have no cause.
+TEST_F(Trial, TheCheckerAcceptsEventsThatPythonReadsAfterALongComputation) {
+  const ShellResult result = trial("",
+                                   "--hosts 2 --per-host 1 --calm --rate 500 --bindings python cpp --late-start 28 "
+                                   "--seconds 36 --script 1:close:8:1");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+/// The short run of `sennit chaos trials`: a trial for each judge, and then the errors that are planted in its record.
+class NamedTrial : public Trial, public testing::WithParamInterface<std::string> {};
+
+TEST_P(NamedTrial, KeepsEveryPromiseAndItsJudgeFindsPlantedErrors) {
+  const ShellResult result = shell("sennit chaos trials --seed 1 --plant " + GetParam(), 560);
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+INSTANTIATE_TEST_SUITE_P(, NamedTrial, testing::Values("storm", "python", "replace", "launches"),
+                         [](const auto& info) { return info.param; });
+#endif
+
 struct Mutant {
   std::string bug, check, arguments, variables, worker;
 
@@ -225,10 +246,10 @@ std::vector<Mutant> further_mutants() {
                                       {"completes-long-after-close", "P4-bounded", kNoFaults + " --bindings cpp"},
                                       {"blames-the-old-incarnation", "P5-fresh", kOneRestart + " --bindings cpp"},
                                       {"calls-silence-death", "no-needless-failure", "--script 0:cut:4:11 --rate 2000"},
-                                      {"corrupts", "right-results", job + kBriefly, "", "job"},
-                                      {"disagrees", "survivors-agree", job + kBriefly, "", "job"},
-                                      {"revokes", "no-needless-failure", job + kBriefly, "", "job"},
-                                      {"reports-death-late", "P4-bounded", job + kill, "", "job"},
+                                      {"corrupts", "promise 32", job + kBriefly, "", "job"},
+                                      {"disagrees", "promise 41", job + kBriefly, "", "job"},
+                                      {"revokes", "promise 44", job + kBriefly, "", "job"},
+                                      {"reports-death-late", "promise 40", job + kill, "", "job"},
                                       {"adds-twice", "P3-once", crowd + kBriefly, "", "crowd"},
                                       {"fetches-zero", "P3-once", crowd + kBriefly, "", "crowd"},
                                       {"hides-a-death", "P4-bounded", crowd + kill, "", "crowd"}};

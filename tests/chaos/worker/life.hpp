@@ -25,10 +25,6 @@ struct Life {
   IncarnationId announced_at(Rank other) const;
 };
 
-/// A rank of a surviving job. Each step is a collective of a kind and size that all ranks draw alike, with a message to
-/// the next rank under way beside it. Returns false if the job has gone on without this process.
-bool live_in_job(const Life& life, Prng prng);
-
 /// Rank 0 is a hub, and every other rank has so many endpoints that the hub's peers must share their proofs of
 /// liveness. Each pair waits for the other with a receive that nothing matches, and only seldom exchanges an atomic.
 void live_in_crowd(const Life& life, Prng prng);

@@ -1,10 +1,7 @@
 #include "chaos/worker/worker.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <csignal>
-#include <cstring>
 #include <fstream>
 #include <future>
 #include <set>
@@ -138,17 +135,6 @@ void live_under_load(const Life& life, const Options& options, const OpenLibrary
   facts.closed = true;
 }
 
-/// Stands in for a launcher, which would replace the rank.
-void start_again() {
-  std::ifstream command_line("/proc/self/cmdline");
-  std::vector<char*> words;
-  for (std::string word; std::getline(command_line, word, '\0');) words.push_back(strdup(word.c_str()));
-  words.push_back(nullptr);
-  std::fflush(stdout);
-  execv("/proc/self/exe", words.data());
-  std::abort();
-}
-
 void live(const Options& options, const OpenLibrary& open) {
   std::signal(SIGTERM, [](int) { asked_to_close = true; });
   const std::vector<Address> roster = read_roster(options.roster);
@@ -159,10 +145,7 @@ void live(const Options& options, const OpenLibrary& open) {
   record.facts().among_hubs = options.workload == "crowd" || roster.size() + options.bystanders >= kFewestPeersOfHub;
   const Life life{roster, options.rank, options.folder, options.largest, record, signs, asked_to_close};
   const Prng prng(options.seed, record.facts().incarnation);
-  if (options.workload == "job") {
-    record.facts().workload = Workload::job;
-    if (!live_in_job(life, prng) && !asked_to_close) start_again();
-  } else if (options.workload == "crowd") {
+  if (options.workload == "crowd") {
     record.facts().workload = Workload::crowd;
     live_in_crowd(life, prng);
   } else {
@@ -191,7 +174,7 @@ void define_worker(CLI::App& command, const OpenLibrary& open) {
   command.add_option("--largest", options->largest, "Now and then send, write and read up to so many bytes")
       ->check(CLI::Range(kLargePayload, kHugePayload));
   command.add_flag("--among-bindings", options->among_bindings, "As `sennit chaos --bindings` starts it");
-  command.add_option("--workload", options->workload)->check(CLI::IsMember({"operations", "job", "crowd"}));
+  command.add_option("--workload", options->workload)->check(CLI::IsMember({"operations", "crowd"}));
   command.callback([options, open] { live(*options, open); });
 }
 

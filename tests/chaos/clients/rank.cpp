@@ -1,0 +1,140 @@
+// rank COPIES SECONDS: a rank of a surviving job, which waits that long for replacements. Each step has a message, two
+// or three collectives and a save. It ends when $FOLDER/stop exists.
+// With $LEAVES it also reads the others' regions, and SIGUSR1 makes it throw, return or exit in the middle of a step.
+#include <csignal>
+
+#include "calls.hpp"
+
+volatile std::sig_atomic_t asked_to_leave = 0;
+
+/// Whether to return from `main` now, unless it leaves in another way.
+bool leaves_here() {
+  if (!asked_to_leave || now() / 1000 % 4 != 0) return false;
+  const u64 way = now() / 4000 % 3;
+  note("leaves", "'way':%lu", way);
+  if (way == 0) throw std::runtime_error("the computation has failed");
+  if (way == 1) std::exit(1);
+  return true;
+}
+
+/// A region on the stack of `main`. What is destroyed after it may take its time.
+class Field {
+ public:
+  explicit Field(sennit::Job& job) : job_(job) {
+    fill(words_.data(), 8 * words_.size(), id_);
+    region_.emplace(job.domain(), words_);
+  }
+  ~Field() { region_.reset(), usleep(id_ % 2 * (now() % 300'000)); }
+
+  void trade() { all_ = job_.all_gather(Owner{region_->remote(), id_}); }
+  sennit::Request read(u64 rank, Words& tile) {
+    return job_.endpoint().async_read(sennit::Peer(rank), all_[rank].remote, tile);
+  }
+  bool is_of(u64 rank, const Words& tile) const { return holds(tile.data(), 8 * tile.size(), all_[rank].id); }
+
+ private:
+  struct Owner {
+    sennit::RemoteAddress remote;
+    u64 id;
+  };
+
+  sennit::Job& job_;
+  const u64 id_ = now() / 1000;
+  Words words_ = Words(8192);
+  std::optional<sennit::MemoryRegion> region_;
+  std::vector<Owner> all_;
+};
+
+/// Returns false if the rank is to leave, which it then does with a read under way.
+bool read_all(Field& field, u64 size, u64 stamp) {
+  bool right = true;
+  for (u64 index = 0; index < 2 * size; ++index) {
+    Words tile(1 + word(stamp, index) % 2000);
+    sennit::Request read = field.read(index % size, tile);
+    if (index == stamp % size && leaves_here()) return false;
+    read.wait().check();
+    right &= field.is_of(index % size, tile);
+  }
+  return note("read", "'right':%d", right), true;
+}
+
+std::string listed(const std::vector<int>& ranks) {
+  std::string text = "[";
+  for (const int rank : ranks) text += (text.size() > 1 ? "," : "") + std::to_string(rank);
+  return text + "]";
+}
+
+void restore(sennit::Checkpoint& checkpoint) {
+  Words data;
+  try {
+    const sennit::Restored restored = checkpoint.restore({{"data", data}});
+    std::string parts = restored ? "[" + std::to_string(restored.part) + "," + std::to_string(digest(data)) + "]" : "";
+    for (const int part : restored.inherited)
+      parts += ",[" + std::to_string(part) + "," + std::to_string(digest(checkpoint.read<u64>(part, "data"))) + "]";
+    note("restored", "'version':%lu,'stamp':%lu,'count':%d,'parts':[%s],'spare':%d", restored.version,
+         restored ? data.at(0) >> 8 : 0, restored.parts, parts.c_str(), checkpoint.protection().machines);
+  } catch (const sennit::Error& error) {
+    if (error.code() != sennit::Errc::data_lost) throw;
+    note("data_lost");
+  }
+}
+
+/// Returns whether the job has finished.
+bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>& field) {
+  const std::string stop = std::string(getenv("FOLDER")) + "/stop";
+  const int rank = job.rank(), size = job.size();
+  const u64 first = u64(job.epoch()) << 24 | 1;
+  static const u64 identity = now();
+  note("met", "'members':%lu", digest(job.all_gather(identity)) + rank * is_planted("disagrees"));
+  sennit::Group half = job.world().split(rank % 2);
+  if (field) field->trade();
+  for (u64 stamp = first;; ++stamp) {
+    // Each message is received a step late, so that every epoch ends with one on its way.
+    u64 got = 0;
+    job.endpoint().inject(sennit::Peer((rank + 1) % size), 1, sennit::bytes_of(stamp)).check();
+    if (stamp == 11 && is_planted("revokes")) job.revoke();
+    if (stamp > first) {
+      const auto from = stamp % 2 ? sennit::Peer((rank + size - 1) % size) : sennit::kAnyPeer;
+      job.endpoint().async_receive(from, 1, sennit::bytes_of(got)).wait().check();
+      note("received", "'got':%lu,'wanted':%lu", got, stamp - 1);
+    }
+    call(job.world(), job.epoch(), 2 * stamp);
+    if (stamp % 3 == 0) note("halved", "'right':%d", collective(half, job.epoch(), stamp).right);
+    Words data(1 + word(stamp, rank) % (stamp % 8 ? 1000 : 100'000));
+    fill(data.data(), 8 * data.size(), stamp << 8 | rank);
+    note("saves", "'stamp':%lu,'part':%d,'digest':%lu", stamp, rank, digest(data));
+    if (stamp % 2) checkpoint.begin_save({{"data", data}});
+    if (field && (leaves_here() || !read_all(*field, size, stamp))) return false;
+    call(job.world(), job.epoch(), 2 * stamp + 1);
+    const u64 version = stamp % 2 ? checkpoint.end_save() : checkpoint.save({{"data", data}});
+    note("saved", "'stamp':%lu,'version':%lu,'spare':%d", stamp, version, checkpoint.protection().machines);
+    if (job.world().all_reduce(int(access(stop.c_str(), F_OK) == 0))) return job.finish(), true;
+    if (stamp % 4 == 0) usleep(30'000);
+  }
+}
+
+int main(int, char** argv) try {
+  std::signal(SIGUSR1, [](int) { asked_to_leave = 1; });
+  note("started");
+  sennit::Job job = sennit::Job::join({.survive = true});
+  sennit::Checkpoint checkpoint(job, {.copies = std::stoi(argv[1])});
+  std::optional<Field> field;
+  if (getenv("LEAVES")) field.emplace(job);
+  for (std::string change = "null";;) {
+    note("entered", "'epoch':%u,'rank':%d,'size':%d,'change':%s", job.epoch(), job.rank(), job.size(), change.c_str());
+    try {
+      restore(checkpoint);
+      if (!work(job, checkpoint, field)) return 1;
+      return note("finished"), 0;
+    } catch (const sennit::PeerFailed& failure) {
+      if (is_planted("reports-death-late")) sleep(11);
+      note_error(failure);
+      const auto recovery = job.recover({.wait_for_replacements = sennit::timeout_from_seconds(std::stod(argv[2]))});
+      change = "[" + listed(recovery.lost) + "," + listed(recovery.replacements) + "]";
+    }
+  }
+} catch (const sennit::Error& error) {
+  return note_error(error), note("gave_up"), 1;
+} catch (const std::runtime_error&) {
+  return 1;
+}

@@ -1,0 +1,460 @@
+"""Trials of jobs: long ones that survive failures, and short ones whose ranks exit."""
+
+import glob
+import os
+import random
+import re
+import signal
+import time
+
+from lab.hosts import (
+    CLIENTS,
+    PYTHON,
+    ROOT,
+    SENNIT,
+    Lab,
+    descendants,
+    log_name,
+    now,
+    send_signal,
+    until,
+)
+
+
+class Job(Lab):
+    def __init__(self, folder, seed, hosts, per_host, flags, command, tapped=False, **options):
+        super().__init__(folder, seed, hosts, FOLDER=folder, **options)
+        self.command = ["-n", hosts * per_host, "--nodes", hosts, "--root", "h0:7000", *flags, "--", *command]
+        self.launchers, self.truth["stuck"] = {}, False
+        if tapped:
+            self.tap()
+            time.sleep(1)
+        elif seed % 4 == 3:
+            self.echo()
+        for host in range(hosts):
+            self.launch(host)
+
+    def launch(self, host):
+        self.launchers[host] = self.start(host, f"launcher-{host}", SENNIT, "run", "--node-rank", host, *self.command)
+
+    def ranks(self, host):
+        """Maps the pid of each rank of the host to the name of its log."""
+        found = {}
+        for pid in descendants(self.launchers[host].pid):
+            try:
+                name = log_name(host, pid)
+            except OSError:
+                continue
+            if os.path.exists(f"{self.folder}/{name}"):
+                found[pid] = name
+        return found
+
+    def kill(self, victims, also=()):
+        self.fault(
+            0,
+            lambda: send_signal([*victims, *also], signal.SIGKILL),
+            lambda: None,
+            kind="kill",
+            lives=list(victims.values()),
+        )
+
+    def dismiss(self, victims):
+        """The ranks leave by themselves, which the judge takes for a kill."""
+
+        def leave():
+            send_signal(victims, signal.SIGUSR1)
+            for _ in until(45):
+                if not any(os.path.exists(f"/proc/{pid}") for pid in victims):
+                    break
+                time.sleep(0.01)
+
+        self.fault(0, leave, lambda: None, kind="kill", lives=list(victims.values()))
+
+    def lose_machine(self, host, seconds):
+        self.kill(self.ranks(host), [self.launchers[host].pid])
+        time.sleep(seconds)
+        self.launch(host)
+
+    def goes_on(self):
+        """Whether some rank ends a step within 45 s."""
+        since = now()
+        for _ in until(45):
+            time.sleep(0.2)
+            for path in glob.glob(f"{self.folder}/rank-*"):
+                with open(path, "rb") as log:
+                    log.seek(max(0, os.path.getsize(path) - 2000))
+                    if any(int(at) > since for at in re.findall(rb'"(?:saved|stepped)", ?"at": ?(\d+)', log.read())):
+                        return True
+        self.truth["stuck"] = True
+        return False
+
+    def strike(self, kinds):
+        pick, hosts = self.random.choice, [host for host in self.launchers if self.ranks(host)]
+        host = pick(hosts)
+        everyone = self.ranks(host)
+        one = dict(self.random.sample(sorted(everyone.items()), min(1, len(everyone))))
+        some, side = pick([one, everyone]), self.random.sample(hosts, pick([1, max(1, len(hosts) // 2)]))
+        kind, way = pick(kinds), pick(["both", "both", "in", "out"])
+        seconds = self.random.uniform(*((2, 4.9) if "short" in kind else pick([(5, 10), (8, 9), (11, 14)])))
+        {
+            "kill": lambda: self.kill(one),
+            "kill all": lambda: self.kill(everyone),
+            "leave": lambda: self.dismiss(some),
+            "flap": lambda: self.flap(host, seconds, lambda: self.kill(some)),
+            "machine": lambda: self.lose_machine(host, pick([0, 1, seconds])),
+            "pause": lambda: self.pause(list(some), seconds, lives=list(some.values())),
+            "cut": lambda: self.cut(side, seconds, way, pick([0, 0, 0, 300])),
+            "part": lambda: self.part(
+                host, pick([other for other in range(self.hosts) if other != host]), seconds, False
+            ),
+            "unplug": lambda: self.unplug(host, 11, first=self.random.random() < 0.8),
+            "sick": lambda: self.sicken(
+                pick([hosts[0], host]), self.random.randint(60, 95), self.random.uniform(12, 25)
+            ),
+        }[kind.removeprefix("short ")]()
+
+    def suffer(self, seconds, first, second, least_hosts=0):
+        """Rounds of one fault or two, after each of which the job must go on. None takes its quorum away for good."""
+        for _ in until(seconds):
+            if not self.goes_on() or sum(bool(self.ranks(host)) for host in self.launchers) < least_hosts:
+                break
+            time.sleep(2.1)
+            self.later(self.strike, first)
+            if second and self.random.random() < 0.5:
+                time.sleep(
+                    self.random.choice([0.01, 0.1, 0.5, self.random.uniform(7.5, 9.5)]) * self.random.uniform(0.9, 1.1)
+                )
+                self.later(self.strike, second)
+            self.settle()
+        if not self.truth["stuck"] and self.goes_on():
+            time.sleep(3)
+            open(f"{self.folder}/stop", "w").close()
+            for _ in until(30):
+                time.sleep(0.2)
+                if not any(map(self.ranks, self.launchers)):
+                    break
+        self.truth["left"] = [name for host in self.launchers for name in self.ranks(host).values()]
+
+
+MILD = ["kill", "short pause", "short cut"]
+ALL = MILD + ["kill all", "pause", "cut", "cut", "part"]
+
+
+def replace(folder, seed):
+    """Ten ranks on five hosts, with collectives and checkpoints. Lost ranks and machines are replaced."""
+    with Job(
+        folder, seed, 5, 2, ["--restart", 100], [f"{CLIENTS}/rank", 1 + seed % 2, -1], loss=[0, 1, 10][seed % 3]
+    ) as job:
+        job.suffer(90, ALL + ["machine"] * 2, ALL)
+
+
+def shrink(folder, seed):
+    """Sixteen ranks on eight hosts, which go on without the lost ones until three hosts are left."""
+    with Job(
+        folder, seed, 8, 2, ["--keep-going"], [f"{CLIENTS}/rank", 1 + seed % 2, 0], loss=[0, 1, 10][seed % 3]
+    ) as job:
+        job.suffer(80, ALL, MILD + ["pause"], least_hosts=4)
+
+
+def sick(folder, seed):
+    """One host at a time, half of the time the leader's, has a link that loses 60 to 95% of its packets."""
+    with Job(folder, seed, 5, 2, ["--restart", 100], [f"{CLIENTS}/rank", 1, -1]) as job:
+        job.suffer(70, ["sick"], [])
+
+
+def sealed(folder, seed):
+    """A job with encryption, whose traffic and command lines are read from its start."""
+    with Job(
+        folder,
+        seed,
+        4,
+        2,
+        ["--restart", 100],
+        [f"{CLIENTS}/rank", 1, -1],
+        tapped=True,
+        loss=seed % 2,
+        SENNIT_ENCRYPT="1",
+    ) as job:
+        job.suffer(25, MILD + ["kill all", "machine", "part"], [])
+
+
+def adapters(folder, seed):
+    """Each host has two adapters, of which either dies for 11 s. That must cause no recovery, unlike the kills in
+    between."""
+    with Job(
+        folder,
+        seed,
+        4,
+        2,
+        ["--restart", 100],
+        [f"{CLIENTS}/rank", 1, -1],
+        loss=seed % 2,
+        RAILS="2",
+        SENNIT_INTERFACE="eth0,eth1",
+    ) as job:
+        job.suffer(50, ["unplug"] * 3 + ["kill"], [])
+
+
+def joins(folder, seed):
+    """Ranks are killed while the job first joins, and then replacements while they do."""
+    with Job(folder, seed, 5, 2, ["--restart", 100], [f"{CLIENTS}/rank", 2, -1], loss=[10, 0, 1][seed % 3]) as job:
+
+        def kill_newcomer(host, known):
+            for _ in until(5):
+                if new := {pid: name for pid, name in job.ranks(host).items() if name not in known}:
+                    time.sleep(job.random.random() ** 3 * 0.3)
+                    return job.kill(dict([job.random.choice(sorted(new.items()))]))
+                time.sleep(0.001)
+
+        for host in 4, job.random.randrange(4):
+            job.later(kill_newcomer, host, [])
+        job.settle()
+        for _ in until(25):
+            if not job.goes_on():
+                break
+            host = job.random.randrange(5)
+            ranks = job.ranks(host)
+            job.kill(dict([job.random.choice(sorted(ranks.items()))]))
+            kill_newcomer(host, list(ranks.values()))
+        job.suffer(0, [], [])
+
+
+def leavers(folder, seed):
+    """Ranks throw, return or exit while a save and the reads of their regions are under way."""
+    with Job(
+        folder, seed, 4, 2, ["--restart", 100], [f"{CLIENTS}/rank", 1, -1], loss=[0, 1, 5][seed % 3], LEAVES="1"
+    ) as job:
+        job.suffer(50, ["leave"], ["leave", "leave", "short pause", "short cut"])
+
+
+def flaps(folder, seed):
+    """Ranks that choose their own interface are killed and restarted while their machine's link is down for under 5
+    s."""
+    with Job(
+        folder, seed, 4, 2, ["--restart", 100], [f"{CLIENTS}/rank", 1, -1], loss=seed % 2, SENNIT_INTERFACE=None
+    ) as job:
+        job.suffer(50, ["short flap"], [])
+
+
+def torch(folder, seed):
+    """A training on four hosts, with replacements."""
+    with Job(folder, seed, 4, 1, ["--restart", 100], [PYTHON, f"{ROOT}/clients/train.py"], loss=seed % 2) as job:
+        job.suffer(60, ALL + ["kill"] * 4 + ["machine"], MILD[1:])
+
+
+def short_jobs(lab, lane, seed):
+    """Half of them have no launcher, and so perhaps nobody to prove an exit."""
+    dice = random.Random(seed * 10 + lane)
+    for number, _ in enumerate(until(50)):
+        name, port, per_host = f"job-{lane}-{number}", 8000 + 1000 * lane + number, dice.choice([1, 2, 2, 3])
+        story = dice.choice(["succeed", "succeed", "disagree", "throw", "die", "regions"] * 2 + ["freeze", "split"])
+        os.mkdir(f"{lab.folder}/{name}")
+        command, size = [f"{CLIENTS}/leaver", story, dice.randrange(10**9)], 4 * per_host
+        common = dict(
+            FOLDER=f"{lab.folder}/{name}", SENNIT_KEY=f"the key of {name}", SENNIT_JOB_NAME=lab.job_name(name)
+        )
+        limit = ["timeout", "-s", "KILL", 45]
+        if launcher := dice.random() < 0.5:
+            processes = [
+                lab.start(
+                    host,
+                    f"{name}/all",
+                    *limit,
+                    SENNIT,
+                    "run",
+                    "-n",
+                    size,
+                    "--nodes",
+                    4,
+                    "--node-rank",
+                    host,
+                    "--root",
+                    f"h0:{port}",
+                    "--",
+                    *command,
+                    **common,
+                )
+                for host in range(4)
+            ]
+        else:
+            processes = [
+                lab.start(
+                    rank // per_host,
+                    f"{name}/all",
+                    *limit,
+                    *command,
+                    RANK=str(rank),
+                    WORLD_SIZE=str(size),
+                    MASTER_ADDR="h0",
+                    MASTER_PORT=str(port),
+                    **common,
+                )
+                for rank in range(size)
+            ]
+        statuses = [process.wait() for process in processes]
+        lab.truth["jobs"].append(
+            dict(name=name, story=story, seed=command[2], size=size, launcher=launcher, statuses=statuses)
+        )
+
+
+def exits(folder, seed):
+    """Short jobs whose ranks exit straight after a call that succeeded or failed, or with open regions."""
+    with Lab(folder, seed, 4, loss=[10, 30, 0, 20][seed % 4]) as lab:
+        lab.truth["jobs"] = []
+        for lane in range(12):
+            lab.later(short_jobs, lab, lane, seed)
+        for _ in until(45):
+            time.sleep(lab.random.uniform(4, 8))
+            lab.cut([lab.random.randrange(4)], lab.random.uniform(0.5, 4), lab.random.choice(["both", "in", "out"]))
+
+
+def jobs_in_a_row(lab, lane, seed):
+    """Each host starts the next job as soon as its own ranks have ended. In odd lanes all have one command."""
+    jobs = [
+        dict(
+            name=f"job-{lane}-{number}",
+            story="linger",
+            seed=seed * 1000 + lane * 20 + number,
+            size=8,
+            launcher=True,
+            statuses=[],
+        )
+        for number in range(12)
+    ]
+
+    def launch_all(host):
+        for job in jobs:
+            os.makedirs(f"{lab.folder}/{job['name']}", exist_ok=True)
+            command = ["sh", "-c", f"exec {CLIENTS}/leaver linger {'$SEED' if lane % 2 else job['seed']}"]
+            job["statuses"].append(
+                lab.start(
+                    host,
+                    f"{job['name']}/all",
+                    "timeout",
+                    "-s",
+                    "KILL",
+                    45,
+                    SENNIT,
+                    "run",
+                    "-n",
+                    8,
+                    "--nodes",
+                    4,
+                    "--node-rank",
+                    host,
+                    "--root",
+                    f"h0:{8000 + lane}",
+                    "--",
+                    *command,
+                    FOLDER=f"{lab.folder}/{job['name']}",
+                    SEED=str(job["seed"]),
+                    SENNIT_JOB_NAME=lab.job_name(job["name"]),
+                ).wait()
+            )
+
+    lab.truth["jobs"] += jobs
+    for host in range(4):
+        lab.later(launch_all, host)
+
+
+def sequels(folder, seed):
+    """Jobs follow each other at one root and with one key, while ranks of the last are still there."""
+    with Lab(folder, seed, 4, loss=[0, 1, 10][seed % 3]) as lab:
+        lab.truth["jobs"] = []
+        for lane in range(4):
+            jobs_in_a_row(lab, lane, seed)
+
+
+def repeats(folder, seed):
+    """The same collectives run again and again with the same placement, while packets are lost and come late."""
+    with Lab(folder, seed, 4, loss=[10, 1, 20][seed % 3]) as lab:
+        lab.truth["jobs"] = []
+        lab.echo()
+        for number in range(4):
+            name = f"job-0-{number}"
+            os.mkdir(f"{folder}/{name}")
+            launchers = [
+                lab.start(
+                    host,
+                    f"{name}/all",
+                    "timeout",
+                    "-s",
+                    "KILL",
+                    90,
+                    SENNIT,
+                    "run",
+                    "-n",
+                    12,
+                    "--nodes",
+                    4,
+                    "--node-rank",
+                    host,
+                    "--root",
+                    f"h0:{8000 + number}",
+                    "--",
+                    f"{CLIENTS}/leaver",
+                    "repeat",
+                    seed,
+                    FOLDER=f"{folder}/{name}",
+                    SENNIT_JOB_NAME=lab.job_name(name),
+                )
+                for host in range(4)
+            ]
+            lab.truth["jobs"].append(
+                dict(
+                    name=name,
+                    story="repeat",
+                    seed=seed,
+                    size=12,
+                    launcher=True,
+                    statuses=[launcher.wait() for launcher in launchers],
+                )
+            )
+
+
+def distributed(folder, seed):
+    """Short jobs of `torch.distributed`, in which a rank dies, stops or disagrees."""
+
+    def run(number, story):
+        name = f"job-0-{number}"
+        os.mkdir(f"{folder}/{name}")
+        ranks = [
+            lab.start(
+                rank,
+                f"{name}/all",
+                "timeout",
+                "-s",
+                "KILL",
+                90,
+                PYTHON,
+                f"{ROOT}/clients/collect.py",
+                story,
+                seed * 10 + number,
+                FOLDER=f"{folder}/{name}",
+                SENNIT_JOB_NAME=lab.job_name(name),
+                RANK=str(rank),
+                WORLD_SIZE="4",
+                MASTER_ADDR="h0",
+                MASTER_PORT=str(8000 + number),
+            )
+            for rank in range(4)
+        ]
+        lab.truth["jobs"].append(
+            dict(
+                name=name,
+                story=f"torch {story}",
+                seed=seed * 10 + number,
+                size=4,
+                launcher=False,
+                statuses=[rank.wait() for rank in ranks],
+            )
+        )
+
+    with Lab(folder, seed, 4, loss=[0, 1, 10][seed % 3]) as lab:
+        lab.truth["jobs"] = []
+        for number, story in enumerate(["die", "freeze", "disagree", "succeed"] * 2):
+            lab.later(run, number, story)
+            time.sleep(6)
+
+
+TRIALS = [replace, shrink, sick, sealed, adapters, joins, leavers, flaps, torch, distributed, exits, sequels, repeats]

@@ -1,0 +1,52 @@
+"""The trials that are each a load of load.py, with 60 faults."""
+
+import os
+from unittest import mock
+
+from trials import load
+
+BINDINGS = "--bindings cpp c cpp python cpp libfabric"
+OF_HOSTS = f"--calm --largest {24 << 20} --kinds kill close pause cut-host cut-two-hosts one-way apart blackhole loss"
+
+
+def run(folder: str, seed: int, options: str, encrypts: bool = False) -> None:
+    with mock.patch.dict(os.environ, SENNIT_ENCRYPT=str(int(encrypts))):
+        load.record(load.parse(["--folder", folder, *f"--seed {seed} --faults 60 --rate 500 {options}".split()]))
+
+
+def workers(folder: str, seed: int) -> None:
+    """Workers in C++ suffer the faults of single processes, amid late, repeated and damaged packets."""
+    run(folder, seed, "", seed % 2 == 1)
+
+
+def bindings(folder: str, seed: int) -> None:
+    """Workers of all four interfaces talk to each other."""
+    run(folder, seed, f"{BINDINGS} --network clean {OF_HOSTS} cut-in")
+
+
+def sealed_bindings(folder: str, seed: int) -> None:
+    """The same with encryption."""
+    run(folder, seed, f"{BINDINGS} --hosts 3 {OF_HOSTS} cut-in", True)
+
+
+def loners(folder: str, seed: int) -> None:
+    """Faults come quickly, and no worker has a neighbour to prove its exit."""
+    run(folder, seed, f"--bindings cpp libfabric c --per-host 1 --gap 2 --network clean {OF_HOSTS} cut-in")
+
+
+def unlaunched(folder: str, seed: int) -> None:
+    """A surviving job that has no launcher."""
+    run(folder, seed, f"--workload job --hosts 5 --gap 5 --network clean {OF_HOSTS} cut-in")
+
+
+def sealed_unlaunched(folder: str, seed: int) -> None:
+    """The same with encryption."""
+    run(folder, seed, f"--workload job --gap 5 --network clean {OF_HOSTS} cut-in", True)
+
+
+def hub(folder: str, seed: int) -> None:
+    """A hub and its 1,920 peers wait for each other."""
+    run(folder, seed, f"--workload crowd --per-host 4 --gap 30 --network clean {OF_HOSTS}")
+
+
+TRIALS = [unlaunched, sealed_unlaunched, hub, workers, bindings, sealed_bindings, loners]

@@ -1,0 +1,107 @@
+"""`sennit chaos trials`: runs trials side by side, has each record judged, and adds the verdicts up."""
+
+import argparse
+import concurrent.futures
+import contextlib
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import traceback
+from collections.abc import Iterator
+
+from check import judge_jobs, judge_load, judge_mesh, judge_programs, plant
+from check.verdict import Verdict
+from lab.hosts import Lab
+from trials import jobs, loads, mesh, programs
+
+FAMILIES = (loads, judge_load), (jobs, judge_jobs), (mesh, judge_mesh), (programs, judge_programs)
+TRIALS = {trial.__name__: (trial, judge) for module, judge in FAMILIES for trial in module.TRIALS}
+
+
+@contextlib.contextmanager
+def folder_in_memory() -> Iterator[str]:
+    """No disk can stall a node that records there. Unlike /dev/shm, it is the same on all hosts."""
+    with tempfile.TemporaryDirectory(prefix="sennit-chaos-") as folder:
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", folder], check=True)
+        try:
+            yield folder
+        finally:
+            subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def run_trial(name: str, seed: int, records: str, options: argparse.Namespace) -> tuple[str, int, Verdict]:
+    trial, judge = TRIALS[name]
+    folder, verdict = options.judge or f"{records}/{name}-{seed}", Verdict()
+    try:
+        if not options.judge:
+            os.mkdir(folder)
+            trial(folder, seed)
+        record = judge.Record(folder)
+        judge.judge(record, verdict)
+        verdict.totals["stalls of this machine"] = len(record.truth["overload"])
+        if options.plant:
+            plant.try_all(name, judge, folder, verdict)
+    except Exception:
+        traceback.print_exc()
+        verdict.totals["trials that broke"] = 1
+    if not options.judge:
+        if options.keep and (+verdict.broken or verdict.totals["trials that broke"] or verdict.totals["plants missed"]):
+            os.makedirs(options.keep, exist_ok=True)
+            subprocess.run(["cp", "-r", "--sparse=always", folder, options.keep], check=False)
+        shutil.rmtree(folder, ignore_errors=True)
+    return name, seed, verdict
+
+
+def parse(words: list[str]) -> argparse.Namespace:
+    listing = "".join(f"\n  {name:18}{' '.join(trial.__doc__.split())}" for name, (trial, _) in TRIALS.items())
+    parser = argparse.ArgumentParser(
+        "sennit chaos trials", epilog="trials:" + listing, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "trials", nargs="*", help="all, if none is named; each further mention of one takes the next seed"
+    )
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="a fresh one by default")
+    parser.add_argument("--at-once", type=int, default=max(1, len(os.sched_getaffinity(0)) * 2 // 3), metavar="N")
+    parser.add_argument("--keep", metavar="FOLDER", help="copy the record of each trial with a violation there")
+    parser.add_argument("--judge", metavar="RECORD", help="judge a record that was kept, and run nothing")
+    parser.add_argument(
+        "--plant", action="store_true", help="then plant errors in the records, and fail unless the judge finds each"
+    )
+    options = parser.parse_intermixed_args(words)
+    if options.judge:
+        name, _, seed = os.path.basename(options.judge.rstrip("/")).partition("-")
+        if not seed.isdigit():
+            parser.error("the folder of a record is named TRIAL-SEED, as --keep leaves it")
+        options.trials, options.seed = [name], int(seed)
+    if unknown := set(options.trials) - set(TRIALS):
+        parser.error(f"there is no trial '{min(unknown)}'; --help lists them")
+    return options
+
+
+def main(words: list[str]) -> int:
+    """Returns 1 if a promise was broken or a planted error missed, and 2 if a trial could not be run."""
+    options, total = parse(words), Verdict()
+    names = options.trials or list(TRIALS)
+    Lab.require_root()
+    with (
+        folder_in_memory() as records,
+        concurrent.futures.ProcessPoolExecutor(min(len(names), options.at_once)) as pool,
+    ):
+        runs = [
+            pool.submit(run_trial, name, options.seed + names[:i].count(name), records, options)
+            for i, name in enumerate(names)
+        ]
+        try:
+            for run in concurrent.futures.as_completed(runs):
+                name, seed, verdict = run.result()
+                word = "BROKEN" if +verdict.broken else "FAILED" if verdict.totals["trials that broke"] else "ok"
+                print(f"{word:7}{name} --seed {seed}: {verdict.summary()}")
+                for promise, examples in sorted(verdict.examples.items()):
+                    print("\n".join(f"    promise {promise}: {example}" for example in examples[:3]))
+                total.add(verdict)
+        finally:
+            pool.shutdown(cancel_futures=True)
+    print(f"\n{len(names)} trials, {total.table()}", end="")
+    return 2 if total.totals["trials that broke"] else int(bool(total.totals["plants missed"] or +total.broken))
