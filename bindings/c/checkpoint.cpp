@@ -27,8 +27,15 @@ struct sennit_checkpoint {
 };
 
 int sennit_checkpoint_open(sennit_job* job, int copies, sennit_checkpoint** checkpoint) {
+  return sennit_checkpoint_open_named(job, nullptr, copies, checkpoint);
+}
+
+int sennit_checkpoint_open_named(sennit_job* job, const char* name, int copies, sennit_checkpoint** checkpoint) {
   *checkpoint = nullptr;
-  return guarded([&] { *checkpoint = new sennit_checkpoint{Checkpoint(job->joined(), {.copies = copies})}; });
+  return guarded([&] {
+    const CheckpointOptions options{.copies = copies, .name = name != nullptr ? name : ""};
+    *checkpoint = new sennit_checkpoint{Checkpoint(job->joined(), options)};
+  });
 }
 
 void sennit_checkpoint_close(sennit_checkpoint* checkpoint) { delete checkpoint; }

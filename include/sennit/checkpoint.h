@@ -30,6 +30,8 @@ typedef struct sennit_restored {
 
 /* `copies` other ranks, on other machines, keep a copy of each rank's data. Sends nothing. */
 int sennit_checkpoint_open(sennit_job* job, int copies, sennit_checkpoint** checkpoint);
+/* For a job with several checkpoints, each of which needs a name of its own. Null or "" is the name of the above. */
+int sennit_checkpoint_open_named(sennit_job* job, const char* name, int copies, sennit_checkpoint** checkpoint);
 void sennit_checkpoint_close(sennit_checkpoint* checkpoint);
 
 /* `version` may be null. */

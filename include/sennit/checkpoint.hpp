@@ -62,6 +62,9 @@ struct CheckpointOptions {
   /// How many other ranks keep a copy of each rank's data, each on a machine of its own while there are enough. Every
   /// rank gives the same.
   int copies = 1;
+  /// Tells this checkpoint from the job's others, so a job with only one needs none. Every rank gives the same. A save
+  /// or a restore is refused while another checkpoint of that name is in use.
+  std::string name{};
 };
 
 /// How much may fail between one `save` or `restore` and the next: any `machines` machines, or any `ranks` processes.
@@ -97,7 +100,7 @@ class SENNIT_API Checkpoint {
   explicit Checkpoint(Job& job, const CheckpointOptions& options = {});
   Checkpoint(Checkpoint&&) noexcept;
   Checkpoint& operator=(Checkpoint&&) noexcept;
-  /// If a save was begun and not ended, it fails on every rank.
+  /// Discards what was saved, and frees the name. If a save was begun and not ended, it fails on every rank.
   ~Checkpoint();
 
   /// Saves every rank's buffers as the next version, and returns its number, from 1. Names and sizes may differ between

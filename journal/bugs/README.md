@@ -153,7 +153,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [mpi_whole_window_call_ends_job_for_bystander](mpi_whole_window_call_ends_job_for_bystander.md) | fixed |
 | [mpi_window_call_waits_for_third_rank](mpi_window_call_waits_for_third_rank.md) | **open** |
 | [mpich_window_outlasts_silent_target](mpich_window_outlasts_silent_target.md) | **open** |
-| [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | **open** |
+| [new_checkpoint_taken_for_lost](new_checkpoint_taken_for_lost.md) | fixed |
 | [open_mpi_5_persistent_send_loses_data](open_mpi_5_persistent_send_loses_data.md) | fixed |
 | [open_mpi_5_ssend_takes_anothers_answer](open_mpi_5_ssend_takes_anothers_answer.md) | fixed |
 | [open_mpi_5_threads_share_requests](open_mpi_5_threads_share_requests.md) | fixed |

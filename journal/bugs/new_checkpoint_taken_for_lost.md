@@ -1,6 +1,6 @@
 # What happened
 
-**Open.** A checkpoint was saved and not destroyed, and every rank was replaced without restoring it. From then on `restore` throws `data_lost` for each checkpoint that the present ranks have not saved, new ones too.
+A checkpoint was saved and not destroyed, and every rank was replaced without restoring it. From then on `restore` throws `data_lost` for each checkpoint that the present ranks have not saved, new ones too.
 The job can go on: a save into any checkpoint works, and that one is then restored and protected as usual.
 
 **Cause.** Checkpoints have no names. The job [knows that one is missing](unused_checkpoint_lost_without_founders.md), but not which.
@@ -10,4 +10,7 @@ a result from an early phase, which is needed only at the end. The calls are the
 
 **Rejected.** Forgetting that one is missed once a loss has been reported is right in the first history, and in the second returns false for data that was saved. That is [the worse error](lost_checkpoint_taken_for_new.md).
 
-**Tests.** `tests/bugs/new_checkpoint_taken_for_lost` is an expected failure. `Procedure.AJobGoesOnWithANewCheckpointAfterOneWasLost` shows what works.
+**Fixed** by giving checkpoints names. The job knows the hashes of the names that it has saved, and tells them to each replacement as it joins. A checkpoint without a version is lost only if its name is among them.
+Two that are in use under one name are refused.
+
+**Tests.** The scenarios of `tests/job/checkpoint/scenarios/names_test.cpp`, one of which has this page's name.

@@ -194,23 +194,21 @@ void Job::State::register_rank(const JoinWait& wait) {
     refuse_if_held(domain, self(), address_table.rank_addresses[rank], wait);
     address_table = Registration(*this, self(), {.rejoins = &address_table}).run(wait);
   } else {
-    ledger->learn(checkpoint::Ledger::kNoneOpen);
+    ledger->learn(checkpoint::SavedNames::none());
   }
-  ledger->enter(address_table.epoch);
   joining.reset();
-  ledger->keep_with([this, job = address_table.job](checkpoint::Ledger::Epoch met_since) {
-    record.write({root, address.ip, {.job = job}, incarnation, met_since});
+  ledger->keep_with([this, job = address_table.job](const checkpoint::SavedNames& saved) {
+    record.write({root, address.ip, {.job = job}, incarnation, saved});
   });
   if (launch.reports_own_end && !server) report_end_at_exit(fabric.settings(), root, self(), address_table.job, name);
 }
 
 // The restart of a job's only rank begins at epoch 0 again, and has nobody to ask.
 void Job::State::keep_lone_ledger() {
-  using checkpoint::Ledger;
-  ledger->enter(0);
-  if (const auto last = record.read(); launch.says_restart && last && last->checkpoints != Ledger::kNoneOpen)
-    ledger->note_loss();
-  ledger->keep_with([this](Ledger::Epoch met_since) { record.write({{}, address.ip, {}, incarnation, met_since}); });
+  const auto last = record.read();
+  ledger->learn(launch.says_restart && last ? last->checkpoints : checkpoint::SavedNames::none());
+  ledger->keep_with(
+      [this](const checkpoint::SavedNames& saved) { record.write({{}, address.ip, {}, incarnation, saved}); });
 }
 
 void Job::State::adopt_address_table() {

@@ -23,7 +23,8 @@ struct Interrupted {};
 class Job {
  public:
   explicit Job(Input& input) : input_(input), first_size_(1 + input.below(5)), copies_(input.below(3)) {
-    while (ranks_.size() < first_size_) ranks_.push_back({Address::ipv4(input.below(3), 1), test::newcomer(0)});
+    while (ranks_.size() < first_size_)
+      ranks_.push_back({Address::ipv4(input.below(3), 1), test::newcomer(SavedNames::none())});
   }
 
   void act() {
@@ -32,10 +33,11 @@ class Job {
     if (ranks_.size() == 1) return;
     const auto lost = ranks_.begin() + input_.below(ranks_.size());
     ++epoch_;
-    Ledger::Epoch told = 0;
-    for (const Process& survivor : ranks_)
-      told = std::max(told, &survivor == &*lost ? 0 : survivor.ledger->met_since());
-    *lost = {lost->address, test::newcomer(epoch_, told)};
+    SavedNames told;
+    for (const Process& survivor : ranks_) {
+      if (&survivor != &*lost) told.intersect(survivor.ledger->saved());
+    }
+    *lost = {lost->address, test::newcomer(told)};
     if (deed != 5) return;
     auto slot = static_cast<Slot>(lost - ranks_.begin());
     for (const Slot gone : dropped_) slot += gone <= slot;

@@ -35,6 +35,12 @@ int main(int count, char** arguments) {
     const sennit_named_buffer absurd_on_one = {"value", &value, sennit_rank(job) == 0 ? SIZE_MAX : sizeof value};
     REQUIRE(sennit_checkpoint_save(checkpoint, &absurd_on_one, 1, NULL) == SENNIT_INVALID_ARGUMENT);
     REQUIRE(sennit_checkpoint_save(checkpoint, buffers, 1, &version) == SENNIT_OK && version == 1);
+    for (int is_named = 0; is_named < 2; ++is_named) {
+      sennit_checkpoint* other = NULL;
+      REQUIRE(sennit_checkpoint_open_named(job, is_named ? "other" : NULL, 1, &other) == SENNIT_OK);
+      REQUIRE(sennit_checkpoint_save(other, buffers, 1, NULL) == (is_named ? SENNIT_OK : SENNIT_INVALID_ARGUMENT));
+      sennit_checkpoint_close(other);
+    }
     value = 100 + sennit_rank(job);
     buffers[1].size = (size_t)sennit_rank(job) + 1;
     REQUIRE(sennit_checkpoint_begin_save(checkpoint, buffers, 2) == SENNIT_OK);

@@ -166,7 +166,7 @@ class Rank {
     require(untouched.version == 0, "a restore that failed changed a buffer");
     refused([&] { checkpoint_->save({{"stamp", stamp_}, {errs ? "stamp" : "other", stamp_}}); });
     refused([&] { errs ? void(checkpoint_->save({})) : void(checkpoint_->restore()); });
-    refused([&] { Checkpoint(job, {.copies = errs ? 2 : 1}).save({}); });
+    refused([&] { Checkpoint(job, {.copies = errs ? 2 : 1, .name = "other"}).save({}); });
     refused([&] { checkpoint_->read(job.rank(), "stamp"); });
   }
 

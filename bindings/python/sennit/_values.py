@@ -72,7 +72,7 @@ def loads(
     if view[:1] == _PICKLED:
         if not allow_pickle:
             raise ValueError("another rank has sent a pickle: give every rank the same `allow_pickle`")
-        return _unpickled(view[1:], from_apart) if from_apart else pickle.loads(view[1:])
+        return _Unpickler(view[1:], from_apart).load() if from_apart else pickle.loads(view[1:])
     try:
         end = _HEADER.size + _HEADER.unpack_from(view)[1]
         return _Reader(view[end:], from_plain, from_apart).read(json.loads(bytes(view[_HEADER.size : end])))
@@ -107,12 +107,15 @@ def _pickled(value: object, apart: dict[int, Any]) -> bytes:
     return stream.getvalue()
 
 
-def _unpickled(data: memoryview, from_apart: Translation) -> Any:
-    class Unpickler(pickle.Unpickler):
-        def persistent_load(self, description: Any) -> Any:
-            return from_apart(description)
+class _Unpickler(pickle.Unpickler):
+    """A class within `loads` would keep `from_apart`, and so its checkpoint, until the next garbage collection."""
 
-    return Unpickler(io.BytesIO(data)).load()
+    def __init__(self, data: memoryview, from_apart: Translation):
+        super().__init__(io.BytesIO(data))
+        self._from_apart = from_apart
+
+    def persistent_load(self, description: Any) -> Any:
+        return self._from_apart(description)
 
 
 def _is_record(kind: Any) -> bool:

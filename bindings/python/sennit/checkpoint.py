@@ -9,7 +9,7 @@ import numpy as np
 
 from . import _core, _values
 from ._guard import guarded, mark_as_known
-from .errors import InvalidArgument, error_for
+from .errors import Closed, InvalidArgument, error_for
 from .job import Job
 
 # The name of the buffer that says what the others are. It also holds every value that is no array and no bytes.
@@ -53,15 +53,16 @@ class Checkpoint:
 
     Saving and restoring are collectives of the whole job, and block. NumPy arrays, `bytes` and `bytearray`s are copied
     straight from their memory. Any other value must be plain data, unless every rank gives `allow_pickle`, and so lets the
-    others run code in it. See sennit/checkpoint.hpp for the rules.
+    others run code in it. A job that uses several checkpoints at once gives each a `name`.
+    See sennit/checkpoint.hpp for the rules.
     """
 
     # `allow_pickle` takes instances of any class, and encodes long lists in C; that gain in speed was not measured. It
     # is off because loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key
     # may run code in this process. See journal/bugs/suspected-torch.md.
-    def __init__(self, job: Job, copies: int = 1, *, allow_pickle: bool = False):
+    def __init__(self, job: Job, copies: int = 1, *, name: str = "", allow_pickle: bool = False):
         self._job, self._allow_pickle = job, allow_pickle
-        self._core = _core.Checkpoint(job._core, copies)
+        self._core = _core.Checkpoint(job._core, copies, name)
 
     @guarded
     def save(self, /, **values: Any) -> int:
@@ -100,6 +101,10 @@ class Checkpoint:
             restored.update(self._values_of(restored.part, into))
         return restored
 
+    def close(self) -> None:
+        """Discards what was saved, and frees the name. Dropping the last reference does the same."""
+        self._core.close()
+
     @property
     def protection(self) -> Protection:
         """For the job as it is now. On one machine, `machines` is 0."""
@@ -108,7 +113,8 @@ class Checkpoint:
     def _give_up(self) -> None:
         self._job._give_up()
         if not self._job._survives:
-            self._core.abort()  # It has a group of its own.
+            with contextlib.suppress(Closed):
+                self._core.abort()  # It has a group of its own.
 
     def _values_of(self, part: int, filled: dict[str, Any]) -> dict[str, Any]:
         values, read = {}, dict(filled)

@@ -9,16 +9,26 @@ using Arrays = std::vector<std::pair<std::string, py::object>>;
 
 class CheckpointHandle {
  public:
-  CheckpointHandle(EndpointHandle& job, int copies)
-      : job_(job), checkpoint_(std::in_place, (InUse(job), job.job()), CheckpointOptions{.copies = copies}) {}
+  CheckpointHandle(EndpointHandle& job, int copies, const std::string& name)
+      : job_(job),
+        checkpoint_(std::make_unique<ProcessBound<Checkpoint>>((InUse(job), job.job()),
+                                                               CheckpointOptions{.copies = copies, .name = name})) {}
   ~CheckpointHandle() { GilReleased(), checkpoint_.reset(); }
 
   /// Throws `Error` if another thread is in a call, or in `recover`.
   Checkpoint& get() {
     const InUse use(job_);
+    if (!checkpoint_) throw Error(Errc::closed, "the checkpoint has been closed");
     Checkpoint& checkpoint = **checkpoint_;
     if (in_call_) throw Error(Errc::invalid_argument, "only one thread at a time may use a checkpoint");
     return checkpoint;
+  }
+
+  void close() {
+    if (!checkpoint_) return;
+    get();
+    auto closing = std::move(checkpoint_);  // Under the GIL, so that no other thread finds it half destroyed.
+    GilReleased(), closing.reset();
   }
 
   /// Returns `call(checkpoint, buffers, on_wait)`, run without the GIL.
@@ -39,7 +49,7 @@ class CheckpointHandle {
 
  private:
   EndpointHandle& job_;
-  std::optional<ProcessBound<Checkpoint>> checkpoint_;
+  std::unique_ptr<ProcessBound<Checkpoint>> checkpoint_;
   bool in_call_ = false;  ///< Changed only under the GIL.
 };
 
@@ -77,9 +87,10 @@ std::pair<int, int> protection(CheckpointHandle& self) {
 
 void define_checkpoints(py::module_& module) {
   py::class_<CheckpointHandle>(module, "Checkpoint")
-      .def(py::init<EndpointHandle&, int>(), py::keep_alive<1, 2>())
+      .def(py::init<EndpointHandle&, int, const std::string&>(), py::keep_alive<1, 2>())
       .def("begin_save", &begin_save)
       .def("end_save", &end_save)
+      .def("close", &CheckpointHandle::close)
       .def("abort", &abort)
       .def("restore", &restore)
       .def("read", &read)

@@ -17,7 +17,8 @@ namespace {
 constexpr int kFirstFreeDescriptor = 3;  // The launcher may have been started without a standard error.
 
 struct Page {
-  std::uint64_t incarnation = 0, checkpoints = 0;
+  std::uint64_t incarnation = 0;
+  std::uint32_t knows_names = 0, names = 0;  ///< Of the checkpoints. The names' hashes follow the referral.
   Address root;
   Ip own_ip{};
   std::uint16_t size = 0;
@@ -87,15 +88,26 @@ std::optional<RankRecord::Contents> RankRecord::read() const {
   const std::optional<Answer> answer = decode_answer({page.referral.data(), page.size});
   const auto* referral = answer ? std::get_if<Rejoined>(&*answer) : nullptr;
   if (referral == nullptr) return std::nullopt;
-  return Contents{page.root, page.own_ip, *referral, page.incarnation, page.checkpoints};
+  const ConstBytes rest = std::span(page.referral).subspan(page.size);
+  if (page.names > rest.size() / sizeof(std::uint64_t)) return std::nullopt;
+  membership::SavedNames names{page.knows_names != 0, std::vector<std::uint64_t>(page.names)};
+  const Bytes hashes = std::as_writable_bytes(std::span(names.hashes));
+  std::ranges::copy(rest.first(hashes.size()), hashes.begin());
+  if (!names.is_valid()) return std::nullopt;
+  return Contents{page.root, page.own_ip, *referral, page.incarnation, std::move(names)};
 }
 
 void RankRecord::write(const Contents& contents) {
   const Message referral = encode(contents.referral);
-  Page page{contents.incarnation, contents.checkpoints, contents.root, contents.own_ip,
+  const ConstBytes hashes = std::as_bytes(std::span(contents.checkpoints.hashes));
+  Page page{contents.incarnation,
+            contents.checkpoints.is_known,
+            static_cast<std::uint32_t>(contents.checkpoints.hashes.size()),
+            contents.root,
+            contents.own_ip,
             static_cast<std::uint16_t>(referral.size())};
-  if (!file_ || referral.size() > page.referral.size()) return;
-  std::ranges::copy(referral, page.referral.begin());
+  if (!file_ || referral.size() + hashes.size() > page.referral.size()) return;
+  std::ranges::copy(hashes, std::ranges::copy(referral, page.referral.begin()).out);
   if (pwrite(file_.get(), &page, sizeof page, offset_) < 0) return;  // A restart then asks the contact points.
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "job/bootstrap/messages.hpp"
+#include "job/membership/saved_names.hpp"
 
 namespace sennit::bootstrap {
 
@@ -19,8 +20,9 @@ class RankRecord {
     Address root;
     Ip own_ip{};
     Rejoined referral;  ///< It has members only in a job that survives failures.
-    /// In any other job: the process that wrote this, and the `met_since` of its `checkpoint::Ledger`.
-    std::uint64_t incarnation = 0, checkpoints = 0;
+    /// In any other job: the process that wrote this, and the names of its saved checkpoints.
+    std::uint64_t incarnation = 0;
+    membership::SavedNames checkpoints{};
   };
 
   /// For a launcher: makes the file, which the programs that it starts inherit. Throws `Error`.

@@ -88,14 +88,11 @@ class Epoch {
   std::vector<Request> requests_;
 };
 
-void throw_if_refused(const Procedure& procedure) {
-  if (procedure.refusal()) throw_error(procedure.refusal()->code(), procedure.refusal()->what(), {});
-}
-
 }  // namespace
 
 struct Checkpoint::State {
-  State(Job& its_job, int its_copies) : job(its_job), copies(its_copies), store(its_job.ledger()) {}
+  State(Job& its_job, const CheckpointOptions& options)
+      : job(its_job), copies(options.copies), store(its_job.ledger(), options.name) {}
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
   Epoch& enter(const OnWait& on_wait) {
@@ -110,6 +107,12 @@ struct Checkpoint::State {
     gave_up_in = job.epoch();
     if (epoch) epoch->give_up();
     if (!epoch || epoch->seat.epoch != job.epoch()) job.world().abort();
+  }
+
+  void throw_if_refused(const Procedure& procedure) {
+    if (!procedure.refusal()) return;
+    if (procedure.names_differ()) epoch.reset();
+    throw_error(procedure.refusal()->code(), procedure.refusal()->what(), {});
   }
 
   void throw_if_given_up() {
@@ -142,14 +145,18 @@ struct Checkpoint::State {
                fmt::format("`copies` = {}", copies), copies + 1);
   }
 
-  std::vector<SavedBuffer> buffers_of(int part) const {
+  const BufferIndex& index_of(int part) const {
     owner.check();
-    if (std::ranges::count(readable, part) == 0) {
+    if (!readable.contains(part)) {
       throw Error(Errc::invalid_argument,
                   fmt::format("cannot read part {} of the checkpoint: a rank can read those that `restore` has just "
                               "given it, until it saves again",
                               part));
     }
+    return readable.at(part);
+  }
+
+  std::vector<SavedBuffer> buffers_of(int part) const {
     auto buffers = buffers_in(store.committed().copies.at(part).bytes());
     if (!buffers) throw Error(Errc::data_lost, "a copy of the checkpoint was overwritten in memory: restore it again");
     return *std::move(buffers);
@@ -163,11 +170,10 @@ struct Checkpoint::State {
   std::optional<Epoch> epoch;
   std::optional<std::uint32_t> gave_up_in;  ///< The epoch of the last `give_up`.
   /// The parts that this rank may read: those that the last call gave it, if that was a `restore`.
-  std::vector<int> readable;
+  std::map<int, BufferIndex> readable;
 };
 
-Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options)
-    : state_(make_process_bound<State>(job, options.copies)) {
+Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options) : state_(make_process_bound<State>(job, options)) {
   if (options.copies < 0) throw Error(Errc::invalid_argument, "a checkpoint cannot have fewer than 0 copies");
 }
 
@@ -186,7 +192,7 @@ void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) 
   if (!std::exchange(epoch.has_saved, true)) state_->warn_if_exposed();
   auto save = std::make_unique<Save>(state_->store, epoch.seat, epoch.starter(), buffers);
   epoch.run(*save, on_wait, [&] { return save->has_snapshot(); });
-  throw_if_refused(*save);
+  state_->throw_if_refused(*save);
   epoch.save = std::move(save);
 } catch (const std::bad_alloc&) {
   state_->give_up();
@@ -207,10 +213,11 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
         .write(LogLevel::warn, "rank {} has dropped {} of its copies of the checkpoint, which were corrupted in memory",
                epoch.seat.rank, restore.corrupt_copies());
   }
-  throw_if_refused(restore);
+  state_->throw_if_refused(restore);
   if (restore.restored()) {
-    state_->readable = restore.restored().inherited;
-    state_->readable.push_back(restore.restored().part);
+    std::vector<int> parts = restore.restored().inherited;
+    parts.push_back(restore.restored().part);
+    for (const int part : parts) state_->readable.emplace(part, BufferIndex(state_->buffers_of(part)));
   }
   return restore.restored();
 } catch (const std::bad_alloc&) {
@@ -224,11 +231,12 @@ void Checkpoint::abort() {
 }
 
 ConstBytes Checkpoint::read(int part, std::string_view name) const {
-  if (const std::optional<ConstBytes> bytes = find_buffer(state_->buffers_of(part), name)) return *bytes;
+  if (const std::optional<ConstBytes> bytes = state_->index_of(part).find(name)) return *bytes;
   throw Error(Errc::invalid_argument, fmt::format("rank {} saved no buffer named \"{}\"", part, name));
 }
 
 std::vector<std::string> Checkpoint::names(int part) const {
+  state_->index_of(part);  // Throws unless the part may be read.
   std::vector<std::string> names;
   for (const SavedBuffer& buffer : state_->buffers_of(part)) names.emplace_back(buffer.name);
   return names;

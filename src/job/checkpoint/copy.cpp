@@ -92,9 +92,13 @@ std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy) {
   return buffers;
 }
 
-std::optional<ConstBytes> find_buffer(std::span<const SavedBuffer> buffers, std::string_view name) {
-  const auto found = std::ranges::find(buffers, name, &SavedBuffer::name);
-  return found != buffers.end() ? std::optional(found->bytes) : std::nullopt;
+BufferIndex::BufferIndex(std::span<const SavedBuffer> buffers) {
+  for (const auto& [name, bytes] : buffers) by_name_.emplace(name, bytes);
+}
+
+std::optional<ConstBytes> BufferIndex::find(std::string_view name) const {
+  const auto found = by_name_.find(name);
+  return found != by_name_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 CopyWriter::CopyWriter(const NamedBuffers& buffers) {

@@ -7,6 +7,7 @@
 // its way while the rest is still being written.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "sennit/checkpoint.hpp"
@@ -58,7 +59,16 @@ bool is_intact(ConstBytes copy, std::uint64_t version, Part part);
 Slot saver_of(ConstBytes copy);
 /// The named buffers in a copy, or nothing if it is malformed. The checksum is not looked at.
 std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy);
-std::optional<ConstBytes> find_buffer(std::span<const SavedBuffer> buffers, std::string_view name);
+
+/// Finds a copy's buffers by their names. It refers to the copy's memory.
+class BufferIndex {
+ public:
+  explicit BufferIndex(std::span<const SavedBuffer> buffers);
+  std::optional<ConstBytes> find(std::string_view name) const;
+
+ private:
+  std::map<std::string_view, ConstBytes> by_name_;  ///< A tree, since a peer could choose names whose hashes collide.
+};
 
 /// Writes a copy from front to back, a stretch at a time.
 class CopyWriter {

@@ -1,71 +1,71 @@
 #include "job/checkpoint/ledger.hpp"
 
-#include <algorithm>
 #include <utility>
 
 namespace sennit::checkpoint {
 
-Ledger::Hold::Hold(std::shared_ptr<Ledger> ledger, Epoch met_in) : ledger_(std::move(ledger)) {
+std::unique_ptr<Ledger::Claim> Ledger::Claim::try_make(const std::shared_ptr<Ledger>& ledger, std::uint64_t hash) {
+  std::unique_ptr<Claim> claim(new Claim(hash));
+  const std::scoped_lock lock(ledger->mutex_);
+  if (!ledger->claimed_.insert(hash).second) return nullptr;
+  claim->ledger_ = ledger;
+  return claim;
+}
+
+// It does not call `keep_`, since a process that is failing destroys its checkpoints too.
+Ledger::Claim::~Claim() {
+  if (!ledger_) return;
   const std::scoped_lock lock(ledger_->mutex_);
-  entry_ = ledger_->holds_.insert(met_in);
+  ledger_->claimed_.erase(hash_);
+  if (was_used_) ledger_->saved_.erase(hash_);
+}
+
+void Ledger::Claim::set_saved(bool is_saved) {
+  const std::scoped_lock lock(ledger_->mutex_);
+  was_used_ = true;
+  is_saved ? ledger_->saved_.insert(hash_) : ledger_->saved_.erase(hash_);
   ledger_->keep_locked();
 }
 
-// It keeps nothing, since a process that is failing destroys its checkpoints too.
-Ledger::Hold::~Hold() {
-  const std::scoped_lock lock(ledger_->mutex_);
-  ledger_->holds_.erase(entry_);
-}
-
-void Ledger::Hold::note_met_in(Epoch epoch) {
-  const std::scoped_lock lock(ledger_->mutex_);
-  auto node = ledger_->holds_.extract(entry_);
-  node.value() = std::max(node.value(), epoch);
-  entry_ = ledger_->holds_.insert(std::move(node));
-  ledger_->keep_locked();
-}
-
-void Ledger::enter(Epoch epoch) {
+void Ledger::learn(const SavedNames& names) {
   const std::scoped_lock lock(mutex_);
-  came_in_ = std::min(came_in_, epoch);
-}
-
-void Ledger::learn(Epoch met_since) {
-  const std::scoped_lock lock(mutex_);
-  learned_ = std::max(learned_, met_since);
+  saved_.intersect(names);
   keep_locked();
 }
 
-void Ledger::note_loss() {
+void Ledger::forget_unclaimed_but(const SavedNames& names) {
   const std::scoped_lock lock(mutex_);
-  has_lost_one_ = true;
+  std::erase_if(saved_.hashes, [&](std::uint64_t hash) { return !claimed_.contains(hash) && !names.may_have(hash); });
+  keep_locked();
 }
 
-bool Ledger::misses_none() const {
+SavedNames Ledger::saved() const {
   const std::scoped_lock lock(mutex_);
-  return misses_none_locked();
+  return saved_;
 }
 
-Ledger::Epoch Ledger::met_since(const Hold* apart_from) const {
+bool Ledger::may_be_saved(std::uint64_t hash) const {
   const std::scoped_lock lock(mutex_);
-  return met_since_locked(apart_from);
+  return saved_.may_have(hash);
 }
 
-void Ledger::keep_with(std::function<void(Epoch)> keep) {
+bool Ledger::is_overfull() const {
+  const std::scoped_lock lock(mutex_);
+  std::size_t names = claimed_.size();
+  for (const std::uint64_t hash : saved_.hashes) names += claimed_.contains(hash) ? 0 : 1;
+  return names > SavedNames::kMost;
+}
+
+void Ledger::keep_with(std::function<void(const SavedNames&)> keep) {
   const std::scoped_lock lock(mutex_);
   keep_ = std::move(keep);
-  keep_(kept_ = met_since_locked());
-}
-
-Ledger::Epoch Ledger::met_since_locked(const Hold* apart_from) const {
-  if (!misses_none_locked()) return 0;
-  auto oldest = holds_.begin();
-  if (apart_from != nullptr && *oldest == apart_from->met_in()) ++oldest;
-  return oldest == holds_.end() ? kNoneOpen : *oldest;
+  keep_(kept_ = saved_);
 }
 
 void Ledger::keep_locked() {
-  if (const Epoch since = met_since_locked(); keep_ && since != kept_) keep_(kept_ = since);
+  if (!keep_ || saved_ == kept_) return;
+  keep_(saved_);
+  kept_ = saved_;
 }
 
 }  // namespace sennit::checkpoint

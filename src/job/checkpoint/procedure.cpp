@@ -28,16 +28,43 @@ Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, s
   }
 }
 
+void Procedure::advance() {
+  if (is_sharing_list_) {
+    require_of_peers(listed_.is_valid());
+    store_.ledger().forget_unclaimed_but(listed_);
+    return finish();
+  }
+  take_step();
+  if (done_ && !refusal_) share_shortest_list();
+}
+
+void Procedure::share_shortest_list() {
+  const std::uint64_t length = ~opening_.shortest_list >> 32;
+  require_of_peers(opening_.longest_list <= SavedNames::kMost);
+  if (length >= opening_.longest_list) return;
+  if (opening_.shortest_list != own_opening_.shortest_list) listed_ = SavedNames::none();
+  listed_.hashes.resize(length);
+  done_ = false;
+  is_sharing_list_ = true;
+  start_({Collective::Kind::all_reduce, listed_.hashes, listed_.hashes, ReduceOp::max});
+}
+
 void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
   std::set<std::string_view> names;
   for (const NamedBuffer& buffer : buffers) {
     if (!is_impossible(buffer.bytes()) && !is_device_memory(buffer.bytes())) names.insert(buffer.name());
   }
   opening_ = own;
+  opening_.name = store_.name_hash();
+  opening_.inverted_name = ~opening_.name;
+  opening_.name_fault = static_cast<std::uint64_t>(store_.claim_name());
   opening_.vote = store_.vote();
   opening_.copies = seat_.placement.copies();
   opening_.inverted_copies = ~opening_.copies;
   opening_.has_a_bad_list = names.size() != buffers.size() ? seat_.rank + 1 : 0;
+  listed_ = store_.ledger().saved();
+  opening_.longest_list = listed_.hashes.size();
+  opening_.shortest_list = listed_.is_known ? ~(opening_.longest_list << 32 | seat_.rank) : 0;
   own_opening_ = opening_;
   const Values fields(&opening_, sizeof opening_ / sizeof(std::uint64_t), element_type_of<std::uint64_t>());
   start_({Collective::Kind::all_reduce, fields, fields, ReduceOp::max});
@@ -47,9 +74,10 @@ bool Procedure::end_opening() {
   using Fields = std::array<std::uint64_t, sizeof(Opening) / sizeof(std::uint64_t)>;
   require_of_peers(
       std::ranges::equal(std::bit_cast<Fields>(opening_), std::bit_cast<Fields>(own_opening_), std::greater_equal()) &&
-      opening_.size_bytes <= kMostCopyBytes && opening_.has_a_bad_list <= seat_.placement.size() &&
-      opening_.vote.met_in <= seat_.epoch &&
-      store_.is_possible(opening_.vote, seat_.placement.size(), seat_.first_size));
+      opening_.size_bytes <= kMostCopyBytes && opening_.has_a_bad_list <= seat_.placement.size());
+  check_name();
+  if (done_) return false;
+  require_of_peers(store_.is_possible(opening_.vote, seat_.placement.size(), seat_.first_size));
   store_.follow(opening_.vote);
   if (opening_.saves != 0 && opening_.restores != 0) {
     refuse(Errc::invalid_argument,
@@ -62,6 +90,27 @@ bool Procedure::end_opening() {
                                                opening_.has_a_bad_list - 1));
   }
   return !done_;
+}
+
+void Procedure::check_name() {
+  if (names_differ()) {
+    refuse(Errc::invalid_argument,
+           fmt::format(
+               "rank {} saves or restores {} while another rank uses one of another name: all ranks must use their "
+               "checkpoints in the same order",
+               seat_.rank, store_.title()));
+  } else if (opening_.name_fault == static_cast<std::uint64_t>(NameFault::too_many)) {
+    refuse(Errc::out_of_resources,
+           fmt::format("a job can use at most {} checkpoints at once: destroy some, or put more buffers into each",
+                       SavedNames::kMost));
+  } else if (opening_.name_fault != 0) {
+    refuse(Errc::invalid_argument,
+           fmt::format(
+               "{} has the same name as another that is still in use: destroy that one, or give each its own name, by "
+               "`Checkpoint(job, {{.name = \"mesh\"}})` in C++, `sennit_checkpoint_open_named` in C, or "
+               "`Checkpoint(job, name=\"mesh\")` in Python",
+               store_.title()));
+  }
 }
 
 void Procedure::refuse(Errc code, const std::string& message) {

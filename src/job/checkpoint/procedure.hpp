@@ -33,10 +33,12 @@ class Procedure {
 
   /// Takes the next step. Call it at first, and then whenever all the collectives that it started have succeeded, until
   /// `done`. If one fails or a step throws, the procedure is over, but it must last until the others have ended.
-  virtual void advance() = 0;
+  void advance();
   bool done() const { return done_; }
   /// Once it is done, the error that every rank has agreed on, if any. The group can still be used after it.
   const std::optional<Error>& refusal() const { return refusal_; }
+  /// Whether the refusal is that the ranks named different checkpoints. Their group then belongs to none of those.
+  bool names_differ() const { return opening_.name != ~opening_.inverted_name; }
 
  protected:
   Procedure(Store& store, const Seat& seat, StartCollective start)
@@ -48,9 +50,14 @@ class Procedure {
     Vote vote{};
     std::uint64_t saves = 0, restores = 0;
     std::uint64_t copies = 0, inverted_copies = 0;
-    std::uint64_t size_bytes = 0;  ///< The size in bytes of the copy that this rank is about to save.
+    std::uint64_t name = 0, inverted_name = 0;  ///< The hash of the checkpoint's name.
+    std::uint64_t name_fault = 0;               ///< A `NameFault`.
+    std::uint64_t size_bytes = 0;               ///< The size in bytes of the copy that this rank is about to save.
     /// This rank's number plus one if two of its buffers have the same name or one is impossible, and otherwise 0.
     std::uint64_t has_a_bad_list = 0;
+    /// How many names this rank's ledger lists, and the inverse of that count with the rank's number as its lower half.
+    /// Both are 0 if the ledger has no list.
+    std::uint64_t longest_list = 0, shortest_list = 0;
   };
 
   void start_opening(Opening own, const NamedBuffers& buffers);
@@ -66,7 +73,16 @@ class Procedure {
   Opening opening_;
 
  private:
+  virtual void take_step() = 0;
+  /// If the ledgers differed in length at the opening, adds a last step, which sends the shortest to all ranks. That
+  /// tells replacements of the end of a checkpoint which they have never made.
+  void share_shortest_list();
+  /// Refuses the procedure unless all ranks mean one checkpoint, and hold its name.
+  void check_name();
+
   Opening own_opening_;
+  bool is_sharing_list_ = false;
+  SavedNames listed_;  ///< The ledger's names as of the opening, and then the shortest list of any rank.
   bool done_ = false;
   std::optional<Error> refusal_;
 };

@@ -24,9 +24,9 @@ void Restore::count_holdings() {
   Version& version = store_.committed();
   if (version.number == 0) {
     if (!store_.knows_history()) {
-      return refuse(Errc::data_lost,
-                    "the checkpoint is lost: every rank that knew whether one was saved has failed, before any "
-                    "replacement could restore it");
+      return refuse(Errc::data_lost, fmt::format("{} is lost: every rank that knew whether one was saved has failed, "
+                                                 "before any replacement could restore it",
+                                                 store_.title()));
     }
     next_step_ = &Restore::finish;
     return start_({Kind::barrier});
@@ -43,7 +43,6 @@ void Restore::count_holdings() {
 }
 
 void Restore::gather_holdings() {
-  store_.note_met_in(seat_.epoch);
   const std::vector<std::size_t> counts(counts_.begin(), counts_.end());
   std::size_t total = 0;
   require_of_peers(counts[seat_.rank] == own_words_.size() && std::ranges::max(counts) <= store_.committed().parts);
@@ -133,11 +132,11 @@ void Restore::fill_buffers() {
   }
   if (misfit_at != 0) {
     return refuse(Errc::invalid_argument,
-                  fmt::format("cannot restore version {} of the checkpoint: {}", restored_.version,
+                  fmt::format("cannot restore version {} of {}: {}", restored_.version, store_.title(),
                               misfit().value_or(fmt::format("the buffers of rank {} do not fit", misfit_at - 1))));
   }
-  const std::vector<SavedBuffer> saved = own_buffers();
-  for (const NamedBuffer& buffer : buffers_) buffer.take(find_buffer(saved, buffer.name()).value());
+  const BufferIndex saved = own_buffers();
+  for (const NamedBuffer& buffer : buffers_) buffer.take(saved.find(buffer.name()).value());
   finish();
 }
 
@@ -145,21 +144,21 @@ void Restore::refuse_for_loss(std::span<const Part> lost) {
   constexpr std::size_t kMostNamed = 8;
   const std::size_t named = std::min(lost.size(), kMostNamed);
   refuse(Errc::data_lost,
-         fmt::format("version {} of the checkpoint is lost: no intact copy is left of what rank{} {}{} saved; more has "
-                     "failed since the last save or restore than `copies` = {} allows",
-                     store_.committed().number, lost.size() > 1 ? "s" : "", fmt::join(lost.first(named), ", "),
-                     lost.size() > named ? fmt::format(" and {} more", lost.size() - named) : "",
-                     seat_.placement.copies()));
+         fmt::format(
+             "version {} of {} is lost: no intact copy is left of what rank{} {}{} saved; more has "
+             "failed since the last save or restore than `copies` = {} allows",
+             store_.committed().number, store_.title(), lost.size() > 1 ? "s" : "", fmt::join(lost.first(named), ", "),
+             lost.size() > named ? fmt::format(" and {} more", lost.size() - named) : "", seat_.placement.copies()));
 }
 
-std::vector<SavedBuffer> Restore::own_buffers() const {
-  return buffers_in(store_.committed().copies.at(restored_.part).bytes()).value();
+BufferIndex Restore::own_buffers() const {
+  return BufferIndex(buffers_in(store_.committed().copies.at(restored_.part).bytes()).value());
 }
 
 std::optional<std::string> Restore::misfit() const {
-  const std::vector<SavedBuffer> saved = own_buffers();
+  const BufferIndex saved = own_buffers();
   for (const NamedBuffer& buffer : buffers_) {
-    const std::optional<ConstBytes> bytes = find_buffer(saved, buffer.name());
+    const std::optional<ConstBytes> bytes = saved.find(buffer.name());
     if (!bytes) return fmt::format("rank {} saved no buffer named \"{}\"", restored_.part, buffer.name());
     if (buffer.can_take(bytes->size())) continue;
     return fmt::format("rank {} saved {} bytes as \"{}\", and the buffer for them has {} bytes or is read-only",

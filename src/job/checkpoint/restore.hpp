@@ -19,13 +19,13 @@ class Restore final : public Procedure {
   Restore(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers)
       : Procedure(store, seat, std::move(start)), buffers_(std::move(buffers)) {}
 
-  void advance() override { (this->*next_step_)(); }
   /// What was restored. Valid once the procedure is done, with no refusal.
   const Restored& restored() const { return restored_; }
   /// How many of this rank's copies were found to be corrupt.
   std::size_t corrupt_copies() const { return corrupt_copies_; }
 
  private:
+  void take_step() override { (this->*next_step_)(); }
   void open();
   void count_holdings();
   void gather_holdings();
@@ -36,7 +36,7 @@ class Restore final : public Procedure {
 
   std::vector<Holding> all_holdings() const;
   void refuse_for_loss(std::span<const Part> lost);
-  std::vector<SavedBuffer> own_buffers() const;
+  BufferIndex own_buffers() const;
   /// What is wrong with the first of the caller's buffers that cannot be filled, if there is one.
   std::optional<std::string> misfit() const;
 

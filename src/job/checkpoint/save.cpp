@@ -27,14 +27,11 @@ void Save::exchange_sizes() {
     receives.push_back({static_cast<int>(seat_.owners[i]), bytes_of(owners_sizes_[i])});
   next_step_ = &Save::send_copies;
   start_({.kind = Kind::exchange, .sends = sends, .receives = receives});
-  // Without a restore before it, this save must show that the replacements have heard the vote.
-  if (store_.committed().number != 0 && opening_.vote.met_in != seat_.epoch) start_({Kind::barrier});
 }
 
 void Save::send_copies() {
   for (const std::uint64_t size_bytes : owners_sizes_) require_of_peers(size_bytes <= opening_.size_bytes);
-  store_.note_met_in(seat_.epoch);
-  Version& version = store_.new_candidate(seat_.placement.size(), seat_.epoch);
+  Version& version = store_.new_candidate(seat_.placement.size());
   const auto add_copy = [&](Part part, std::size_t size_bytes) {
     return (version.copies[part] = store_.allocate(part, size_bytes)).bytes();
   };

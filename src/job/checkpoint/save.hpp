@@ -17,7 +17,6 @@ class Save final : public Procedure {
   Save(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers,
        std::size_t first_slice_bytes = kFirstSliceBytes);
 
-  void advance() override { (this->*next_step_)(); }
   /// Whether the buffers have been copied. The copies then travel with no further step.
   bool has_snapshot() const { return has_snapshot_; }
 
@@ -26,6 +25,7 @@ class Save final : public Procedure {
   // journal/checkpoints.md.
   static constexpr std::size_t kFirstSliceBytes = 1 << 20;
 
+  void take_step() override { (this->*next_step_)(); }
   void open();
   void exchange_sizes();
   void send_copies();

@@ -1,5 +1,8 @@
 #include "job/checkpoint/store.hpp"
 
+#include <fmt/core.h>
+#include <isa-l/crc64.h>
+
 #include <utility>
 
 #include "base/assert.hpp"
@@ -9,19 +12,34 @@ namespace {
 
 constexpr unsigned kPartsBits = 24;
 
-std::uint64_t name_of(const Version& version) { return version.number << kPartsBits | version.parts; }
+std::uint64_t word_of(const Version& version) { return version.number << kPartsBits | version.parts; }
 
 }  // namespace
 
+Store::Store(std::shared_ptr<Ledger> ledger, std::string name)
+    : ledger_(std::move(ledger)),
+      name_(std::move(name)),
+      name_hash_(crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(name_.data()), name_.size())) {}
+
+std::string Store::title() const {
+  return name_.empty() ? "the checkpoint" : fmt::format("the checkpoint \"{}\"", name_);
+}
+
+NameFault Store::claim_name() {
+  if (claim_) return NameFault::none;
+  auto claim = Ledger::Claim::try_make(ledger_, name_hash_);
+  if (!claim) return NameFault::in_use;
+  if (ledger_->is_overfull()) return NameFault::too_many;
+  claim_ = std::move(claim);
+  return NameFault::none;
+}
+
 Vote Store::vote() const {
-  return {.latest = name_of(committed_),
-          .knows_history = knows_history_ || ledger_->misses_none(),
-          .met_in = hold_ ? hold_->met_in() : 0,
-          .others_met_since = ledger_->met_since(hold_.get())};
+  return {.latest = word_of(committed_), .knows_history = knows_history_ || !ledger_->may_be_saved(name_hash_)};
 }
 
 bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const {
-  if (result.latest == name_of(committed_) || (candidate_.number != 0 && result.latest == name_of(candidate_)))
+  if (result.latest == word_of(committed_) || (candidate_.number != 0 && result.latest == word_of(candidate_)))
     return true;
   // Only a rank that has no version can be without the latest.
   const std::uint64_t number = result.latest >> kPartsBits, parts = result.latest % (1U << kPartsBits);
@@ -32,12 +50,7 @@ bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t m
 void Store::follow(const Vote& result) {
   const std::uint64_t latest = result.latest >> kPartsBits;
   knows_history_ = result.knows_history != 0;
-  if (latest == 0) {
-    hold_.reset();
-  } else if (!hold_) {
-    hold_ = std::make_unique<Ledger::Hold>(ledger_, result.met_in);
-  }
-  ledger_->learn(result.others_met_since);
+  claim_->set_saved(latest != 0 || !knows_history_);
   if (latest != committed_.number) {
     const auto parts = static_cast<std::uint32_t>(result.latest % (1U << kPartsBits));
     if (candidate_.number != latest) candidate_ = {.number = latest, .parts = parts};
@@ -46,14 +59,9 @@ void Store::follow(const Vote& result) {
   candidate_ = {};
 }
 
-void Store::note_met_in(std::uint32_t epoch) {
-  if (hold_) hold_->note_met_in(epoch);
-}
-
-Version& Store::new_candidate(std::uint32_t parts, std::uint32_t epoch) {
+Version& Store::new_candidate(std::uint32_t parts) {
   SENNIT_ASSERT(parts != 0 && parts < 1U << kPartsBits);
-  // A first version counts as met at once, since none is committed unless every rank has it.
-  if (!hold_) hold_ = std::make_unique<Ledger::Hold>(ledger_, epoch);
+  claim_->set_saved(true);  // Now, since another rank may commit the version before this one does.
   return candidate_ = {.number = committed_.number + 1, .parts = parts};
 }
 

@@ -23,24 +23,28 @@ struct Version {
 struct Vote {
   /// The number of the rank's committed version, shifted left by 24 bits; the low bits hold how many parts that has.
   std::uint64_t latest = 0;
-  /// 1 if the rank would know of any save: its `Ledger` misses nothing, or it has voted with a rank that had this set.
+  /// 1 if the rank would know of any save: its `Ledger` lacks the name, or it has voted with a rank that had this set.
   std::uint64_t knows_history = 0;
-  Ledger::Epoch met_in = 0;  ///< The checkpoint's `Ledger::Hold::met_in`, or 0 without a hold.
-  /// The `Ledger::met_since` of the other checkpoints. Any rank's is true, so the largest is too.
-  Ledger::Epoch others_met_since = 0;
 };
+
+enum class NameFault : std::uint8_t { none, too_many, in_use };
 
 class Store {
  public:
   /// All the stores of a process share its ledger.
-  explicit Store(std::shared_ptr<Ledger> ledger) : ledger_(std::move(ledger)) {}
+  explicit Store(std::shared_ptr<Ledger> ledger, std::string name = {});
+
+  Ledger& ledger() const { return *ledger_; }
+  std::uint64_t name_hash() const { return name_hash_; }
+  /// For messages: "the checkpoint", followed by its name if it has one.
+  std::string title() const;
+  /// Takes the name for as long as this store lasts. `follow` and `new_candidate` need that to have succeeded.
+  NameFault claim_name();
 
   Vote vote() const;
   /// Whether true votes can have this result, in a job that has shrunk to `ranks` from `most_parts`.
   bool is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const;
   void follow(const Vote& result);
-  /// Call once every rank is known to have followed a vote in this epoch.
-  void note_met_in(std::uint32_t epoch);
   /// Whether version 0 really means that nothing was saved, and not that all ranks which would know are gone. Valid
   /// after `follow`.
   bool knows_history() const { return knows_history_; }
@@ -48,7 +52,7 @@ class Store {
   Version& committed() { return committed_; }
   const Version& committed() const { return committed_; }
   /// Starts the version after the committed one, with no copies yet.
-  Version& new_candidate(std::uint32_t parts, std::uint32_t epoch);
+  Version& new_candidate(std::uint32_t parts);
   void commit();
   /// Memory for a copy of the candidate. It is taken from the version before last, if that had this part.
   Copy allocate(Part part, std::size_t size_bytes);
@@ -57,7 +61,9 @@ class Store {
   Version committed_, candidate_;
   std::map<Part, Copy> spare_;  ///< Copies that are of no more use, kept for their memory.
   std::shared_ptr<Ledger> ledger_;
-  std::unique_ptr<Ledger::Hold> hold_;  ///< Set while there is a committed version or a candidate.
+  std::string name_;
+  std::uint64_t name_hash_;
+  std::unique_ptr<Ledger::Claim> claim_;
   bool knows_history_ = false;
 };
 

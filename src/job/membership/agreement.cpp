@@ -45,17 +45,17 @@ void Tally::merge(const Tally& other) {
   waiting |= other.waiting;
   may_shrink |= other.may_shrink;
   wants_replacements = wants_replacements || other.wants_replacements;
-  checkpoints = std::max(checkpoints, other.checkpoints);
+  checkpoints.intersect(other.checkpoints);
 }
 
-void Tally::vote(Slot self, Wish wish, Phase phase, std::uint64_t own_checkpoints) {
+void Tally::vote(Slot self, Wish wish, Phase phase, const SavedNames& own_checkpoints) {
   promisers |= SlotSet::of(self);
   if (proposed == promised) acceptors |= SlotSet::of(self);
   if (phase == Phase::running ? wish != Wish::finish : !is_ready(wish)) return;
   waiting |= SlotSet::of(self);
   if (wish != Wish::replace_all) may_shrink |= SlotSet::of(self);
   wants_replacements = wants_replacements || wish != Wish::shrink;
-  checkpoints = std::max(checkpoints, own_checkpoints);
+  checkpoints.intersect(own_checkpoints);
 }
 
 std::optional<Change> Tally::lead(Slot self, const Situation& situation) {

@@ -53,7 +53,7 @@ struct Situation {
 struct Tally {
   void merge(const Tally& other);
   /// Adds this member's own vote: it promises and accepts what it may, and states its wish and its open checkpoints.
-  void vote(Slot self, Wish wish, Phase phase, std::uint64_t own_checkpoints = 0);
+  void vote(Slot self, Wish wish, Phase phase, const SavedNames& own_checkpoints = {});
   /// Takes the leader's next step: opens a ballot, proposes or decides. Returns the change once it is decided.
   std::optional<Change> lead(Slot self, const Situation& situation);
   /// For the leader: whether there will never be a quorum, and the rest may not go on without one.
@@ -69,7 +69,7 @@ struct Tally {
   SlotSet waiting;     ///< The members that wish to finish, in a running view, or to go on, in a halted one.
   SlotSet may_shrink;  ///< The members in `waiting` that would go on with slots left vacant.
   bool wants_replacements = false;
-  std::uint64_t checkpoints = 0;  ///< The highest that a member in `waiting` has given `Membership::set_wish`.
+  SavedNames checkpoints{};  ///< The names that every member in `waiting` has given `Membership::set_wish`.
 };
 
 bool is_quorum(const View& view, const SlotSet& slots);

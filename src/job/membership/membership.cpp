@@ -71,7 +71,7 @@ Slot Membership::failed_slot() const {
   return exited.empty() ? reported_failure_ : exited.bounds.front();
 }
 
-void Membership::set_wish(Wish wish, std::uint32_t epoch, std::uint64_t checkpoints) {
+void Membership::set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints) {
   if (!view_ || view_->epoch != epoch || (wish == Wish::finish && view_->phase != Phase::running)) return;
   if (is_ready(wish)) revoke();
   wish_ = wish;

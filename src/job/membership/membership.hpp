@@ -63,8 +63,8 @@ class Membership {
   /// Ends the present epoch for everybody. `failed` is the member whose failure the caller has seen, if any.
   void revoke(Slot failed = kNoSlot);
   /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
-  /// `checkpoints` is its `checkpoint::Ledger::met_since`, which the next epoch's view passes on to replacements.
-  void set_wish(Wish wish, std::uint32_t epoch, std::uint64_t checkpoints = 0);
+  /// `checkpoints` is its `checkpoint::Ledger::saved`, which the next epoch's view passes on to replacements.
+  void set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints = {});
 
   /// Ends this process's part, after an exception from any call. It allocates nothing.
   void break_down() noexcept;
@@ -144,7 +144,7 @@ class Membership {
   std::shared_ptr<const View> view_, last_running_view_;
   Change last_change_;
   Wish wish_ = Wish::none;
-  std::uint64_t checkpoints_ = 0;  ///< As given with `wish_`.
+  SavedNames checkpoints_;  ///< As given with `wish_`.
   /// The member whose failure was given to `revoke` in this epoch, by this process or another.
   Slot reported_failure_ = kNoSlot;
   News news_;

@@ -17,7 +17,8 @@ std::uint64_t hash_of(const Member& member) {
 }
 
 std::uint32_t hash_of(const Change& change) {
-  std::uint64_t hash = mix(static_cast<std::uint64_t>(change.phase) + 1) + change.checkpoints;
+  std::uint64_t hash = mix(static_cast<std::uint64_t>(change.phase) + 1) + (change.checkpoints.is_known ? 1 : 0);
+  for (const std::uint64_t name : change.checkpoints.hashes) hash = mix(hash + name);
   for (const Slot slot : change.lost) hash = mix(hash + slot);
   for (const Member& member : change.admitted) hash = mix(hash + hash_of(member));
   return static_cast<std::uint32_t>(hash);

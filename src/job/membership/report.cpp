@@ -64,6 +64,12 @@ struct Stream {
     for (std::size_t i = 0; i < members.size(); ++i) transfer(members[i], i == 0 ? nullptr : &members[i - 1]);
     sound = sound && std::ranges::adjacent_find(members, std::greater_equal(), &Member::slot) == members.end();
   }
+  void transfer(SavedNames& names) {
+    transfer(names.is_known);
+    names.hashes.resize(count(names.hashes.size()));
+    for (std::uint64_t& hash : names.hashes) transfer(hash);
+    sound = sound && names.is_valid();
+  }
   void transfer(Change& change) {
     (*this)(change.phase, change.lost, change.admitted, change.checkpoints);
     sound = sound && change.phase <= Phase::finished;

@@ -10,7 +10,7 @@ namespace sennit::membership {
 View View::found(std::vector<Member> members) {
   std::uint64_t job = 0;
   for (const Member& member : members) job = mix(job + (std::uint64_t{member.monitor.port} << 16) + member.incarnation);
-  return {.job = job | 1, .members = std::move(members)};
+  return {.job = job | 1, .members = std::move(members), .checkpoints = SavedNames::none()};
 }
 
 bool View::allows(const Change& change) const {

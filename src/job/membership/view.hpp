@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "job/membership/saved_names.hpp"
 #include "sennit/address.hpp"
 
 namespace sennit::membership {
@@ -43,7 +44,7 @@ struct Change {
   /// The replacements that the change admits. When the job runs again, vacancies that are not filled are closed for
   /// good.
   std::vector<Member> admitted;
-  std::uint64_t checkpoints = 0;  ///< In a change to `running`, the next view's `checkpoints`.
+  SavedNames checkpoints{};  ///< In a change to `running`, the next view's `checkpoints`.
 
   bool operator==(const Change&) const = default;
 };
@@ -87,7 +88,7 @@ struct View {
   /// The members that have been lost and not admitted again, oldest first. The last are those of the `vacant` slots. Of
   /// the others there are at most `most_replaced`. They may still be running.
   std::vector<Member> former;
-  std::uint64_t checkpoints = 0;  ///< The members' highest `checkpoint::Ledger::met_since` as the epoch began.
+  SavedNames checkpoints{};  ///< The names that were saved as the epoch began.
 
   bool operator==(const View&) const = default;
 };

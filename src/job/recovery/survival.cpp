@@ -244,8 +244,8 @@ std::shared_ptr<const View> Survival::last_running_view() {
 void Survival::enter_epoch(std::shared_ptr<const View> view) {
   // The epoch's key shuts the lost out of the job's endpoints, but the program may have others.
   note_replaced(incarnations_lost(*view));
-  job_.ledger->enter(view->epoch);
-  job_.ledger->learn(view->checkpoints);
+  // A job of one begins anew with each restart, and only the rank's record knows what was saved before.
+  if (job_.launch.size > 1) job_.ledger->learn(view->checkpoints);
   if (job_.collectives) job_.collectives->close();
   if (view->epoch != 0) endpoints_.enter(view->epoch);
   begin_epoch_of_regions(job_.domain);
@@ -354,8 +354,8 @@ void Survival::remind() {
 
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
   const auto wish_for = [this](Wish wish) {
-    const checkpoint::Ledger::Epoch met_since = job_.ledger->met_since();
-    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch, met_since); });
+    const membership::SavedNames saved = job_.ledger->saved();
+    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch, saved); });
   };
   const auto over = [this](const Membership& membership) {
     return membership.standing() != Standing::member || membership.finished() ||

@@ -32,7 +32,7 @@ def raises(kind, call):
 
 shrinks = "shrink" in sys.argv
 with sennit.join(survive=True) as job:
-    checkpoint, unprotected = sennit.Checkpoint(job), sennit.Checkpoint(job, copies=0)
+    checkpoint, unprotected = sennit.Checkpoint(job), sennit.Checkpoint(job, copies=0, name="unprotected")
     assert checkpoint.protection == (0, 1)
     if job.epoch == 0:
         try:

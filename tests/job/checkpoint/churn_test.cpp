@@ -21,7 +21,7 @@ struct Process {
   Id id = 0;
   Address address{};
   std::shared_ptr<Ledger> ledger{};
-  std::shared_ptr<Ledger::Epoch> record = std::make_shared<Ledger::Epoch>();
+  std::shared_ptr<SavedNames> record = std::make_shared<SavedNames>();
   Slot slot = 0;
 };
 
@@ -44,6 +44,7 @@ struct Saved {
 
 /// One checkpoint on all ranks, and the truth about it.
 struct Subject {
+  std::string name;
   std::map<Id, Store> stores{};
   std::unique_ptr<Call> call{};
   std::optional<std::uint32_t> called_in{};
@@ -54,16 +55,11 @@ struct Subject {
   bool was_destroyed = false;
 };
 
-/// A saved checkpoint that has been destroyed. A call that begins later tells the replacements of that.
-struct Untold {
-  Id known_since, destroyed_at;
-};
-
 class Churn {
  public:
   explicit Churn(unsigned seed) : random_(seed) {
     for (auto ranks = 2 + random_() % (kMostRanks - 1); ranks > 0; --ranks)
-      processes_.push_back(new_process(0, size()));
+      processes_.push_back(new_process(SavedNames::none(), size()));
     first_size_ = size();
   }
 
@@ -75,7 +71,7 @@ class Churn {
         if (random_() % 4 < diligence_) complete(subject, false);
       }
     }
-    subjects_.emplace_back();
+    subjects_.push_back({std::to_string(++last_id_)});
     for (Subject& subject : subjects_) complete(subject, false);
   }
 
@@ -83,15 +79,16 @@ class Churn {
   bool one_in(unsigned count) { return random_() % count == 0; }
   unsigned one_of(std::initializer_list<unsigned> values) { return values.begin()[random_() % values.size()]; }
   std::uint32_t size() const { return static_cast<std::uint32_t>(processes_.size()); }
+  Id oldest() const { return std::ranges::min_element(processes_, {}, &Process::id)->id; }
   bool is_alive(Id id) const { return std::ranges::count(processes_, id, &Process::id) != 0; }
   Store& store_of(Subject& subject, Rank rank) {
-    return subject.stores.try_emplace(processes_[rank].id, processes_[rank].ledger).first->second;
+    return subject.stores.try_emplace(processes_[rank].id, processes_[rank].ledger, subject.name).first->second;
   }
 
-  Process new_process(Ledger::Epoch told, Slot slot) {
-    Process process{++last_id_, Address::ipv4(1 + random_() % machines_, 1), test::newcomer(epoch_, told)};
+  Process new_process(const SavedNames& told, Slot slot) {
+    Process process{++last_id_, Address::ipv4(1 + random_() % machines_, 1), test::newcomer(told)};
     process.slot = slot;
-    process.ledger->keep_with([record = process.record](Ledger::Epoch met_since) { *record = met_since; });
+    process.ledger->keep_with([record = process.record](const SavedNames& saved) { *record = saved; });
     return process;
   }
 
@@ -110,7 +107,7 @@ class Churn {
   }
 
   void act() {
-    if (subjects_.size() < population_) subjects_.emplace_back();
+    if (subjects_.size() < population_) subjects_.push_back({std::to_string(++last_id_)});
     Subject& subject = *std::next(subjects_.begin(), std::ptrdiff_t(random_() % subjects_.size()));
     if (subject.call) {
       for (auto steps = 1 + random_() % size(); steps > 0 && subject.call; --steps) step(subject, random_() % size());
@@ -130,7 +127,6 @@ class Churn {
     }
     subject.was_destroyed = true;
     if (subject.destroyers.size() < size()) return;
-    if (!subject.saves.empty()) untold_.push_back({subject.known_since, ++last_id_});
     subjects_.remove_if([&](const Subject& each) { return &each == &subject; });
   }
 
@@ -169,15 +165,6 @@ class Churn {
     }
   }
 
-  /// Every process that is older has met all the checkpoints that it must know of.
-  Id all_known_since() const {
-    Id since = last_id_ + 1;
-    for (const Untold& untold : untold_) since = std::min(since, untold.known_since);
-    for (const Subject& subject : subjects_)
-      since = subject.saves.empty() ? since : std::min(since, subject.known_since);
-    return since;
-  }
-
   void complete(Subject& subject, bool saves) {
     if (!subject.destroyers.empty()) return;
     begin(subject, saves);
@@ -208,7 +195,8 @@ class Churn {
     const auto lacks_a_part = [&](const auto& entry) { return std::ranges::any_of(entry.second.holders, is_lost); };
     const bool has_version = store_of(subject, rank).committed().number != 0;
     EXPECT_EQ(refusal.code(), Errc::data_lost);
-    EXPECT_TRUE(has_version ? std::ranges::any_of(subject.saves, lacks_a_part) : has_lost_one_)
+    EXPECT_TRUE(has_version ? std::ranges::any_of(subject.saves, lacks_a_part)
+                            : !subject.saves.empty() && oldest() > subject.known_since)
         << "needless: " << refusal.what();
   }
 
@@ -219,7 +207,6 @@ class Churn {
       ASSERT_TRUE(save != 0 || subject.promised == 0 || subject.was_destroyed) << "a saved one was taken for new";
       ASSERT_TRUE(save == 0 || subject.saves.contains(save)) << "an older version, or another checkpoint's";
       std::erase_if(subject.saves, [&](const auto& entry) { return entry.first != save; });
-      std::erase_if(untold_, [&](const Untold& untold) { return untold.destroyed_at < call.id; });
       call.answer = subject.promised = save;
       subject.known_since = call.id;
       subject.was_destroyed = false;
@@ -235,7 +222,7 @@ class Churn {
       EXPECT_TRUE(call.parts_given.insert(part).second);
       const auto buffers = buffers_in(store_of(subject, rank).committed().copies.at(part).bytes()).value();
       const std::uint64_t expected = save * kMostRanks + part;
-      EXPECT_TRUE(std::ranges::equal(find_buffer(buffers, "value").value(), bytes_of(expected)));
+      EXPECT_TRUE(std::ranges::equal(BufferIndex(buffers).find("value").value(), bytes_of(expected)));
     }
   }
 
@@ -259,13 +246,12 @@ class Churn {
     ++epoch_;
     for (Subject& subject : subjects_) subject.call.reset();
     // The oldest process knows the most.
-    const auto oldest = [&] { return std::ranges::min_element(processes_, {}, &Process::id)->id; };
     std::set<Id> failed{one_in(2) ? oldest() : processes_[random_() % size()].id};
     while (one_in(5)) failed.insert(processes_[random_() % size()].id);
     if (survives_ && failed.size() == size()) failed.erase(failed.begin());
-    Ledger::Epoch agreed = 0;
+    SavedNames agreed;
     for (const Process& process : processes_) {
-      if (survives_ && !failed.contains(process.id)) agreed = std::max(agreed, process.ledger->met_since());
+      if (survives_ && !failed.contains(process.id)) agreed.intersect(process.ledger->saved());
     }
     for (Subject& subject : subjects_) {
       for (const Id id : failed) {
@@ -278,7 +264,6 @@ class Churn {
       if (failed.contains(process.id)) process = new_process(survives_ ? agreed : *process.record, process.slot);
       process.ledger->learn(agreed);
     }
-    has_lost_one_ |= oldest() > all_known_since();
   }
 
   std::mt19937 random_;
@@ -290,8 +275,6 @@ class Churn {
   const unsigned diligence_ = one_of({0, 2, 3, 4});  ///< In how many of four recoveries a checkpoint is restored.
   std::vector<Process> processes_;
   std::list<Subject> subjects_;
-  std::vector<Untold> untold_;
-  bool has_lost_one_ = false;  ///< From then on, a new checkpoint cannot be told from that one.
   std::uint32_t epoch_ = 0, first_size_ = 0;
   Id last_id_ = 0;
 };

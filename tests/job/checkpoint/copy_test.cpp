@@ -23,12 +23,12 @@ TEST(Copy, GivesBackItsBuffersAlignedHoweverItWasWritten) {
     ASSERT_TRUE(is_intact(copy.bytes(), 7, 3));
     EXPECT_EQ(saver_of(copy.bytes()), 5U);
     const std::vector<SavedBuffer> saved = buffers_in(copy.bytes()).value();
-    const ConstBytes found = find_buffer(saved, "large").value();
+    const ConstBytes found = BufferIndex(saved).find("large").value();
     EXPECT_TRUE(std::ranges::equal(found, std::as_bytes(std::span(large))));
     EXPECT_EQ(reinterpret_cast<std::uintptr_t>(found.data()) % 64, 0U);
-    EXPECT_EQ(find_buffer(saved, "text").value().size(), 3U);
-    EXPECT_EQ(find_buffer(saved, "").value().size(), 0U);
-    EXPECT_FALSE(find_buffer(saved, "other"));
+    EXPECT_EQ(BufferIndex(saved).find("text").value().size(), 3U);
+    EXPECT_EQ(BufferIndex(saved).find("").value().size(), 0U);
+    EXPECT_FALSE(BufferIndex(saved).find("other"));
   }
 }
 

@@ -9,10 +9,9 @@
 
 namespace sennit::test {
 
-/// The ledger of a process that comes to a job in this epoch, and is told this `met_since`.
-inline std::shared_ptr<checkpoint::Ledger> newcomer(std::uint32_t epoch, checkpoint::Ledger::Epoch told = 0) {
+/// The ledger of a process that is told these names as it joins. By default it is told nothing.
+inline std::shared_ptr<checkpoint::Ledger> newcomer(const checkpoint::SavedNames& told = {}) {
   auto ledger = std::make_shared<checkpoint::Ledger>();
-  ledger->enter(epoch);
   ledger->learn(told);
   return ledger;
 }

@@ -28,6 +28,7 @@ struct Call {
 
 /// One checkpoint on all ranks, and the truth about it.
 struct Subject {
+  std::string name;
   std::array<std::optional<Store>, kRanks> stores{};
   std::unique_ptr<Call> call{};
   std::optional<std::uint32_t> called_in{};
@@ -42,7 +43,7 @@ struct Subject {
 class Model {
  public:
   explicit Model(unsigned seed) : random_(seed) {
-    for (Rank rank = 0; rank < kRanks; ++rank) start_process(rank, 0);
+    for (Rank rank = 0; rank < kRanks; ++rank) start_process(rank, SavedNames::none());
   }
 
   void run() {
@@ -63,15 +64,15 @@ class Model {
   bool one_in(unsigned count) { return random_() % count == 0; }
   Subject& any_subject() { return *std::next(subjects_.begin(), std::ptrdiff_t(random_() % subjects_.size())); }
 
-  void start_process(Rank rank, Ledger::Epoch told) {
-    ledgers_[rank] = test::newcomer(epoch_, told);
-    ledgers_[rank]->keep_with([this, rank](Ledger::Epoch met_since) { records_[rank] = met_since; });
+  void start_process(Rank rank, const SavedNames& told) {
+    ledgers_[rank] = test::newcomer(told);
+    ledgers_[rank]->keep_with([this, rank](const SavedNames& saved) { records_[rank] = saved; });
   }
 
   void act() {
     if (subjects_.size() < population_) {
       // Programs restore, and save later. Some first saves therefore run beside each other.
-      complete(subjects_.emplace_back(), one_in(2));
+      complete(subjects_.emplace_back(Subject{std::to_string(++stamps_)}), one_in(2));
     }
     Subject& subject = any_subject();
     const bool rests = std::ranges::count(skipped_, &subject) != 0 && !is_careful_;
@@ -96,7 +97,6 @@ class Model {
     }
     subject.was_destroyed = true;
     if (!subject.destroyed.all()) return;
-    if (!subject.saves.empty()) untold_.push_back(subject.replaced);
     std::erase(skipped_, &subject);
     subjects_.remove_if([&](const Subject& each) { return &each == &subject; });
   }
@@ -112,7 +112,7 @@ class Model {
     if (saves) subject.saves.push_back(call.stamp);
     const std::vector addresses{Address::ipv4(1, 1), Address::ipv4(2, 1), Address::ipv4(3, 1)};
     for (Rank rank = 0; rank < kRanks; ++rank) {
-      if (!subject.stores[rank]) subject.stores[rank].emplace(ledgers_[rank]);
+      if (!subject.stores[rank]) subject.stores[rank].emplace(ledgers_[rank], subject.name);
       call.values[rank] = saves ? call.stamp * kRanks + rank : 0;
       const Seat& seat = call.seats.emplace_back(epoch_, rank, Placement(addresses, 1), kRanks);
       const NamedBuffers buffers{{"value", call.values[rank]}};
@@ -125,8 +125,6 @@ class Model {
   void complete(Subject& subject, bool saves) {
     if (subject.destroyed.any()) return;
     begin(subject, saves);
-    if (std::ranges::none_of(subjects_, [&](const Subject& each) { return each.call && &each != &subject; }))
-      untold_.clear();
     while (subject.call) step(subject);
   }
 
@@ -144,7 +142,8 @@ class Model {
     if (const std::optional<Error>& refusal = call.procedures[rank]->refusal()) {
       EXPECT_EQ(refusal->code(), Errc::data_lost);
       const bool has_version = subject.stores[rank]->committed().number != 0;
-      EXPECT_TRUE(has_version ? subject.replaced.count() > 1 || subject.was_destroyed : has_lost_one_)
+      EXPECT_TRUE(has_version ? subject.replaced.count() > 1 || subject.was_destroyed
+                              : subject.replaced.all() && !subject.saves.empty())
           << "needless: " << refusal->what();
       return;
     }
@@ -183,24 +182,22 @@ class Model {
     if (!is_careful_ && one_in(4)) failed = random_();
     if (survives_ && failed.all()) failed.reset(0);
     ++epoch_;
-    Ledger::Epoch agreed = 0;
+    SavedNames agreed;
     for (Rank rank = 0; rank < kRanks; ++rank) {
-      if (!failed[rank]) agreed = std::max(agreed, ledgers_[rank]->met_since());
+      if (!failed[rank]) agreed.intersect(ledgers_[rank]->saved());
     }
     for (Rank rank = 0; rank < kRanks; ++rank) {
       if (failed[rank]) {
         for (Subject& subject : subjects_) subject.stores[rank].reset();
         start_process(rank, survives_ ? agreed : records_[rank]);
       } else {
-        ledgers_[rank]->learn(survives_ ? agreed : 0);
+        ledgers_[rank]->learn(survives_ ? agreed : SavedNames());
       }
     }
     for (Subject& subject : subjects_) {
       subject.destroyed &= ~failed;
-      if ((subject.replaced |= failed).all() && !subject.saves.empty()) has_lost_one_ = true;
+      subject.replaced |= failed;
     }
-    for (Ranks& replaced : untold_) has_lost_one_ |= (replaced |= failed).all();
-    has_lost_one_ |= failed.all();
   }
 
   std::mt19937 random_;
@@ -209,12 +206,10 @@ class Model {
   const bool lingers_ = one_in(2);     ///< Whether the ranks destroy a checkpoint at different times.
   const unsigned calls_per_life_ = std::array{3, 10, 100}[random_() % 3];
   const std::size_t population_ = std::array{2, 5, 20, 61, 62, 63, 64, 70}[random_() % 8];
-  std::array<Ledger::Epoch, kRanks> records_{};
+  std::array<SavedNames, kRanks> records_{};
   std::array<std::shared_ptr<Ledger>, kRanks> ledgers_;
   std::list<Subject> subjects_;
   std::vector<const Subject*> skipped_;
-  std::vector<Ranks> untold_;  ///< `Subject::replaced` of those that have been destroyed since the last call.
-  bool has_lost_one_ = false;  ///< From then on, a new checkpoint cannot be told from that one.
   std::uint32_t epoch_ = 0;
   std::uint64_t stamps_ = 0;
 };

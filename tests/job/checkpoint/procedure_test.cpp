@@ -16,7 +16,7 @@ using test::newcomer;
 
 constexpr Rank kRanks = 3;
 
-std::shared_ptr<Ledger> founder() { return newcomer(0); }
+std::shared_ptr<Ledger> founder() { return newcomer(SavedNames::none()); }
 
 struct SmallJob {
   /// Returns the code of the first error or refusal. Calls that do not fit together count as a protocol error.
@@ -41,6 +41,7 @@ struct SmallJob {
   std::shared_ptr<std::uint32_t> epoch = std::make_shared<std::uint32_t>(0);
   std::array<Store, kRanks> stores{Store(founder()), Store(founder()), Store(founder())};
   std::array<int, kRanks> steps{1, 2, 3};
+  std::string name{};
 };
 
 /// Overwrites the word of that number, among all that rank 0 is sent.
@@ -60,7 +61,7 @@ TEST(Procedure, NoAbsurdWordFromAPeerDoesMoreThanFailASaveOrARestore) {
       const LockStep::Liar liar = overwrite_word(left, absurd);
       Errc code = job.call<Save>(liar);
       *job.epoch = 1;
-      job.stores[0] = Store(newcomer(1));
+      job.stores[0] = Store(newcomer());
       if (code == Errc::ok) code = job.call<Restore>(liar);
       EXPECT_TRUE(code == Errc::ok || code == Errc::protocol_error || code == Errc::data_lost) << word;
     }
@@ -77,7 +78,7 @@ TEST(Procedure, AVoteForAVersionThatCannotExistCostsNoCopy) {
 }
 
 TEST(Procedure, FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved) {
-  SmallJob job{.stores = {Store(founder()), Store(newcomer(1)), Store(newcomer(2))}};
+  SmallJob job{.stores = {Store(founder()), Store(newcomer()), Store(newcomer())}};
   *job.epoch = 2;
   EXPECT_EQ(job.call<Restore>(), Errc::ok);
 }
@@ -93,36 +94,25 @@ TEST(Procedure, ARestoreOfNothingReturnsOnlyOnceAllRanksHaveHeardTheVote) {
   EXPECT_EQ(started, (std::vector{Collective::Kind::all_reduce, Collective::Kind::barrier}));
 }
 
-// Otherwise a replacement that has not heard it could be told that it misses no checkpoint.
-TEST(Procedure, ASaveWithoutARestoreMeetsItsCheckpointOnlyOnceAllRanksHaveHeardTheVote) {
-  const std::shared_ptr<Ledger> ledger = founder();
-  Store store(ledger);
-  store.new_candidate(1, 0);
-  store.commit();
-  const Seat seat(1, 0, Placement(std::vector{Address::ipv4(1, 1)}, 0), 1);
-  for (const int barriers : {1, 0}) {
-    std::vector<Collective::Kind> started;
-    Save save(store, seat, [&](const Collective& collective) { started.push_back(collective.kind); }, {});
-    while (!save.has_snapshot()) {
-      EXPECT_EQ(ledger->met_since(), barriers == 1 ? 0U : 1U);
-      save.advance();
-    }
-    EXPECT_EQ(std::ranges::count(started, Collective::Kind::barrier), barriers);
-    EXPECT_EQ(ledger->met_since(), 1U);
-  }
-}
-
 struct Processes {
-  SmallJob make_checkpoint() const { return {epoch, {Store(ledgers[0]), Store(ledgers[1]), Store(ledgers[2])}}; }
+  SmallJob make_checkpoint(const std::string& name) const {
+    return {.epoch = epoch,
+            .stores = {Store(ledgers[0], name), Store(ledgers[1], name), Store(ledgers[2], name)},
+            .name = name};
+  }
+  SmallJob make_checkpoint() { return make_checkpoint(std::to_string(++names_made)); }
   /// As a recovery does, with the checkpoint that the replacement makes at its start, if any.
   void replace(Rank rank, SmallJob* checkpoint = nullptr) {
-    ledgers[rank] = newcomer(
-        ++*epoch, std::max(ledgers[(rank + 1) % kRanks]->met_since(), ledgers[(rank + 2) % kRanks]->met_since()));
-    if (checkpoint != nullptr) checkpoint->stores[rank] = Store(ledgers[rank]);
+    SavedNames agreed = ledgers[(rank + 1) % kRanks]->saved();
+    agreed.intersect(ledgers[(rank + 2) % kRanks]->saved());
+    ledgers[rank] = newcomer(agreed);
+    ++*epoch;
+    if (checkpoint != nullptr) checkpoint->stores[rank] = Store(ledgers[rank], checkpoint->name);
   }
 
   std::shared_ptr<std::uint32_t> epoch = std::make_shared<std::uint32_t>(0);
   std::array<std::shared_ptr<Ledger>, kRanks> ledgers{founder(), founder(), founder()};
+  int names_made = 0;
 };
 
 TEST(Procedure, ReplacementsTellANewCheckpointFromOneThatTheyHaveRestored) {
@@ -145,11 +135,12 @@ TEST(Procedure, ACheckpointThatNoReplacementHasMetIsLostThoughTheyHaveMetAllOthe
     for (Rank rank = 0; rank < kRanks; ++rank) {
       processes.replace(rank);
       for (SmallJob& each : std::views::take(checkpoints, count - 1)) {
-        each.stores[rank] = Store(processes.ledgers[rank]);
+        each.stores[rank] = Store(processes.ledgers[rank], each.name);
         ASSERT_EQ(each.call<Restore>(), Errc::ok);
       }
     }
-    EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::data_lost) << count;
+    EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok) << count;
+    EXPECT_EQ(processes.make_checkpoint(checkpoints.back().name).call<Restore>(), Errc::data_lost) << count;
   }
 }
 
@@ -161,7 +152,7 @@ TEST(Procedure, ReplacementsThatHaveMetManyCheckpointsMissNone) {
   for (Rank rank = 0; rank < kRanks; ++rank) {
     processes.replace(rank);
     for (SmallJob& each : checkpoints) {
-      each.stores[rank] = Store(processes.ledgers[rank]);
+      each.stores[rank] = Store(processes.ledgers[rank], each.name);
       ASSERT_EQ(each.call<Restore>(), Errc::ok);
     }
   }
@@ -178,11 +169,11 @@ TEST(Procedure, AnyCallTellsReplacementsThatOneOfManyCheckpointsWasDestroyed) {
     ASSERT_EQ(checkpoints.front().call<Save>(), Errc::ok);
     processes.replace(rank);
     for (SmallJob& each : std::views::take(checkpoints, 64)) {
-      each.stores[rank] = Store(processes.ledgers[rank]);
+      each.stores[rank] = Store(processes.ledgers[rank], each.name);
       ASSERT_EQ(each.call<Restore>(), Errc::ok);
     }
   }
-  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
+  EXPECT_EQ(processes.make_checkpoint("65").call<Restore>(), Errc::ok);
 }
 
 // The second save runs from start to end while the first has only voted.
@@ -204,16 +195,18 @@ TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatWasFirstSavedBesideIt)
     processes.replace(rank, &met);
     ASSERT_EQ(met.call<Restore>(), Errc::ok);
   }
-  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::data_lost);
+  EXPECT_EQ(processes.make_checkpoint(lost.name).call<Restore>(), Errc::data_lost);
 }
 
 TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissed) {
   Processes processes;
   SmallJob first = processes.make_checkpoint();
-  for (Store& store : first.stores) store.new_candidate(kRanks, 0);
+  ASSERT_EQ(first.call<Restore>(), Errc::ok);
+  for (Store& store : first.stores) store.new_candidate(kRanks);
   for (const Rank rank : {0, 1}) processes.replace(rank, &first);
   ASSERT_EQ(first.call<Restore>(), Errc::ok);
   processes.replace(2, &first);
+  EXPECT_EQ(first.call<Restore>(), Errc::ok);
   EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
 }
 
@@ -225,10 +218,10 @@ TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissedAmongManyCheckpoints) {
     ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
   ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Restore>(), Errc::ok);
   for (Rank rank = 0; rank < kRanks; ++rank) {
-    for (Store& store : checkpoints.back().stores) store.new_candidate(kRanks, *processes.epoch);
+    for (Store& store : checkpoints.back().stores) store.new_candidate(kRanks);
     processes.replace(rank);
     for (SmallJob& each : checkpoints) {
-      each.stores[rank] = Store(processes.ledgers[rank]);
+      each.stores[rank] = Store(processes.ledgers[rank], each.name);
       ASSERT_EQ(each.call<Restore>(), Errc::ok);
     }
   }
@@ -253,9 +246,30 @@ TEST(Procedure, AJobGoesOnWithANewCheckpointAfterOneWasLost) {
 
 TEST(Procedure, CheckpointsThatHaveBeenDestroyedAreNotMissed) {
   Processes processes;
-  for (int i = 0; i < 100; ++i) ASSERT_EQ(processes.make_checkpoint().call<Save>(), Errc::ok);
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(processes.make_checkpoint("").call<Save>(), Errc::ok);
   for (Rank rank = 0; rank < kRanks; ++rank) processes.replace(rank);
-  EXPECT_EQ(processes.make_checkpoint().call<Restore>(), Errc::ok);
+  EXPECT_EQ(processes.make_checkpoint("").call<Restore>(), Errc::ok);
+}
+
+TEST(Procedure, ANameThatIsInUseIsRefusedAndStaysSaved) {
+  Processes processes;
+  SmallJob first = processes.make_checkpoint("");
+  ASSERT_EQ(first.call<Save>(), Errc::ok);
+  EXPECT_EQ(processes.make_checkpoint("").call<Save>(), Errc::invalid_argument);
+  EXPECT_EQ(processes.make_checkpoint("").call<Restore>(), Errc::invalid_argument);
+  for (Rank rank = 0; rank < kRanks; ++rank) processes.replace(rank, &first);
+  EXPECT_EQ(first.call<Restore>(), Errc::data_lost);
+}
+
+TEST(Procedure, NoMoreNamesAreSavedThanAReplacementCanBeTold) {
+  Processes processes;
+  std::deque<SmallJob> checkpoints;
+  while (checkpoints.size() < SavedNames::kMost)
+    ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
+  SmallJob another = processes.make_checkpoint();
+  EXPECT_EQ(another.call<Save>(), Errc::out_of_resources);
+  checkpoints.pop_back();
+  EXPECT_EQ(another.call<Save>(), Errc::ok);
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ Report fullest_report(Slot slots, Slot per_machine = 1) {
   report.news = {.job = 7, .view_number = 9, .revoked = true};
   Tally& tally = report.tally = {.promised = {3, 1}, .proposed = {2, 0}, .wants_replacements = true};
   report.view.emplace().former.resize(most_replaced(slots));
-  tally.checkpoints = tally.proposal.checkpoints = report.view->checkpoints = 5;
+  tally.checkpoints = tally.proposal.checkpoints = report.view->checkpoints = {true, {5, 7}};
   for (Slot slot = 0; slot < slots; ++slot) {
     const Member member{.slot = slot, .monitor = Address::ipv4(slot / per_machine, 1), .incarnation = 5};
     report.news.suspicions.by_counter[slot + 1] = SlotSet::of(slot);

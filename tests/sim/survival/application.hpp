@@ -20,8 +20,8 @@ class Application {
   /// Called when all the collectives that it has started have succeeded. If one fails, it is not called again in that
   /// epoch. Returns the time until which it computes, or nothing if it has finished its work.
   virtual std::optional<Time> advance(Time now) = 0;
-  /// Its `checkpoint::Ledger::met_since`.
-  virtual std::uint64_t checkpoints() const { return 0; }
+  /// Its `checkpoint::Ledger::saved`.
+  virtual membership::SavedNames checkpoints() const { return {}; }
 };
 
 }  // namespace sennit::sim

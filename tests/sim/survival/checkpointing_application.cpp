@@ -32,7 +32,6 @@ void CheckpointingApplication::begin_epoch(const membership::View& view, std::ui
 
   std::vector<Address> addresses;
   for (const membership::Member& member : view.members) addresses.push_back(member.monitor);
-  ledger_->enter(view.epoch);
   ledger_->learn(view.checkpoints);
   seat_.emplace(view.epoch, rank, Placement(addresses, job_.copies), program_.slots, view.empty_slots(program_.slots));
   start_ = std::move(start);

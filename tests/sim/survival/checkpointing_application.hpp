@@ -28,7 +28,7 @@ class CheckpointingApplication final : public Application {
 
   void begin_epoch(const membership::View& view, std::uint32_t rank, StartCollective start) override;
   std::optional<Time> advance(Time now) override;
-  std::uint64_t checkpoints() const override { return ledger_->met_since(); }
+  membership::SavedNames checkpoints() const override { return ledger_->saved(); }
 
  private:
   std::vector<std::byte> data_of(Attempt attempt, int part) const;

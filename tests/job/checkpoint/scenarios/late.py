@@ -1,5 +1,8 @@
 """Both ranks are replaced, one after the other. Only then does the job make a checkpoint, and a rank crashes before any save."""
-import os, signal
+
+import os
+import signal
+
 import sennit
 
 job = sennit.join(survive=True)

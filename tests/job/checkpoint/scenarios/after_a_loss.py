@@ -2,19 +2,22 @@
 
 Then it makes a third, which nobody has ever saved.
 """
-import os, signal
+
+import os
+import signal
+
 import sennit
 
 job = sennit.join(survive=True)
 if job.epoch == 0:
-    lost = sennit.Checkpoint(job)
+    lost = sennit.Checkpoint(job, name="lost")
     lost.save(step=7)
-fresh = sennit.Checkpoint(job)
+fresh = sennit.Checkpoint(job, name="fresh")
 while job.epoch < 3:
     try:
         if job.epoch == 2:
             try:
-                sennit.Checkpoint(job).restore()
+                sennit.Checkpoint(job, name="lost").restore()
                 os._exit(1)
             except sennit.DataLost:
                 fresh.save(step=8)

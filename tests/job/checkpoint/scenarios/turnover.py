@@ -6,14 +6,19 @@ What the original ranks did before is the second argument:
   closed    they saved another, and destroyed it
   this      they saved this very one, and no replacement has restored it
 """
-import os, signal, sys, time
+
+import os
+import signal
+import sys
+import time
+
 import sennit
 
 survive, history = sys.argv[1] == "recover", sys.argv[2]
 job = sennit.join(survive=survive)
 is_original = job.epoch == 0
 if history == "other" or (is_original and history != "nothing"):
-    earlier = sennit.Checkpoint(job)
+    earlier = sennit.Checkpoint(job, name="other" if history == "other" else "")
     if is_original:
         earlier.save(step=7)
 if is_original and history == "closed":

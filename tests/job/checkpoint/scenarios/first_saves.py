@@ -1,9 +1,13 @@
 """Checkpoints are saved for the first time on several threads at once. The replacements restore only the first."""
-import os, signal, threading
+
+import os
+import signal
+import threading
+
 import sennit
 
 job = sennit.join(survive=True)
-checkpoints = [sennit.Checkpoint(job) for _ in range(2)]
+checkpoints = [sennit.Checkpoint(job, name=str(i)) for i in range(2)]
 if job.epoch == 0:
     for checkpoint in checkpoints:
         checkpoint.restore()

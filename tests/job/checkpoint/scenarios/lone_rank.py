@@ -1,8 +1,13 @@
 """Every rank saves, and is killed once."""
-import os, signal, time
+
+import os
+import signal
+import sys
+import time
+
 import sennit
 
-job = sennit.join()
+job = sennit.join(survive=sys.argv[1] == "survive")
 checkpoint = sennit.Checkpoint(job)
 if os.environ["SENNIT_JOB_RESTARTS"] == "0":
     checkpoint.save(step=1)

@@ -1,10 +1,13 @@
 """Rank 1 is replaced and then rank 0. All the checkpoints are restored each time."""
-import os, signal
+
+import os
+import signal
+
 import sennit
 
 job = sennit.join(survive=True)
-saved = [sennit.Checkpoint(job) for _ in range(64)]
-interrupted = sennit.Checkpoint(job)
+saved = [sennit.Checkpoint(job, name=str(i)) for i in range(64)]
+interrupted = sennit.Checkpoint(job, name="interrupted")
 while True:
     try:
         if job.epoch == 0:
