@@ -8,6 +8,7 @@ install(TARGETS sennit_tool COMPONENT runtime)
 install(DIRECTORY include/sennit TYPE INCLUDE)
 # Where Wireshark looks for Lua plug-ins, given the same prefix.
 install(FILES tools/wireshark/sennit.lua DESTINATION ${CMAKE_INSTALL_LIBDIR}/wireshark/plugins)
+install(TARGETS nccl-net-sennit DESTINATION ${CMAKE_INSTALL_LIBDIR})
 if(TARGET sennit-fi)
   # Where libfabric looks, given the same prefix. With another, point FI_PROVIDER_PATH here.
   install(TARGETS sennit-fi DESTINATION ${CMAKE_INSTALL_LIBDIR}/libfabric)
