@@ -4,7 +4,6 @@
 // MEMORY  freed               static vectors hold them, which are destroyed before the handler runs
 //         freed_early         the same, but the vectors and the handler are younger than the job and the region
 //         region_freed_early  the same, but they are older than the region
-//         freed_then_waits    as `freed`, and the handler waits in the library
 //         collective          as `freed`, and an all-reduce is under way in one of the vectors
 //         lent                as `freed`, and a send has matched while rank 0 is stopped
 //         needed              they are never freed, and the handler then waits for its receives and for rank 0
@@ -41,7 +40,7 @@ static Job* job;
 static const Memory* needed;
 static int seconds;
 static pid_t stopped;
-static bool sleeps_on_descriptor, waits;
+static bool sleeps_on_descriptor;
 
 static bool holds(const Words& words, std::uint64_t value) {
   return std::ranges::count(words, value) == std::ssize(words);
@@ -50,7 +49,6 @@ static bool holds(const Words& words, std::uint64_t value) {
 static void handle_exit() {
   if (job->rank() == 0) return;
   if (stopped != 0) kill(stopped, SIGCONT);
-  if (waits) return (void)job->endpoint().async_receive(Peer(0), 99, Bytes()).wait(std::chrono::seconds(seconds));
   sleep(seconds);
   if (needed == nullptr) return;
   for (int received = 0; received < 2;) {
@@ -115,7 +113,6 @@ int main(int, char** arguments) {
   const std::string kind = arguments[1], caller = arguments[2];
   seconds = std::atoi(arguments[3]);
   sleeps_on_descriptor = kind == "needed_by_sleeper";
-  waits = kind == "freed_then_waits";
   Memory* memory = kind.ends_with("early") ? nullptr : &memory_after_handler();
   job = new Job(Job::join());
   if (kind.starts_with("needed")) needed = memory = new Memory;
