@@ -64,6 +64,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [overload.md](overload.md): how overload was taken for loss, at 200 µs a packet.
 - [scale.md](scale.md): four faults of scale that only real processes showed.
 - [paths.md](paths.md): routing around a broken path without mistaking a slow peer for one.
+- [real-sites.md](real-sites.md): ranges of ports, choosing an address, and checking what a path can carry.
+- [tcp-provider.md](tcp-provider.md): packets in TCP connections, for networks without UDP.
 - [adapters.md](adapters.md): striping bursts over several adapters.
 
 **Shared memory**

@@ -24,7 +24,8 @@ int refuse_for_exception() noexcept {
   } catch (const Refusal& refusal) {
     return logged(refusal.code(), refusal);
   } catch (const Error& error) {
-    if (error.code() == Errc::bad_setting) show_once(error.what());  // Or it would look like a missing provider.
+    // Clients would report these as a missing provider, and as an input/output error.
+    if (error.code() == Errc::bad_setting || error.code() == Errc::system) show_once(error.what());
     return logged(to_fi_errno(error.code()), error);
   } catch (const std::bad_alloc& error) {
     return logged(FI_ENOMEM, error);

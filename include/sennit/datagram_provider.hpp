@@ -33,6 +33,9 @@ struct ProviderLimits {
   /// Whether every piece that is sent must lie in registered memory and carry its key.
   bool needs_registration = false;
   std::size_t flows = 1;  ///< How many values of `Burst::flow` the network can tell apart.
+  // Some paths drop what uses one of these two. The reliability layer finds that out, and does without.
+  bool ecn = false;      ///< Whether `Burst::ecn` is heeded.
+  bool offload = false;  ///< Whether a burst may leave whole, for the kernel or a device to segment.
 };
 
 /// Arriving packets that a provider has had no room for, since it was opened.
@@ -59,6 +62,7 @@ struct Burst {
   /// network that hashes flows onto links may take it another way. Nothing is ever sent to those ports.
   std::uint8_t flow = 0;
   std::uint8_t adapter = 0;  ///< The index, in `adapters()`, of the adapter that the burst leaves by.
+  bool ecn = false;          ///< Whether to send the packets as ECT(0), so that a switch may mark them (RFC 3168).
 };
 
 /// Packets from one source, back to back, each of `packet_bytes` except perhaps the last, as in GRO.
@@ -72,10 +76,11 @@ struct Arrival {
   /// Whether these bytes are the start of one of our own packets, which the machine of `from` has returned because no
   /// process has that address. Reporting that is optional, and only a hint.
   bool bounced = false;
-  /// Whether the packets bear ECN's "congestion experienced" (RFC 3168). A provider that reports this sends its packets
-  /// as ECT(0).
-  bool ecn_marked = false;
+  bool ecn_marked = false;   ///< Whether the packets bear ECN's "congestion experienced".
   std::uint8_t adapter = 0;  ///< The index, in `adapters()`, of the adapter that the packets came to.
+  /// With `bounced`: the packet was too large for the path to `from`, whose `path_packet_bytes` has fallen. There need
+  /// be no bytes.
+  bool too_large = false;
 };
 
 class SENNIT_API DatagramProvider {

@@ -14,21 +14,35 @@ namespace sennit {
 /// How much the library writes to stderr. Each level includes those before it.
 enum class LogLevel : std::uint8_t {
   off,
-  warn,   ///< What a slow `Job::join` is waiting for, and each recovery's cause and times.
+  warn,   ///< What a slow `Job::join` is waiting for, each recovery's cause and times, and packets that cannot be sent.
   info,   ///< Endpoints that open and close, and peers that fail, restart or close.
   debug,  ///< Every operation that fails.
 };
 
+/// The ports from which sockets take theirs, as for a firewall that opens only these.
+struct PortRange {
+  std::uint16_t first = 0, last = 0;  ///< Both belong to the range. With 0 there is none, and the kernel chooses.
+  /// A port that is bound only when it is asked for by number. `Job::join` puts that of the job's root here.
+  std::uint16_t reserved = 0;
+
+  constexpr bool empty() const { return first == 0; }
+  constexpr unsigned size() const { return empty() ? 0U : last - first + 1U; }
+  constexpr bool contains(std::uint16_t port) const { return !empty() && first <= port && port <= last; }
+};
+
 /// Everything that can be tuned. Each field is also a variable: `unexpected_bytes` is `SENNIT_UNEXPECTED_BYTES`.
 struct SENNIT_API Settings {
-  /// The providers that may be used, with commas: `shm`, and at most one datagram provider.
-  /// `direct` is off because it only emulates a user-space adapter, over a kernel socket and with a thread of its own,
-  /// and showed no steady gain over `udp`. Name it to try a program against small rings and mandatory registration. See
-  /// journal/direct-adapter.md.
+  /// The providers that may be used, with commas: `shm`, and at most one of `udp`, `tcp` and `direct`.
+  /// `tcp` lets a job run where UDP is blocked. It is off because it recovers slowly from loss, and finds a crash only
+  /// by the peer timeout. See journal/tcp-provider.md. `direct` is off because it only emulates a user-space adapter,
+  /// over a kernel socket and with a thread of its own, and showed no steady gain over `udp`. Name it to try a program
+  /// against small rings and mandatory registration. See journal/direct-adapter.md.
   std::string providers = "shm,udp";
-  /// The network interface: a name, address or subnet, or several with commas. If empty, the one that routes outwards.
+  /// The network interface: a name, address or subnet, or several with commas. If empty, the one that leads to the
+  /// job's other machines, or else that of the default route.
   std::string interface;
-  std::uint16_t port = 0;  ///< The UDP port to bind, or 0 for any free one.
+  std::uint16_t port = 0;  ///< The port of the application's endpoint, or 0 for any free one.
+  PortRange port_range;    ///< Where free ports are taken from. `SENNIT_PORT=20000-20099` sets this, and not `port`.
   std::string key;         ///< The job's secret. If empty, the launcher's is used, or else the user's key file.
   /// Whether every packet is encrypted with AES-GCM. Both ends must agree.
   /// It gains secrecy and integrity against those who can read or alter packets. It is off for its cost: the night took
@@ -54,6 +68,8 @@ struct SENNIT_API Settings {
   bool offload = true;                  ///< Use segmentation and receive offload where the kernel has them.
   bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< How many descriptors each ring of the `direct` adapter holds.
+  /// The most connections that one endpoint of `tcp` keeps open. It also keeps within a quarter of `ulimit -n`.
+  std::size_t tcp_connections = 1024;
   /// Percent of outgoing packets dropped on purpose, for trials.
   /// It shows how a program fares under loss, and gains no speed. It is off because it only does harm. Turn it on for a
   /// trial on a network that loses nothing. It has no journal entry, and no gain was measured.

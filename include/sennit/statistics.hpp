@@ -45,6 +45,8 @@ namespace sennit {
   X(packets_ecn_marked, "packets that a switch had marked as having met congestion")                \
   X(packets_reordered, "packets that came late without being lost")                                \
   X(mtu_reductions, "times that packets were made smaller because large ones were dropped")            \
+  X(ecn_suspended, "times that ECN was given up towards a machine, until a ping with it passed")   \
+  X(offload_suspended, "the same for segmentation offload")                                        \
   X(path_trials, "challenges sent to try another path to a silent peer")                                      \
   X(paths_changed, "times that a peer moved to another flow, adapter or relay")                    \
   X(detours_taken, "of those, moves to a relay")                                                   \

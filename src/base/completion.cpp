@@ -3,8 +3,18 @@
 #include <fmt/core.h>
 
 #include "base/naming.hpp"
+#include "base/obstacles.hpp"
 
 namespace sennit {
+namespace {
+
+/// The cause and the remedy, with what is known of the way to an unreachable peer.
+std::string cause_of(Status status, const Address& peer) {
+  const std::string obstacle = status == Errc::peer_unreachable ? describe_obstacle(peer) : "";
+  return obstacle.empty() ? status.describe() : "the peer is gone, paused or cut off: " + obstacle;
+}
+
+}  // namespace
 
 std::string Completion::describe() const {
   if (operation == Operation::collective) {
@@ -21,7 +31,7 @@ std::string Completion::describe() const {
     text += fmt::format(", of {} bytes", message_size);
   }
   return fmt::format("{}, failed and {}: {} ({})", text, explain(status.outcome()), name(status.code()),
-                     status.describe());
+                     cause_of(status, address));
 }
 
 std::optional<int> Completion::failed_rank() const {
@@ -36,7 +46,7 @@ const Completion& Completion::check() const {
 
 std::string PeerEvent::describe() const {
   std::string text = name_of(peer, address);
-  if (kind == Kind::failed) text += fmt::format(" failed: {} ({})", name(reason), explain(reason));
+  if (kind == Kind::failed) text += fmt::format(" failed: {} ({})", name(reason), cause_of(reason, address));
   if (kind == Kind::restarted) text += " restarted";
   if (kind == Kind::closing) text += " is closing its endpoint";
   if (kind == Kind::closed) text += " closed its endpoint";

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <pthread.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <bitset>
@@ -61,6 +62,12 @@ void FileDescriptor::close() {
     not_inherited_set.members[fd_] = false;
     ::close(fd_);
   }
+}
+
+std::size_t quarter_of_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::max<std::size_t>(limit.rlim_cur / 4, 1);
 }
 
 void throw_system_error(std::string_view what) {

@@ -48,6 +48,9 @@ class FileDescriptor {
   std::optional<OwningProcess> owner_;
 };
 
+/// A quarter of the process's limit on open files: the most that one part of the library may use.
+std::size_t quarter_of_descriptors();
+
 /// Throws `Error` for the current `errno`: "cannot <what>: <cause>".
 [[noreturn]] void throw_system_error(std::string_view what);
 

@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <fstream>
 #include <iterator>
@@ -18,6 +19,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/socket_address.hpp"
+#include "base/typed_text.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit {
@@ -43,8 +45,7 @@ struct Subnet {
 /// their whole family.
 std::optional<Subnet> parse_subnet(std::string_view text) {
   const std::string_view host = text.substr(0, text.find('/'));
-  const bool bare_ipv6 = host.find(':') != std::string_view::npos && !host.starts_with('[');
-  const auto base = Address::parse(bare_ipv6 ? fmt::format("[{}]:0", host) : fmt::format("{}:0", host));
+  const auto base = parse_ip(host);
   if (!base) return std::nullopt;
   const unsigned family_bits = base->is_ipv4() ? kIpv4Bits : kAddressBits;
   unsigned bits = *base == Address{} || *base == Address::ipv4(0, 0) ? 0 : family_bits;
@@ -91,7 +92,7 @@ std::size_t read_mtu(const ifaddrs& entry) {
 }
 
 auto merit(const Interface& interface) {
-  return std::tuple(interface.has_carrier, interface.has_default_route, !interface.loopback,
+  return std::tuple(interface.has_carrier, interface.has_default_route, !interface.is_internal(), !interface.loopback,
                     interface.address.is_ipv4());
 }
 
@@ -121,6 +122,27 @@ std::optional<Interface> best_fit(std::span<const Interface> interfaces, std::st
 }
 
 }  // namespace
+
+bool Interface::subnet_contains(const Address& other) const {
+  for (std::size_t i = 0; i < other.ip.size(); ++i) {
+    if (((other.ip[i] ^ address.ip[i]) & netmask.ip[i]) != 0) return false;
+  }
+  return other.is_ipv4() == address.is_ipv4();
+}
+
+bool Interface::is_internal() const {
+  constexpr std::array kPrefixes{"docker", "podman",  "cni",     "virbr", "lxcbr",
+                                 "lxdbr",  "incusbr", "vboxnet", "vmnet", "kube-"};
+  const bool is_docker_network = name.starts_with("br-") && name.size() == 15;  // It is followed by 12 digits.
+  const bool is_link_local = address.is_ipv4() && address.ip[12] == 169 && address.ip[13] == 254;
+  return loopback || is_docker_network || is_link_local ||
+         std::ranges::any_of(kPrefixes, [&](const char* prefix) { return name.starts_with(prefix); });
+}
+
+std::optional<Address> parse_ip(std::string_view text) {
+  const bool bare_ipv6 = text.find(':') != std::string_view::npos && !text.starts_with('[');
+  return Address::parse(bare_ipv6 ? fmt::format("[{}]:0", text) : fmt::format("{}:0", text));
+}
 
 std::vector<Interface> list_interfaces() {
   ifaddrs* first = nullptr;
@@ -155,9 +177,9 @@ Interface choose_interface(std::span<const Interface> interfaces, std::string_vi
 std::vector<std::string> split_interfaces(std::string_view list) {
   std::vector<std::string> entries;
   for (std::size_t comma = 0; (comma = list.find(',')) != std::string_view::npos; list.remove_prefix(comma + 1)) {
-    entries.emplace_back(list.substr(0, comma));
+    entries.emplace_back(trimmed(list.substr(0, comma)));
   }
-  entries.emplace_back(list);
+  entries.emplace_back(trimmed(list));
   if (entries.size() > 1 && std::ranges::count(entries, "") != 0) {
     throw Error(Errc::bad_setting, "SENNIT_INTERFACE has an empty entry: write it as eth0,eth1");
   }

@@ -20,13 +20,6 @@ Ip shifted(Ip ip, const Ip& from, const Ip& to) {
   return ip;
 }
 
-bool is_in_subnet(const Ip& ip, const Interface& interface) {
-  for (std::size_t i = 0; i < ip.size(); ++i) {
-    if (((ip[i] ^ interface.address.ip[i]) & interface.netmask.ip[i]) != 0) return false;
-  }
-  return Address{ip}.is_ipv4() == interface.address.is_ipv4();
-}
-
 }  // namespace
 
 void add_adapters(std::vector<Ip>& list, std::span<const Ip> more) {
@@ -54,7 +47,7 @@ std::vector<Address> adapters_numbered_like(std::span<const Interface> own, cons
   std::vector<Address> addresses;
   for (std::size_t i = 1; i < own.size(); ++i) {
     const Ip ip = shifted(endpoint.ip, own[0].address.ip, own[i].address.ip);
-    if (is_in_subnet(ip, own[i])) addresses.push_back({ip, endpoint.port});
+    if (own[i].subnet_contains(Address{ip})) addresses.push_back({ip, endpoint.port});
   }
   return addresses;
 }

@@ -12,6 +12,7 @@
 
 #include "base/edit_distance.hpp"
 #include "base/quantity.hpp"
+#include "base/typed_text.hpp"
 #include "sennit/limits.hpp"
 #include "sennit/status.hpp"
 
@@ -35,7 +36,8 @@ struct Withheld : Text {
 };
 
 struct Switch {
-  static std::optional<bool> parse(std::string_view text) {
+  static std::optional<bool> parse(std::string_view typed) {
+    const std::string text = lower_case(typed);
     if (text == "on" || text == "1" || text == "true" || text == "yes") return true;
     if (text == "off" || text == "0" || text == "false" || text == "no") return false;
     return std::nullopt;
@@ -88,7 +90,7 @@ struct Level {
   static constexpr std::array<std::string_view, 4> kNames{"off", "warn", "info", "debug"};
 
   static std::optional<LogLevel> parse(std::string_view text) {
-    const auto found = std::ranges::find(kNames, text);
+    const auto found = std::ranges::find(kNames, lower_case(text));
     return found != kNames.end() ? std::optional(LogLevel(found - kNames.begin())) : std::nullopt;
   }
   static std::string show(LogLevel value) {
@@ -97,16 +99,54 @@ struct Level {
   static std::string expected() { return "off, warn, info or debug"; }
 };
 
+/// One variable sets either of two fields, so this is both a kind and a stand-in for a field.
+struct Ports {
+  struct Value {
+    std::uint16_t port = 0;
+    PortRange range{};
+  };
+
+  static std::optional<Value> parse(std::string_view text) {
+    const std::size_t dash = text.find_first_of("-:");  // iptables writes a range with a colon.
+    const auto first = Count{0, 65535}.parse(trimmed(text.substr(0, dash)));
+    if (!first) return std::nullopt;
+    if (dash == std::string_view::npos) return Value{.port = static_cast<std::uint16_t>(*first)};
+    const auto last = Count{*first, 65535}.parse(trimmed(text.substr(dash + 1)));
+    if (!last || *first == 0) return std::nullopt;
+    return Value{.range = {static_cast<std::uint16_t>(*first), static_cast<std::uint16_t>(*last)}};
+  }
+  static std::string show(const Value& value) {
+    return value.range.empty() ? std::to_string(value.port) : fmt::format("{}-{}", value.range.first, value.range.last);
+  }
+  static std::string expected() { return "a number from 0 to 65535, or a range such as 20000-20099"; }
+};
+
+template <class T>
+const T& value_of(const Settings& settings, T Settings::* field) {
+  return settings.*field;
+}
+Ports::Value value_of(const Settings& settings, Ports /*field*/) { return {settings.port, settings.port_range}; }
+
+template <class T>
+void assign(Settings& settings, T Settings::* field, const auto& value) {
+  settings.*field = static_cast<T>(value);
+}
+void assign(Settings& settings, Ports /*field*/, const Ports::Value& value) {
+  settings.port = value.port;
+  if (value.port == 0) settings.port_range = value.range;
+}
+
 constexpr std::uint64_t kGiB = 1 << 30;
 
 /// Calls `row(name, field, kind, help)` for every setting.
 template <class Row>
 void for_each_setting(Row row) {
   using S = Settings;
-  row("providers", &S::providers, Text{}, "which may be used: shm, and at most one datagram provider");
+  row("providers", &S::providers, Text{}, "which may be used: shm, and at most one of udp, tcp and direct");
   row("interface", &S::interface, Text{},
-      "a name, address or subnet, or several with commas; empty: the one that routes outwards");
-  row("port", &S::port, Count{0, 65535}, "the UDP port; 0: any free one");
+      "a name, address or subnet, or several with commas; empty: the one that leads to the job");
+  row("port", Ports{}, Ports{},
+      "a range for all sockets, such as 20000-20099; or the endpoint's port; 0: any free ones");
   row("key", &S::key, Withheld{}, "the job's secret; empty: the launcher's, else the user's key file");
   row("encrypt", &S::encrypt, Switch{}, "AES-GCM on every packet, for networks where others can read or alter them");
   row("peer_timeout", &S::peer_timeout, Span{100ms, 24h}, "silence after which a peer is given up");
@@ -125,6 +165,7 @@ void for_each_setting(Row row) {
   row("attach", &S::attach, Switch{},
       "let shm read large messages straight from the sender, where the kernel allows it");
   row("direct_ring", &S::direct_ring, Count{8, 4096}, "descriptors in each ring of the direct adapter");
+  row("tcp_connections", &S::tcp_connections, Count{4, 1 << 20}, "connections that an endpoint of tcp keeps open");
   row("inject_loss", &S::inject_loss, Percent{}, "percent of outgoing packets dropped on purpose, for trials");
   row("log", &S::log, Level{},
       "lines on stderr: off; warn (slow joins, and recoveries); info (also endpoints and peer events); debug (also "
@@ -145,19 +186,12 @@ std::string variable_of(std::string_view name) {
   return upper.starts_with(kPrefix) ? upper : std::string(kPrefix) + upper;
 }
 
-/// The present name of a setting's variable. One that was renamed keeps working under its old name.
-std::string current_name(const std::string& variable) {
-  if (variable == "SENNIT_EARLY_BYTES") return "SENNIT_UNEXPECTED_BYTES";
-  if (variable == "SENNIT_EARLY_MESSAGES") return "SENNIT_UNEXPECTED_MESSAGES";
-  return variable;
-}
-
 /// Whether a variable is a setting or a near miss of one: a slip in about one letter of four, or another ending to a
 /// long name, as in SENNIT_ENCRYPTION. Launchers, module systems and Kubernetes set other names with our prefix.
 bool is_meant_as_setting(std::string_view name, std::string_view value) {
   // For a service named "sennit", Kubernetes sets SENNIT_PORT=tcp://10.0.0.1:80.
   if (name == "SENNIT_PORT" && value.find("://") != std::string_view::npos) return false;
-  const std::string typed = current_name(variable_of(name)).substr(kPrefix.size());
+  const std::string typed = variable_of(name).substr(kPrefix.size());
   bool meant = false;
   for_each_setting([&](std::string_view setting, auto...) {
     const std::string known = variable_of(setting).substr(kPrefix.size());
@@ -201,13 +235,13 @@ Settings Settings::from_environment() {
 }
 
 void Settings::set(std::string_view name, std::string_view value) {
-  const std::string variable = current_name(variable_of(name));
+  const std::string variable = variable_of(name);
   bool known = false;
-  for_each_setting([&]<class T>(std::string_view row_name, T Settings::* field, auto kind, std::string_view) {
+  for_each_setting([&](std::string_view row_name, auto field, auto kind, std::string_view) {
     if (variable_of(row_name) != variable) return;
-    const auto parsed = kind.parse(value);
+    const auto parsed = kind.parse(std::is_same_v<decltype(kind), Withheld> ? value : trimmed(value));
     if (!parsed) throw Error(Errc::bad_setting, fmt::format("{}={}: expected {}", variable, value, kind.expected()));
-    this->*field = static_cast<T>(*parsed);
+    assign(*this, field, *parsed);
     known = true;
   });
   if (!known) throw_unknown(variable);
@@ -215,15 +249,17 @@ void Settings::set(std::string_view name, std::string_view value) {
 
 void Settings::check() const {
   Settings scratch;
-  for_each_setting(
-      [&](std::string_view name, auto field, auto kind, auto) { scratch.set(name, kind.show(this->*field)); });
+  for_each_setting([&](std::string_view name, auto field, auto kind, auto) {
+    scratch.set(name, kind.show(value_of(*this, field)));
+  });
 }
 
 std::vector<Settings::Description> Settings::describe() const {
   const Settings defaults;
   std::vector<Description> all;
   for_each_setting([&](std::string_view name, auto field, auto kind, std::string_view help) {
-    all.push_back({variable_of(name), kind.show(this->*field), kind.show(defaults.*field), std::string(help)});
+    all.push_back({variable_of(name), kind.show(value_of(*this, field)), kind.show(value_of(defaults, field)),
+                   std::string(help)});
   });
   return all;
 }

@@ -96,7 +96,10 @@ Settings completed(Settings settings, const Launch& launch, const JoinWait& wait
 }  // namespace
 
 Settings settings_under_launcher(const Settings& settings) try {
-  return completed(settings, read_launch(process_environment), now());
+  Launch launch = read_launch(process_environment);
+  if (launch.pmix && settings.interface.empty())
+    std::ranges::copy(outer_hosts(Pmix::host_list_if_connected()), std::back_inserter(launch.hosts));
+  return completed(settings, launch, now());
 } catch (const Error&) {
   return settings;  // Variables such as RANK may mean something else to a program that joins no job.
 }
@@ -337,11 +340,13 @@ Job Job::join(const JoinOptions& options) {
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   require_name(launch);
+  if (!options.manual) launch.root = root_within_ports(launch.root, options.settings);
   // Where the rank's last process found the root, it has no name to look up.
   const auto last = RankRecord(launch.record).read();
   if (last && last->root.ip != Address{}.ip) launch.root = last->root.to_string();
   for (;; std::this_thread::sleep_for(kPauseBeforeStartingOver)) {
     Settings settings = options.settings;
+    settings.port_range.reserved = port_of(launch.root);
     // Any other address may be one that the job cannot reach, or that every machine has. But it may be gone for good.
     if (last && await_own_ip(Address{last->own_ip}, settings.peer_timeout, wait) && settings.interface.empty())
       settings.interface = host_text(Address{last->own_ip});

@@ -19,6 +19,8 @@ class Client {
 
   /// Sends one packet, which is the envelope and then the body, or drops it if there is no room.
   virtual void send(const Departure& departure, ConstBytes body) = 0;
+  /// Sends the envelope twice, as one burst of two packets.
+  virtual void send_burst(const Departure& departure) = 0;
   /// Soon sends the peer a probe or a hello, by whatever is then its path.
   virtual void probe(const Address& peer) = 0;
   /// How long the peer has been silent, as counted towards the deadline after which it is given up.

@@ -5,7 +5,7 @@
 namespace sennit::paths {
 namespace {
 
-// A note is, from the top, 16 bits of its key, a relay, and 32 bits of these ticks, which wrap after 25 days.
+// A note is, from the top, 16 bits of its key, a relay or a size, and 32 bits of these ticks, which wrap after 25 days.
 using Ticks = std::chrono::duration<std::int64_t, std::ratio<1, 2000>>;
 
 // Patience lasts for this multiple of itself, so a hiccup is soon forgotten and an overload outlasts a step of its job.
@@ -15,7 +15,7 @@ std::uint32_t ticks_of(Time time) {
   return static_cast<std::uint32_t>(std::chrono::floor<Ticks>(time.time_since_epoch()).count());
 }
 
-std::uint64_t key_of(MachineNotes::Turn turn, std::uint64_t subject) { return mix(subject + mix(std::uint64_t(turn))); }
+std::uint64_t key_of(auto topic, std::uint64_t subject) { return mix(subject + mix(std::uint64_t(topic))); }
 
 std::uint64_t tag_of(std::uint64_t key) { return key >> 48 | 1; }
 
@@ -54,6 +54,16 @@ void MachineNotes::note_answer(Machine machine, const Answer& answer) {
 
 std::optional<MachineNotes::Answer> MachineNotes::last_answer(Machine machine, Time now) {
   return read(static_cast<std::uint64_t>(machine), now);
+}
+
+void MachineNotes::note_packet_bytes(Machine machine, MtuSource source, std::uint16_t bytes, Time now) {
+  write(key_of(source, static_cast<std::uint64_t>(machine)), {now, bytes});
+}
+
+std::optional<std::uint16_t> MachineNotes::packet_bytes(Machine machine, MtuSource source, Duration lifetime,
+                                                        Time now) {
+  const auto note = read(key_of(source, static_cast<std::uint64_t>(machine)), now);
+  return note && now - note->at < lifetime ? std::optional(note->relay) : std::nullopt;
 }
 
 bool MachineNotes::take_turn(Turn turn, std::uint64_t subject, Duration gap, Time now, int burst) {

@@ -27,6 +27,8 @@ class MachineNotes {
     std::uint16_t relay = 0;  ///< The `short_name` of the relay that the answer came through, or 0 if it came directly.
   };
   enum class Turn : std::uint8_t { direct_trial = 1, detour_trial, forwarded_trial };
+  /// How a limit on the size of packets came to be known.
+  enum class MtuSource : std::uint8_t { route = 16, black_hole, confirmed_black_hole };
 
   /// `open` is called when a note is first needed. It returns words that were zero at first, shared with processes that
   /// have the same clock. If it returns none, or is empty itself, this process keeps notes of its own.
@@ -34,6 +36,10 @@ class MachineNotes {
 
   void note_answer(Machine machine, const Answer& answer);
   std::optional<Answer> last_answer(Machine machine, Time now);
+
+  void note_packet_bytes(Machine machine, MtuSource source, std::uint16_t bytes, Time now);
+  /// What has been noted so within the last `lifetime`, if anything.
+  std::optional<std::uint16_t> packet_bytes(Machine machine, MtuSource source, Duration lifetime, Time now);
 
   /// A rate limit that the machine's processes share: returns true to one of them in each `gap`, for each kind of turn
   /// and each subject. After a pause it does so `burst` times at once.

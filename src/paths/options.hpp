@@ -16,6 +16,7 @@ struct Options {
   /// these.
   std::vector<Interface> interfaces{};
   std::size_t flows = 1;
+  bool ecn = false, offload = false;  ///< As in `ProviderLimits`.
   const Directory* directory = nullptr;
   bool detours = false;        ///< Whether we send through relays, and serve as one. It needs the directory.
   std::size_t relay_rate = 0;  ///< The most packets a second that we forward.

@@ -36,6 +36,8 @@ struct Departure {
   std::uint8_t lane = 0;
   /// The key with which each packet must be bound to its envelope, if it is going to a relay. Otherwise null.
   const wire::EnvelopeKey* relay_key = nullptr;
+  bool ecn = false;     ///< Whether the packets are sent as ECN-capable.
+  bool offload = true;  ///< Whether several packets may share a burst.
 };
 
 /// A hash of an IP address. The processes of a machine share their broken links, their tunnels and their neighbour

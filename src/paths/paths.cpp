@@ -10,6 +10,9 @@ using Purpose = wire::Envelope::Purpose;
 using Step = wire::Envelope::Step;
 
 constexpr Duration kExpiryPeriod = 3s;
+// After so many losses in a row a feature is suspended. Doing without offload costs far more, and both come before
+// packets are made smaller.
+constexpr int kLossesToSuspectEcn = 2, kLossesToSuspectOffload = 5;
 
 Departure bare(const Path& path) { return {path.next_hop, path.adapter, path.flow}; }
 
@@ -26,6 +29,30 @@ Paths::Paths(Client& client, Statistics& statistics, const Secret& job_key, cons
       options_(options),
       key_(job_key),
       relay_pool_(make_relay_pool(options, notes_, job_key)) {}
+
+Departure Paths::depart_with_care(const Address& peer, const Turn& turn, Time now) {
+  validate_features(peer, turn, now);  // First, since a ping would overwrite the departure's envelope.
+  Departure departure = choose_departure(peer, turn, now);
+  departure.ecn = (turn.bytes != 0 || turn.retransmits) && ecn_.allows(peer);
+  departure.offload = offload_.allows(peer);
+  return departure;
+}
+
+void Paths::validate_features(const Address& peer, const Turn& turn, Time now) {
+  if (options_.ecn && turn.losses >= kLossesToSuspectEcn && ecn_.suspend(peer)) ++statistics_.ecn_suspended;
+  // A lone probe gets through where bursts do not, so silence is no evidence against offload.
+  if (options_.offload && turn.losses >= kLossesToSuspectOffload && !turn.is_probe && offload_.suspend(peer))
+    ++statistics_.offload_suspended;
+  // Pings go only with new data, so they add nothing to what a silent or overloaded peer is sent.
+  if (turn.bytes == 0 || turn.losses != 0 || client_.spares(peer, now)) return;
+  if (ecn_.poll_ping(peer, now - wire::kTick)) {  // Each kind of ping is known by a timestamp of its own.
+    Departure ping = sender_.wrap(peer, peers_.path_to(peer), now - wire::kTick, Step::ping);
+    ping.ecn = true;
+    client_.send(ping, {});
+  }
+  if (offload_.poll_ping(peer, now - 2 * wire::kTick))
+    client_.send_burst(sender_.wrap(peer, peers_.path_to(peer), now - 2 * wire::kTick, Step::ping));
+}
 
 Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time now) {
   if (turn.is_probe || (turn.is_first && search_.neighbours_take_detour(peer, now))) search_.probed(peer, now);
@@ -148,6 +175,9 @@ std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arr
       } else if (body.size() < wire::Envelope::kMostBodyBytes) {
         ++statistics_.dropped_envelopes;
         break;
+      }
+      if (envelope->step == Step::pong) {
+        for (FeatureValidation* feature : {&ecn_, &offload_}) feature->on_pong(envelope->source, envelope->echo);
       }
       validation_.take(*envelope, path_back(*envelope, adapter), arrived, now);
       break;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/earliest.hpp"
+#include "paths/feature_validation.hpp"
 #include "paths/path_search.hpp"
 #include "paths/path_validation.hpp"
 #include "paths/relay.hpp"
@@ -25,6 +26,9 @@ struct Turn {
   /// Whether the peer can tell who sent it only from its source address, so that another port or adapter needs an
   /// envelope.
   bool needs_source = false;
+  bool retransmits = false;  ///< Whether it repeats data. `bytes` counts only what is new.
+  /// How often in a row the oldest data that is in flight has been lost, or has drawn no answer.
+  int losses = 0;
 };
 
 /// A packet that came in an envelope, and who sent it.
@@ -46,10 +50,11 @@ class Paths {
   Paths(Client& client, Statistics& statistics, const Secret& job_key, const Options& options);
 
   Departure depart(const Address& peer, const Turn& turn, Time now) {
-    if (!turn.is_probe && !turn.is_first && peers_.empty()) [[likely]] {
-      return {.to = peer};
+    const bool all_is_well = !turn.is_probe && turn.losses == 0 && ecn_.allows_all() && offload_.allows_all();
+    if (all_is_well && !turn.is_first && peers_.empty()) [[likely]] {
+      return {.to = peer, .ecn = turn.bytes != 0};
     }
-    return choose_departure(peer, turn, now);
+    return depart_with_care(peer, turn, now);
   }
   /// Call when the peer has answered a packet for the first time, which shows that its present path works.
   [[gnu::noinline]] void answered(const Address& peer, Time now);
@@ -78,11 +83,14 @@ class Paths {
   void begin_close() { relay_.begin_close(); }
   bool lingers() const { return relay_.lingers(); }
 
+  MachineNotes& notes() { return notes_; }
   PathReport report(const Address& peer) const;
   std::size_t peers_on_detours() const { return peers_.on_detours(); }
 
  private:
-  [[gnu::noinline]] Departure choose_departure(const Address& peer, const Turn& turn, Time now);
+  [[gnu::noinline]] Departure depart_with_care(const Address& peer, const Turn& turn, Time now);
+  void validate_features(const Address& peer, const Turn& turn, Time now);
+  Departure choose_departure(const Address& peer, const Turn& turn, Time now);
   Departure depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now);
   const wire::Envelope* open(Bytes bytes);
   /// The path by which an answer to this envelope, which came to `adapter`, goes back.
@@ -109,6 +117,7 @@ class Paths {
   PathSearch search_{options_, client_, peers_, notes_, relay_pool_.get(), sender_, statistics_};
   PathValidation validation_{options_.deadline, client_, peers_, sender_, search_, statistics_};
   Relay relay_{options_, client_, key_, peers_, notes_, relay_pool_.get(), statistics_};
+  FeatureValidation ecn_, offload_;
 
   Time noted_activity_at_{};
   Time expire_at_ = kNever;

@@ -12,6 +12,11 @@ inline std::size_t size_bytes(const Burst& burst) {
   return total;
 }
 
+/// The most packets of this size that one burst may have.
+inline std::size_t packets_in_burst(const ProviderLimits& limits, std::size_t packet_bytes) {
+  return std::min(limits.burst_packets, ProviderLimits::most_burst_bytes / packet_bytes);
+}
+
 /// Walks a burst packet by packet, for those who cannot hand it on whole.
 class BurstCutter {
  public:

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/interface.hpp"
+#include "base/obstacles.hpp"
 #include "base/secret.hpp"
 #include "paths/directory.hpp"
 #include "reliable/loss/fixed_policy.hpp"
@@ -65,6 +66,8 @@ struct Options {
   std::optional<Secret> witness_key{};
   /// Called with the peer's address whenever a session opens.
   std::function<void(const Address&)> on_meeting{};
+  /// Called with what is learnt about why a peer cannot be reached.
+  std::function<void(const Address&, Obstacle)> on_obstacle = [](const Address&, Obstacle) {};
   /// Called when ICMP reports a peer's port unreachable, with the incarnation that we last met there, or 0.
   std::function<void(const Address&, std::uint64_t incarnation)> on_bounce{};
 };

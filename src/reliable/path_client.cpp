@@ -6,6 +6,13 @@ void PathClient::send(const paths::Departure& departure, ConstBytes body) {
   packet_builder_.send_or_drop(departure, body);
 }
 
+void PathClient::send_burst(const paths::Departure& departure) {
+  for (int left = 2; left > 0 && packet_builder_.begin_packet(departure, departure.envelope.size()); --left) {
+    packet_builder_.end_plain_packet();
+    packet_builder_.bind_to_envelope();
+  }
+}
+
 Duration PathClient::time_against(const Address& peer, Time now) {
   const std::optional<PeerIndex> index = sessions_.peer_at(peer);
   return index ? liveness_.time_against(*index, now) : Duration::zero();

@@ -178,6 +178,8 @@ class ReliableTransport final : public Transport {
     return {.adapters = provider_.adapters(),
             .interfaces = options_.interfaces,
             .flows = std::clamp<std::size_t>(packet_builder_.limits().flows, 1, settings.flows),
+            .ecn = packet_builder_.limits().ecn,
+            .offload = packet_builder_.limits().offload,
             .directory = options_.directory,
             .detours = settings.detours,
             .relay_rate = settings.relay_rate,
@@ -265,6 +267,7 @@ class ReliableTransport final : public Transport {
 
   PathClient path_client_{sessions_, liveness_, packet_builder_, ready_list_, tracer_, options_.on_reroute};
   paths::Paths paths_{path_client_, statistics_, options_.job_key, path_options()};
+  MtuCache mtu_cache_{provider_, paths_.notes(), packet_builder_.limits().packet_bytes};
   ActiveSessions active_sessions_{sessions_,
                                   liveness_,
                                   protection_,
@@ -273,6 +276,7 @@ class ReliableTransport final : public Transport {
                                   ready_list_,
                                   grants_,
                                   pages_,
+                                  mtu_cache_,
                                   options_.most_waiters,
                                   options_.fixed_policy ? &*options_.fixed_policy : nullptr};
   ProofOfLife proof_of_life_{liveness_, paths_, sessions_, jitter_};
@@ -298,7 +302,7 @@ class ReliableTransport final : public Transport {
   GracefulClose close_{client_, sessions_, active_sessions_, keepalive_, transmitter_, packet_builder_, jitter_};
   SessionStarter starter_{client_, sessions_, active_sessions_, handshake_,
                           close_,  liveness_, ready_list_,      statistics_};
-  BlackHoles black_holes_{provider_, sessions_, liveness_, statistics_, tracer_};
+  BlackHoles black_holes_{mtu_cache_, sessions_, liveness_, statistics_, tracer_};
   SessionTimers session_timers_{active_sessions_, handshake_, close_,  black_holes_, liveness_,   proof_of_life_,
                                 network_,         jitter_,    grants_, ready_list_,  statistics_, tracer_};
 

@@ -18,9 +18,10 @@ enum class Kind : std::uint8_t {
   stateless_reset,  ///< "I hold no session with this id." Only a hint: anyone could send it.
   auth_reject,      ///< "Your hello with this nonce is not signed with my key."
   dismissal,        ///< "Your incarnation has been replaced." It is laid out and signed as a hello is.
-  exit_notice = 6,  ///< "This incarnation is gone", signed by its own machine.
-  exit_query,       ///< Asks the witness at a vacant address for an exit notice.
-  envelope = 8,     ///< Belongs to the paths layer, and may hold a packet of any other kind.
+  translated,    ///< "Your hello with this nonce came with other addresses than it names." Only a hint, for messages.
+  exit_notice,   ///< "This incarnation is gone", signed by its own machine.
+  exit_query,    ///< Asks the witness at a vacant address for an exit notice.
+  envelope = 8,  ///< Belongs to the paths layer, and may hold a packet of any other kind.
 };
 
 /// Every packet starts with a checksum of the rest (4 bytes), an id (8) and a byte whose low bits are its kind.
@@ -45,8 +46,8 @@ inline bool rejected_by_another_version(ConstBytes rejection) {
   return (rejection[kPrefixBytes - 1] & ~std::byte(kKindMask)) != version_bits(kWireVersion);
 }
 
-/// A `stateless_reset` or an `auth_reject`: the prefix alone, and so never larger than what it answers. No version may
-/// change this layout, since it is how two versions find out about each other.
+/// A `stateless_reset`, an `auth_reject` or a `translated`: the prefix alone, and so never larger than what it answers.
+/// No version may change this layout, since it is how two versions find out about each other.
 inline std::array<std::byte, kPrefixBytes> make_rejection(Kind kind, std::uint64_t id,
                                                           std::uint8_t version = kWireVersion) {
   std::array<std::byte, kPrefixBytes> packet{};

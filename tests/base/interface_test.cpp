@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <sstream>
+
+#include "base/facing_address.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit {
@@ -44,6 +47,21 @@ TEST_F(InterfaceChoice, AnUnknownInterfaceIsRefusedWithAListOfTheChoices) {
   for (const char* wanted : {"eth1", "10.0.0.0/16", "10.0.0.0/33", "10.1.2.3/", "10.1.2.4"}) {
     EXPECT_THAT([&] { choose(wanted); }, testing::ThrowsMessage<Error>(testing::HasSubstr("ib0 (10.1.2.3)"))) << wanted;
   }
+}
+
+TEST(FacingAddress, IsInTheSubnetWithTheMostListedHostsThatAreNotContainers) {
+  const Address netmask = ip("255.255.0.0");
+  const std::vector<Interface> interfaces{
+      {.name = "eth0", .address = ip("192.0.2.7"), .has_default_route = true, .netmask = netmask},
+      {.name = "docker0", .address = ip("172.17.0.1"), .netmask = netmask},
+      {.name = "eth1", .address = ip("10.1.2.3"), .netmask = netmask}};
+  const auto choose = [&](const std::string& hosts) {
+    std::istringstream file(hosts);
+    return address_with_most_listed_hosts(interfaces, file);
+  };
+  EXPECT_EQ(choose("127.0.1.1 head\n10.1.2.3 head\n# 10.1.2.4 old\n172.17.0.2 container\n"), std::nullopt);
+  EXPECT_EQ(choose("192.0.2.1 gateway\r\n  10.1.2.4\tn1\r\n10.1.2.5 n2"), ip("10.1.2.3"));
+  EXPECT_EQ(choose("10.1.2.4 n1\n192.0.2.1 gateway\n"), ip("192.0.2.7"));
 }
 
 TEST(InterfaceList, HasLoopback) {

@@ -35,7 +35,9 @@ TEST(Settings, ReadsEachKindOfValueByEitherName) {
 }
 
 TEST(Settings, ABadValueIsRefusedWithWhatWasExpected) {
-  EXPECT_THAT(setting("port", "65536"), ThrowsMessage<Error>("SENNIT_PORT=65536: expected a number from 0 to 65535"));
+  EXPECT_THAT(
+      setting("port", "65536"),
+      ThrowsMessage<Error>("SENNIT_PORT=65536: expected a number from 0 to 65535, or a range such as 20000-20099"));
   for (const char* size : {"", "-1", "4X", "4 M", "1.5M", "99999999999999999999", "17179869184G"}) {
     EXPECT_THAT(setting("unexpected_bytes", size), ThrowsMessage<Error>(HasSubstr("such as 4M"))) << size;
   }
@@ -48,12 +50,29 @@ TEST(Settings, ABadValueIsRefusedWithWhatWasExpected) {
   EXPECT_THROW(Settings{.send_queue = 0}.check(), Error);
 }
 
-TEST(Settings, ARenamedSettingWorksUnderItsOldName) {
+TEST(Settings, ThePortMayBeARange) {
+  for (const char* text : {"20000-20099", "20000:20099", " '20000 - 20099'\r"}) {
+    Settings settings{.port = 7};
+    settings.set("port", text);
+    EXPECT_EQ(std::tuple(settings.port, settings.port_range.first, settings.port_range.last),
+              std::tuple(0, 20000, 20099));
+  }
+  for (const char* text : {"20099-20000", "0-5", "1-65536", "20000-", "-5", "1-2-3"}) {
+    EXPECT_THAT(setting("port", text), ThrowsMessage<Error>(HasSubstr("such as 20000-20099"))) << text;
+  }
+  EXPECT_THROW((Settings{.port_range = {9, 8}}.check()), Error);
+}
+
+TEST(Settings, SpacesQuotesAndCaseMakeNoDifferenceExceptInTheKey) {
   Settings settings;
-  settings.set("SENNIT_EARLY_BYTES", "4M");
-  settings.set("early_messages", "7");
-  EXPECT_EQ(settings.unexpected_bytes, 4U << 20);
-  EXPECT_EQ(settings.unexpected_messages, 7U);
+  settings.set("offload", " Off\r");
+  settings.set("log", "\"INFO\"");
+  settings.set("interface", "eth0 ");
+  settings.set("key", " a ");
+  EXPECT_FALSE(settings.offload);
+  EXPECT_EQ(settings.log, LogLevel::info);
+  EXPECT_EQ(settings.interface, "eth0");
+  EXPECT_EQ(settings.key, " a ");
 }
 
 TEST(Settings, AMistypedNameGetsASuggestion) {

@@ -54,14 +54,15 @@ TEST(Fabric, SaysWhyAProviderIsNotUsed) {
   std::vector<std::string> verdicts;
   for (const ProviderInfo& info : fabric.providers())
     verdicts.push_back(info.name + (info.selected ? "" : ": " + info.reason));
-  EXPECT_THAT(verdicts, testing::ElementsAre("shm", "udp: not in SENNIT_PROVIDERS=shm,broken",
+  EXPECT_THAT(verdicts, testing::ElementsAre("shm", "udp: not in SENNIT_PROVIDERS=shm,broken", HasSubstr("tcp: not in"),
                                              HasSubstr("direct: not in"), "broken: no adapter"));
   Domain domain(fabric);
   EXPECT_THAT([&] { Endpoint{domain}; }, ThrowsMessage<Error>("no adapter"));
 }
 
 TEST(Fabric, RefusesAListOfProvidersThatMakesNoSense) {
-  EXPECT_THAT([] { Node{private_settings("shm,tcp")}; }, ThrowsMessage<Error>(HasSubstr("no provider is named 'tcp'")));
+  EXPECT_THAT([] { Node{private_settings("shm,sctp")}; },
+              ThrowsMessage<Error>(HasSubstr("no provider is named 'sctp'")));
   EXPECT_THAT([] { Node{private_settings("udp,direct")}; }, ThrowsMessage<Error>(HasSubstr("one datagram provider")));
   EXPECT_THROW(Node{private_settings("")}, Error);
 }

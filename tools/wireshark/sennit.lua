@@ -9,7 +9,7 @@ local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO, DISMISSAL, EXIT_NOTICE, EXIT_QUERY, ENVELOPE = 0, 1, 4, 6, 7, 8
 local EXIT_BYTES = 61
 
-local KINDS = { [0] = "session", "hello", "no-session", "refusal", "dismissal", [EXIT_NOTICE] = "exit notice",
+local KINDS = { [0] = "session", "hello", "no-session", "refusal", "dismissal", "translated", [EXIT_NOTICE] = "exit notice",
   [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2

@@ -3,11 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "base/job_key.hpp"
+#include "base/typed_text.hpp"
 #include "providers/direct/direct_provider.hpp"
 #include "providers/shm/shm_transport.hpp"
+#include "providers/tcp/tcp_provider.hpp"
 #include "providers/udp/udp_provider.hpp"
 
 namespace sennit::fabric {
@@ -18,11 +19,7 @@ namespace {
 }
 
 std::vector<std::string> wanted_providers(const Settings& settings) {
-  std::string list = settings.providers;
-  std::ranges::replace(list, ',', ' ');
-  std::istringstream words(list);
-  std::vector<std::string> names;
-  for (std::string name; words >> name;) names.push_back(name);
+  std::vector<std::string> names = names_in(settings.providers);
   if (names.empty() || names.size() - std::ranges::count(names, kShmName) > 1) {
     throw_bad_providers(settings, "expected shm, one datagram provider, or both, such as shm,udp");
   }
@@ -35,13 +32,13 @@ FabricState::FabricState(Settings settings)
     : settings_(std::move(settings)),
       wanted_(wanted_providers(settings_)),
       key_(job_key(settings_)),
-      factories_{{"udp", udp::make_provider}, {"direct", direct::make_provider}} {
+      factories_{{"udp", udp::make_provider}, {"tcp", tcp::make_provider}, {"direct", direct::make_provider}} {
   settings_.check();
 }
 
 Neighbourhood& FabricState::neighbourhood() {
   const auto locked = lock();
-  return neighbourhood_ ? *neighbourhood_ : neighbourhood_.emplace(key_);
+  return neighbourhood_ ? *neighbourhood_ : neighbourhood_.emplace(key_, settings_.port_range);
 }
 
 std::scoped_lock<std::mutex> FabricState::lock() const {

@@ -52,7 +52,13 @@ Port::Port(FabricState& fabric, const EndpointOptions& options)
   std::vector<std::unique_ptr<Sockets>> passed_over;
   while (may_draw_again && fabric.neighbourhood().keeps_last_words_at(sockets_->address())) {
     passed_over.push_back(std::move(sockets_));
-    sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
+    try {
+      sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
+    } catch (const Error&) {
+      if (settings_.port_range.empty()) throw;
+      sockets_ = std::move(passed_over.back());  // Last words have no term, and must not use a range up.
+      break;
+    }
   }
   address_ = sockets_->address();
 }

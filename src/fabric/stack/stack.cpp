@@ -138,11 +138,24 @@ void Stack::open_datagrams() {
       .on_reroute = on_reroute,
       .witness_key = peers_->domain().fabric->key(),
       .on_meeting = on_meeting,
+      .on_obstacle = [this](const Address& peer, Obstacle obstacle) { met_obstacle(peer, obstacle); },
       .on_bounce = on_bounce};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
   register_with_witnesses();
   join(polled_datagrams_, *datagrams_, PolledTransport::Cost::system_call);
+}
+
+// Not every error names its peer's address, so the first obstacle is also logged. Joining reports its own.
+void Stack::met_obstacle(const Address& peer, Obstacle obstacle) {
+  note_obstacle(port_.address(), peer, obstacle);
+  if (logged_obstacle_ || port_.epoch() == kLibraryEpoch) return;
+  if (obstacle != Obstacle::never_answered && !is_cut_off_by_nat(peer)) return;
+  try_allocating([&] {
+    const std::string cause = describe_obstacle(peer);
+    logged_obstacle_ = !cause.empty();
+    if (logged_obstacle_) reporter_.log().write(LogLevel::warn, "cannot reach {}: {}", peer.to_string(), cause);
+  });
 }
 
 void Stack::register_with_witnesses() {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "base/obstacles.hpp"
 #include "fabric/objects/reporter.hpp"
 #include "fabric/stack/machine_memory.hpp"
 #include "fabric/stack/port.hpp"
@@ -112,6 +113,7 @@ class Stack {
   bool check_name(PeerIndex peer, bool restart_was_reported);
   void open_shm();
   void open_datagrams();
+  void met_obstacle(const Address& peer, Obstacle obstacle);
   void register_with_witnesses();
   std::span<std::uint64_t> open_path_notes();
   SharedLiveness* open_shared_liveness();
@@ -124,6 +126,7 @@ class Stack {
   const std::shared_ptr<AddressVectorState> peers_;
   Status health_;
   bool closing_ = false;
+  bool logged_obstacle_ = false;
   Duration handing_over_{};  ///< The time spent in `hand_over`, which is part of closing.
   Statistics statistics_;
   observe::EndpointObserver observer_;

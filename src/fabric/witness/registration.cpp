@@ -4,9 +4,9 @@
 
 namespace sennit::fabric {
 
-Neighbourhood::Neighbourhood(const Secret& job_key) : table_(job_key) {
+Neighbourhood::Neighbourhood(const Secret& job_key, const PortRange& ports) : table_(job_key) {
   const char* launcher = std::getenv(Witness::kLauncherVariable);
-  if (launcher == nullptr || launcher != Witness::name_for(table_)) witness_.emplace(table_, job_key);
+  if (launcher == nullptr || launcher != Witness::name_for(table_)) witness_.emplace(table_, job_key, ports);
 }
 
 void Neighbourhood::suspect(const Address& address, std::uint64_t incarnation) {

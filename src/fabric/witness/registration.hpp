@@ -8,7 +8,7 @@ namespace sennit::fabric {
 /// What the endpoints of one fabric share: the table, and a witness unless the launcher is one.
 class Neighbourhood {
  public:
-  explicit Neighbourhood(const Secret& job_key);
+  Neighbourhood(const Secret& job_key, const PortRange& ports);
 
   EndpointTable& table() { return table_; }
   void sweep_now() {

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <set>
@@ -22,20 +21,14 @@ constexpr int kPacketsInTurn = 64;
 // table of neighbours, which by default has 1,024. This is room for about 80 answers, and as many go from fresh ports.
 constexpr std::size_t kMostUnsentBytes = 64 << 10;
 
-/// A quarter of the process's limit on open files: the most that the witness may use. The rest is the application's.
-std::size_t quarter_of_descriptors() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::max<std::size_t>(limit.rlim_cur / 4, 1);
-}
-
 }  // namespace
 
 std::string Witness::name_for(EndpointTable& table) { return fmt::format("{:016x}", table.identity()); }
 
-Witness::Witness(EndpointTable& table, const Secret& job_key)
+Witness::Witness(EndpointTable& table, const Secret& job_key, const PortRange& ports)
     : table_(table),
       key_(job_key),
+      ports_(ports),
       most_stand_ins_(quarter_of_descriptors()),
       wake_(own_or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
       thread_(start_library_thread("sennit-witness", [this] { run(); })) {}
@@ -139,11 +132,9 @@ void Witness::serve(StandIn& stand_in) {
     if (!notice || packet->from == entry.address || !answers_.allows(now())) continue;
     const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_);
     if (!reply || answers_pile_up(stand_in)) continue;
-    if (takes_another_flow(*reply, random_)) {
-      udp::VacantPort::send_from_fresh_port(entry.address, reply->to, reply->packet);
-    } else {
+    if (!takes_another_flow(*reply, random_) ||
+        !udp::VacantPort::send_from_fresh_port(entry.address, ports_, reply->to, reply->packet))
       stand_in.port.send(reply->to, reply->packet);
-    }
   }
 }
 
@@ -173,7 +164,7 @@ void Witness::announce_without_port(const EndpointTable::Entry& entry) {
     if (!table_.has_last_words(each)) continue;
     for (const Address& peer : table_.peers(each)) peers.insert(peer);
   }
-  for (const Address& peer : peers) udp::VacantPort::send_from_fresh_port(entry.address, peer, packet);
+  for (const Address& peer : peers) udp::VacantPort::send_from_fresh_port(entry.address, ports_, peer, packet);
 }
 
 std::optional<wire::ExitNotice> Witness::notice_of(const EndpointTable::Entry& entry) const {

@@ -50,7 +50,7 @@ class Witness {
   }
 
   /// Starts the witness's thread. The table must outlive it. Throws `Error`.
-  Witness(EndpointTable& table, const Secret& job_key);
+  Witness(EndpointTable& table, const Secret& job_key, const PortRange& ports = {});
   /// Stops the thread, after making any sweep that has been asked for and sending its notices.
   ~Witness();
 
@@ -83,6 +83,7 @@ class Witness {
 
   EndpointTable& table_;
   const Secret key_;
+  const PortRange ports_;
   Random random_{unguessable_number()};
   const std::size_t most_stand_ins_;
   std::deque<StandIn> stand_ins_;  ///< The vacant addresses at which this witness answers, the oldest first.

@@ -1,16 +1,17 @@
 #include "job/bootstrap/hosts.hpp"
 
 #include <fmt/core.h>
-#include <netdb.h>
 
 #include <algorithm>
-#include <memory>
 #include <thread>
 
 #include "base/clock.hpp"
-#include "base/file_descriptor.hpp"
+#include "base/facing_address.hpp"
 #include "base/interface.hpp"
-#include "base/socket_address.hpp"
+#include "base/obstacles.hpp"
+#include "base/port_range.hpp"
+#include "job/bootstrap/launch.hpp"
+#include "providers/tcp/tcp_provider.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::bootstrap {
@@ -19,13 +20,12 @@ namespace {
 constexpr Duration kLookupPause = std::chrono::milliseconds(500);
 constexpr Duration kLinkPause = std::chrono::milliseconds(100);
 
-/// Resolves a host name to an address of the same IP version as `own`, if it has one.
-std::optional<Address> look_up(const std::string& host, const Address& own) {
-  const addrinfo hints{.ai_family = own.is_ipv4() ? AF_INET : AF_INET6, .ai_socktype = SOCK_DGRAM};
-  addrinfo* found = nullptr;
-  if (getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return std::nullopt;
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
-  return to_address(*found->ai_addr);
+/// Resolves a host name, to an address of the same IP version as `own` if that is given and the name has one.
+std::optional<Address> look_up(const std::string& host, const std::optional<Address>& own = {}) {
+  const std::vector<Address> all = addresses_of_host(host);
+  if (all.empty()) return std::nullopt;
+  const auto alike = std::ranges::find(all, own.value_or(all.front()).is_ipv4(), &Address::is_ipv4);
+  return alike != all.end() ? *alike : all.front();
 }
 
 std::pair<std::string, std::uint16_t> split(const std::string& host_and_port) {
@@ -36,7 +36,7 @@ std::pair<std::string, std::uint16_t> split(const std::string& host_and_port) {
   return {host_and_port.substr(0, colon), port->port};
 }
 
-Address await_address(const std::string& host_and_port, const Address& own, const JoinWait& wait) {
+Address await_address(const std::string& host_and_port, const std::optional<Address>& own, const JoinWait& wait) {
   if (const auto literal = Address::parse(host_and_port)) return *literal;
   const auto [host, port] = split(host_and_port);
   while (true) {
@@ -48,24 +48,30 @@ Address await_address(const std::string& host_and_port, const Address& own, cons
   }
 }
 
-/// The IP address from which the kernel would send to `other`, if there is a route.
-std::optional<Address> route_to(const Address& other) {
-  const FileDescriptor probe(::socket(other.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  SocketAddress end = SocketAddress::from(other);
-  socklen_t size = end.size();
-  // Connecting sends nothing.
-  if (::connect(probe.get(), &end.generic, size) != 0 || ::getsockname(probe.get(), &end.generic, &size) != 0)
-    return std::nullopt;
-  return to_address(end.generic);
-}
-
-/// That address as text. Empty if there is no route, or it is loopback.
-std::string source_towards(const Address& other) {
-  const std::optional<Address> source = route_to(other);
-  return !source || is_loopback(*source) ? std::string() : host_text(*source);
+/// 0 if there is none.
+std::uint16_t port_of_torch_store() {
+  return Address::parse("0.0.0.0:" + process_environment("MASTER_PORT")).value_or(Address{}).port;
 }
 
 }  // namespace
+
+std::string root_within_ports(const std::string& host_and_port, const Settings& settings) {
+  if (host_and_port.empty() || !process_environment(kRootVariable).empty()) return host_and_port;
+  auto [host, port] = split(host_and_port);
+  if (tcp::is_selected(settings) && port == port_of_torch_store()) ++port;
+  return fmt::format("{}:{}", host, moved_into(settings.port_range, port));
+}
+
+std::uint16_t port_of(const std::string& host_and_port) {
+  return host_and_port.empty() ? 0 : split(host_and_port).second;
+}
+
+std::string obstacle_to_root(const Address& root) {
+  const std::string obstacle = describe_obstacle(root);
+  if (is_cut_off_by_nat(root))
+    throw Error(Errc::no_route, fmt::format("cannot join the job at {}: {}", root.to_string(), obstacle));
+  return obstacle.empty() ? obstacle : ": " + obstacle;
+}
 
 Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait) {
   const Address root = await_address(host_and_port, own, wait);
@@ -76,24 +82,21 @@ Address resolve_root(const std::string& host_and_port, const Address& own, const
 std::optional<Address> unresolved_root(const std::string& host_and_port) {
   if (host_and_port.empty() || Address::parse(host_and_port)) return std::nullopt;
   const auto [host, port] = split(host_and_port);
-  if (look_up(host, Address::ipv4(0, 0)) || look_up(host, Address{})) return std::nullopt;
+  if (look_up(host)) return std::nullopt;
   return Address{.port = port};
 }
 
 std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts,
                               const JoinWait& wait) {
   if (host_and_port.empty() && hosts.empty()) return {};
-  const Address usual = choose_interface(list_interfaces(), "").address;
-  std::string source = host_and_port.empty() ? "" : source_towards(await_address(host_and_port, usual, wait));
-  for (auto host = hosts.begin(); source.empty() && host != hosts.end(); ++host) {
-    if (const auto address = look_up(*host, usual)) source = source_towards(*address);
-  }
-  return source;
+  const auto root = host_and_port.empty() ? std::nullopt : std::optional(await_address(host_and_port, {}, wait));
+  const std::optional<Address> facing = facing_address({root, hosts, port_of_torch_store()});
+  return facing ? host_text(*facing) : std::string();
 }
 
 void await_route(const std::string& host_and_port, const JoinWait& wait) {
-  const Address root = await_address(host_and_port, choose_interface(list_interfaces(), "").address, wait);
-  while (!route_to(root)) {
+  const Address root = await_address(host_and_port, {}, wait);
+  while (!source_towards(root)) {
     if (now() >= wait.deadline()) {
       throw Error(Errc::timed_out,
                   fmt::format("cannot join the job: this machine has no route to the bootstrap server at {}",

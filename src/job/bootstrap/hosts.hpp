@@ -12,12 +12,21 @@ namespace sennit::bootstrap {
 /// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
 Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait);
 
+/// Moves the port of a root that comes from a launcher's variables into the range of the settings and, for `tcp`, off
+/// that of PyTorch's store. A root that the user has named stays.
+std::string root_within_ports(const std::string& host_and_port, const Settings& settings);
+/// The port of "HOST:PORT", or 0 if the text is empty.
+std::uint16_t port_of(const std::string& host_and_port);
+
+/// What is known of why the root does not answer, to end a sentence with. Throws `Error` if it never will, as behind
+/// NAT.
+std::string obstacle_to_root(const Address& root);
+
 /// The root's port, with no IP address, if its name does not resolve at present. Otherwise nothing.
 std::optional<Address> unresolved_root(const std::string& host_and_port);
 
 /// Chooses the value for `Settings::interface` that faces the job's other machines, which need not be that of the
-/// default route. It looks towards `host_and_port` or, if that is empty or loopback, towards the first such of `hosts`.
-/// Empty if they give no clue. It waits for the first name as `resolve_root` does.
+/// default route. See `facing_address`. Empty if there is no clue. It waits for the first name as `resolve_root` does.
 std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts,
                               const JoinWait& wait);
 

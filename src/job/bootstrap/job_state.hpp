@@ -67,7 +67,7 @@ struct JobState {
   std::shared_ptr<collectives::Runtime> collectives;
   std::optional<Group> world;
   /// The ranks of an earlier job know a fixed port, and may still be sending to it.
-  bool is_silent = size > 1 && fabric.settings().port != 0;
+  bool is_silent = size > 1 && (fabric.settings().port != 0 || !fabric.settings().port_range.empty());
   /// The application's endpoint. It is enabled before its address is given out, since a faster rank may post to it
   /// while this one still awaits the address table. At a fixed port it is silent so long, and that rank repeats.
   Endpoint endpoint{domain, peers, queue, {.peers_have_started = true, .epoch = is_silent ? kWaitingEpoch : 0}};

@@ -109,7 +109,9 @@ Launch read_launch(const Environment& environment) {
     if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = from_slurm(environment);
     launch.pmix = has("PMIX_NAMESPACE");
     launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
-    if (has("PMIX_HOSTNAME")) launch.hosts.push_back(environment("PMIX_HOSTNAME"));
+    for (const char* own_name : {"PMIX_HOSTNAME", "MPIR_CVAR_CH3_INTERFACE_HOSTNAME"}) {
+      if (has(own_name)) launch.hosts.push_back(environment(own_name));
+    }
   }
   launch.says_restart = has(kRestartsVariable) && environment(kRestartsVariable) != "0";
   if (has(kRootVariable)) launch.root = environment(kRootVariable);

@@ -31,6 +31,7 @@ struct Pmix::Client {
 #define SENNIT_PMIX_FUNCTION(name) decltype(&PMIx_##name) name = load<decltype(name)>("PMIx_" #name)
   void* library;
   SENNIT_PMIX_FUNCTION(Init);
+  SENNIT_PMIX_FUNCTION(Initialized);
   SENNIT_PMIX_FUNCTION(Finalize);
   SENNIT_PMIX_FUNCTION(Put);
   SENNIT_PMIX_FUNCTION(Commit);
@@ -61,6 +62,11 @@ struct Pmix::Client {
     std::unique_ptr<pmix_value_t, FreeValue> value(found);
     return value && value->type == type ? std::move(value) : nullptr;
   }
+
+  std::string host_list() const {
+    const auto value = get(PMIX_RANK_WILDCARD, kHostsKey, PMIX_STRING);
+    return value && value->data.string != nullptr ? value->data.string : "";
+  }
 };
 
 Pmix* Pmix::connect() {
@@ -88,9 +94,15 @@ std::uint32_t Pmix::size() const {
   return value->data.uint32;
 }
 
-std::string Pmix::host_list() const {
-  const auto value = client_->get(PMIX_RANK_WILDCARD, kHostsKey, PMIX_STRING);
-  return value && value->data.string != nullptr ? value->data.string : "";
+std::string Pmix::host_list() const { return client_->host_list(); }
+
+std::string Pmix::host_list_if_connected() {
+  const std::unique_ptr<void, int (*)(void*)> library(dlopen("libpmix.so.2", RTLD_NOW | RTLD_NOLOAD), dlclose);
+  const char* const job = std::getenv("PMIX_NAMESPACE");
+  if (!library || job == nullptr) return {};
+  Client client{library.get()};
+  std::string_view(job).copy(client.self.nspace, PMIX_MAX_NSLEN);
+  return client.Initialized() != 0 ? client.host_list() : "";
 }
 
 void Pmix::publish_root(const Address& root) {

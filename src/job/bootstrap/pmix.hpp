@@ -17,6 +17,8 @@ class Pmix {
   /// server does not answer. The connection lasts until the process exits, because `MPI_Init` fails after one has been
   /// closed.
   static Pmix* connect();
+  /// As `host_list`, if MPI has connected this process to PMIx already. Otherwise it is empty.
+  static std::string host_list_if_connected();
   ~Pmix();
 
   Rank rank() const;

@@ -109,9 +109,10 @@ void Registration::still_waiting(const JoinWait& wait) const {
                                 : heard_ == Reason::running  ? "a rank of the running job, which is known to"
                                                              : "another job to end, which has";
   const bool speaks = relay_ || (heard_ != Reason::admitted && target_ == job_.root);
-  wait.still_waiting(fmt::format("{} the bootstrap server at {} (this is rank {} of {} in '{}')", what,
-                                 job_.root.to_string(), self_.rank, self_.job_size, job_.launch.name),
-                     speaks ? LogLevel::warn : LogLevel::info);
+  wait.still_waiting(
+      fmt::format("{} the bootstrap server at {} (this is rank {} of {} in '{}'){}", what, job_.root.to_string(),
+                  self_.rank, self_.job_size, job_.launch.name, heard_ ? "" : obstacle_to_root(job_.root)),
+      speaks ? LogLevel::warn : LogLevel::info);
 }
 
 // A rank that finds no room here is heard when it repeats its request.
@@ -273,8 +274,8 @@ void Registration::throw_unserved() const {
   throw Error(
       Errc::timed_out,
       fmt::format("cannot join the job: no answer from the bootstrap server at {}, so rank 0 never arrived, or has "
-                  "left, or a firewall blocks that UDP port (try `sennit doctor`)",
-                  root));
+                  "left, or a firewall blocks that port (try `sennit doctor`){}",
+                  root, obstacle_to_root(job_.root)));
 }
 
 Inquiry::Inquiry(Mailbox& mailbox, const Address& root, const RefreshQuestion& question)

@@ -22,6 +22,7 @@ struct SendDescriptor {
   std::vector<BurstPiece> pieces;
   std::size_t packet_bytes = 0;
   std::uint8_t flow = 0;
+  bool ecn = false;
 };
 
 /// A striding buffer: it takes arrival after arrival, each from the start of a stride, until the largest might not fit.

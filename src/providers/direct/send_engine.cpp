@@ -22,6 +22,7 @@ bool SendEngine::post(const Burst& burst) {
   descriptor.pieces.assign(burst.pieces.begin(), burst.pieces.end());
   descriptor.packet_bytes = burst.packet_bytes;
   descriptor.flow = burst.flow;
+  descriptor.ecn = burst.ecn;
   descriptors_.publish();
   return true;
 }
@@ -41,7 +42,7 @@ bool SendEngine::run() try {
   for (std::size_t bytes = 0; bytes < kTurnBytes; bytes += size_bytes(batch_.back())) {
     const SendDescriptor* next = descriptors_.peek(batch_.size());
     if (next == nullptr || (status = check(*next)) != CompletionStatus::ok) break;
-    batch_.push_back({next->to, next->pieces, next->packet_bytes, next->flow});
+    batch_.push_back({next->to, next->pieces, next->packet_bytes, next->flow, 0, next->ecn});
   }
   const std::size_t sent = sender_.send(batch_);
   for (std::size_t i = 0; i < sent; ++i) complete(CompletionStatus::ok);
@@ -59,9 +60,9 @@ CompletionStatus SendEngine::check(const SendDescriptor& descriptor) const {
       return status;
     bytes += piece.bytes.size();
   }
-  const bool within_limits = descriptor.pieces.size() <= limits_.burst_pieces &&
-                             descriptor.packet_bytes <= limits_.packet_bytes &&
-                             bytes <= descriptor.packet_bytes * limits_.burst_packets;
+  const bool within_limits =
+      descriptor.pieces.size() <= limits_.burst_pieces && descriptor.packet_bytes <= limits_.packet_bytes &&
+      bytes <= std::min(descriptor.packet_bytes * limits_.burst_packets, ProviderLimits::most_burst_bytes);
   return within_limits ? CompletionStatus::ok : CompletionStatus::malformed;
 }
 

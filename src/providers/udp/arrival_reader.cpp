@@ -64,7 +64,7 @@ void ArrivalReader::describe(std::size_t index, Arrival& arrival) {
   arrival.bytes = {static_cast<std::byte*>(storage.slot.iov_base), size};
   arrival.packet_bytes = std::max<std::size_t>(size, 1);
   arrival.at.reset();
-  arrival.bounced = arrival.ecn_marked = false;
+  arrival.bounced = arrival.too_large = arrival.ecn_marked = false;
   arrival.adapter = 0;
 
   // The kernel has written whole notes, so the checks in the C library's CMSG_NXTHDR are not needed.

@@ -7,6 +7,7 @@
 // After <ctime>, since it uses `timespec` without declaring it.
 #include <linux/errqueue.h>
 
+#include "base/obstacles.hpp"
 #include "base/socket_address.hpp"
 #include "base/uncancelable.hpp"
 
@@ -21,12 +22,14 @@ struct ErrorReport {
   SocketAddress offender;
 };
 
+bool is_error_report(const cmsghdr& note) {
+  return (note.cmsg_level == IPPROTO_IP && note.cmsg_type == IP_RECVERR) ||
+         (note.cmsg_level == IPPROTO_IPV6 && note.cmsg_type == IPV6_RECVERR);
+}
+
 // A router that rejects the packet gives its own address, and says nothing about the process.
-bool says_port_is_closed(const cmsghdr& note, const Address& destination) {
-  const bool is_error = (note.cmsg_level == IPPROTO_IP && note.cmsg_type == IP_RECVERR) ||
-                        (note.cmsg_level == IPPROTO_IPV6 && note.cmsg_type == IPV6_RECVERR);
-  if (!is_error) return false;
-  const auto [error, offender] = load<ErrorReport>(CMSG_DATA(&note));
+bool says_port_is_closed(const ErrorReport& report, const Address& destination) {
+  const auto& [error, offender] = report;
   const bool closed = error.ee_origin == SO_EE_ORIGIN_ICMP
                           ? error.ee_type == ICMP_DEST_UNREACH && error.ee_code == ICMP_PORT_UNREACH
                           : error.ee_origin == SO_EE_ORIGIN_ICMP6 && error.ee_type == ICMP6_DST_UNREACH &&
@@ -62,8 +65,15 @@ std::optional<Arrival> Bounces::next_of(int descriptor, Bytes space) {
     suspect();
     const Address to = to_address(destination.generic);
     for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
-      if (size == 0 || !says_port_is_closed(*note, to)) continue;
-      return Arrival{.from = to, .bytes = space.first(size), .packet_bytes = std::size_t(size), .bounced = true};
+      if (!is_error_report(*note)) continue;
+      const auto report = load<ErrorReport>(CMSG_DATA(note));
+      if (report.error.ee_errno == EMSGSIZE)
+        return Arrival{.from = to, .packet_bytes = 1, .bounced = true, .too_large = true};
+      if (!says_port_is_closed(report, to)) {
+        note_rejection(own_, to, static_cast<int>(report.error.ee_errno));
+      } else if (size != 0) {
+        return Arrival{.from = to, .bytes = space.first(size), .packet_bytes = std::size_t(size), .bounced = true};
+      }
     }
   }
   return std::nullopt;

@@ -20,6 +20,7 @@ class Bounces {
  public:
   /// Asks the kernel to queue ICMP errors for this socket. Without this call no bounces are seen.
   static void enable(int descriptor, const Address& local);
+  void set_own_address(const Address& own) { own_ = own; }
   /// Has the errors of a further flow's socket read too. Only the thread that sends may call it, once for each flow.
   void add_flow(int descriptor) {
     flows_[flow_count_.load(std::memory_order_relaxed)] = descriptor;
@@ -29,12 +30,14 @@ class Bounces {
   /// Call when a call on the socket has failed or stopped short, perhaps because of an ICMP message. Any thread may.
   void suspect() { suspected_.store(true, std::memory_order_relaxed); }
   bool suspected() const { return suspected_.load(std::memory_order_relaxed); }
-  /// The next packet that its destination's own machine has returned, read into `space`. Other errors are skipped.
+  /// The next packet that its destination's own machine has returned or that was too large, read into `space`. Other
+  /// errors are only noted, for messages.
   [[gnu::cold]] std::optional<Arrival> next(int descriptor, Bytes space);
 
  private:
   std::optional<Arrival> next_of(int descriptor, Bytes space);
 
+  Address own_;
   std::array<int, kFlows> flows_{};
   std::atomic<std::size_t> flow_count_ = 0;
   std::atomic<bool> suspected_ = false;

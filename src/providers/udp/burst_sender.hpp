@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <set>
 #include <vector>
 
 #include "base/socket_address.hpp"
@@ -24,11 +25,11 @@ class BurstSender {
   /// What a message points to, besides its pieces.
   struct MessageStorage {
     SocketAddress to;
-    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(std::uint16_t))];
+    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(int))];
   };
 
-  /// Sends a burst that is one packet in one piece, by the cheapest call. Returns false if it is not, or that fails;
-  /// `send_any` then tries.
+  /// Sends a burst that is one packet in one piece and has the socket's own ECN mark, by the cheapest call. Returns
+  /// false if it is not, or that fails; `send_any` then tries.
   bool send_lone_packet(const Burst& burst);
   [[gnu::noinline]] std::size_t send_any(std::span<const Burst> bursts);
 
@@ -36,12 +37,12 @@ class BurstSender {
   // where.
   std::size_t send_whole(std::span<const Burst> bursts);
   std::size_t recover(const Burst& failed);
+  std::size_t drop(const Burst& failed) const;
   std::size_t send_cut(const Burst& burst);
 
   bool needs_cutting(const Burst& burst) const;
-  msghdr& begin_message(const Address& to);
+  msghdr& begin_message(const Burst& burst);
   void add_piece(msghdr& message, ConstBytes bytes);
-  void ask_to_segment(msghdr& message, std::size_t packet_bytes);
   int descriptor_of(std::uint8_t flow) { return flow == 0 ? tx_socket_.descriptor() : socket_.flow_descriptor(flow); }
   int flush(std::uint8_t flow);
 
@@ -50,6 +51,9 @@ class BurstSender {
   const Socket& socket_;
   Bounces& bounces_;
   bool segments_;
+  /// The machines whose routes have refused offload, as one through IPsec may, and when they are next given a try.
+  std::set<decltype(Address::ip)> without_offload_;
+  Time retry_offload_at_{};
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.
   std::vector<mmsghdr> messages_;

@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <climits>
 
+#include "base/clock.hpp"
 #include "base/socket_address.hpp"
 #include "base/uncancelable.hpp"
 #include "providers/udp/vacant_port.hpp"
@@ -23,6 +24,7 @@ constexpr std::size_t kLargestMtu = 9000;         // Loopback allows more, but t
 constexpr std::size_t kLargestBurstPackets = 64;  // UDP_MAX_SEGMENTS before Linux 6.9.
 constexpr std::size_t kLargestBurstPieces = 256;
 constexpr std::uint16_t kDiscardPort = 9;
+constexpr Duration kPauseWithoutFreePort = std::chrono::seconds(1);  // Each try goes through the whole range.
 
 int family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
 
@@ -90,14 +92,17 @@ void yield_port(int descriptor) {
 }  // namespace
 
 Socket::Socket(const Settings& settings)
-    : interface_(choose_interface(list_interfaces(), settings.interface)),
+    : port_range_(settings.port_range),
+      interface_(choose_interface(list_interfaces(), settings.interface)),
       descriptor_(own_or_throw(open_socket(interface_.address), "open a UDP socket")) {
   limits_.packet_bytes = choose_packet_bytes(interface_, settings.mtu);
-  limits_.burst_packets = std::min(ProviderLimits::most_burst_bytes / limits_.packet_bytes, kLargestBurstPackets);
+  limits_.burst_packets = kLargestBurstPackets;
   limits_.burst_pieces = kLargestBurstPieces;
   limits_.flows = kFlows;
   limits_.receive_bytes = payload_that_fits(size_buffers(settings.socket_bytes), limits_.packet_bytes);
   segments_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_SEGMENT, 0);
+  limits_.ecn = true;
+  limits_.offload = segments_;
   merges_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (!forbid_fragments(descriptor(), interface_.address)) throw_system_error("forbid IP fragments");
@@ -108,13 +113,10 @@ void Socket::bind(std::uint16_t port) {
   const Address wanted{interface_.address.ip, port};
   SocketAddress local = SocketAddress::from(wanted);
   socklen_t size = local.size();
-  if (!bind_over_vacant_port(descriptor(), wanted, address_lock_)) {
-    if (errno != EADDRINUSE) throw_system_error(fmt::format("bind to {}", wanted.to_string()));
-    throw Error(Errc::system,
-                fmt::format("{} is in use: choose another SENNIT_PORT, or 0 for any free one", wanted.to_string()));
-  }
+  if (!bind_over_vacant_port(descriptor(), wanted, port_range_, address_lock_)) throw_bind_error(wanted, port_range_);
   if (::getsockname(descriptor(), &local.generic, &size) != 0) throw_system_error("learn the socket's port");
   address_ = to_address(local.generic);
+  bounces_.set_own_address(address_);
 }
 
 std::size_t Socket::size_buffers(std::size_t wanted_bytes) {
@@ -154,8 +156,14 @@ FileDescriptor Socket::open_on_same_port() const {
 
 int Socket::flow_descriptor(std::uint8_t flow) const {
   FileDescriptor& socket = flows_[flow % kFlows];
-  if (!socket && (socket = open_flow())) bounces_.add_flow(socket.get());
-  return socket.get();
+  if (!socket && now() >= next_flow_at_) {
+    if ((socket = open_flow())) {
+      bounces_.add_flow(socket.get());
+    } else {
+      next_flow_at_ = now() + kPauseWithoutFreePort;
+    }
+  }
+  return socket ? socket.get() : descriptor();
 }
 
 FileDescriptor Socket::open_flow() const {
@@ -166,17 +174,20 @@ FileDescriptor Socket::open_flow() const {
   sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog filter{1, &drop_all};
   const bool opened = ::setsockopt(flow.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0 &&
-                      bind_to_free_port(flow.get(), address_, PortUse::flow);
+                      bind_to_free_port(flow.get(), address_, port_range_, PortUse::flow);
   set_option(flow.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
   return opened && forbid_fragments(flow.get(), address_) ? std::move(flow) : FileDescriptor();
 }
 
 std::optional<std::size_t> Socket::path_packet_bytes(const Address& to) const {
   const Uncancelable uncancelable;
-  // Only a connected socket can be asked.
-  const FileDescriptor probe = open_socket(to);
-  const SocketAddress remote = SocketAddress::from(to);
-  if (!probe || ::connect(probe.get(), &remote.generic, remote.size()) != 0) return std::nullopt;
+  // Only a connected socket can be asked, and the route may depend on the source. It sends nothing.
+  const FileDescriptor probe =
+      FileDescriptor::not_inherited([&] { return ::socket(family_of(to), SOCK_DGRAM | SOCK_CLOEXEC, 0); });
+  const SocketAddress local = SocketAddress::from({address_.ip}), remote = SocketAddress::from(to);
+  if (::bind(probe.get(), &local.generic, local.size()) != 0 ||
+      ::connect(probe.get(), &remote.generic, remote.size()) != 0)
+    return std::nullopt;
   const std::size_t mtu =
       to.is_ipv4() ? read_option(probe.get(), IPPROTO_IP, IP_MTU) : read_option(probe.get(), IPPROTO_IPV6, IPV6_MTU);
   if (mtu <= header_bytes(to)) return std::nullopt;

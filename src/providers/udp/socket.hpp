@@ -39,7 +39,7 @@ class Socket {
   /// the kernel refuses.
   FileDescriptor open_on_same_port() const;
   /// The socket of a flow after the first, for the one thread that sends. It is opened when it is first used, so an
-  /// endpoint on a healthy network has none. Negative if the kernel has none to spare.
+  /// endpoint on a healthy network has none. If no port is free, it is the endpoint's own socket.
   int flow_descriptor(std::uint8_t flow) const;
   /// Opens a socket that sends from another port of the same interface, and receives nothing. An endpoint may still
   /// bind that port. Empty if the kernel refuses.
@@ -49,6 +49,7 @@ class Socket {
   void bind(std::uint16_t port);
   std::size_t size_buffers(std::size_t wanted_bytes);
 
+  PortRange port_range_;
   Interface interface_;
   FileDescriptor descriptor_;
   /// The lock that keeps other endpoints off our address. It is held only if we bound over a witness's stand-in.
@@ -58,6 +59,7 @@ class Socket {
   bool segments_ = false;
   bool merges_ = false;
   mutable std::array<FileDescriptor, kFlows> flows_;
+  mutable Time next_flow_at_{};  ///< When to try again to open a flow, after a failure.
   mutable Bounces bounces_;
 };
 

@@ -33,12 +33,13 @@ FileDescriptor open_plain(bool ipv4) {
       [&] { return ::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
 }
 
-/// 0 if there is none.
-std::uint16_t port_free_at_every_address(bool ipv4) {
+/// Returns `wanted`, or for 0 any port, if that is free at every address. Otherwise it returns 0.
+std::uint16_t port_free_at_every_address(bool ipv4, std::uint16_t wanted = 0) {
   const FileDescriptor scout = open_plain(ipv4);
   SocketAddress found{};
   socklen_t size = sizeof found;
-  const bool bound = bind_to(scout.get(), wildcard(ipv4, 0)) && ::getsockname(scout.get(), &found.generic, &size) == 0;
+  const bool bound =
+      bind_to(scout.get(), wildcard(ipv4, wanted)) && ::getsockname(scout.get(), &found.generic, &size) == 0;
   return bound ? to_address(found.generic).port : 0;
 }
 
@@ -88,8 +89,13 @@ std::optional<VacantPort::Packet> VacantPort::receive() {
   return Packet{to_address(from.generic), std::span(start_).first(was_sent_to(address_, message) ? size : 0)};
 }
 
-void VacantPort::send_from_fresh_port(const Address& host, const Address& to, ConstBytes packet) {
-  if (FileDescriptor fresh = open_unbound(host.is_ipv4())) VacantPort(std::move(fresh), host).send(to, packet);
+bool VacantPort::send_from_fresh_port(const Address& host, const PortRange& range, const Address& to,
+                                      ConstBytes packet) {
+  FileDescriptor fresh = open_unbound(host.is_ipv4());
+  const Address any = wildcard(host.is_ipv4(), 0);
+  if (!fresh || (!range.empty() && !bind_to_free_port(fresh.get(), any, range, PortUse::flow))) return false;
+  VacantPort(std::move(fresh), host).send(to, packet);
+  return true;
 }
 
 void VacantPort::send(const Address& to, ConstBytes packet) const {
@@ -111,19 +117,31 @@ std::size_t VacantPort::unsent_bytes() const {
   return static_cast<std::size_t>(bytes);
 }
 
-// Somebody may take the port between the two binds. Any port is then better than none.
-bool bind_to_free_port(int socket, const Address& host, PortUse use) {
+bool bind_to_free_port(int socket, const Address& host, const PortRange& range, PortUse use) {
+  if (!range.empty()) {
+    const auto take = [&](std::uint16_t port) {
+      return port_free_at_every_address(host.is_ipv4(), port) != 0 && bind_to(socket, {host.ip, port});
+    };
+    return use == PortUse::flow ? take_port(range, use, take) : take_any_port(range, use, take);
+  }
   constexpr int kMostDraws = 32;
   std::uint16_t port = 0;
   for (int draws = 0; draws < kMostDraws; ++draws) {
     port = port_free_at_every_address(host.is_ipv4());
     if (port == 0 || (port % 2 == 0) == (use == PortUse::endpoint)) break;
   }
+  // Somebody may take the port between the two binds. Any port is then better than none.
   return bind_to(socket, {host.ip, port}) || bind_to(socket, {host.ip, 0});
 }
 
-bool bind_over_vacant_port(int socket, const Address& address, FileDescriptor& lock) {
-  if (address.port == 0) return bind_to_free_port(socket, address, PortUse::endpoint);
+bool bind_over_vacant_port(int socket, const Address& address, const PortRange& range, FileDescriptor& lock) {
+  if (address.port == 0) {
+    errno = EADDRINUSE;  // In case the range has no port to try.
+    return bind_to_free_port(socket, address, range, PortUse::endpoint) ||
+           take_any_port(range, PortUse::flow, [&](std::uint16_t port) {
+             return bind_over_vacant_port(socket, {address.ip, port}, range, lock);
+           });
+  }
   if (bind_to(socket, address)) return true;
   if (errno != EADDRINUSE) return false;
   FileDescriptor taken = lock_address(address);

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/file_descriptor.hpp"
+#include "base/port_range.hpp"
 #include "sennit/address.hpp"
 #include "sennit/buffers.hpp"
 
@@ -36,8 +37,8 @@ class VacantPort {
   std::optional<Packet> receive();
   /// Sends from the vacant address, or drops the packet.
   void send(const Address& to, ConstBytes packet) const;
-  /// Sends a packet from a port of `host` that the kernel picks, and so by another flow each time.
-  static void send_from_fresh_port(const Address& host, const Address& to, ConstBytes packet);
+  /// Sends a packet from a free port of `host`, and so by another flow each time. Returns false if there is none.
+  static bool send_from_fresh_port(const Address& host, const PortRange& range, const Address& to, ConstBytes packet);
   /// The memory that the kernel holds for packets from `send` that have yet to leave, as while it looks for a
   /// neighbour.
   std::size_t unsent_bytes() const;
@@ -50,20 +51,17 @@ class VacantPort {
   std::array<std::byte, 128> start_{};
 };
 
-/// While there are any, endpoints get even ports and flows odd ones. A flow at the port of an endpoint that has just
-/// died would hide that exit, and its last words, from all who ask there.
-enum class PortUse : std::uint8_t { endpoint, flow };
-
 /// Takes the lock that lets one endpoint bind an address with SO_REUSEPORT, which would otherwise let in any other
 /// socket of the same user. The result is empty if somebody else has the lock.
 FileDescriptor lock_address(const Address& address);
 
 /// Binds the socket to a port that is in use at no address of this machine. The kernel would pick one that is free at
 /// the host's own address alone, and two sockets with one port keep a `VacantPort` from standing in for either.
-bool bind_to_free_port(int socket, const Address& host, PortUse use);
+bool bind_to_free_port(int socket, const Address& host, const PortRange& range, PortUse use);
 
 /// Binds the socket, also where a `VacantPort` of the same user stands in. It then sets `lock`, which must be kept with
 /// the socket, because the kernel may judge the next comer by the stand-in alone. Fails as `bind` does, with `errno`.
-bool bind_over_vacant_port(int socket, const Address& address, FileDescriptor& lock);
+/// Port 0 stands for a free one, or else for any of the range that a flow or a stand-in has.
+bool bind_over_vacant_port(int socket, const Address& address, const PortRange& range, FileDescriptor& lock);
 
 }  // namespace sennit::udp

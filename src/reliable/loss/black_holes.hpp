@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reliable/loss/mtu_cache.hpp"
 #include "reliable/session/active_session.hpp"
 #include "reliable/tracer.hpp"
 #include "transport/liveness.hpp"
@@ -9,15 +10,14 @@ namespace sennit::reliable {
 /// Acts on the verdicts of each session's `PathMtu`: shrinks its packets, and in the end aborts it.
 class BlackHoles {
  public:
-  BlackHoles(DatagramProvider& provider, Sessions& sessions, const Liveness& liveness, Statistics& statistics,
-             Tracer tracer)
-      : provider_(provider), sessions_(sessions), liveness_(liveness), statistics_(statistics), tracer_(tracer) {}
+  BlackHoles(MtuCache& cache, Sessions& sessions, const Liveness& liveness, Statistics& statistics, Tracer tracer)
+      : cache_(cache), sessions_(sessions), liveness_(liveness), statistics_(statistics), tracer_(tracer) {}
 
   /// Call whenever one of the session's timers is due.
   void check(ActiveSession& active, Time now);
 
  private:
-  DatagramProvider& provider_;
+  MtuCache& cache_;
   Sessions& sessions_;
   const Liveness& liveness_;
   Statistics& statistics_;

@@ -13,12 +13,15 @@ constexpr Duration kBlackHoleAfter = std::chrono::milliseconds(300);
 constexpr int kLeastFailures = 2;
 constexpr std::size_t kSafePacketBytes = 1200;
 constexpr std::size_t kSmallestPacketBytes = ProviderLimits::least_packet_bytes;
-constexpr Duration kShrunkFor = std::chrono::seconds(30);
 
 }  // namespace
 
 PathMtu::Verdict PathMtu::judge(int failures, Duration stuck, bool running_out, std::uint16_t agreed_bytes, Time now) {
   if (failures < failures_at_last_shrink_) failures_at_last_shrink_ = 0;
+  if (agreed_bytes < packet_bytes_) {  // Another session has found the black hole first.
+    packet_bytes_ = agreed_bytes;
+    failures_at_last_shrink_ = failures;
+  }
   const int at_this_size = failures - failures_at_last_shrink_;
   const bool vanishes =
       running_out ? at_this_size >= kLeastFailures : at_this_size >= kFailedRetransmissions && stuck >= kBlackHoleAfter;

@@ -2,7 +2,7 @@
 //
 // If the peer keeps answering that the same bytes are missing, however often they are sent again, the session's packets
 // shrink: to the path's MTU if the kernel knows it, else to 1,200 bytes and then to the least that a provider must
-// carry. After half a minute they grow back, or when the session becomes dormant. A path that does not carry even the
+// carry. After half a minute they grow back, as far as mtu_cache.hpp allows. A path that does not carry even the
 // least size fails the session, through the padded keepalives of session/proof_of_life.hpp.
 #pragma once
 
@@ -18,6 +18,8 @@ namespace sennit::reliable {
 /// The size of one session's packets.
 class PathMtu {
  public:
+  static constexpr Duration kShrunkFor = std::chrono::seconds(30);
+
   enum class Verdict : std::uint8_t {
     keep,
     shrink,    ///< Packets of the present size seem to vanish, so the caller should call `shrink`.

@@ -4,6 +4,7 @@ namespace sennit::reliable {
 
 void Demultiplexer::take(const Arrival& arrival, Time now) {
   if (arrival.bounced) [[unlikely]] {
+    if (arrival.too_large) return active_sessions_.path_shrank(arrival.from, now);
     const bool in_own_envelope = paths_.is_own_envelope(arrival.bytes, arrival.from, now);
     return exit_proofs_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), in_own_envelope, now);
   }

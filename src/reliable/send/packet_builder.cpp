@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "providers/burst_cutter.hpp"
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
 
@@ -21,7 +22,6 @@ ProviderLimits checked(ProviderLimits limits) {
     throw Error(Errc::invalid_argument, "a provider must take packets of 512 bytes, and at least one at a time");
   }
   limits.packet_bytes = std::min(limits.packet_bytes, ProviderLimits::most_burst_bytes);
-  limits.burst_packets = std::min(limits.burst_packets, ProviderLimits::most_burst_bytes / limits.packet_bytes);
   return limits;
 }
 
@@ -31,7 +31,8 @@ PacketBuilder::PacketBuilder(DatagramProvider& provider, Statistics& statistics)
     : provider_(provider),
       statistics_(statistics),
       limits_(checked(provider.limits())),
-      burst_room_(limits_.packet_bytes * limits_.burst_packets + ProviderLimits::least_packet_bytes),
+      burst_room_(std::min(limits_.packet_bytes * limits_.burst_packets, ProviderLimits::most_burst_bytes) +
+                  ProviderLimits::least_packet_bytes),
       staging_bytes_(std::min(kStagingBytes, burst_room_ * (kMostWaitingBursts + 2))),
       staging_(make_aligned_bytes(staging_bytes_)) {
   if (!limits_.needs_registration) return;
@@ -72,16 +73,17 @@ bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::siz
   const Draft& last = waiting_.back();
   return last.packets < last.most_packets && last.packet_bytes == packet_bytes &&
          last.bytes == last.packets * packet_bytes && last.to == departure.to && last.adapter == departure.adapter &&
-         last.flow == departure.flow;
+         last.flow == departure.flow && last.ecn == departure.ecn;
 }
 
 void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t packet_bytes) {
   waiting_.push_back({.to = departure.to,
                       .adapter = departure.adapter,
                       .flow = departure.flow,
+                      .ecn = departure.ecn,
                       .first_piece = pieces_.size(),
                       .packet_bytes = packet_bytes,
-                      .most_packets = limits_.burst_packets,
+                      .most_packets = departure.offload ? packets_in_burst(limits_, packet_bytes) : 1,
                       .staging_start = head_});
   pieces_.push_back({{&staging_[head_], 0}, staging_key_});
 }
@@ -197,7 +199,8 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
                           {&pieces_[draft.first_piece], end - draft.first_piece},
                           draft.packet_bytes,
                           draft.flow,
-                          draft.adapter});
+                          draft.adapter,
+                          draft.ecn});
     }
     const std::size_t taken = provider_.send(offered_);
     retire(taken);

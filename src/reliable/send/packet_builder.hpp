@@ -78,6 +78,7 @@ class PacketBuilder {
   struct Draft {
     Address to;
     std::uint8_t adapter, flow;
+    bool ecn;
     std::size_t first_piece;
     std::size_t packet_bytes;
     std::size_t most_packets;  ///< For how many packets the staging ring had room when the burst began.

@@ -88,6 +88,11 @@ class SendState {
   Time stuck_since() const { return loss_detector.empty() ? kNever : progressed_at_; }
   /// How often the oldest unacknowledged byte has been retransmitted because the peer reported it missing.
   int failed_retransmissions() const { return failed_retransmissions_; }
+  /// How often the oldest unacknowledged byte has been reported missing, or how many probe timeouts it has waited for.
+  int losses_in_a_row() const {
+    if (must_probe_ && !loss_detector.empty()) return std::max<int>(probe_.level(), failed_retransmissions_);
+    return must_retransmit() ? failed_retransmissions_ + 1 : 0;
+  }
   bool retransmissions_keep_failing() const { return failed_retransmissions_ > kFewFailedRetransmissions; }
 
   bool idle() const { return stream.acknowledged() == stream.end(); }

@@ -112,8 +112,12 @@ void Transmitter::Turn::choose_path(bool is_probe) {
   // Small messages and retransmissions are waited for, so they stay on the path that is surest.
   const std::size_t new_bytes = out_.stream.end() - out_.sent();
   const bool is_bulk = new_bytes > kMostPacketsOfSmallTurn * payload_ && !out_.must_retransmit();
-  const paths::Turn turn{
-      .is_probe = is_probe, .is_first = out_.must_probe() && !is_probe, .bytes = new_bytes, .is_bulk = is_bulk};
+  const paths::Turn turn{.is_probe = is_probe,
+                         .is_first = out_.must_probe() && !is_probe,
+                         .bytes = new_bytes,
+                         .is_bulk = is_bulk,
+                         .retransmits = out_.must_retransmit(),
+                         .losses = out_.losses_in_a_row()};
   departure_ = tx_.paths_.depart(*active_.address, turn, now_);
   payload_ -= departure_.envelope.size();
 }

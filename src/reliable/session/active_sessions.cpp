@@ -67,10 +67,19 @@ bool ActiveSessions::stays_dormant(const ActiveSession& active, Time now) const 
 
 void ActiveSessions::rewind(ActiveSession& active, Time now) {
   SENNIT_ASSERT(active.out.stream.record_count() == 0 && active.in.reassembly.ranges().empty());
-  active.mtu.start(active.session->packet_bytes, protection_.overhead_bytes());
+  active.mtu.start(mtu_cache_.packet_bytes(*active.address, active.session->packet_bytes, now),
+                   protection_.overhead_bytes());
   active.prediction.withdraw();
   active.out = SendState(active.session->sent, network_, jitter_, now, fixed_policy_);
   active.in = ReceiveState(active.peer, active.session->received, network_, jitter_, fixed_policy_ == nullptr);
+}
+
+void ActiveSessions::path_shrank(const Address& to, Time now) {
+  const std::uint16_t bytes = mtu_cache_.ask_provider(to, now);
+  if (bytes == 0) return;
+  for_each([&](ActiveSession& active) {
+    if (active.address->ip == to.ip) active.mtu.limit(bytes);
+  });
 }
 
 bool ActiveSessions::idle(const ActiveSession& active) {

@@ -2,6 +2,7 @@
 
 #include "base/rate_limit.hpp"
 #include "base/timer_heap.hpp"
+#include "reliable/loss/mtu_cache.hpp"
 #include "reliable/send/ready_list.hpp"
 #include "transport/liveness.hpp"
 
@@ -13,7 +14,7 @@ namespace sennit::reliable {
 class ActiveSessions {
  public:
   ActiveSessions(Sessions& sessions, Liveness& liveness, PacketProtection& protection, NetworkEstimates& network,
-                 Random& jitter, ReadyList& ready_list, GrantScheduler& grants, PagePool& pages,
+                 Random& jitter, ReadyList& ready_list, GrantScheduler& grants, PagePool& pages, MtuCache& mtu_cache,
                  std::size_t most_waiters, const FixedPolicy* fixed_policy)
       : sessions_(sessions),
         liveness_(liveness),
@@ -23,6 +24,7 @@ class ActiveSessions {
         ready_list_(ready_list),
         grants_(grants),
         pages_(pages),
+        mtu_cache_(mtu_cache),
         most_waiters_(most_waiters),
         fixed_policy_(fixed_policy) {}
 
@@ -57,6 +59,8 @@ class ActiveSessions {
   }
   /// Starts both streams of the active session afresh, at the offsets that its `Session` has kept.
   void rewind(ActiveSession& active, Time now);
+  /// Call when a packet for this address was too large. It makes those for the same machine as small as need be.
+  void path_shrank(const Address& to, Time now);
   /// Whether the session has nothing to send, acknowledge, reassemble or confirm, and waits for nothing.
   static bool idle(const ActiveSession& active);
   /// Takes the active session back if it has been idle for long enough. Returns whether it did.
@@ -93,6 +97,7 @@ class ActiveSessions {
   ReadyList& ready_list_;
   GrantScheduler& grants_;
   PagePool& pages_;
+  MtuCache& mtu_cache_;
   std::size_t most_waiters_;
   const FixedPolicy* fixed_policy_;
 

@@ -58,6 +58,7 @@ void ExitProofs::take_bounce(const Address& to, ConstBytes quoted, bool in_own_e
 }
 
 void ExitProofs::note_given_up(PeerIndex peer, Time now) {
+  if (!sessions_[peer].took_packet) options_.on_obstacle(sessions_.address_of(peer), Obstacle::never_answered);
   try_allocating([&] { given_up_at_[peer] = now; });
 }
 

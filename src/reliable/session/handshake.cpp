@@ -46,7 +46,7 @@ void Handshake::repeat(ActiveSession& active, Time now) {
 }
 
 void Handshake::take(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now) {
-  if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::dismissal) {
+  if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::translated) {
     ++statistics_.dropped_malformed;
     return;
   }
@@ -61,6 +61,9 @@ void Handshake::take(const Address& from, ConstBytes packet, std::size_t arrived
     take_hello(from, packet, arrived_bytes, now);
   } else if (kind == Kind::stateless_reset) {
     take_stateless_reset(from, wire::id_of(packet), now);
+  } else if (kind == Kind::translated) {
+    const auto peer = peer_with_our_nonce(from, wire::id_of(packet));
+    if (peer && !sessions_[*peer].took_packet) options_.on_obstacle(from, Obstacle::translated);
   } else if (const auto peer = sessions_.connecting_with(wire::id_of(packet))) {
     sessions_.abort(*peer, wire::rejected_by_another_version(packet) ? Errc::version_mismatch : Errc::peer_refused);
   }
@@ -80,6 +83,9 @@ void Handshake::take_hello(const Address& from, ConstBytes packet, std::size_t a
     hellos_.reject(from, Kind::auth_reject, wire::id_of(packet), arrived_bytes, now);
     return;
   }
+  // Our answer goes to the address that is signed. Behind NAT that never arrives, and only this tells its sender why.
+  if (from.ip != hello->from.ip || hello->to != sessions_.own_address())
+    hellos_.reject(from, Kind::translated, hello->nonce, arrived_bytes, now);
   if (hello->to != sessions_.own_address()) {
     ++statistics_.dropped_stale_hello;
   } else if (hello->dismissal) {
@@ -91,12 +97,15 @@ void Handshake::take_hello(const Address& from, ConstBytes packet, std::size_t a
   }
 }
 
-void Handshake::take_dismissal(const wire::Hello& dismissal) {
-  const auto peer = sessions_.peer_at(dismissal.from);
+std::optional<PeerIndex> Handshake::peer_with_our_nonce(const Address& address, std::uint64_t nonce) const {
+  const auto peer = sessions_.peer_at(address);
   const Session* session = peer ? sessions_.find(*peer) : nullptr;
-  if (session == nullptr) return;
-  if (session->usable() ? session->nonce == dismissal.echo : sessions_.connecting_with(dismissal.echo) == peer)
-    sessions_.abort(*peer, Errc::written_off);
+  if (session == nullptr) return std::nullopt;
+  return (session->usable() ? session->nonce == nonce : sessions_.connecting_with(nonce) == peer) ? peer : std::nullopt;
+}
+
+void Handshake::take_dismissal(const wire::Hello& dismissal) {
+  if (const auto peer = peer_with_our_nonce(dismissal.from, dismissal.echo)) sessions_.abort(*peer, Errc::written_off);
 }
 
 void Handshake::read_clock(PeerIndex peer, ConstBytes packet, Time now) {
@@ -233,6 +242,7 @@ void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, boo
   // When thousands make contact at once, only hellos may ever meet an empty queue.
   network_.lower_min_rtt(rtt);
   network_.saw_answer(rtt - active.out.rtt().pto() - NetworkEstimates::kDelayedAckWait);
+  options_.on_obstacle(hello.from, Obstacle::none);
   paths_.answered(hello.from, now);
   paths_.session_opened(hello.from, now);
 }

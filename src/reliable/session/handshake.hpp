@@ -46,6 +46,8 @@ class Handshake {
  private:
   void take_hello(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now);
   void take_hello(PeerIndex peer, const wire::Hello& hello, Time now);
+  /// The peer at this address, if our session with it, or our attempt at one, has this nonce.
+  std::optional<PeerIndex> peer_with_our_nonce(const Address& address, std::uint64_t nonce) const;
   void take_dismissal(const wire::Hello& dismissal);
   void take_stateless_reset(const Address& from, std::uint64_t session_id, Time now);
   /// Whether a hello that could open a session must first come again, at a size which shows that data can pass.

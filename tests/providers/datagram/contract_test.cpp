@@ -3,8 +3,10 @@
 
 #include <set>
 
+#include "providers/burst_cutter.hpp"
 #include "providers/datagram/packets.hpp"
 #include "providers/direct/direct_provider.hpp"
+#include "providers/tcp/tcp_provider.hpp"
 #include "providers/udp/udp_provider.hpp"
 #include "sennit/status.hpp"
 #include "unix_provider.hpp"
@@ -30,6 +32,7 @@ const Pairing kPairings[] = {
     {"direct_ring_of_8", direct::make_provider, direct::make_provider, [](Settings& s) { s.direct_ring = 8; }},
     {"direct_to_udp", direct::make_provider, udp::make_provider},
     {"udp_to_direct", udp::make_provider, direct::make_provider},
+    {"tcp", tcp::make_provider, tcp::make_provider, [](Settings& s) { s.key = "a key"; }},
     {"example", example::make_unix_provider, example::make_unix_provider},
 };
 
@@ -87,10 +90,11 @@ TEST_P(Contract, EachFlowKeepsASourcePortOfItsOwn) {
 }
 
 TEST_P(Contract, TheLargestBurstIsSegmentedCorrectlyWhereverItsPiecesEnd) {
+  const std::size_t packets = packets_in_burst(limits, limits.packet_bytes);
   for (const std::size_t shortfall : {0, 1, 400}) {
-    const std::string text = random_text(limits.burst_packets * limits.packet_bytes - shortfall, shortfall);
+    const std::string text = random_text(packets * limits.packet_bytes - shortfall, shortfall);
     send_text(*sender, receiver->address(), text, limits.packet_bytes, (text.size() - 1) / limits.burst_pieces + 1);
-    EXPECT_EQ(collect(*receiver, limits.burst_packets), cut(text, limits.packet_bytes));
+    EXPECT_EQ(collect(*receiver, packets), cut(text, limits.packet_bytes));
   }
 }
 

@@ -39,6 +39,22 @@ TEST(UdpSocket, SegmentsBurstsItselfWhenKernelOffloadStopsWorking) {
   }
 }
 
+TEST(UdpSocket, ARefusalOfOffloadConcernsOnlyItsDestination) {
+  Settings elsewhere = on_loopback();
+  elsewhere.interface = "127.0.0.2";
+  const auto sender = udp::make_provider(on_loopback()), refused = udp::make_provider(on_loopback()),
+             other = udp::make_provider(elsewhere);
+  const std::string text = random_text(20000);
+  for (const int refuses : {1, 0}) {
+    ASSERT_EQ(::setsockopt(sender->wait_descriptor(), SOL_SOCKET, SO_NO_CHECK, &refuses, sizeof refuses), 0);
+    send_text(*sender, (refuses != 0 ? refused : other)->address(), text, 1000);
+  }
+  Arrival arrival;
+  ASSERT_TRUE(becomes_readable(other->wait_descriptor(), kPacketPatience));
+  ASSERT_EQ(other->receive({&arrival, 1}), 1U);
+  EXPECT_EQ(arrival.bytes.size(), text.size());
+}
+
 TEST(UdpSocket, AnotherUserCannotBindThePortWhileASecondSocketIsOpened) {
   if (::geteuid() != 0) GTEST_SKIP() << "needs root, to become another user";
   const udp::Socket socket(on_loopback());

@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/interface.hpp"
+#include "base/port_range.hpp"
 #include "command.hpp"
 #include "doctor/machine.hpp"
 #include "doctor/path.hpp"
@@ -16,9 +17,11 @@
 namespace sennit::tool::doctor {
 namespace {
 
+constexpr std::uint16_t kUsualPort = 7470;
+
 struct Options {
   std::string host;
-  std::uint16_t port = 7470;
+  std::uint16_t port = 0;
   unsigned wait_seconds = 30;
   bool json = false;
   bool survey = false;
@@ -34,12 +37,12 @@ std::string with_port(const std::string& host, std::uint16_t port) {
 }
 
 Findings examine_path_to_host(const Options& options, Settings settings) try {
-  settings.port = options.port;
-  const std::string host = with_port(options.host, options.port);
+  settings.port = options.port != 0 ? options.port : moved_into(settings.port_range, kUsualPort);
+  const std::string host = with_port(options.host, settings.port);
   if (settings.interface.empty()) settings.interface = bootstrap::interface_towards(host, {}, now());
   const Address here = choose_interface(list_interfaces(), settings.interface).address;
   const Address other = bootstrap::resolve_root(host, here, now());
-  if (other == Address{here.ip, options.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
+  if (other == Address{here.ip, settings.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
   if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());
   return examine_path(settings, other, std::chrono::seconds(options.wait_seconds));
 } catch (const Error& error) {
@@ -80,9 +83,8 @@ void print_json(const Findings& findings) {
 const Command kDoctor("doctor", "Check this machine, or the path to another, and suggest remedies", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("host", options->host, "HOST or HOST:PORT of a machine that runs `sennit doctor THIS-HOST` too");
-  app.add_option("--port", options->port, "The UDP port for the test")
-      ->check(CLI::Range(1, 65535))
-      ->capture_default_str();
+  app.add_option("--port", options->port, "The port for the test; by default 7470, or one of SENNIT_PORT's range")
+      ->check(CLI::Range(1, 65535));
   app.add_option("--wait", options->wait_seconds, "Seconds to wait for the other side")->capture_default_str();
   app.add_flag("--survey", options->survey, "As every rank of a job: try all pairs of machines, and name the bad ones")
       ->excludes("host");

@@ -33,7 +33,7 @@ Finding check_interface(const udp::Socket& socket, const Settings& settings) {
   }
   std::string others;
   for (const Interface& other : list_interfaces()) {
-    if (other.loopback || !other.has_carrier || other.name == chosen.name) continue;
+    if (other.is_internal() || !other.has_carrier || other.name == chosen.name) continue;
     others += fmt::format(" {} ({})", other.name, host_text(other.address));
   }
   if (others.empty() || !settings.interface.empty()) return {"interface", Grade::ok, text};

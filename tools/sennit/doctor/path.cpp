@@ -4,8 +4,14 @@
 
 #include <algorithm>
 
+#include "base/clock.hpp"
+#include "base/obstacles.hpp"
 #include "doctor/prober.hpp"
+#include "providers/burst_cutter.hpp"
+#include "providers/tcp/tcp_provider.hpp"
 #include "providers/udp/socket.hpp"
+#include "providers/udp/udp_provider.hpp"
+#include "sennit/status.hpp"
 
 namespace sennit::tool::doctor {
 namespace {
@@ -15,18 +21,21 @@ constexpr std::size_t kLossProbes = 500;
 constexpr std::size_t kTriesPerSize = 24;
 constexpr double kNotableLossPercent = 0.5, kHeavyLossPercent = 10;
 
+constexpr Duration kContactTurn = std::chrono::milliseconds(200), kWaitForUdp = std::chrono::seconds(3);
+
 struct FellSilent {};
 
 class PathExamination {
  public:
   PathExamination(const Settings& settings, const Address& other)
-      : prober_(settings, other),
+      : settings_(settings),
+        prober_(udp::make_provider, settings, other),
         here_(prober_.provider().address()),
         other_(other),
         limits_(prober_.provider().limits()) {}
 
   Findings run(Duration patience) {
-    if (!prober_.make_contact(patience)) return {explain_silence()};
+    if (!make_contact(patience)) return {tcp_passes_ ? explain_blocked_udp() : explain_silence()};
     Findings findings{{"path", Grade::ok,
                        fmt::format("UDP passes both ways between {} and {}", here_.to_string(), other_.to_string())},
                       check_key()};
@@ -44,8 +53,35 @@ class PathExamination {
   }
 
  private:
+  /// Returns whether UDP passes. Meanwhile it tries TCP, which shows that the other doctor runs.
+  bool make_contact(Duration patience) {
+    std::optional<Prober> by_tcp;
+    try {
+      by_tcp.emplace(tcp::make_provider, settings_, other_);
+    } catch (const Error&) {
+      return prober_.make_contact(patience);  // Something else listens at that TCP port.
+    }
+    for (Time end = deadline_after(now(), patience); now() < end;) {
+      if (prober_.make_contact(kContactTurn) || prober_.was_answered()) return true;
+      by_tcp->make_contact(kContactTurn / 10);
+      if (by_tcp->was_answered() && !std::exchange(tcp_passes_, true)) end = now() + kWaitForUdp;
+    }
+    return false;
+  }
+
+  Finding explain_blocked_udp() const {
+    const std::string text =
+        fmt::format("TCP passes between {} and {}, but UDP does not", here_.to_string(), other_.to_string());
+    if (tcp::is_selected(settings_)) return {"path", Grade::ok, text + "; SENNIT_PROVIDERS names tcp"};
+    const std::string obstacle = describe_obstacle(other_);
+    return {"path", Grade::problem, fmt::format("{}. {}", obstacle.empty() ? explain_silence().text : obstacle, text),
+            "a firewall blocks UDP: set SENNIT_PROVIDERS=shm,tcp on every machine, or allow a range of ports and name "
+            "that in SENNIT_PORT"};
+  }
+
   Finding explain_silence() const {
-    const std::string firewall = "allow UDP between the machines, on every port, since each endpoint takes a free one";
+    const std::string firewall =
+        "allow UDP on a range of ports and name that in SENNIT_PORT, or set SENNIT_PROVIDERS=shm,tcp";
     if (prober_.heard()) {
       return {"path", Grade::problem,
               fmt::format("packets from {} arrive here, but ours do not get there", other_.to_string()),
@@ -94,7 +130,7 @@ class PathExamination {
   }
 
   Finding check_bursts(std::size_t packet_bytes) {
-    const std::size_t each = limits_.burst_packets;
+    const std::size_t each = packets_in_burst(limits_, limits_.packet_bytes);
     const auto alone = answers({.packet_bytes = packet_bytes, .bursts = 4 * each});
     const auto together = answers({.packet_bytes = packet_bytes, .bursts = 4, .packets_per_burst = each});
     const std::string text = fmt::format("{} of {} packets sent in bursts were answered, and {} sent one by one",
@@ -112,6 +148,8 @@ class PathExamination {
     return std::move(*times);
   }
 
+  Settings settings_;
+  bool tcp_passes_ = false;
   Prober prober_;
   Address here_, other_;
   ProviderLimits limits_;

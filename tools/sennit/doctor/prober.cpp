@@ -7,7 +7,6 @@
 #include "base/byte_order.hpp"
 #include "base/clock.hpp"
 #include "base/job_key.hpp"
-#include "providers/udp/udp_provider.hpp"
 
 namespace sennit::tool::doctor {
 namespace {
@@ -20,8 +19,8 @@ constexpr int kFarewells = 10;
 
 }  // namespace
 
-Prober::Prober(const Settings& settings, const Address& other)
-    : provider_(udp::make_provider(settings)),
+Prober::Prober(const ProviderFactory& open, const Settings& settings, const Address& other)
+    : provider_(open(settings)),
       other_(other),
       key_(job_key(settings)),
       nonce_(unguessable_number()),

@@ -14,11 +14,12 @@ namespace sennit::tool::doctor {
 /// larger than its probe.
 class Prober {
  public:
-  Prober(const Settings& settings, const Address& other);
+  Prober(const ProviderFactory& open, const Settings& settings, const Address& other);
 
   const DatagramProvider& provider() const { return *provider_; }
   /// Whether anything has come from the other doctor, even if that has not heard us.
   bool heard() const { return last_heard_.has_value(); }
+  bool was_answered() const { return !round_trips_.empty(); }
   bool keys_match() const { return keys_match_; }
 
   /// Probes until there is an answer, and returns whether there was one in time.

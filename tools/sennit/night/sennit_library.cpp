@@ -89,7 +89,8 @@ night::Library::Counters SennitLibrary::counters() {
     routes.insert(endpoint_.route(Peer(neighbour)));
   }
   Counters counters;
-  for (const std::string name : {"shm", "udp", "direct"}) counters.emplace_back("route_" + name, routes.count(name));
+  for (const std::string name : {"shm", "udp", "tcp", "direct"})
+    counters.emplace_back("route_" + name, routes.count(name));
   auto earlier = earlier_statistics_.begin();
   endpoint_.statistics().for_each(
       [&](const char* name, const char*, std::uint64_t value) { counters.emplace_back(name, *earlier++ + value); });

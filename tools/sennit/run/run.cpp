@@ -13,6 +13,7 @@
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
+#include "providers/tcp/tcp_provider.hpp"
 #include "run/supervisor.hpp"
 
 namespace sennit::tool {
@@ -91,8 +92,11 @@ Settings bootstrap_server_settings(const RunOptions& options) {
   if (settings.key.empty() && !options.has_other_machines()) settings.key = generate_key_text();
   // A rank exchanges one or two messages with the bootstrap server, which are not worth a ring in shared memory.
   const bool some_have_no_network = settings.providers == "shm" || std::ranges::count(options.providers, "shm") > 0;
-  settings.providers = some_have_no_network ? "shm,udp" : "udp";
+  if (!options.providers.empty()) settings.providers = options.providers.front();
+  settings.providers = std::string(some_have_no_network ? "shm," : "") + (tcp::is_selected(settings) ? "tcp" : "udp");
   settings.port = 0;
+  if (settings.interface.empty() && options.node_rank == 0)
+    settings.interface = bootstrap::interface_towards(options.root, {}, now() + kLookupTimeout);
   return settings;
 }
 
@@ -179,7 +183,7 @@ int run(RunOptions options) {
   }
   const Secret key = job_key(settings);
   fabric::EndpointTable endpoints(key);
-  fabric::Witness witness(endpoints, key);
+  fabric::Witness witness(endpoints, key, settings.port_range);
   const FileDescriptor records = bootstrap::RankRecord::make_file();
   const std::string root = server ? server->address().to_string() : options.given_root();
   start_ranks(options, root, settings.key, fabric::Witness::name_for(endpoints), records, supervisor);

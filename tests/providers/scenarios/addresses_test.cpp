@@ -1,0 +1,55 @@
+// With no setting, each rank takes the address at which the others can reach it.
+#include "scenario/scenario.hpp"
+
+static const sennit::test::Scenarios kTable{
+    {.name = "head_node_takes_outward_adapter", .cases = {"mpirun", "run", "variables", "srun"}, .script = R"sh(
+      source "$here/site.sh"
+      lab 2; dead_end 0 out 192.0.2.2/24 192.0.2.1; own_names_at_loopback
+      if [[ $1 == mpirun ]]; then
+        needs "Open MPI" which mpi_load
+        logged under_mpirun mpi_load rounds 1
+        has 1 ^finished
+      else
+        runs_night $1
+      fi
+    )sh"},
+
+    // The bridge has one address on all hosts, and no host has a default route.
+    {.name = "container_bridge_is_passed_over", .cases = {"run", "variables"}, .script = R"sh(
+      source "$here/site.sh"
+      lab 2; dead_end 0 docker0 172.17.0.1/16; dead_end 1 docker0 172.17.0.1/16; own_names_at_loopback
+      runs_night $1
+    )sh"},
+
+    {.name = "ip_versions",
+     .cases = {"only_ipv6 run udp", "only_ipv6 run tcp", "only_ipv6 variables udp", "add_ipv6 run udp",
+               "add_ipv6 srun udp"},
+     .script = R"sh(
+      source "$here/site.sh"
+      lab 2; $1; dead_end 0 docker0 172.17.0.1/16; dead_end 1 out 192.0.2.2/24
+      SENNIT_PROVIDERS=shm,$3 runs_night $2
+      own_names_at_loopback
+      SENNIT_PROVIDERS=shm,$3 runs_night $2
+    )sh"},
+
+    {.name = "wrong_adapter_is_named", .seconds = 15, .script = R"sh(
+      source "$here/site.sh"; needs "Open MPI" which mpi_load
+      lab 2; dead_end 0 out 192.0.2.2/24; dead_end 1 out 192.0.2.3/24
+      SENNIT_INTERFACE=out SLOTS=1 logged under_mpirun mpi_load rounds 1
+      has + '(from|answered) 192.0.2.[23]:.*SENNIT_INTERFACE'
+    )sh"},
+
+    // Rank 1 is in a container on host 1, which translates its address.
+    {.name = "rank_behind_nat_is_told_why", .cases = {"udp", "tcp"}, .script = R"sh(
+      source "$here/site.sh"
+      lab 3
+      control netlab on 2 sh -ec 'ip address flush dev eth0; ip address add 172.17.0.2/16 dev eth0; ip route add default via 172.17.0.1'
+      control netlab on 1 sh -ec 'ip address add 172.17.0.1/16 dev eth0; sysctl -qw net.ipv4.ip_forward=1
+        nft "add table ip nat; add chain ip nat out { type nat hook postrouting priority 100; }
+             add rule ip nat out ip saddr 172.17.0.2 masquerade"'
+      export SENNIT_PROVIDERS=shm,$1 WORLD_SIZE=2 MASTER_ADDR=h0 MASTER_PORT=29500
+      RANK=0 "$netlab" on 0 surviving_rank &
+      RANK=1 logged netlab on 2 timeout 6 surviving_rank
+      has 1 '^error: .*172.17.0.2.* through NAT'
+    )sh"},
+};

@@ -1,0 +1,65 @@
+// Firewalls that open a range of ports, and ports that are taken.
+#include "scenario/scenario.hpp"
+
+static const sennit::test::Scenarios kTable{
+    // The silence outlasts the firewalls' memory.
+    {.name = "firewall_port_range", .cases = {"udp", "tcp"}, .seconds = 10, .script = R"sh(
+      source "$here/site.sh"; needs "Open MPI" which mpi_load
+      lab 2; firewalls 20000-20099
+      SENNIT_PROVIDERS=shm,$1 SENNIT_PORT=20000-20049 logged under_mpirun --mca oob_tcp_dynamic_ipv4_ports 20050-20099 mpi_load late 6
+      has 1 ^finished
+    )sh"},
+
+    // The range has the five ports for each rank that the documents ask for.
+    {.name = "job_stays_within_range",
+     .cases = {"run udp", "run tcp", "run direct", "variables udp", "variables tcp", "srun udp"},
+     .script = R"sh(
+      source "$here/site.sh"
+      export SENNIT_PORT=20000-20009 SENNIT_PROVIDERS=shm,$2
+      lab 2; firewalls $SENNIT_PORT; count_strays $SENNIT_PORT
+      runs_night $1
+      is "$(strays)" 0
+    )sh"},
+
+    {.name = "recovery_stays_within_range",
+     .cases = {"udp 0", "udp 5", "tcp 0", "tcp 5"},
+     .seconds = 20,
+     .script = R"sh(
+      source "$here/site.sh"
+      export SENNIT_PORT=20000-20009 SENNIT_PROVIDERS=shm,$1
+      lab 3; firewalls $SENNIT_PORT; count_strays $SENNIT_PORT
+      VICTIMS=$2 logged under_run --restart 1 surviving_rank
+      has 6 '^ok . of 6'
+      is "$(strays)" 0
+    )sh"},
+
+    // Endpoints have even ports, so only further flows get through.
+    {.name = "flows_stay_within_range", .script = R"sh(
+      source "$here/site.sh"
+      export SENNIT_PORT=20000-20099
+      lab 2; count_strays $SENNIT_PORT
+      switch_drops 'udp sport & 1 == 0 udp dport & 1 == 0'
+      runs_night run
+      is "$(strays)" 0
+    )sh"},
+
+    {.name = "taken_port_says_io_error", .cases = {"20000", "20000-20000"}, .script = R"sh(
+      source "$here/site.sh"; needs "Open MPI" which mpi_load
+      lab 2
+      SENNIT_PORT=$1 logged under_mpirun mpi_load rounds 1
+      has + 'in use.*SENNIT_PORT|SENNIT_PORT.*in use'
+    )sh"},
+
+    {.name = "lack_of_ports_is_said",
+     .cases = {"run udp", "run tcp", "variables udp", "srun udp"},
+     .seconds = 20,
+     .script = R"sh(
+      source "$here/site.sh"
+      lab 2
+      export SENNIT_PROVIDERS=shm,$2 JOIN_SECONDS=2
+      SENNIT_PORT=20000 logged under_$1 surviving_rank
+      has + ':20000 is in use: choose another SENNIT_PORT'
+      SENNIT_PORT=20000-20001 logged under_$1 surviving_rank
+      has + 'every port of SENNIT_PORT=20000-20001 is in use .* widen the range'
+    )sh"},
+};
