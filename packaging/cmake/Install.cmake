@@ -1,5 +1,5 @@
 # `cmake --install` of the programs, and the files for find_package and pkg-config. The component `runtime` is what
-# the Python wheel carries.
+# the Python wheel carries, and the target of that name builds it.
 include(CMakePackageConfigHelpers)
 
 install(TARGETS sennit EXPORT Sennit LIBRARY COMPONENT runtime NAMELINK_COMPONENT development
@@ -10,9 +10,10 @@ install(DIRECTORY include/sennit TYPE INCLUDE)
 install(FILES tools/wireshark/sennit.lua DESTINATION ${CMAKE_INSTALL_LIBDIR}/wireshark/plugins)
 install(TARGETS nccl-net-sennit DESTINATION ${CMAKE_INSTALL_LIBDIR})
 if(TARGET sennit-fi)
-  # Where libfabric looks, given the same prefix. With another, point FI_PROVIDER_PATH here.
-  install(TARGETS sennit-fi DESTINATION ${CMAKE_INSTALL_LIBDIR}/libfabric)
+  install(TARGETS sennit-fi DESTINATION ${SENNIT_PLUGIN_DIR} COMPONENT runtime)
 endif()
+add_custom_target(runtime DEPENDS sennit sennit_tool $<TARGET_NAME_IF_EXISTS:sennit_python>
+                                  $<TARGET_NAME_IF_EXISTS:sennit-fi>)
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/Sennit)
 install(EXPORT Sennit NAMESPACE Sennit:: FILE SennitConfig.cmake DESTINATION ${package_dir})
