@@ -6,7 +6,7 @@ A torch rank died of an uncaught exception. A `recv` from any rank did not fail,
 
 **Fix.** A rank that exits by an exception delivers what its finished collectives owe, leaves no word, and aborts its endpoint. The others see a crash.
 
-**Test.** `tests/bugs/torch_crashed_rank_passes_for_finished`.
+**Test.** The scenario `torch_crashed_rank_passes_for_finished`.
 
 **Cost.** If it was the job's last process on its machine, a receive learns of it after the peer timeout, as of a rank that was killed, and no longer at once.
 

@@ -8,4 +8,4 @@ Another user opened the file of a `file://` store before its mode was changed, a
 
 **Cost.** Machines without a shared home need the key set up. A rank with another key gets an error that says so.
 
-**Test.** `tests/bugs/torch_file_store_leaks_key`. `starting.py` no longer asserts the file's mode, since the file holds no secret.
+**Test.** The scenario `torch_file_store_leaks_key`. `starting.py` no longer asserts the file's mode, since the file holds no secret.

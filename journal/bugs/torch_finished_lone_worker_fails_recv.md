@@ -2,4 +2,4 @@
 
 This is [torch_finished_worker_fails_recv](torch_finished_worker_fails_recv.md) where no witness is left on the worker's machine, and that page has the cause and the fix.
 
-**Test.** `tests/bugs/torch_finished_lone_worker_fails_recv`.
+**Test.** The scenario `torch_finished_lone_worker_fails_recv`.

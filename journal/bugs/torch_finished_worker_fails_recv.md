@@ -7,6 +7,6 @@ A `recv` from any rank failed with `peer_exited` because one worker had finished
 **Fix.** The library now tells an orderly close from a crash (`closed_peer_reported_exited`). A group watches its ranks from its first such receive on, and keeps what it has learned.
 A rank that closed even earlier is known from the endpoint's events.
 
-**Test.** `tests/bugs/torch_finished_worker_fails_recv`, and `torch_finished_lone_worker_fails_recv` with a host for each rank. **Cost.** The first such receive opens a session to each rank of the group.
+**Test.** The scenario `torch_finished_worker_fails_recv`, and `torch_finished_lone_worker_fails_recv` with a host for each rank. **Cost.** The first such receive opens a session to each rank of the group.
 
 A rank that the receiver had never met [came later](torch_unmet_worker_fails_recv.md).

@@ -6,4 +6,4 @@ Machines were cut off one after another, 0.4 s apart. A torch `recv` from any ra
 
 **Fix.** A rank's failure waits only for the inquiries that were made for that rank.
 
-**Test.** `tests/bugs/torch_inquiries_put_error_off`. **Cost.** None.
+**Test.** The scenario `torch_inquiries_put_error_off`. **Cost.** None.

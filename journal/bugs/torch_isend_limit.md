@@ -6,4 +6,4 @@
 
 **Fix.** It is joined with the deepest queues, of 2^24 entries.
 
-**Test.** `tests/bugs/torch_isend_limit`. **Cost.** Memory follows what the program has posted, and the back end ignores `SENNIT_SEND_QUEUE` and `SENNIT_RECEIVE_QUEUE`.
+**Test.** The scenario `torch_isend_limit`. **Cost.** Memory follows what the program has posted, and the back end ignores `SENNIT_SEND_QUEUE` and `SENNIT_RECEIVE_QUEUE`.

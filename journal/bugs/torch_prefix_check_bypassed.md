@@ -11,6 +11,6 @@ Two torch jobs with one key shared a `TCPStore`. A stranger got between it and a
 
 **Fix.** A place also says which version of IP the rank uses, and whether it may have prefixes. A rank vouches for one with prefixes only if it sees its own user listen for that version.
 
-**Test.** `tests/bugs/torch_prefix_check_bypassed`.
+**Test.** The scenario `torch_prefix_check_bypassed`.
 
 **Cost.** A job needs a name if another user serves its store, and only some of its ranks wrap that.

@@ -7,7 +7,7 @@ Two torch jobs of one user were starting, with the key file. A stranger copied r
 **Fix.** Rank 0 leaves a mark in its store, under a random name that it tells the others only through the job. A store does not list its keys, so a stranger cannot copy that, and a rank that does not find it leaves (`_same_store.py`).
 A `FileStore` can be read whole, and so [needs more](torch_wrapped_file_stores_mix.md).
 
-**Test.** `tests/bugs/torch_rank_led_to_other_job`: another port, another machine, and another file, from which a second user copies all that it finds.
+**Test.** The scenario `torch_rank_led_to_other_job`: another port, another machine, and another file, from which a second user copies all that it finds.
 
 **Cost.** A broadcast, a barrier and a request to the store, for each default group. The job that a rank was led to fails too.
 

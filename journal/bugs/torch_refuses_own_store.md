@@ -7,6 +7,6 @@ through a forwarded port or a service's address, or had its file mounted at anot
 
 **Fix.** Names are no longer compared. The ranks looked for a mark in the store itself, and now [compare what the names lead to](torch_stranger_serves_store.md).
 
-**Test.** `tests/bugs/torch_refuses_own_store`.
+**Test.** The scenario `torch_refuses_own_store`.
 
 **What is refused again** is the forwarded port, since nothing tells it from a stranger's. In the check, that one job now has a `SENNIT_JOB_NAME`. The other four are unchanged, and 18 have been added.

@@ -10,7 +10,7 @@ And if it could change a folder on the way to a `FileStore`, it could link one j
 **Fix.** It is part of [the comparison of places](torch_stranger_serves_store.md). A `TCPStore` that may have prefixes must be served by the ranks' own user or by root, and a file must be closed to other writers.
 From the first folder that a stranger can change, the ranks' paths must be the same, and stay on its file system.
 
-**Test.** `tests/bugs/torch_shared_stores_mix`. Six of its eight attacks succeeded before.
+**Test.** The scenario `torch_shared_stores_mix`. Six of its eight attacks succeeded before.
 
 **A failed attempt** asked only who owned the sockets at the store's port. A closed connection, which is listed as root's, or another store at that port then vouched for a stranger's server on another machine.
 Now a rank must listen at the port itself, or find the other end of its own connection.

@@ -8,4 +8,4 @@ Anybody who reached torch's store was handed the job's key, could join in a rank
 
 **Cost.** Machines without a shared home need the key set up. A rank with another key gets an error that says so.
 
-**Test.** `tests/bugs/torch_store_gives_key_away`. `Torch.StartsFromTorchsVariablesWithoutASharedKey` demanded the hole, and is replaced by `StartsFromTorchsVariablesOnlyWithASharedKey`.
+**Test.** The scenario `torch_store_gives_key_away`. `Torch.StartsFromTorchsVariablesWithoutASharedKey` demanded the hole, and is replaced by `StartsFromTorchsVariablesOnlyWithASharedKey`.

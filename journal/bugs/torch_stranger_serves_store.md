@@ -9,7 +9,7 @@ Another user took the port of torch job A's store before A's rank 0 did, and for
 **Fix.** The ranks compare, through the job, where their stores really are (`_same_store.py`). For a `TCPStore` that is the peer of the rank's connection: a port, and either the rank's own machine or an address.
 A rank on the store's machine knows all of its addresses, and vouches for the ranks that use any of them. If no rank vouches for all, all leave, with an error that asks for a `SENNIT_JOB_NAME`. That name then stands for the place.
 
-**Tests.** `tests/bugs/torch_stranger_serves_store`, which now also demands that error. `tests/bugs/torch_refuses_own_store` has the honest jobs. These were also run by hand, without a name: torchrun standalone, and with the static and the
+**Tests.** The scenario `torch_stranger_serves_store`, which now also demands that error. The scenario `torch_refuses_own_store` has the honest jobs. These were also run by hand, without a name: torchrun standalone, and with the static and the
 c10d rendezvous on two machines, with restarts and over a second adapter; `torch.multiprocessing.spawn` with `env://`, `tcp://` and `file://`; and torchrun and `file://` as a user other than root. Each made a subgroup.
 
 **Cost.** [Some honest jobs need a name](../../docs/pytorch.md#which-jobs-need-a-name) that ran without one on 0.3. For a forwarded port there is no other way: the honest job and the attack run the same two processes, with the same

@@ -8,4 +8,4 @@ A rank took its key from whoever had written to torch's store, even with encrypt
 
 **Cost.** Machines without a shared home need the key set up. A rank with another key gets an error that says so.
 
-**Test.** `tests/bugs/torch_takes_strangers_key`, whose stranger knew the old entry. It now offers its key, and then its nonce, in today's entry. A control gives it the job's key, and must get in.
+**Test.** The scenario `torch_takes_strangers_key`, whose stranger knew the old entry. It now offers its key, and then its nonce, in today's entry. A control gives it the job's key, and must get in.

@@ -9,7 +9,7 @@ and had never exchanged a message with the receiver.
 or none comes, it tries twice as many. So some running rank always knows. A receiver that has found a rank silent for half of the peer timeout reads all the tables, and has the answers before its watch fails.
 Both use a second endpoint, with a peer timeout of 1 s, so that no exit waits long for a rank that has gone.
 
-**Test.** `tests/bugs/torch_unmet_worker_fails_recv`. It now also has word that must be passed on twice, and a rank that is killed, which must still fail the receive.
+**Test.** The scenario `torch_unmet_worker_fails_recv`. It now also has word that must be passed on twice, and a rank that is killed, which must still fail the receive.
 
 **Cost.** A rank's exit takes a round trip more, and up to 1.1 s if it tries a rank whose machine is empty by then. Of 12 ranks on 12 hosts, 3 to 5 took that long. A silence costs the receiver a message to each rank.
 If the only rank that knows is out of reach in just that second, the receiver still takes the finished rank for dead.

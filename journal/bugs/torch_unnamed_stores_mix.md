@@ -7,4 +7,4 @@ and for stores that are neither a `TCPStore` nor a `FileStore`.
 
 **Fix.** At first a mark, which a stranger could still copy from [a wrapped `FileStore`](torch_wrapped_file_stores_mix.md). That page has the present design.
 
-**Test.** `tests/bugs/torch_unnamed_stores_mix`. **Cost.** See the other page.
+**Test.** The scenario `torch_unnamed_stores_mix`. **Cost.** See the other page.

@@ -10,6 +10,6 @@ It was what remained of [torch_unnamed_stores_mix](torch_unnamed_stores_mix.md).
 **Fix.** [The ranks compare where their stores are](torch_stranger_serves_store.md), and trust no store that they cannot find. They look for it in the attributes of a wrapper. A `FileStore` counts only if no stranger may write
 to its file, and each rank reads rank 0's mark from that very file (`_store_file.py`). The file beside the store's has gone.
 
-**Test.** `tests/bugs/torch_wrapped_file_stores_mix`.
+**Test.** The scenario `torch_wrapped_file_stores_mix`.
 
 **Cost.** A job needs a `SENNIT_JOB_NAME` if its store is of an unknown kind, or if other users may write to its file.

@@ -1,4 +1,4 @@
-"""torchs_tests.py PART PARTS [NAME...]: runs a part of the suite that torch ships for its back ends, on forked ranks.
+"""torchs_tests.py [NAME...]: runs the suite that torch ships for its back ends, on forked ranks.
 
 The suite chooses its tests by the back end's name, so it is told "gloo", and Sennit's back end then takes the place of
 gloo's class. A test that fails is run with gloo too, and counts only if it passes there.
@@ -17,12 +17,14 @@ import unittest
 from datetime import timedelta
 from typing import Any
 
+import torch
 import torch.distributed as dist
 from torch.distributed import distributed_c10d
 
 import sennit.torch  # noqa: F401
 
 RANKS, SKIPPED = 3, 77
+_OTHER_NAMES = ("sennit", "gloo"), ("custom", "sennit")
 
 if importlib.util.find_spec("expecttest") is None:  # The suite only derives a class from it.
     sys.modules["expecttest"] = types.SimpleNamespace(TestCase=unittest.TestCase)
@@ -31,7 +33,18 @@ suite = importlib.import_module("torch.testing._internal.distributed.distributed
 
 
 class Case(suite.TestDistBackend, suite.DistributedTest._DistTestBase):
-    pass
+    is_sennits = False
+
+    def assertRaisesRegex(self, kind: Any, pattern: str, *call: Any) -> Any:
+        """These tests expect the wording of gloo's errors."""
+        if self.is_sennits and "monitoredBarrier" in pattern:
+            pattern = "the timeout of .* has run out" if "timed out" in pattern else "rank 1 has not made this call"
+        return super().assertRaisesRegex(kind, pattern, *call)
+
+    def assertEqual(self, got: Any, expected: Any, *more: Any, **options: Any) -> None:
+        """Two tests compare the back end's name, and torch's log calls every back end but its own "custom"."""
+        if not (self.is_sennits and isinstance(got, str) and (got, expected) in _OTHER_NAMES):
+            super().assertEqual(got, expected, *more, **options)
 
 
 def replace_gloo() -> None:
@@ -47,10 +60,12 @@ def run_rank(name: str, rank: int, backend: str) -> None:
     signal.alarm(100)
     if backend == "sennit":
         replace_gloo()
+        Case.is_sennits = True
     case = Case(name)
     case.rank, case.file_name = rank, os.path.join(os.environ["TEMP_DIR"], "store")
     timeout = timedelta(seconds=suite.CUSTOM_PG_TIMEOUT.get(name, suite.default_pg_timeout))
     dist.init_process_group("gloo", case.init_method, timeout, RANKS, rank)
+    assert dist.group.WORLD._get_backend(torch.device("cpu")).name() == backend
     case._barrier()
     sys.modules["torch.testing._internal.common_utils"].set_rng_seed(1234)
     try:
@@ -78,9 +93,9 @@ def outcome_of(name: str, backend: str) -> str:
     return "passed" if statuses == {0} else "skipped" if statuses <= skips else "FAILED"
 
 
-names = sys.argv[3:] or unittest.defaultTestLoader.getTestCaseNames(Case)
+names = sys.argv[1:] or unittest.defaultTestLoader.getTestCaseNames(Case)
 outcomes: collections.Counter[str] = collections.Counter()
-for name in names[int(sys.argv[1]) :: int(sys.argv[2])]:
+for name in names:
     outcome = outcome_of(name, "sennit")
     if outcome == "FAILED" and outcome_of(name, "gloo") != "passed":
         outcome = "not passed by gloo either"
