@@ -1,6 +1,7 @@
 #include "fabric/objects/fabric_state.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,6 +1,7 @@
 #include "job/checkpoint/restore.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,5 +1,6 @@
 // `sennit run`: starts this machine's ranks of a job, and on the first machine hosts the bootstrap server.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sched.h>
 
 #include <cstring>
