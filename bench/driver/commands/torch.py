@@ -15,6 +15,7 @@ def define(add):
     add("-c", "--contenders", nargs="+", default=["sennit", "gloo"])
     add_options(add, entrants=None, on=["clean", "lossy"], shapes=["4x1", "4x2"], rounds=3, timeout=120)
     add("--seconds", default="1", help="for each figure")
+    add("--python", default="/usr/bin/python3", help="an interpreter that has torch")
 
 
 def contender_for(label, build):
@@ -28,7 +29,7 @@ def contender_for(label, build):
 
 
 def figures_of(entrant, lab, options):
-    command = ["/usr/bin/python3", BENCH / "python/torch_race.py", entrant.arguments[0], options.seconds]
+    command = [options.python, BENCH / "python/torch_race.py", entrant.arguments[0], options.seconds]
     ending, lines = lab.launch_ranks(entrant, command, options.timeout)
     if ending != "ok":
         complain(entrant.label, ending, lines)

@@ -7,6 +7,7 @@ import faulthandler
 import os
 import unittest
 from datetime import timedelta
+from typing import Any
 
 import torch
 import torch.distributed as dist
@@ -34,20 +35,20 @@ line = init_device_mesh("cpu", (size,))
 square = init_device_mesh("cpu", (2, 2), mesh_dim_names=("data", "model"))
 
 
-def network(seed=0):
+def network(seed: int = 0) -> nn.Sequential:
     torch.manual_seed(seed)
     return nn.Sequential(nn.Linear(6, 20), nn.Tanh(), nn.Linear(20, 6))
 
 
-def batch(step):
+def batch(step: int) -> torch.Tensor:
     return torch.randn(16, 6, generator=torch.Generator().manual_seed(step))
 
 
-def sgd(model):
+def sgd(model: nn.Module) -> torch.optim.SGD:
     return torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9)
 
 
-def train(model, part=0, parts=1, optimizer=None, steps=range(3)):
+def train(model: Any, part: int = 0, parts: int = 1, optimizer: Any = None, steps: Any = range(3)) -> list[Any]:
     """Trains on one part of each batch, and returns the whole weights."""
     optimizer = optimizer or sgd(model)
     for step in steps:
@@ -57,13 +58,13 @@ def train(model, part=0, parts=1, optimizer=None, steps=range(3)):
     return [each.full_tensor() if isinstance(each, DTensor) else each for each in model.parameters()]
 
 
-def sharded(model, **options):
+def sharded(model: Any, **options: Any) -> Any:
     for module in model[0], model[2], model:
         fully_shard(module, **options)
     return model
 
 
-def split_by_columns_and_rows(model, mesh):
+def split_by_columns_and_rows(model: nn.Module, mesh: dist.DeviceMesh) -> nn.Module:
     return parallelize_module(model, mesh, {"0": ColwiseParallel(), "2": RowwiseParallel()})
 
 
@@ -71,7 +72,7 @@ expected = train(network())
 
 
 class Parallelism(unittest.TestCase):
-    def test_a_distributed_tensor_takes_every_placement(self):
+    def test_a_distributed_tensor_takes_every_placement(self) -> None:
         whole = torch.arange(35.0).view(5, 7)
         tensor = distribute_tensor(whole, square, [Shard(0), Shard(1)])
         for placements in [Shard(1), Shard(0)], [Replicate(), Shard(1)], [Shard(0), Shard(0)]:
@@ -80,18 +81,18 @@ class Parallelism(unittest.TestCase):
         parts = DTensor.from_local(whole, line, [Partial()])
         assert_close(parts.redistribute(line, [Shard(0)]).full_tensor(), size * whole)
 
-    def test_fully_sharded(self):
+    def test_fully_sharded(self) -> None:
         for mesh in line, square:
             assert_close(train(sharded(network(), mesh=mesh), rank, size), expected)
         halved = sharded(network(), mesh=line, mp_policy=MixedPrecisionPolicy(torch.bfloat16))
         assert_close(train(halved, rank, size), expected, rtol=0, atol=0.002)
 
-    def test_tensor_parallel_alone_and_within_shards(self):
+    def test_tensor_parallel_alone_and_within_shards(self) -> None:
         assert_close(train(split_by_columns_and_rows(network(), line)), expected)
         both = sharded(split_by_columns_and_rows(network(), square["model"]), mesh=square["data"])
         assert_close(train(both, square.get_local_rank("data"), 2), expected)
 
-    def test_pipelines(self):
+    def test_pipelines(self) -> None:
         for schedule in ScheduleGPipe, Schedule1F1B:
             whole, own = nn.Sequential(*map(network, range(size))), network(rank)
             nn.functional.mse_loss(whole(batch(0)), batch(1)).backward()
@@ -99,13 +100,13 @@ class Parallelism(unittest.TestCase):
             pipeline.step(*[batch(0)] * (rank == 0), target=batch(1) if rank == size - 1 else None)
             assert_close(own[0].weight.grad, whole[rank][0].weight.grad)
 
-    def test_a_sharded_optimizer(self):
+    def test_a_sharded_optimizer(self) -> None:
         model = DistributedDataParallel(network())
         optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.SGD, lr=0.1, momentum=0.9)
         assert_close(train(model, rank, size, optimizer), expected)
 
-    def test_functional_collectives_eager_and_compiled(self):
-        def exchange(own):
+    def test_functional_collectives_eager_and_compiled(self) -> None:
+        def exchange(own: torch.Tensor) -> tuple[torch.Tensor, ...]:
             return (
                 functional.all_reduce(own, "avg", line) + 1,
                 functional.all_gather_tensor(own, 0, line) + 1,
@@ -132,24 +133,24 @@ class Parallelism(unittest.TestCase):
         for function in exchange, torch.compile(exchange, fullgraph=True):
             assert_close([each - 1 for each in function(rows[rank].clone())], right)
 
-    def test_a_row_of_a_functional_result_can_be_reduced(self):
+    def test_a_row_of_a_functional_result_can_be_reduced(self) -> None:
         row = functional.all_reduce(torch.ones(2, 100), "sum", line)[1]
         dist.all_reduce(row)
         self.assertEqual(row.tolist(), [size * size] * 100)
 
-    def test_differentiable_collectives(self):
+    def test_differentiable_collectives(self) -> None:
         own = torch.ones(2, requires_grad=True)
         (torch.stack(differentiable.all_gather(own)).sum() + differentiable.all_reduce(own).sum()).backward()
         assert_close(own.grad, torch.full((2,), 2.0 * size))
 
-    def test_compiled_models(self):
+    def test_compiled_models(self) -> None:
         for model in DistributedDataParallel(network()), sharded(network(), mesh=line):
             assert_close(train(torch.compile(model, backend="aot_eager"), rank, size), expected)
         model = torch.compile(split_by_columns_and_rows(network(), line), backend="aot_eager", fullgraph=True)
         assert_close(train(model), expected)
 
-    def test_a_checkpoint_is_saved_amid_training_and_loaded_on_another_mesh(self):
-        def state_of(model, optimizer):
+    def test_a_checkpoint_is_saved_amid_training_and_loaded_on_another_mesh(self) -> None:
+        def state_of(model: nn.Module, optimizer: torch.optim.SGD) -> dict[str, Any]:
             return dict(zip(("model_state_dict", "optim_state_dict"), get_state_dict(model, optimizer)))
 
         model = sharded(network(), mesh=line)
@@ -166,9 +167,11 @@ class Parallelism(unittest.TestCase):
             set_state_dict(model, optimizer, **state)
             assert_close(train(model, rank, size, optimizer, steps=[1, 2]), expected)
 
-    def test_a_group_that_only_its_members_make_can_be_destroyed_and_made_again(self):
+    def test_a_group_that_only_its_members_make_can_be_destroyed_and_made_again(self) -> None:
+        """It is Sennit's alone. torch gives it its old name, under which gloo would find a stale address."""
+        members = [rank % 2, rank % 2 + 2]
         for _ in range(3):
-            pair = dist.new_group([rank % 2, rank % 2 + 2], use_local_synchronization=True, group_desc="pair")
+            pair = dist.new_group(members, backend="sennit", use_local_synchronization=True, group_desc="pair")
             self.assertEqual(functional.all_reduce(torch.tensor(rank), "sum", pair).item(), rank % 2 * 2 + 2)
             self.assertEqual(pair.group_desc, "pair")
             dist.destroy_process_group(pair)
@@ -177,12 +180,12 @@ class Parallelism(unittest.TestCase):
 class Dispatcher(unittest.TestCase):
     """These need the compiled back end."""
 
-    def test_torchs_modes_see_the_calls(self):
+    def test_torchs_modes_see_the_calls(self) -> None:
         with CommDebugMode() as seen:
             dist.all_reduce(torch.ones(1))
         self.assertEqual(seen.get_comm_counts(), {torch.ops.c10d.allreduce_: 1})
 
-    def test_a_group_may_have_another_back_end_for_the_gpu(self):
+    def test_a_group_may_have_another_back_end_for_the_gpu(self) -> None:
         group = dist.new_group(backend="cpu:sennit,cuda:gloo")  # NCCL would need a GPU.
         names = [group._get_backend(torch.device(device)).name() for device in ("cpu", "cuda")]
         self.assertEqual(names, ["sennit", "gloo"])
@@ -190,12 +193,12 @@ class Dispatcher(unittest.TestCase):
         dist.all_reduce(tensor := torch.tensor(1), group=group)
         self.assertEqual(tensor, size)
 
-    def test_a_group_can_be_split(self):
+    def test_a_group_can_be_split(self) -> None:
         half = dist.new_group().split_group([rank % 2, rank % 2 + 2], timeout=timedelta(minutes=5))
         dist.all_reduce(tensor := torch.tensor(rank), group=half)
         self.assertEqual((half.rank(), half.size(), tensor), (rank // 2, 2, rank % 2 * 2 + 2))
 
-    def test_an_error_keeps_its_type_through_the_dispatcher(self):
+    def test_an_error_keeps_its_type_through_the_dispatcher(self) -> None:
         group = dist.new_group()
         if rank == 0:
             group.abort()

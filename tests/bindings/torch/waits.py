@@ -61,7 +61,10 @@ def wait_in_every_way():
         waits = {(call, way): threads.submit(WAYS[way], CALLS[call]()) for call, way in itertools.product(CALLS, WAYS)}
         waits["backward"] = threads.submit(model(torch.ones(1)).backward)
         waits["monitored_barrier"] = threads.submit(dist.monitored_barrier, apart[1])
-        waits["new_group"] = threads.submit(dist.new_group, [0, 2])
+        if torch.__version__.startswith("1."):
+            waits["new_group"] = threads.submit(dist.new_group, [0, 2])
+        else:  # It waits for nobody.
+            waits["a new group's first call"] = threads.submit(lambda: dist.barrier(dist.new_group()))
         threads.submit(dist.send, torch.ones(1), 2)
     for name, wait in waits.items():
         error = wait.exception()

@@ -14,13 +14,13 @@ static const Scenarios kTable{
       BACKEND=$1 ranks 550 4 ../parallelism.py
     )sh"},
 
-    {.name = "torchs_own_tests", .versions = {kLatestTorch}, .seconds = 120, .cores = 3, .script = R"sh(
+    {.name = "torchs_own_tests", .versions = {kLatestTorch}, .seconds = 50, .cores = 2, .script = R"sh(
       . "$here/torch.sh"
       "$python" -W ignore "$here/torchs_tests.py"
     )sh"},
 
     // These are the programs that ../torch_test.cpp runs with Debian's torch.
-    {.name = "calls_and_training", .versions = {kLatestTorch}, .seconds = 40, .cores = 3, .script = R"sh(
+    {.name = "calls_and_training", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
       . "$here/torch.sh"
       trial() { SENNIT_INJECT_LOSS=1 SENNIT_PROVIDERS=$1 ranks 200 3 ../calls.py; }
       each trial shm udp

@@ -74,9 +74,8 @@ joins(
 )
 joins("one rank", [0], lambda _: Opaque(dist.HashStore()))
 
-sh(
-    "mkdir -m 1777 sticky && mkdir -m 2775 project project/run && chown -R 64002:64002 project && mkdir view && ln -s project/run shortcut && install -m 664 /dev/null touched"
-)
+sh("mkdir -m 1777 sticky && mkdir -m 2775 project project/run && chown -R 64002:64002 project")
+sh("mkdir view && ln -s project/run shortcut && install -m 664 /dev/null touched")
 joins("a folder like /tmp", [0, 1], lambda _: f"file://{TMP}/sticky/a")
 joins("a wrapped file", [0, 1], lambda _: Wrapped(dist.PrefixStore("a", file("sticky/b"))))
 joins(

@@ -29,7 +29,5 @@ try:
 except sennit.Error as error:
     if error.code != "bad_key":  # Only a peer that has admitted us says that it has no such region.
         print(f"what the file showed does not open a session: {error}"), exit(0)
-print(
-    "another user read the job's key from the store's file, though that had mode 0600 by then, and opened a session with it"
-)
+print("another user read the job's key from the store's file, and opened a session with it")
 exit(1)
