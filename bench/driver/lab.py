@@ -169,11 +169,11 @@ class Lab:
             launcher = ["open-mpi-5", contender.prefix] if contender.prefix else ["mpirun"]
             return [[*launcher, "-np", ranks, *(word for each in variables for word in ("-x", each)), *command]]
         job = ["-n", ranks, "--nodes", str(self.shape.hosts), "--root", f"h0:{next(self._ports)}", "--grace", "1"]
-        # The launcher holds the rendezvous, which must agree with the ranks about encryption.
+        # The launcher holds the rendezvous, which must agree with the ranks about encryption and about TCP.
         launcher = [
             "env",
             "SENNIT_JOB_NAME=bench",
-            *(each for each in variables if each.startswith("SENNIT_ENCRYPT=")),
+            *(each for each in variables if each.startswith(("SENNIT_ENCRYPT=", "SENNIT_PROVIDERS="))),
             contender.program("sennit"),
         ]
         return [

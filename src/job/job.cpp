@@ -340,7 +340,10 @@ Job Job::join(const JoinOptions& options) {
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   require_name(launch);
-  if (!options.manual) launch.root = root_within_ports(launch.root, options.settings);
+  if (!options.manual) {
+    if (launch.size > 1) require_launchers_network(options.settings);
+    launch.root = root_within_ports(launch.root, options.settings);
+  }
   // Where the rank's last process found the root, it has no name to look up.
   const auto last = RankRecord(launch.record).read();
   if (last && last->root.ip != Address{}.ip) launch.root = last->root.to_string();

@@ -149,7 +149,8 @@ void Stack::open_datagrams() {
 // Not every error names its peer's address, so the first obstacle is also logged. Joining reports its own.
 void Stack::met_obstacle(const Address& peer, Obstacle obstacle) {
   note_obstacle(port_.address(), peer, obstacle);
-  if (logged_obstacle_ || port_.epoch() == kLibraryEpoch) return;
+  const bool is_librarys_own = port_.options().buffers_outlast_exit;
+  if (logged_obstacle_ || is_librarys_own) return;
   if (obstacle != Obstacle::never_answered && !is_cut_off_by_nat(peer)) return;
   try_allocating([&] {
     const std::string cause = describe_obstacle(peer);

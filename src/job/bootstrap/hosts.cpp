@@ -55,6 +55,14 @@ std::uint16_t port_of_torch_store() {
 
 }  // namespace
 
+void require_launchers_network(const Settings& settings) {
+  const std::string network = process_environment(kLauncherNetworkVariable);
+  if (network.empty() || settings.providers == "shm" || (network == "tcp") == tcp::is_selected(settings)) return;
+  throw Error(Errc::bad_setting, fmt::format("this rank has the providers {0}, but `sennit run` uses {1}: give that "
+                                             "`--providers {0}` on every machine",
+                                             settings.providers, network));
+}
+
 std::string root_within_ports(const std::string& host_and_port, const Settings& settings) {
   if (host_and_port.empty() || !process_environment(kRootVariable).empty()) return host_and_port;
   auto [host, port] = split(host_and_port);

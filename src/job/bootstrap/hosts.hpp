@@ -12,6 +12,11 @@ namespace sennit::bootstrap {
 /// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
 Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait);
 
+/// Set by `sennit run`: "tcp" or "udp", whichever it speaks itself.
+inline constexpr const char* kLauncherNetworkVariable = "SENNIT_JOB_NETWORK";
+/// Throws `Error` if only one of this rank and its `sennit run` uses `tcp`, since neither would ever hear the other.
+void require_launchers_network(const Settings& settings);
+
 /// Moves the port of a root that comes from a launcher's variables into the range of the settings and, for `tcp`, off
 /// that of PyTorch's store. A root that the user has named stays.
 std::string root_within_ports(const std::string& host_and_port, const Settings& settings);

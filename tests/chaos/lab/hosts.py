@@ -75,7 +75,7 @@ def send_signal(pids, number):
 
 
 class Lab:
-    """Host 3 uses the `direct` provider, the others `udp`, and the processes of one host share memory."""
+    """Unless SENNIT_PROVIDERS is set, host 3 uses `direct`, the others `udp`, and a host's processes share memory."""
 
     NEW_SESSIONS = True  # The kernel then gives each program a fair share of a busy machine.
 
@@ -137,7 +137,7 @@ class Lab:
     def start(self, host, name, *command, **settings):
         """Starts a command on a host as our own child, so that signals reach it directly. A setting of None is unset.
         It works in the trial's folder, even if the host cannot name that."""
-        env = dict(self.env, SENNIT_PROVIDERS="shm,direct" if host == 3 else "shm,udp") | settings
+        env = {"SENNIT_PROVIDERS": "shm,direct" if host == 3 else "shm,udp"} | self.env | settings
         enter = [
             "nsenter",
             "--target",

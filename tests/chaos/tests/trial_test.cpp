@@ -29,6 +29,14 @@ TEST_F(Trial, EveryPromiseHoldsWithEncryption) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+// The other faults pick a worker's packets by its port, which the connections that it makes do not have.
+TEST_F(Trial, EveryPromiseHoldsOverTcp) {
+  const ShellResult result =
+      trial("SENNIT_PROVIDERS=shm,tcp",
+            "--seed 1 --hosts 3 --faults 12 --gap 3 --rate 2000 --kinds kill close pause cut-host");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 // Amid loss, probes back off as in a small job, so the network is clean.
 TEST_F(Trial, EveryPromiseHoldsInALargeJob) {
   const ShellResult result =

@@ -14,6 +14,29 @@ static const sennit::test::Scenarios kTable{
       fi
     )sh"},
 
+    {.name = "head_node_under_other_mpis", .versions = {sennit::test::kOpenMpi5, sennit::test::kMpich}, .script = R"sh(
+      source "$here/site.sh"
+      lab 2; dead_end 0 out 192.0.2.2/24 192.0.2.1; own_names_at_loopback
+      control g++ -std=c++20 -I"${!version}/include" "$here/mpi_load.cpp" -o load -L"${!version}/lib" -lmpi
+      if [[ $version == MPICH ]]; then launcher=(mpich "$MPICH"); else launcher=(open-mpi-5 "$OPEN_MPI_5" --mca pml cm --mca mtl ofi --mca btl self); fi
+      logged timeout 40 "$netlab" "${launcher[@]}" -np 4 env FI_PROVIDER=sennit "$tmp/load" rounds 1
+      has 1 ^finished
+    )sh"},
+
+    {.name = "head_node_under_torchrun",
+     .cases = {"udp", "tcp"},
+     .versions = {sennit::test::kLatestTorch},
+     .script = R"sh(
+      source "$here/site.sh"
+      lab 2; dead_end 0 out 192.0.2.2/24 192.0.2.1; own_names_at_loopback
+      printf '127.0.0.1 localhost\n127.0.1.1 h0\n' >hosts.0  # The workers' names are in DNS alone.
+      node() {
+        SENNIT_PROVIDERS=shm,$2 netlab on $1 timeout 60 "$python" -m torch.distributed.run --nnodes 2 --node-rank $1 \
+          --master-addr h0 --no-python sennit night --steps 20
+      }
+      together node "0 $1" "1 $1"
+    )sh"},
+
     // The bridge has one address on all hosts, and no host has a default route.
     {.name = "container_bridge_is_passed_over", .cases = {"run", "variables"}, .script = R"sh(
       source "$here/site.sh"

@@ -46,6 +46,11 @@ static const sennit::test::Scenarios kTable{
       together trial "under_mpirun mpi_load rounds 1" "under_variables surviving_rank"
     )sh"},
 
+    {.name = "launcher_and_rank_disagree", .cases = {"udp tcp", "tcp udp"}, .script = R"sh(
+      logged job 10 -n 2 --providers shm,$1 -- env SENNIT_PROVIDERS=shm,$2 surviving_rank
+      has + "give that .--providers shm,$2"
+    )sh"},
+
     {.name = "doctor_names_tcp", .script = R"sh(
       source "$here/site.sh"
       lab 2; switch_drops 'meta l4proto udp'

@@ -146,8 +146,8 @@ class EndReporter {
   std::optional<bootstrap::Departures> departures_;
 };
 
-void start_ranks(const RunOptions& options, const std::string& root, const std::string& key, const std::string& witness,
-                 const FileDescriptor& records, Supervisor& supervisor) {
+void start_ranks(const RunOptions& options, const std::string& root, const Settings& settings,
+                 const std::string& witness, const FileDescriptor& records, Supervisor& supervisor) {
   const std::vector<int> cpus = allowed_cpus();
   const int first = options.first_rank_of(options.node_rank);
   for (int rank = first; rank < options.first_rank_of(options.node_rank + 1); ++rank) {
@@ -163,7 +163,8 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
     set(bootstrap::kReplacesVariable, options.join);
     set(bootstrap::kRecordVariable,
         bootstrap::RankRecord::location(records, rank - first) + bootstrap::record_owner(rank, options.ranks));
-    set(bootstrap::kKeyVariable, key);
+    set(bootstrap::kKeyVariable, settings.key);
+    set(bootstrap::kLauncherNetworkVariable, tcp::is_selected(settings) ? "tcp" : "udp");
     set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", rank - first);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
@@ -187,7 +188,7 @@ int run(RunOptions options) {
   fabric::Witness witness(endpoints, key, settings.port_range);
   const FileDescriptor records = bootstrap::RankRecord::make_file();
   const std::string root = server ? server->address().to_string() : options.given_root();
-  start_ranks(options, root, settings.key, fabric::Witness::name_for(endpoints), records, supervisor);
+  start_ranks(options, root, settings, fabric::Witness::name_for(endpoints), records, supervisor);
   std::optional<EndReporter> ends(std::in_place, options, settings, root, records);
   const int status = supervisor.wait([&] { witness.sweep_now(); }, [&](int rank, bool ok) { ends->report(rank, ok); });
   // Ranks that are still starting elsewhere are told as the server closes that ours will never come.
