@@ -89,6 +89,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 **Bindings and tools**
 
 - [libfabric.md](libfabric.md): a provider too thin to break a promise.
+- [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
+- [ulfm.md](ulfm.md): an MPI job that survives a lost machine.
 - [python.md](python.md): one queue under many threads and event loops.
 - [pytorch.md](pytorch.md): a back end in Python, training that needs no checkpoint, and where gloo is faster.
 - [observing.md](observing.md): looking into a running process.

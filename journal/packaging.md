@@ -42,7 +42,7 @@ libraries to it. The emulator inherits x86's strong ordering of memory, so this 
 
 ## Other runtimes
 
-[docs/libfabric.md](../docs/libfabric.md#other-runtimes) has the counts. None needed a change to the plug-in. Mercury's test of a killed server hung, and the
+[docs/libfabric.md](../docs/libfabric.md#cost-and-conformance) has the counts. None needed a change to the plug-in. Mercury's test of a killed server hung, and the
 first guess was a lost entry in our queue of errors; `sennit stat` showed nothing pending, and Mercury's log showed the entry. Mercury drops
 the failure of an operation that it has asked to cancel. The plug-in could report such a failure as `FI_ECANCELED`, but only by remembering
 contexts that it would have to forget on every successful completion, and by calling cancelled a send that may have been delivered.

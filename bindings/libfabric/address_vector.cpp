@@ -1,16 +1,40 @@
 #include "bindings/libfabric/address_vector.hpp"
 
+#include <fmt/core.h>
+
 #include <vector>
 
+#include "bindings/libfabric/mpi/ranks.hpp"
 #include "bindings/libfabric/socket_address.hpp"
 
 namespace sennit::plugin {
+namespace {
+
+/// The node so many places after this one, as 10.1.1.2 is one after 10.1.1.1, and host10 after host09.
+std::optional<Address> later_node(const std::string& node, std::size_t places, const char* service,
+                                  std::uint32_t format) {
+  if (places == 0) return resolve(node.c_str(), service, format);
+  if (std::optional<Address> address = resolve(node.c_str(), service, format, FI_NUMERICHOST)) {
+    for (auto byte = address->ip.rbegin(); byte != address->ip.rend(); ++byte, places >>= 8) {
+      places += *byte;
+      *byte = static_cast<std::uint8_t>(places);
+    }
+    return address;
+  }
+  const std::size_t stem = node.find_last_not_of("0123456789") + 1;
+  require(stem < node.size(), FI_EINVAL, "the name of the first of several nodes must end in a number");
+  const std::string name =
+      fmt::format("{}{:0{}}", node.substr(0, stem), std::stoull(node.substr(stem)) + places, node.size() - stem);
+  return resolve(name.c_str(), service, format);
+}
+
+}  // namespace
 
 fi_ops_av AddressVector::table = {
     .size = sizeof(fi_ops_av),
     .insert = Call<&AddressVector::insert>::from_c,
     .insertsvc = Call<&AddressVector::insert_service>::from_c,
-    .insertsym = NotOffered<"symmetric insertion">::from_c,
+    .insertsym = Call<&AddressVector::insert_symmetric>::from_c,
     .remove = Call<&AddressVector::remove>::from_c,
     .lookup = Call<&AddressVector::lookup>::from_c,
     .straddr = Call<&AddressVector::to_text>::from_c,
@@ -23,7 +47,9 @@ AddressVector::AddressVector(Domain& domain, const fi_av_attr& attributes, void*
       native_(domain.native()),
       reports_by_event_((attributes.flags & FI_EVENT) != 0) {
   ops = &table;
-  require(attributes.name == nullptr, FI_ENOSYS, "address vectors cannot be shared between processes");
+  require(attributes.name == nullptr && (attributes.flags & FI_READ) == 0, FI_ENOSYS,
+          "address vectors cannot be shared between processes");
+  require((attributes.flags & FI_AV_USER_ID) == 0, FI_EBADFLAGS, "Sennit does not offer FI_AV_USER_ID");
 }
 
 int AddressVector::bind(::fid* other, std::uint64_t /*flags*/) {
@@ -37,7 +63,11 @@ int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* numbe
   std::vector<Name> addresses(count);
   for (std::size_t i = 0; i < count; ++i) {
     const std::byte* name = static_cast<const std::byte*>(names) + i * stride;
-    if (const auto address = read_address(name, stride)) addresses[i] = {address, read_incarnation(name, *address)};
+    const std::optional<Address> address = read_address(name, stride);
+    if (!address) continue;
+    const Extras extras = read_extras(name, *address, domain_->serves_mpi());
+    if (domain_->serves_mpi()) note_rank(*address, extras.mpi_rank);
+    addresses[i] = {address, extras.incarnation};
   }
   return insert_all(addresses, numbers, flags, context);
 }
@@ -46,6 +76,21 @@ int AddressVector::insert_service(const char* node, const char* service, fi_addr
                                   void* context) {
   const Name name{resolve(node, service, domain_->address_format())};
   return insert_all({&name, 1}, number, flags, context);
+}
+
+int AddressVector::insert_symmetric(const char* node, std::size_t nodes, const char* service, std::size_t services,
+                                    fi_addr_t* numbers, std::uint64_t flags, void* context) {
+  require(node != nullptr, FI_EINVAL, "name the first node");
+  std::vector<Name> names;
+  for (std::size_t host = 0; host < nodes; ++host) {
+    const std::optional<Address> first = later_node(node, host, service, domain_->address_format());
+    for (std::size_t port = 0; port < services; ++port) {
+      Name& name = names.emplace_back();
+      if (first && first->port + port <= UINT16_MAX)
+        name.address = Address{first->ip, static_cast<std::uint16_t>(first->port + port)};
+    }
+  }
+  return insert_all(names, numbers, flags, context);
 }
 
 int AddressVector::insert_all(std::span<const Name> addresses, fi_addr_t* numbers, std::uint64_t flags, void* context) {
@@ -87,10 +132,13 @@ fi_addr_t AddressVector::insert_one(const Name& name) {
   // Inserting an address again is libfabric's only way to say that a peer is back. But a client that names the same
   // incarnation again may only have looked it up twice, and must still get what it sent before it closed.
   const bool names_the_same = incarnation != 0 && incarnation == named_before;
-  const Status told =
+  const Status status =
       names_the_same ? native_.may_have_restarted(peer) : native_.restarted(peer, *address, incarnation);
-  if (told != Errc::peer_restarted) told.check();  // A name that is out of date still gets its address's number.
-  return to_fi_addr(peer);
+  fi_addr_t number = to_fi_addr(peer);
+  if (status.ok() || status == Errc::peer_restarted) return number;  // Also for a name that is out of date.
+  refuse_for(status.code());  // Only this address fails, and the call goes on to the next.
+  remove(&number, 1, 0);
+  return FI_ADDR_NOTAVAIL;
 }
 
 int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /*flags*/) {
@@ -111,7 +159,9 @@ int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /
 int AddressVector::lookup(fi_addr_t number, void* name, std::size_t* length) {
   const std::optional<Address> address = native_.address_of(to_peer(number));
   require(address.has_value(), FI_EINVAL, "the address vector has no such entry");
-  SocketAddress(*address, domain_->address_format(), native_.incarnation_of(to_peer(number))).copy_to(name, length);
+  const Extras extras{native_.incarnation_of(to_peer(number)),
+                      domain_->serves_mpi() ? rank_at(*address) : std::nullopt};
+  SocketAddress(*address, domain_->address_format(), extras).copy_to(name, length);
   return 0;
 }
 

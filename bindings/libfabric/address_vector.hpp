@@ -32,6 +32,8 @@ class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
  private:
   int insert(const void* names, std::size_t count, fi_addr_t* numbers, std::uint64_t flags, void* context);
   int insert_service(const char* node, const char* service, fi_addr_t* number, std::uint64_t flags, void* context);
+  int insert_symmetric(const char* node, std::size_t nodes, const char* service, std::size_t services,
+                       fi_addr_t* numbers, std::uint64_t flags, void* context);
   int remove(fi_addr_t* numbers, std::size_t count, std::uint64_t flags);
   int lookup(fi_addr_t number, void* name, std::size_t* length);
   const char* to_text(const void* name, char* text, std::size_t* length);

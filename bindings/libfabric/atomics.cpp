@@ -218,6 +218,7 @@ int most_elements(Endpoint& /*endpoint*/, fi_datatype type, fi_op op, std::size_
 }  // namespace
 
 int describe_atomic(fi_datatype type, fi_op op, std::uint64_t flags, fi_atomic_attr& answer) {
+  if ((flags & FI_TAGGED) != 0) return -FI_EOPNOTSUPP;
   const Family family{flags};
   require(family == Family::update || family == Family::fetch || family == Family::compare, FI_EBADFLAGS,
           "ask about FI_FETCH_ATOMIC, FI_COMPARE_ATOMIC or neither");

@@ -4,10 +4,9 @@
 
 #include "bindings/libfabric/address_vector.hpp"
 #include "bindings/libfabric/entry.hpp"
-#include "bindings/libfabric/mpi.hpp"
-#include "bindings/libfabric/open_mpi_lock.hpp"
-#include "bindings/libfabric/open_mpi_polls.hpp"
-#include "bindings/libfabric/probed_peers.hpp"
+#include "bindings/libfabric/mpi/client.hpp"
+#include "bindings/libfabric/mpi/probed_peers.hpp"
+#include "bindings/libfabric/mpi/ranks.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/waiting.hpp"
 
@@ -25,7 +24,7 @@ class Batch {
   std::span<const Completion> first(std::size_t count) const { return {completions_, count}; }
 
  private:
-  static constexpr std::size_t kSize = 32;
+  static constexpr std::size_t kSize = CompletionQueue::kBatchSize;
   union {
     Completion completions_[kSize];
   };
@@ -59,17 +58,6 @@ bool mpi_may_ignore(const Completion& failure) {
   if (failure.operation == Operation::receive && is_of_blocking_call(failure.context) && is_called_by({"MPI_Recv"}))
     return false;
   return failure.operation == Operation::send || is_peer_failure(failure.status.code());
-}
-
-/// Open MPI 4's `mtl/ofi` answers a synchronous send only from a receive that has succeeded. It finds out by itself
-/// that the message was longer than the buffer, except in MPI_Mrecv. Later versions exit when they find that.
-Completion as_mtl_4_needs(Completion completion) {
-  if (completion.operation == Operation::receive && completion.status == Errc::truncated &&
-      (completion.label & (FI_TAGGED | label::kClaiming)) == FI_TAGGED && completion.message_size > completion.size) {
-    completion.status = Errc::ok;
-    completion.size = completion.message_size;
-  }
-  return completion;
 }
 
 template <class Entry>
@@ -108,11 +96,7 @@ fi_ops_cq* CompletionQueue::table_for(fi_cq_format format) {
 }
 
 CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, void* context)
-    : Object(context),
-      domain_(domain),
-      native_(domain.native()),
-      client_reads_until_empty_(open_mpi_is_client()),
-      mtl_version_(calling_open_mpi("mtl")) {
+    : Object(context), domain_(domain), native_(domain.native()) {
   ops = table_for(attributes.format);
   check_wait_object(attributes.wait_obj);
   require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
@@ -154,42 +138,12 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
 
 template <class Entry>
 ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
-  if (mtl_version_ == 0) return take<Entry>(entries, count, sources);
-  OpenMpiLock::note_read();
-  OpenMpiPolls::note();
-  if (mtl_version_ == 5 && OpenMpiLock::is_enabled() && count > 1) return take_locked<Entry>(entries, count, sources);
-  const ssize_t result = take<Entry>(entries, count, sources);
-  if (mtl_version_ == 4 && result != -FI_EAGAIN) OpenMpiLock::hold_until_next_read();
-  return result;
-}
-
-template <class Entry>
-ssize_t CompletionQueue::take_locked(void* entries, std::size_t count, fi_addr_t* sources) {
-  if (!has_entries() || !OpenMpiLock::try_hold_for_read()) return -FI_EAGAIN;
-  const ssize_t result = take<Entry>(entries, count - 1, sources);
-  if (result < 0) {
-    OpenMpiLock::note_read();
-    return result;
-  }
-  Entry& last = static_cast<Entry*>(entries)[result] = {};
-  last.op_context = OpenMpiLock::context_that_releases();
-  return result + 1;
-}
-
-template <class Entry>
-ssize_t CompletionQueue::take(void* entries, std::size_t count, fi_addr_t* sources) {
   if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
   auto* const out = static_cast<Entry*>(entries);
   if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);
-  if (just_emptied_.load(std::memory_order_relaxed)) {
-    just_emptied_.store(false, std::memory_order_relaxed);
-    return -FI_EAGAIN;
-  }
   Batch batch;
-  const std::span<Completion> room = batch.room(count);
-  const std::size_t polled = native_.poll(room);
+  const std::size_t polled = native_.poll(batch.room(count));
   if (polled == 0) return -FI_EAGAIN;
-  if (client_reads_until_empty_ && polled < room.size()) just_emptied_.store(true, std::memory_order_relaxed);
   return deliver(batch.first(polled), out, sources);
 }
 
@@ -252,26 +206,28 @@ ssize_t CompletionQueue::deliver_held(std::span<Entry> entries, fi_addr_t* sourc
 
 void CompletionQueue::hold(std::span<const Completion> polled) {
   const std::lock_guard lock(mutex_);
-  for (const Completion& completion : polled) {
+  for (Completion completion : polled) {
     if ((completion.label & label::kWatching) != 0) {
       ProbedPeers::note_failure(completion);
       continue;
     }
+    if (!completion.status.ok() && screen_ != nullptr && !screen_(completion)) continue;
     if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
     if (is_receivers_affair(completion) && is_anonymous(completion, domain_->serves_mpi())) continue;
-    held_.push_back(mtl_version_ == 4 ? as_mtl_4_needs(completion) : completion);
+    held_.push_back(completion);
     if (is_peer_failure(held_.back().status.code())) ++held_peer_failures_;
   }
   held_changed();
 }
 
 void CompletionQueue::tell_of(const Completion& failure) const {
-  const std::string text = failure.describe();
-  log(FI_LOG_WARN, text);
+  log(FI_LOG_WARN, failure.describe());
   if (is_receivers_affair(failure) || failure.status == Errc::truncated) return;
-  if (domain_->serves_mpi() && mpi_may_ignore(failure)) end_mpi_job(text);
+  if (domain_->serves_mpi() && mpi_may_ignore(failure))
+    end_mpi_job(failure.describe(), failure.status.code(), failure.address);
   // Few clients expect an inject to fail, or look for that as they close. MPI shows no more than a number.
-  if (is_inject(failure) || domain_->serves_mpi()) show_once(text);
+  if (domain_->serves_mpi()) show_once(explain_to_mpi_user(failure.describe(), failure.status.code(), failure.address));
+  if (is_inject(failure)) show_once(failure.describe());
 }
 
 std::size_t CompletionQueue::hold_a_batch() {
@@ -296,14 +252,16 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   held_.pop_front();
   if (is_peer_failure(failure.status.code())) --held_peer_failures_;
   held_changed();
-  // Open MPI would crash on the entry, and ends the job in good order for this.
-  if (failure.context == nullptr && domain_->serves_mpi() && open_mpi_is_client())
-    return -to_fi_errno(failure.status.code());
   fill(*entry, failure);
   entry->olen = failure.status == Errc::truncated ? std::max(failure.message_size, failure.size) - failure.size : 0;
   entry->err = to_fi_errno(failure.status.code());
   entry->prov_errno = static_cast<int>(failure.status.code());
   attach_description(*entry, failure);
+  if (domain_->api_version() >= FI_VERSION(1, 20)) {  // Then `src_addr` follows, whether or not our headers have it.
+    const fi_addr_t source = to_fi_addr(failure.peer);
+    std::memcpy(reinterpret_cast<std::byte*>(entry) + offsetof(fi_cq_err_entry, err_data_size) + sizeof(std::size_t),
+                &source, sizeof source);
+  }
   return 1;
 }
 

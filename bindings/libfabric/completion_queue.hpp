@@ -19,6 +19,11 @@ namespace sennit::plugin {
 /// `fid_cq`.
 class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
  public:
+  /// The most entries that one poll of the library's queue takes.
+  static constexpr std::size_t kBatchSize = 32;
+  /// May change a failure, or take it out of the queue by returning false. It must not use the queue.
+  using Screen = bool (*)(Completion& failure);
+
   CompletionQueue(Domain& domain, const fi_cq_attr& attributes, void* context);
 
   int control(int command, void* argument);
@@ -33,6 +38,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   void forget_canceled(std::uint32_t endpoint_label);
   /// Takes in new entries for later reads, and returns their number.
   std::size_t hold_a_batch();
+  /// Lets a layer above see each failure first. Call it before an endpoint uses the queue.
+  void screen_failures(Screen screen) { screen_ = screen; }
 
  private:
   template <class Entry>
@@ -43,11 +50,6 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   ssize_t read(void* entries, std::size_t count);
   template <class Entry>
   ssize_t read_from(void* entries, std::size_t count, fi_addr_t* sources);
-  template <class Entry>
-  ssize_t take(void* entries, std::size_t count, fi_addr_t* sources);
-  /// For Open MPI 5 with threads: as `take`, and holds `OpenMpiLock` until the client has run the entries' callbacks.
-  template <class Entry>
-  ssize_t take_locked(void* entries, std::size_t count, fi_addr_t* sources);
   template <class Entry>
   ssize_t wait_and_read(void* entries, std::size_t count, const void* threshold, int timeout_ms);
   template <class Entry>
@@ -70,11 +72,7 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
 
   Use<Domain> domain_;
   sennit::CompletionQueue native_;
-  /// Open MPI follows each read that finds something with another, before it lets the program reply. If the first has
-  /// emptied the queue, the second is answered at once. Other clients may not come back so soon, and get a real poll.
-  const bool client_reads_until_empty_;
-  const int mtl_version_;  ///< Open MPI's major version, if this is the queue of its `mtl/ofi`, or else 0.
-  std::atomic<bool> just_emptied_ = false;
+  Screen screen_ = nullptr;
   std::atomic<bool> holding_ = false;  ///< Whether `held_` has anything, for reading without the lock.
   std::atomic<std::uint64_t> signals_ = 0;
   std::atomic<std::uint64_t> heeded_signals_ = 0;  ///< `signals_`, as of the last wait that one of them ended.

@@ -1,5 +1,7 @@
 #include "bindings/libfabric/counter.hpp"
 
+#include <bit>
+
 #include "bindings/libfabric/waiting.hpp"
 
 namespace sennit::plugin {
@@ -44,6 +46,9 @@ Counter::Counter(Domain& domain, const fi_cntr_attr& attributes, void* context)
     : Object(context), domain_(domain), native_(domain.native()) {
   ops = &table;
   check_wait_object(attributes.wait_obj);
+  require(std::bit_cast<int>(attributes.events) == FI_CNTR_EVENTS_COMP, FI_ENOSYS,
+          "a counter can count only completions");
+  require(attributes.flags == 0, FI_EBADFLAGS, "a counter takes no flags");
 }
 
 bool Counter::prepare_to_sleep() {
@@ -52,6 +57,16 @@ bool Counter::prepare_to_sleep() {
   return errors_seen_.exchange(errors) == errors && same_value;
 }
 
-int Counter::control(int command, void* argument) { return describe_wait_object(native_, command, argument); }
+int Counter::control(int command, void* argument) {
+  auto* const flags = static_cast<std::uint64_t*>(argument);
+  if (command == FI_GETOPSFLAG) {
+    *flags = 0;
+  } else if (command == FI_SETOPSFLAG) {
+    require(*flags == 0, FI_EBADFLAGS, "a counter takes no flags");
+  } else {
+    return describe_wait_object(native_, command, argument);
+  }
+  return 0;
+}
 
 }  // namespace sennit::plugin

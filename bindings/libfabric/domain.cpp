@@ -1,13 +1,14 @@
 #include "bindings/libfabric/domain.hpp"
 
+#include <cstring>
+
 #include "bindings/libfabric/address_vector.hpp"
 #include "bindings/libfabric/atomics.hpp"
 #include "bindings/libfabric/completion_queue.hpp"
 #include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/memory_region.hpp"
-#include "bindings/libfabric/mpi.hpp"
-#include "bindings/libfabric/open_mpi_repairs.hpp"
+#include "bindings/libfabric/mpi/client.hpp"
 #include "bindings/libfabric/poll_set.hpp"
 #include "bindings/libfabric/socket_address.hpp"
 
@@ -18,6 +19,18 @@ template <class T, class Attributes>
 int open_object(Domain& domain, Attributes* attributes, typename T::Struct** opened, void* context) {
   *opened = new T(domain, attributes != nullptr ? *attributes : Attributes{}, context);
   return 0;
+}
+
+// Where the client leaves a choice to the provider, it is told which was made.
+
+int open_address_vector(Domain& domain, fi_av_attr* attributes, fid_av** opened, void* context) {
+  if (attributes != nullptr && attributes->type == FI_AV_UNSPEC) attributes->type = FI_AV_TABLE;
+  return open_object<AddressVector>(domain, attributes, opened, context);
+}
+
+int open_queue(Domain& domain, fi_cq_attr* attributes, fid_cq** opened, void* context) {
+  if (attributes != nullptr && attributes->format == FI_CQ_FORMAT_UNSPEC) attributes->format = FI_CQ_FORMAT_CONTEXT;
+  return open_object<CompletionQueue>(domain, attributes, opened, context);
 }
 
 int open_poll_set(Domain& domain, fi_poll_attr* /*attributes*/, fid_poll** opened) {
@@ -31,8 +44,8 @@ int query_atomic(Domain& /*domain*/, fi_datatype type, fi_op op, fi_atomic_attr*
 
 fi_ops_domain table = {
     .size = sizeof(fi_ops_domain),
-    .av_open = Call<&open_object<AddressVector, fi_av_attr>>::from_c,
-    .cq_open = Call<&open_object<CompletionQueue, fi_cq_attr>>::from_c,
+    .av_open = Call<&open_address_vector>::from_c,
+    .cq_open = Call<&open_queue>::from_c,
     .endpoint = Call<&open_object<Endpoint, fi_info>>::from_c,
     .scalable_ep = NotOffered<"scalable endpoints">::from_c,
     .cntr_open = Call<&open_object<Counter, fi_cntr_attr>>::from_c,
@@ -57,10 +70,18 @@ Domain::Domain(Fabric& fabric, const fi_info& info, void* context)
       native_(fabric.native()),
       address_format_(format_for(info, fabric.native())),
       mr_mode_(info.domain_attr != nullptr ? info.domain_attr->mr_mode : 0),
-      serves_mpi_(is_called_by_mpi()) {
+      client_{.is_mpi = is_called_by_mpi()} {
   ops = &table;
   mr = &registration_table;
-  if (serves_mpi_) repair_open_mpi();
+}
+
+// A raw key is the key itself.
+int Domain::control(int command, void* argument) {
+  if (command != FI_MAP_RAW_MR) return command == FI_UNMAP_KEY ? 0 : Object::control(command, argument);
+  const auto& raw = *static_cast<struct fi_mr_map_raw*>(argument);
+  require(raw.key_size == sizeof *raw.key, FI_EINVAL, "a raw key has 8 bytes");
+  std::memcpy(raw.key, raw.raw_key, raw.key_size);
+  return 0;
 }
 
 int Domain::bind(::fid* other, std::uint64_t flags) {

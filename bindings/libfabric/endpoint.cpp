@@ -7,7 +7,8 @@
 
 #include "bindings/libfabric/atomics.hpp"
 #include "bindings/libfabric/messages.hpp"
-#include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/mpi/announcements.hpp"
+#include "bindings/libfabric/mpi/ranks.hpp"
 #include "bindings/libfabric/offer.hpp"
 #include "bindings/libfabric/open_endpoints.hpp"
 #include "bindings/libfabric/provider.hpp"
@@ -34,9 +35,9 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, 
   const bool tagged = (caps & FI_TAGGED) != 0;  // As every MPI's endpoint for messages is.
   // MPI retries what is refused for ever, while the room may be held by operations that wait for its later calls.
   EndpointOptions options{.address = read_address(name, size),
-                          .deepest_queues = tagged,
-                          .unlimited_copies = tagged && !injects_may_wait(),
-                          .halts_at_lost_message = domain.serves_mpi(),
+                          .deepest_queues = tagged || domain.client().survives_failures,
+                          .unlimited_copies = tagged && !domain.client().injects_may_wait,
+                          .halts_at_lost_message = domain.serves_mpi() && !domain.client().survives_failures,
                           .reads_no_events = true,
                           .draws_keys = domain.provider_keys()};
   require(options.address || name == nullptr, FI_EINVAL, "the endpoint's name is no IP socket address");
@@ -107,7 +108,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
   tagged = &tagged_table;
   rma = &remote_memory_table;
   atomic = &atomic_table;
-  if ((info.caps & (FI_TAGGED | FI_MSG)) != 0) announce();
+  if ((info.caps & (FI_TAGGED | FI_MSG)) != 0) announce_endpoint();
 }
 
 Endpoint::~Endpoint() {
@@ -206,9 +207,9 @@ Endpoint::Side& Endpoint::side_named_by(std::uint64_t flags) {
   return side == FI_TRANSMIT ? transmit_ : receive_;
 }
 
-// Too late is no error: the operation then completes as it would have.
+// Too late is no error: the operation then completes as it would have. One without a context cannot be canceled.
 ssize_t Endpoint::cancel(void* context) {
-  native().cancel(context);
+  if (context != nullptr) native().cancel(context);
   return 0;
 }
 
@@ -226,8 +227,8 @@ int Endpoint::set_option(int level, int name, const void* value, std::size_t siz
 
 int Endpoint::get_name(void* name, std::size_t* size) {
   const std::uint64_t incarnation = enabled_ || exposes_chosen_keys(*domain_.get(), caps_) ? native_.incarnation() : 0;
-  return SocketAddress(native_.address(), domain_->address_format(), incarnation).copy_to(name, size) ? 0
-                                                                                                      : -FI_ETOOSMALL;
+  const Extras extras{incarnation, serves_mpi() ? own_rank() : std::nullopt};
+  return SocketAddress(native_.address(), domain_->address_format(), extras).copy_to(name, size) ? 0 : -FI_ETOOSMALL;
 }
 
 int Endpoint::set_name(void* name, std::size_t size) {

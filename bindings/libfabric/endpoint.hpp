@@ -6,9 +6,8 @@
 #include "bindings/libfabric/completion_queue.hpp"
 #include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/label.hpp"
-#include "bindings/libfabric/mpi.hpp"
-#include "bindings/libfabric/open_mpi_lock.hpp"
-#include "bindings/libfabric/probed_peers.hpp"
+#include "bindings/libfabric/mpi/client.hpp"
+#include "bindings/libfabric/mpi/probed_peers.hpp"
 #include "sennit/endpoint.hpp"
 
 namespace sennit::plugin {
@@ -64,7 +63,6 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     SendOptions options = send_options(kind | label::kInjected, nullptr, flags | FI_INJECT, data);
     options.quiet = true;
     options.buffered = false;
-    options.unlimited_copy = OpenMpiLock::forbids_waiting();
     return options;
   }
 
@@ -91,10 +89,9 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     if (serves_mpi() && from != kAnyPeer) probed_.note_peek(native(), from, label_);
   }
 
-  /// Has the queue of sends take in new entries, and act on any failure among them, without handing them out.
-  void look_for_failed_sends() {
-    if (transmit_.queue) transmit_.queue->hold_a_batch();
-  }
+  // These two need an endpoint that has them bound.
+  CompletionQueue& transmit_queue() const { return *transmit_.queue.get(); }
+  AddressVector& peers() const { return *peers_.get(); }
 
  private:
   static constexpr std::uint64_t kStrongerThanInject =

@@ -1,5 +1,7 @@
 #include "bindings/libfabric/memory_region.hpp"
 
+#include <cstring>
+
 #include "bindings/libfabric/io_vector.hpp"
 
 namespace sennit::plugin {
@@ -11,14 +13,18 @@ Rights to_rights(std::uint64_t access) {
   return read ? Rights::read : Rights::none;
 }
 
+std::uint64_t base_of(const Domain& domain, const fi_mr_attr& attributes) {
+  return domain.virtual_addresses() && attributes.iov_count > 0
+             ? reinterpret_cast<std::uintptr_t>(attributes.mr_iov[0].iov_base)
+             : 0;
+}
+
 sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attributes) {
   const ScatterVector memory(attributes.mr_iov, attributes.iov_count);
   RegionOptions options{.rights = to_rights(attributes.access)};
   // MPICH and OpenSHMEM register the whole address space this way, and then name memory by its address.
   options.sparse = attributes.iov_count == 1 && attributes.mr_iov[0].iov_base == nullptr;
-  if (domain.virtual_addresses() && attributes.iov_count > 0) {
-    options.base = reinterpret_cast<std::uintptr_t>(attributes.mr_iov[0].iov_base);
-  }
+  options.base = base_of(domain, attributes);
   // The requested key means nothing without remote access, and clients then pass the same one for every region.
   const bool is_chosen = !domain.provider_keys() && options.rights != Rights::none;
   if (is_chosen) options.key = RegionKey{attributes.requested_key};
@@ -32,7 +38,8 @@ sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attribu
 
 // Only the fields that `fi_mr_attr` had in API 1.0 are read: an older client's struct ends there.
 int register_attributes(Domain& domain, const fi_mr_attr* attributes, std::uint64_t flags, fid_mr** opened) {
-  require((flags & (FI_RMA_PMEM | FI_HMEM_DEVICE_ONLY)) == 0, FI_EBADFLAGS, "only ordinary memory can be registered");
+  require((flags & (FI_RMA_PMEM | FI_HMEM_DEVICE_ONLY | kDmaBufferRegistration)) == 0, FI_EBADFLAGS,
+          "only ordinary memory can be registered");
   require(attributes->offset == 0, FI_EINVAL, "a region's offset is reserved and must be 0");
   *opened = new MemoryRegion(domain, *attributes);
   return 0;
@@ -60,7 +67,10 @@ fi_ops_mr registration_table = {
 };
 
 MemoryRegion::MemoryRegion(Domain& domain, const fi_mr_attr& attributes)
-    : Object(attributes.context), domain_(domain), native_(register_natively(domain, attributes)) {
+    : Object(attributes.context),
+      domain_(domain),
+      native_(register_natively(domain, attributes)),
+      base_(base_of(domain, attributes)) {
   key = static_cast<std::uint64_t>(native_.key());
 }
 
@@ -74,6 +84,13 @@ int MemoryRegion::bind(::fid* other, std::uint64_t flags) {
 }
 
 int MemoryRegion::control(int command, void* argument) {
+  if (command == FI_GET_RAW_MR) {
+    const auto& raw = *static_cast<struct fi_mr_raw_attr*>(argument);
+    if (std::exchange(*raw.key_size, sizeof key) < sizeof key) return -FI_ETOOSMALL;
+    std::memcpy(raw.raw_key, &key, sizeof key);
+    *raw.base_addr = base_;
+    return 0;
+  }
   // A region is born enabled, and follows its pages wherever they are mapped.
   return command == FI_ENABLE || command == FI_REFRESH ? 0 : Object::control(command, argument);
 }

@@ -20,6 +20,7 @@ class MemoryRegion : public Object<MemoryRegion, fid_mr, FI_CLASS_MR> {
   Use<Domain> domain_;
   Use<Counter> write_counter_;
   sennit::MemoryRegion native_;
+  std::uint64_t base_;  ///< The address by which peers name its first byte.
 };
 
 }  // namespace sennit::plugin

@@ -4,8 +4,6 @@
 #include "bindings/libfabric/entry.hpp"
 #include "bindings/libfabric/io_vector.hpp"
 #include "bindings/libfabric/offer.hpp"
-#include "bindings/libfabric/open_mpi_lock.hpp"
-#include "bindings/libfabric/open_mpi_repairs.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -19,18 +17,10 @@ constexpr Tag ignore_among() { return 0; }
 constexpr Tag ignore_among(Tag /*tag*/, Tag ignore) { return ignore; }
 
 ssize_t post_send(Endpoint& endpoint, fi_addr_t to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
-  const ssize_t result = posted(endpoint.native().send(to_peer(to), tag, data, options));
-  if (result != -FI_EAGAIN) {
-    OpenMpiLock::note_send();
-  } else if (OpenMpiLock::is_held()) {
-    // After a lost message sends are refused until its failure is read, and the reader may be waiting for the lock.
-    endpoint.look_for_failed_sends();
-  }
-  return result;
+  return posted(endpoint.native().send(to_peer(to), tag, data, options));
 }
 
 ssize_t post_receive(Endpoint& endpoint, fi_addr_t from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
-  last_receive_context = options.context;
   return posted(endpoint.native().receive(endpoint.source(from), tag, buffer, options));
 }
 

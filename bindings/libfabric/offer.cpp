@@ -5,7 +5,7 @@
 #include <cstring>
 #include <limits>
 
-#include "bindings/libfabric/deprecated.hpp"
+#include "bindings/libfabric/constants.hpp"
 #include "bindings/libfabric/errors.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "sennit/limits.hpp"
@@ -97,6 +97,7 @@ void narrow(fi_tx_attr& offered, const fi_tx_attr& wanted) {
 void narrow(fi_ep_attr& offered, const fi_ep_attr& wanted) {
   expect(wanted.type == FI_EP_UNSPEC || wanted.type == offered.type, "an endpoint other than FI_EP_RDM");
   expect(wanted.protocol == FI_PROTO_UNSPEC || wanted.protocol == offered.protocol, "another protocol");
+  expect_at_most(wanted.protocol_version, offered.protocol_version, "protocol_version");
   expect_at_most(wanted.max_msg_size, offered.max_msg_size, "max_msg_size");
   expect_at_most(wanted.max_order_raw_size, offered.max_order_raw_size, "max_order_raw_size");
   expect_at_most(wanted.max_order_war_size, offered.max_order_war_size, "max_order_war_size");
@@ -110,6 +111,14 @@ void narrow(fi_domain_attr& offered, const fi_domain_attr& wanted) {
   expect_our_name(wanted.name);
   expect_among(wanted.caps, offered.caps, FI_TYPE_CAPS);
   expect_at_most(wanted.cq_data_size, offered.cq_data_size, "cq_data_size");
+  expect_at_most(wanted.mr_key_size, offered.mr_key_size, "mr_key_size");
+#if FI_MAJOR_VERSION >= 2
+  expect(wanted.max_group_id == 0, "peer groups");
+#endif
+  for (const auto count :
+       {&fi_domain_attr::cq_cnt, &fi_domain_attr::ep_cnt, &fi_domain_attr::tx_ctx_cnt, &fi_domain_attr::rx_ctx_cnt,
+        &fi_domain_attr::cntr_cnt, &fi_domain_attr::mr_cnt, &fi_domain_attr::max_err_data})
+    offered.*count = std::max(offered.*count, wanted.*count);
   expect_at_most(wanted.mr_iov_limit, offered.mr_iov_limit, "mr_iov_limit");
   expect(wanted.max_ep_tx_ctx <= 1 && wanted.max_ep_rx_ctx <= 1, "scalable endpoints");
   expect(wanted.max_ep_stx_ctx == 0 && wanted.max_ep_srx_ctx == 0, "shared contexts");
@@ -119,6 +128,7 @@ void narrow(fi_domain_attr& offered, const fi_domain_attr& wanted) {
   adopt_if_set(offered.control_progress, wanted.control_progress);
   adopt_if_set(offered.data_progress, wanted.data_progress);
   adopt_if_set(offered.av_type, wanted.av_type);
+  adopt_if_set(offered.domain, wanted.domain);
   if (wanted.mr_mode == kBasicRegistration || wanted.mr_mode == kScalableRegistration) {
     offered.mr_mode = wanted.mr_mode;
   } else if ((wanted.mr_mode & FI_MR_PROV_KEY) != 0 && !is_on(kClientKeys)) {
@@ -171,7 +181,10 @@ Offer::Offer(std::uint32_t api_version, const Settings& settings)
 
 void Offer::narrow_to(const fi_info& hints) {
   if (hints.ep_attr != nullptr) narrow(endpoint, *hints.ep_attr);
-  if (hints.fabric_attr != nullptr) expect_our_name(hints.fabric_attr->name);
+  if (hints.fabric_attr != nullptr) {
+    expect_our_name(hints.fabric_attr->name);
+    adopt_if_set(fabric.fabric, hints.fabric_attr->fabric);
+  }
   if (hints.domain_attr != nullptr) narrow(domain, *hints.domain_attr);
   if (hints.tx_attr != nullptr) narrow(transmit, *hints.tx_attr);
   if (hints.rx_attr != nullptr) narrow_queue(receive, *hints.rx_attr);

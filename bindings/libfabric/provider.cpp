@@ -6,6 +6,7 @@
 #include "bindings/libfabric/fabric.hpp"
 #include "bindings/libfabric/info.hpp"
 #include "bindings/libfabric/open_endpoints.hpp"
+#include "bindings/libfabric/open_mpi/layer.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -24,6 +25,7 @@ int answer_getinfo(std::uint32_t version, const char* node, const char* service,
 int open_fabric(fi_fabric_attr* /*attributes*/, fid_fabric** opened, void* context) {
   try {
     *opened = new Fabric(context);
+    open_mpi::interpose(**opened);
     return 0;
   } catch (...) {
     return refuse_for_exception();
@@ -67,10 +69,10 @@ bool buffers_sends() {
   return level == "inject";
 }
 
-void announce() {
+std::string_view announcement() {
   char* line = nullptr;
   fi_param_get(&provider, kAnnounce.name, static_cast<void*>(&line));
-  if (line != nullptr && *line != 0) std::fprintf(stderr, "%s\n", line);
+  return line != nullptr ? line : "";
 }
 
 }  // namespace sennit::plugin

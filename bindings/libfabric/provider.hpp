@@ -55,7 +55,7 @@ inline constexpr Switch kAnnounce{"announce",
                                   "A line to write to standard error when an endpoint for messages is opened; "
                                   "`sennit mpirun` looks for it (default: none)"};
 
-/// Writes the line of `kAnnounce`, if there is one.
-void announce();
+/// The line of `kAnnounce`, which may be empty.
+std::string_view announcement();
 
 }  // namespace sennit::plugin

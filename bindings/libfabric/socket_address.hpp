@@ -3,7 +3,8 @@
 // A `sockaddr_in` has eight unused bytes, and so has a `sockaddr_in6` that is not link-local: its flow label and scope.
 // An endpoint may put its incarnation there, so that peers can open their first session with it at once, and can tell
 // it from a later one that has chosen the same keys. Clients may leave anything in those bytes of an address that
-// they build themselves, so two of them are a check on the other six and the address.
+// they build themselves, so two of them are a check on the other six and the address. An MPI builds no
+// addresses, so its endpoints put their rank in the place of that check.
 #pragma once
 
 #include <netinet/in.h>
@@ -13,15 +14,21 @@
 #include <optional>
 
 #include "sennit/address.hpp"
+#include "sennit/fabric.hpp"
 
 namespace sennit::plugin {
+
+/// What a name holds in its unused bytes.
+struct Extras {
+  std::uint64_t incarnation = 0;
+  std::optional<int> mpi_rank{};
+};
 
 /// An address in the form that clients see.
 class SocketAddress {
  public:
-  /// `format` is FI_SOCKADDR_IN or FI_SOCKADDR_IN6. An IPv4 address fits both. An incarnation is left out if it is too
-  /// long.
-  SocketAddress(const Address& address, std::uint32_t format, std::uint64_t incarnation = 0);
+  /// `format` is FI_SOCKADDR_IN or FI_SOCKADDR_IN6. An IPv4 address fits both. An extra that is too long is left out.
+  SocketAddress(const Address& address, std::uint32_t format, const Extras& extras = {});
 
   void* data() { return &storage_; }
   std::size_t size() const { return size_; }
@@ -44,12 +51,16 @@ std::optional<Address> read_address(const void* bytes, std::size_t size);
 
 /// An incarnation that fits into a name, or 0 if there are no random bytes to be had.
 std::uint64_t draw_short_incarnation();
-/// The incarnation in a name that `read_address` has accepted, or 0.
-std::uint64_t read_incarnation(const void* bytes, const Address& address);
+/// Those of a name that `read_address` has accepted. Only an MPI can be given a name with a rank.
+Extras read_extras(const void* bytes, const Address& address, bool for_mpi);
 
 /// Looks up a host and a port, or reads one of libfabric's "fi_sockaddr_in://host:port" strings. A null `node` is the
-/// wildcard address. `format` restricts the family, unless it is FI_FORMAT_UNSPEC or FI_SOCKADDR.
-std::optional<Address> resolve(const char* node, const char* service, std::uint32_t format);
+/// wildcard address. `format` restricts the family, if it names one. Of the flags, FI_NUMERICHOST counts.
+std::optional<Address> resolve(const char* node, const char* service, std::uint32_t format, std::uint64_t flags = 0);
+
+/// The fabric's default address. If that is not of the IP version that `format` names, and the settings name no
+/// interface, it is this machine's best address of that version, if there is one.
+Address default_address(const sennit::Fabric& fabric, std::uint32_t format);
 
 /// 0.0.0.0 or ::, which name no host.
 bool is_wildcard(const Address& address);

@@ -63,6 +63,7 @@ void require_own_folder(const std::filesystem::path& folder) {
 // mpirun draws a random key for each job. Without mpirun, Open MPI sets the same variable from the job's number, which
 // anyone can guess.
 const char* key_from_mpirun() {
+  if (const char* const drawn = secure_getenv(kMpirunKeyVariable); drawn != nullptr && *drawn != 0) return drawn;
   if (secure_getenv("OMPI_COMM_WORLD_SIZE") == nullptr) return nullptr;
   return secure_getenv("OMPI_MCA_orte_precondition_transports");
 }

@@ -32,6 +32,7 @@ class ProbedPeers {
     bool posted = false;
     bool lapsed = false;  ///< Whether its failure, which is still in the queue, is to be ignored.
     std::atomic<Errc> failure = Errc::ok;
+    Address address;  ///< The peer's, once there is a failure.
   };
 
   static void end_if_lapsed(sennit::Endpoint& endpoint, Watch& watch, Time now);

@@ -1,4 +1,4 @@
-#include "bindings/libfabric/window_locks.hpp"
+#include "bindings/libfabric/open_mpi/window_locks.hpp"
 
 #include <algorithm>
 #include <cstddef>
@@ -7,10 +7,10 @@
 #include <span>
 #include <unordered_map>
 
-#include "bindings/libfabric/imports.hpp"
-#include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_mpi/imports.hpp"
+#include "bindings/libfabric/open_mpi/library.hpp"
 
-namespace sennit::plugin {
+namespace sennit::plugin::open_mpi {
 namespace {
 
 /// How osc/pt2pt's control messages begin.
@@ -190,4 +190,4 @@ void SendingReads::note(MpiWindow window, int rank) {
 SendingReads::SendingReads(MpiWindow window) { sending_reads_of = window; }
 SendingReads::~SendingReads() { sending_reads_of = nullptr; }
 
-}  // namespace sennit::plugin
+}  // namespace sennit::plugin::open_mpi

@@ -5,11 +5,11 @@
 #include <thread>
 #include <utility>
 
-namespace sennit::plugin {
+namespace sennit::plugin::open_mpi {
 
 /// The lock that Open MPI lacks under MPI_THREAD_MULTIPLE. The thread that makes, starts or frees a request of
 /// `pml/cm` and the thread that completes it change the same fields, so both hold this. No holder waits for a peer.
-class OpenMpiLock {
+class RequestLock {
  public:
   /// Call in the main thread, before any other uses MPI. Until then the queue takes no lock.
   static void enable() { is_enabled_ = is_main_thread_ = true; }
@@ -84,4 +84,4 @@ class OpenMpiLock {
   static inline constinit thread_local bool awaits_read_ = false, awaits_send_ = false;
 };
 
-}  // namespace sennit::plugin
+}  // namespace sennit::plugin::open_mpi

@@ -7,10 +7,10 @@
 #include <optional>
 #include <vector>
 
-#include "bindings/libfabric/window_locks.hpp"
+#include "bindings/libfabric/open_mpi/window_locks.hpp"
 #include "sennit/time.hpp"
 
-namespace sennit::plugin {
+namespace sennit::plugin::open_mpi {
 
 using MpiGroup = struct OpenMpiGroup*;
 
@@ -66,4 +66,4 @@ class AwaitedRanks {
 /// An origin cannot know who holds the lock that it waits for. So its target watches them, while any request is queued.
 void watch_holders(OscModule module);
 
-}  // namespace sennit::plugin
+}  // namespace sennit::plugin::open_mpi

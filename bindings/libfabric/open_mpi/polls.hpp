@@ -2,10 +2,10 @@
 
 #include <utility>
 
-namespace sennit::plugin {
+namespace sennit::plugin::open_mpi {
 
 /// The reads of the queue of `mtl/ofi`, which are all that a blocking send does while it waits.
-class OpenMpiPolls {
+class Polls {
  public:
   using Progress = void (*)();
 
@@ -24,4 +24,4 @@ class OpenMpiPolls {
   static inline constinit thread_local Progress preceding_ = nullptr;
 };
 
-}  // namespace sennit::plugin
+}  // namespace sennit::plugin::open_mpi

@@ -1,4 +1,4 @@
-#include "bindings/libfabric/awaited_ranks.hpp"
+#include "bindings/libfabric/open_mpi/awaited_ranks.hpp"
 
 #include <algorithm>
 #include <cstddef>
@@ -6,9 +6,9 @@
 #include <ranges>
 #include <utility>
 
-#include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/open_mpi/tables.hpp"
 
-namespace sennit::plugin {
+namespace sennit::plugin::open_mpi {
 namespace {
 
 constexpr int kUnusedTag = -2;  ///< Programs have no negative tags, and Open MPI 4's own begin at -10.
@@ -82,7 +82,6 @@ bool Watch::has(const std::vector<int>& ranks) const { return std::ranges::equal
 void Watch::set(const std::vector<int>& ranks, MpiWindow window, MpiGroup group) {
   keep_only(ranks);
   if (has(ranks)) return;
-  constexpr std::size_t kIrecvSlot = 7;  // In `mca_pml_base_module_t`.
   using Receive = int (*)(void*, std::size_t, void*, int, int, void*, void**);
   const Receive receive = static_cast<const Receive*>(find_in_mpi("mca_pml"))[kIrecvSlot];
   void *const type = find_in_mpi("ompi_mpi_byte"), *const all = world();
@@ -136,4 +135,4 @@ void watch_holders(OscModule module) {
   holder_watches.try_emplace(module);
 }
 
-}  // namespace sennit::plugin
+}  // namespace sennit::plugin::open_mpi

@@ -1,11 +1,12 @@
-#include "bindings/libfabric/probed_peers.hpp"
+#include "bindings/libfabric/mpi/probed_peers.hpp"
 
 #include <fmt/core.h>
 
 #include <random>
 
 #include "bindings/libfabric/label.hpp"
-#include "bindings/libfabric/mpi.hpp"
+#include "bindings/libfabric/mpi/client.hpp"
+#include "bindings/libfabric/mpi/ranks.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -33,14 +34,18 @@ void ProbedPeers::note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t
   watch.probed_at = now;
   if (watch.lapsed) return;
   if (const Errc failure = watch.failure; failure != Errc::ok)
-    end_mpi_job(fmt::format("a probe for a message from peer {} failed: {}", number, explain(failure)));
+    end_mpi_job(fmt::format("a probe for a message from peer {} failed: {}", number, explain(failure)), failure,
+                watch.address);
   if (watch.posted) return;
   const ReceiveOptions options{.context = &watch, .label = label | label::kWatching, .outlasts_closing = true};
   watch.posted = endpoint.receive(peer, unmatched_tag_, {}, options).ok();
 }
 
 void ProbedPeers::note_failure(const Completion& failure) {
-  if (is_peer_failure(failure.status.code())) static_cast<Watch*>(failure.context)->failure = failure.status.code();
+  if (!is_peer_failure(failure.status.code())) return;
+  Watch& watch = *static_cast<Watch*>(failure.context);
+  watch.address = failure.address;
+  watch.failure = failure.status.code();
 }
 
 // One that can be neither withdrawn nor seen to have failed has its completion still in the queue.

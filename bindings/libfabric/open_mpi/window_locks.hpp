@@ -7,7 +7,7 @@
 
 #include "sennit/time.hpp"
 
-namespace sennit::plugin {
+namespace sennit::plugin::open_mpi {
 
 using MpiWindow = struct OpenMpiWindow*;
 using OscModule = struct OpenMpiOscModule*;  ///< The component's part of a window.
@@ -54,4 +54,4 @@ class SendingReads {
   ~SendingReads();
 };
 
-}  // namespace sennit::plugin
+}  // namespace sennit::plugin::open_mpi

@@ -1,0 +1,31 @@
+// What the plug-in must know of a client that is an MPI library.
+#pragma once
+
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace sennit::plugin {
+
+/// Whether an MPI library is among the callers of this function. Another client in an MPI process is not taken for it,
+/// unless MPI is linked statically. Then MPICH is known by its data, and others by FI_SENNIT_MPI.
+bool is_called_by_mpi();
+
+/// Whether an operation with this context must end before the MPI call that posts it returns, so that the program
+/// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
+bool is_of_blocking_call(const void* context);
+
+/// Whether one of these calls of MPI is among the callers of this function. It takes some microseconds to find out.
+bool is_called_by(std::initializer_list<std::string_view> calls);
+
+/// The return addresses on this thread's stack, innermost first.
+std::vector<void*> callers();
+
+/// The paths of the MPI library and of the components that it has loaded.
+std::vector<std::string> libraries_of_mpi();
+
+/// For searching a loaded object. The sanitizers are off in it, since a search reads the gaps between variables.
+bool starts_with(const volatile char* memory, const char* text);
+
+}  // namespace sennit::plugin

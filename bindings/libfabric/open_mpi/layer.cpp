@@ -1,0 +1,146 @@
+#include "bindings/libfabric/open_mpi/layer.hpp"
+
+#include "bindings/libfabric/endpoint.hpp"
+#include "bindings/libfabric/open_mpi/btl_ofi.hpp"
+#include "bindings/libfabric/open_mpi/library.hpp"
+#include "bindings/libfabric/open_mpi/mtl_ofi.hpp"
+#include "bindings/libfabric/open_mpi/repairs.hpp"
+#include "bindings/libfabric/provider.hpp"
+#include "bindings/libfabric/socket_address.hpp"
+
+namespace sennit::plugin::open_mpi {
+namespace {
+
+/// From `first` up to, but without, `end`. Open MPI keeps its tables as they are within a series, and no further. So
+/// a fault that is not fixed yet ends with the last series whose source was read.
+struct Versions {
+  Version first, end;
+
+  bool contain(const Version& version) const { return first <= version && version < end; }
+};
+
+constexpr Versions kSeries4{{4, 0, 0}, {5, 0, 0}};
+constexpr Versions kSeries4And5{{4, 0, 0}, {5, 1, 0}};
+
+struct Repair {
+  Versions versions;
+  void (*apply)(void** table);
+};
+
+/// A later repair wraps an earlier one of the same call.
+constexpr Repair kRepairsOfPmlCm[] = {
+    {kSeries4And5, lock_requests},
+    {{{4, 0, 0}, {4, 1, 6}}, repair_send_offsets},
+    {{{4, 0, 0}, {5, 0, 11}}, refuse_persistent_buffered_sends},
+    {kSeries4And5, repair_blocking_sends},
+    {kSeries4And5, repair_matched_receives},
+    {kSeries4, watch_waits},
+};
+
+/// Open MPI has loaded its components by now, and has not yet copied their tables.
+void repair(const Version& version, bool has_mtl) {
+  constexpr char kOutOfReach[] =
+      "Open MPI gives wrong answers unless the plug-in repairs some of its calls, and this program hides them. Link it "
+      "with the shared libmpi.";
+  auto** messages = static_cast<void**>(find_in_mpi("ompi_pml_cm"));
+  if ((messages == nullptr && has_mtl) || !repair_local_copies()) {
+    show_once(kOutOfReach);
+    refuse(FI_ENOSYS, kOutOfReach);
+  }
+  if (messages != nullptr && version[0] == 5) ++messages;  // It has `pml_revoke_comm` ahead of the slots.
+  if (messages != nullptr && !is_repaired(messages)) {
+    for (const Repair& each : kRepairsOfPmlCm) {
+      if (each.versions.contain(version)) each.apply(messages);
+    }
+  }
+  if (void* const windows = find_in_mpi("ompi_osc_pt2pt_module_template");
+      windows != nullptr && kSeries4.contain(version))
+    repair_osc_pt2pt(static_cast<void**>(windows));
+}
+
+/// The provider's table, and behind it the same calls with some wrapped. An object's `ops` points at the first member.
+template <class Table>
+struct Wrapped {
+  Table outer, inner;
+  Version version{};
+
+  static const Wrapped& of(const Table* outer) { return *reinterpret_cast<const Wrapped*>(outer); }
+};
+
+// The two components may share a domain and a library. Only mtl/ofi uses tags.
+int open_queue(fid_domain* domain, fi_cq_attr* attributes, fid_cq** opened, void* context) {
+  const auto& table = Wrapped<fi_ops_domain>::of(domain->ops);
+  const int error = table.inner.cq_open(domain, attributes, opened, context);
+  if (error == 0 && attributes->format == FI_CQ_FORMAT_TAGGED)
+    wrap_queue_of_mtl(object_of<CompletionQueue>(*opened), table.version);
+  return error;
+}
+
+/// SENNIT_PORT may name a single port, and that is for the endpoint which carries messages.
+void take_any_port(fi_info& info) {
+  std::optional<Address> address = read_address(info.src_addr, info.src_addrlen);
+  if (!address) return;
+  address->port = 0;
+  SocketAddress(*address, info.addr_format).copy_to(info.src_addr, &info.src_addrlen);
+}
+
+int open_endpoint(fid_domain* domain, fi_info* info, fid_ep** opened, void* context) {
+  const auto& table = Wrapped<fi_ops_domain>::of(domain->ops);
+  const bool is_of_mtl = (info->caps & FI_TAGGED) != 0;
+  if ((info->caps & (FI_TAGGED | FI_MSG)) == 0) take_any_port(*info);
+  if (const int error = table.inner.endpoint(domain, info, opened, context)) return error;
+  if (is_of_mtl) {
+    wrap_endpoint_of_mtl(**opened, table.version);
+  } else if (object_of<Domain>(domain).client().survives_failures) {
+    report_failed_ranks(object_of<Endpoint>(*opened));
+  }
+  return 0;
+}
+
+/// If the caller is Open MPI, this applies the repairs that its version needs, and returns that version.
+std::optional<Version> prepare_open_mpi() {
+  Component *const mtl = calling_component("mtl"), *const btl = calling_component("btl");
+  if (mtl == nullptr && btl == nullptr) return std::nullopt;
+  const Version version = (mtl != nullptr ? mtl : btl)->project_version;
+  if (!kSeries4And5.contain(version)) return version;
+  repair(version, mtl != nullptr);
+  if (btl != nullptr && version[0] == 5) skip_sleep_at_close(*btl);
+  return version;
+}
+
+int open_domain(fid_fabric* fabric, fi_info* info, fid_domain** opened, void* context) try {
+  const std::optional<Version> version = prepare_open_mpi();
+  const int error = Wrapped<fi_ops_fabric>::of(fabric->ops).inner.domain(fabric, info, opened, context);
+  if (error != 0 || !version) return error;
+  auto& domain = object_of<Domain>(*opened);
+  if (!kSeries4And5.contain(*version)) {
+    domain.set_client({.is_mpi = true});  // The provider cannot tell that, if it is linked statically.
+    return 0;
+  }
+  domain.set_client({.is_mpi = true,
+                     .survives_failures = prepare_fault_tolerance(*version),
+                     .injects_may_wait = *version < Version{4, 1, 6}});
+  static auto table = [&] {
+    Wrapped<fi_ops_domain> both{*domain.ops, *domain.ops, *version};
+    both.outer.cq_open = open_queue;
+    both.outer.endpoint = open_endpoint;
+    return both;
+  }();
+  domain.ops = &table.outer;
+  return 0;
+} catch (...) {
+  return refuse_for_exception();
+}
+
+}  // namespace
+
+void interpose(fid_fabric& fabric) {
+  static auto table = [&] {
+    Wrapped<fi_ops_fabric> both{*fabric.ops, *fabric.ops};
+    both.outer.domain = open_domain;
+    return both;
+  }();
+  fabric.ops = &table.outer;
+}
+
+}  // namespace sennit::plugin::open_mpi

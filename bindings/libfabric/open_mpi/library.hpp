@@ -1,0 +1,45 @@
+// Finds the parts of the Open MPI that has loaded the plug-in. The plug-in is not linked with it.
+#pragma once
+
+#include <array>
+
+namespace sennit::plugin::open_mpi {
+
+using Version = std::array<int, 3>;
+
+/// How each of Open MPI's components describes itself, since version 2: the start of `mca_base_component_t`.
+struct Component {
+  Version interface_version;
+  char project[16];
+  Version project_version;
+  char framework[32];
+  Version framework_version;
+  char name[64];
+  Version version;
+  int (*open)();
+  int (*close)();
+};
+
+/// The component `ofi` of this framework, "mtl" or "btl", if it is in the same program or library as a caller of this
+/// function. It needs no symbols. Where components are built in, both are found, whichever is calling.
+Component* calling_component(const char* framework);
+
+/// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
+void* find_in_mpi(const char* symbol);
+
+template <class Signature>
+Signature* function_of_mpi(const char* name) {
+  return reinterpret_cast<Signature*>(find_in_mpi(name));
+}
+
+/// Where Open MPI keeps the value of an MCA parameter, or null if it has no such parameter.
+template <class T>
+T* find_parameter(const char* name) {
+  auto* const find = function_of_mpi<int(const char*, int*)>("mca_base_var_find_by_name");
+  auto* const get = function_of_mpi<int(int, T**, void*, void*)>("mca_base_var_get_value");
+  T* value = nullptr;
+  if (int index = 0; find != nullptr && get != nullptr && find(name, &index) == 0) get(index, &value, nullptr, nullptr);
+  return value;
+}
+
+}  // namespace sennit::plugin::open_mpi

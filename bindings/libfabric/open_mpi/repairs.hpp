@@ -1,0 +1,24 @@
+// Each repair puts functions of the plug-in into one of Open MPI's private tables. Such a function passes on an
+// equivalent call that Open MPI gets right, or else refuses the call. layer.cpp says which versions get each repair.
+#pragma once
+
+namespace sennit::plugin::open_mpi {
+
+// These take the table of pml/cm.
+
+void lock_requests(void** table);
+void repair_send_offsets(void** table);
+void refuse_persistent_buffered_sends(void** table);
+void repair_blocking_sends(void** table);
+void repair_matched_receives(void** table);
+void watch_waits(void** table);
+/// Whether the table has had `repair_blocking_sends`, which every version gets that gets any of these.
+bool is_repaired(void* const* table);
+
+/// Takes the table from which osc/pt2pt copies that of each window.
+void repair_osc_pt2pt(void** first);
+
+/// Returns false if the faulty function is out of reach, as in a program that is linked statically.
+bool repair_local_copies();
+
+}  // namespace sennit::plugin::open_mpi

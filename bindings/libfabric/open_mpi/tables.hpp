@@ -1,0 +1,92 @@
+// What the repairs share. A repair is a struct with two static members: `repaired`, which takes a function's place in
+// one of Open MPI's tables, and `original`, which is the function that was there.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdio>
+#include <span>
+
+#include "bindings/libfabric/open_mpi/library.hpp"
+#include "bindings/libfabric/provider.hpp"
+
+namespace sennit::plugin::open_mpi {
+
+using Datatype = struct OpenMpiDatatype*;
+using Offset = std::ptrdiff_t;
+
+inline constexpr int kSynchronousMode = 0;  ///< MCA_PML_BASE_SEND_SYNCHRONOUS.
+inline constexpr int kBufferedMode = 2;     ///< MCA_PML_BASE_SEND_BUFFERED.
+
+// In Open MPI 4's `mca_pml_base_module_t`.
+inline constexpr std::size_t kRecvInitSlot = 6, kIrecvSlot = 7, kSendInitSlot = 9, kIsendSlot = 10, kSendSlot = 11,
+                             kStartSlot = 14, kImrecvSlot = 17, kMrecvSlot = 18;
+
+/// What the repairs call.
+struct Calls {
+#define SENNIT_CALL(name, ...) std::add_pointer_t<__VA_ARGS__> name = function_of_mpi<__VA_ARGS__>(#name)
+  SENNIT_CALL(PMPI_Type_size_x, int(Datatype, long long*));
+  SENNIT_CALL(PMPI_Type_get_extent, int(Datatype, Offset*, Offset*));
+  SENNIT_CALL(PMPI_Type_get_true_extent, int(Datatype, Offset*, Offset*));
+  SENNIT_CALL(PMPI_Type_get_envelope, int(Datatype, int*, int*, int*, int*));
+  SENNIT_CALL(PMPI_Type_create_hindexed, int(int, const int*, const Offset*, Datatype, Datatype*));
+  SENNIT_CALL(PMPI_Type_create_resized, int(Datatype, Offset, Offset, Datatype*));
+  SENNIT_CALL(PMPI_Type_commit, int(Datatype*));
+  SENNIT_CALL(PMPI_Type_free, int(Datatype*));
+  SENNIT_CALL(PMPI_Test, int(void**, int*, void*));
+  SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
+  SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
+  SENNIT_CALL(opal_progress, void());
+#undef SENNIT_CALL
+  const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
+  Datatype packed = static_cast<Datatype>(find_in_mpi("ompi_mpi_packed"));
+  const std::size_t* object_class = static_cast<const std::size_t*>(find_in_mpi("opal_object_t_class"));
+  const bool* thread_multiple = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
+};
+
+inline const Calls& mpi() {
+  static const Calls calls;
+  return calls;
+}
+
+struct Layout {
+  explicit Layout(Datatype type) {
+    mpi().PMPI_Type_size_x(type, &size);
+    mpi().PMPI_Type_get_extent(type, &lower_bound, &extent);
+    mpi().PMPI_Type_get_true_extent(type, &first_byte, &true_extent);
+  }
+  bool is_one_run() const { return size != 0 && size == true_extent; }
+
+  long long size = 0;
+  Offset lower_bound = 0, extent = 0, first_byte = 0, true_extent = 0;
+};
+
+/// Commits a new datatype for the one call that `use` makes. An operation that is still pending keeps it alive.
+template <class Use>
+int with_datatype(Datatype type, Use use) {
+  mpi().PMPI_Type_commit(&type);
+  const int result = use(type);
+  mpi().PMPI_Type_free(&type);
+  return result;
+}
+
+inline int refuse_call(const char* reason) {
+  constexpr int kNotSupported = 52;  // MPI_ERR_UNSUPPORTED_OPERATION.
+  std::fprintf(stderr, "%s: %s\n", kName, reason);
+  return kNotSupported;
+}
+
+template <class Repair>
+void install(void*& slot) {
+  if (slot == reinterpret_cast<void*>(&Repair::repaired)) return;
+  Repair::original = reinterpret_cast<decltype(&Repair::repaired)>(slot);
+  slot = reinterpret_cast<void*>(&Repair::repaired);
+}
+
+template <class Repair>
+void install_for(const char* name, std::span<void*> table) {
+  const void* const original = find_in_mpi(name);
+  if (const auto slot = std::ranges::find(table, original); original && slot != table.end()) install<Repair>(*slot);
+}
+
+}  // namespace sennit::plugin::open_mpi

@@ -1,0 +1,183 @@
+#include "mpirun/command_line.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <optional>
+
+#include "base/job_key.hpp"
+#include "job/bootstrap/launch.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::tool {
+namespace {
+
+using Words = std::vector<std::string>;
+
+constexpr char kKeyVariable[] = "SENNIT_KEY";
+constexpr char kKeyRemedy[] =
+    "with encryption, mpirun must not pass SENNIT_KEY on, since it sends it in the clear. Set it on each machine by "
+    "other means, or unset it and give all machines the same ~/.sennit/key";
+
+/// The first line of `mpirun --version`.
+std::string version_line() {
+  FILE* const output = popen("mpirun --version 2>/dev/null", "r");
+  if (output == nullptr) return "";
+  std::array<char, 256> line{};
+  const bool has_line = std::fgets(line.data(), line.size(), output) != nullptr;
+  pclose(output);
+  return has_line ? line.data() : "";
+}
+
+/// Ranks that have no SENNIT_KEY use the one of a `sennit run` that this command runs under.
+bool holds_key(std::string_view variable) { return variable == kKeyVariable || variable == bootstrap::kKeyVariable; }
+
+bool exports_key(const Words& arguments) {
+  const auto exports = [](const std::string& flag, const std::string& word) {
+    return (flag == "-x" || flag == "--x" || flag.ends_with("-env") || flag.ends_with("-genv")) &&
+           holds_key(word.substr(0, word.find('=')));
+  };
+  return std::ranges::adjacent_find(arguments, exports) != arguments.end();
+}
+
+bool encrypts(const Words& arguments) {
+  const auto names_encryption = [](const std::string& flag, const std::string& word) {
+    return word.find("SENNIT_ENCRYPT=") != word.npos || (flag.ends_with("env") && word == "SENNIT_ENCRYPT");
+  };
+  return Settings::from_environment().encrypt ||
+         std::ranges::adjacent_find(arguments, names_encryption) != arguments.end();
+}
+
+/// The names of our variables and libfabric's.
+Words own_variables() {
+  Words names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    if (variable.starts_with("SENNIT_") || variable.starts_with("FI_"))
+      names.emplace_back(variable.substr(0, variable.find('=')));
+  }
+  return names;
+}
+
+/// Open MPI takes `--mca` and `--gmca`, also with one dash.
+std::optional<std::string> given_parameter(const Words& arguments, std::string_view name) {
+  const auto sets = [&](const std::string& flag, const std::string& word) {
+    return flag.starts_with('-') && flag.ends_with("mca") && word == name;
+  };
+  const auto flag = std::ranges::adjacent_find(arguments, sets);
+  if (arguments.end() - flag < 3) return std::nullopt;
+  return flag[2];
+}
+
+bool wants_fault_tolerance(const Words& arguments) {
+  const char* const inherited = std::getenv("OMPI_MCA_mpi_ft_enable");
+  std::string value = given_parameter(arguments, "mpi_ft_enable").value_or(inherited != nullptr ? inherited : "");
+  for (auto word = arguments.begin(); word != arguments.end(); ++word) {
+    if (word->starts_with("--with-ft=")) value = word->substr(word->find('=') + 1);
+    if ((*word == "--with-ft" || *word == "-with-ft") && word + 1 != arguments.end()) value = word[1];
+  }
+  constexpr std::array kOff{"", "0", "no", "n", "false", "f", "disabled"};
+  return std::ranges::none_of(kOff, [&](const char* off) { return strcasecmp(off, value.c_str()) == 0; });
+}
+
+std::vector<std::pair<const char*, const char*>> open_mpi_parameters(int version, const Words& arguments) {
+  std::vector<std::pair<const char*, const char*>> parameters{
+      {"opal_common_ofi_provider_include", "sennit"},
+      // Otherwise Open MPI asks btl/ofi for a one-element MPI_MAX, which that component cannot do, and aborts.
+      {"osc_rdma_acc_use_amo", "0"},
+      // Recursive doubling. The linear barrier receives from any rank, and so would wait for a silent one for ever.
+      {"coll_tuned_use_dynamic_rules", "1"},
+      {"coll_tuned_barrier_algorithm", "3"},
+      // In Open MPI 4, `rdma` can put data into the wrong rank's window, and hangs on a dynamic one. Version 5 has no
+      // `pt2pt`. `sm` serves MPI_Win_allocate_shared.
+      {"osc", version >= 5 ? "rdma,sm" : "pt2pt,sm"}};
+  // In Open MPI 4 our own choices do not use btl/ofi, which would only sleep for a second in MPI_Finalize.
+  const bool needs_btl = version >= 5 || given_parameter(arguments, "pml") || given_parameter(arguments, "osc");
+  parameters.emplace_back("btl", needs_btl ? "ofi,self" : "self");
+  if (version >= 5 && wants_fault_tolerance(arguments)) {
+    parameters.insert(parameters.end(), {{"pml", "ob1"}, {"btl_ofi_mode", "2"}});  // pml/cm knows nothing of ULFM.
+  } else {
+    // From version 5 on only `ob1` starts `btl/ofi`, which `osc/rdma` needs. So it must be tried, and `cm` then
+    // outranks it. A list of both would be read as its first name.
+    parameters.insert(parameters.end(), {{"pml", version >= 5 ? "^ucx" : "cm"}, {"mtl", "ofi"}});
+  }
+  return parameters;
+}
+
+/// The flags that pass our variables on to the ranks. Open MPI sends them in the clear.
+Words open_mpi_exports(const Words& arguments) {
+  const bool withholds_key = encrypts(arguments);
+  if (withholds_key && exports_key(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
+  if (withholds_key && std::getenv(kKeyVariable) != nullptr) fmt::print(stderr, "sennit: {}.\n", kKeyRemedy);
+  Words flags;
+  for (const std::string& name : own_variables()) {
+    if (!withholds_key || !holds_key(name)) flags.insert(flags.end(), {"-x", name});
+  }
+  if (exports_key(flags) || exports_key(arguments)) {
+    setenv(kKeyExportedVariable, "1", 1);
+    flags.insert(flags.end(), {"-x", std::string(kKeyExportedVariable) + "=1"});
+  }
+  return flags;
+}
+
+Words for_open_mpi(int version, const Words& arguments) {
+  Words words{"mpirun"};
+  for (const auto& [name, value] : open_mpi_parameters(version, arguments)) {
+    // Open MPI refuses a parameter that is given twice. The user's stands, and the announcement shows what came of it.
+    if (!given_parameter(arguments, name)) words.insert(words.end(), {"--mca", name, value});
+  }
+  // mpirun ends any job once its connection to a machine fails, which its keepalives would find after eight minutes.
+  constexpr char kKeepalive[] = "oob_tcp_keepalive_time";
+  if (version >= 5 && wants_fault_tolerance(arguments) && !given_parameter(arguments, kKeepalive))
+    words.insert(words.end(), {"--prtemca", kKeepalive, "0"});
+  const Words flags = open_mpi_exports(arguments);
+  // In version 5, the ranks that MPI_Comm_spawn starts get only the variables that this parameter lists.
+  if (constexpr char kInherited[] = "pmdl_ompi_include_envars";
+      version >= 5 && !given_parameter(arguments, kInherited)) {
+    Words names{"OMPI_*", "OPAL_*"};
+    for (const std::string& flag : flags) {
+      if (flag != "-x") names.push_back(flag.substr(0, flag.find('=')));
+    }
+    words.insert(words.end(), {"--pmixmca", kInherited, fmt::format("{}", fmt::join(names, ","))});
+  }
+  words.insert(words.end(), flags.begin(), flags.end());
+  for (const std::string& argument : arguments) {
+    words.push_back(argument);
+    if (argument == ":") words.insert(words.end(), flags.begin(), flags.end());  // Each program has its own.
+  }
+  return words;
+}
+
+/// MPICH's launcher sends its whole environment to the ranks, in the clear, unless it is told not to.
+Words for_mpich(const Words& arguments) {
+  const bool sends_key = exports_key(arguments) || std::ranges::any_of(own_variables(), holds_key);
+  if (sends_key && encrypts(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
+  if (sends_key) setenv(kKeyExportedVariable, "1", 1);
+  setenv("FI_PROVIDER", "sennit", 1);
+  // An MPICH that is built with both prefers UCX.
+  Words words{"mpirun", "-genv", "MPIR_CVAR_CH4_NETMOD", "ofi"};
+  for (const std::string& name : own_variables()) {
+    // Any user can read a command line.
+    if (!holds_key(name) && name != kMpirunKeyVariable)
+      words.insert(words.end(), {"-genv", name + '=' + std::getenv(name.c_str())});
+  }
+  words.insert(words.end(), arguments.begin(), arguments.end());
+  return words;
+}
+
+}  // namespace
+
+Words command_line(const Words& arguments) {
+  setenv(kMpirunKeyVariable, generate_key_text().c_str(), 1);  // Only Open MPI 4's mpirun draws one itself.
+  const std::string version = version_line();
+  if (version.starts_with("HYDRA")) return for_mpich(arguments);
+  const char* const digits = std::strpbrk(version.c_str(), "123456789");
+  return for_open_mpi(digits != nullptr ? static_cast<int>(std::strtol(digits, nullptr, 10)) : 0, arguments);
+}
+
+}  // namespace sennit::tool

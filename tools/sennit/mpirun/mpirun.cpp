@@ -1,0 +1,132 @@
+// `sennit mpirun ARGUMENTS...`: the mpirun of Open MPI or MPICH, set up to use the libfabric plug-in.
+//
+// Flags can be overruled, by a site's configuration or by a script around the ranks, and MPI then takes another
+// transport without a word. So the ranks must also prove that they use Sennit: the plug-in writes a line to standard
+// error when it opens an endpoint for messages, mpirun forwards it, and this command looks for it and removes it.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <filesystem>
+
+#include "base/file_descriptor.hpp"
+#include "command.hpp"
+#include "mpirun/command_line.hpp"
+#include "mpirun/relay.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::tool {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Where the plug-in is: in `FI_PROVIDER_PATH`, or beside this program, as installed or as built.
+std::string provider_path() {
+  if (const char* given = std::getenv("FI_PROVIDER_PATH"); given != nullptr && *given != 0) return given;
+  const fs::path programs = fs::read_symlink("/proc/self/exe").parent_path();
+  for (const char* relative : {SENNIT_PLUGIN_FROM_PROGRAMS, "../lib"}) {
+    if (fs::exists(programs / relative / "libsennit-fi.so")) return fs::canonical(programs / relative);
+  }
+  throw Error(Errc::bad_setting,
+              "cannot find libsennit-fi.so: build and install it, or set FI_PROVIDER_PATH to its folder");
+}
+
+pid_t start(std::vector<std::string> words, const FileDescriptor& errors) {
+  std::vector<char*> argv;
+  argv.reserve(words.size() + 1);
+  for (std::string& word : words) argv.push_back(word.data());
+  argv.push_back(nullptr);
+  const pid_t child = fork();
+  if (child < 0) throw_system_error("start mpirun");
+  if (child > 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  dup2(errors.get(), STDERR_FILENO);
+  execvp(argv[0], argv.data());
+  std::perror("sennit: cannot run mpirun; put that of Open MPI or MPICH on the PATH");
+  _exit(127);
+}
+
+/// From now on, signals that processes send us go to the child. It gets the terminal's by itself.
+void forward_signals(pid_t child) {
+  static pid_t target;
+  target = child;
+  struct sigaction action{};
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_sigaction = [](int number, siginfo_t* origin, void*) {
+    if (origin->si_code != SI_KERNEL) kill(target, number);
+  };
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2}) sigaction(number, &action, nullptr);
+}
+
+/// MPICH's mpirun lets the other ranks run on when one exits. Open MPI's waits for a lost machine, after SIGTERM too.
+void stop(pid_t child) {
+  constexpr auto kTimeToKillRanks = std::chrono::seconds(3);  // Open MPI sends three signals, a second apart.
+  kill(child, SIGTERM);
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToKillRanks;
+  for (siginfo_t end{}; std::chrono::steady_clock::now() < deadline; usleep(10'000)) {
+    if (waitid(P_PID, child, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid != 0) return;
+  }
+  kill(child, SIGKILL);
+}
+
+int run(std::vector<std::string> arguments) {
+  // `--buffered-sends` took an iteration of an MPI solver from 163 to 146 µs, and from 273 to 220 under loss
+  // (journal/costs-of-0.4.md). It is off because a send then succeeds before it is delivered. Give it for that speed,
+  // or to an unsafe program that counts on buffering. See journal/bugs/mpirun_confirms_unreceived_sends.md.
+  if (const bool buffered = arguments.front() == "--buffered-sends";
+      buffered || arguments.front() == "--confirmed-sends") {
+    setenv("FI_SENNIT_COMPLETION", buffered ? "inject" : "delivery", 1);
+    arguments.erase(arguments.begin());
+  }
+  setenv("FI_PROVIDER_PATH", provider_path().c_str(), 1);
+  setenv("FI_SENNIT_MPI", "1", 1);
+  setenv("FI_SENNIT_ANNOUNCE", kAnnouncement, 1);
+  std::vector<std::string> words = command_line(arguments);
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) throw_system_error("open a pipe");
+  const FileDescriptor errors(ends[0]);
+  const pid_t child = start(std::move(words), FileDescriptor(ends[1]));
+  forward_signals(child);
+  const Relayed relayed = relay(errors);
+  if (relayed.mpirun_is_stuck) stop(child);
+
+  int ending = 0;
+  if (waitpid(child, &ending, 0) < 0) throw_system_error("wait for mpirun");
+  const int status = WIFEXITED(ending) ? WEXITSTATUS(ending) : 128 + WTERMSIG(ending);
+  if (relayed.announced) return relayed.status.value_or(status);
+  if (status != 0) {  // It may have refused to start, and has said why.
+    fmt::print(stderr, "sennit: mpirun ended with status {}, and no rank had opened the plug-in.\n", status);
+    return status;
+  }
+  fmt::print(
+      stderr,
+      "sennit: THIS JOB DID NOT RUN ON SENNIT: no rank said, on standard error, that it had opened the plug-in.\n"
+      "Check that the program is linked with this mpirun's MPI, that nothing overrules its choice of libfabric, and\n"
+      "that every machine has libsennit-fi.so in {}. FI_LOG_LEVEL=info shows what libfabric found.\n",
+      provider_path());
+  return 1;
+}
+
+const Command kMpirun(
+    "mpirun", "Start an Open MPI or MPICH job on Sennit, and fail if it takes another transport", [](CLI::App& app) {
+      app.footer(
+          "All arguments go to the mpirun on the PATH, after the flags that select Sennit:\n"
+          "  sennit mpirun -np 4 --host a.example.org:2,b.example.org:2 PROGRAM\n"
+          "Every SENNIT_* and FI_* variable is passed on to the ranks, but with encryption not the key.\n"
+          "A send completes only once it is delivered, unless MPI injects it. With\n"
+          "--buffered-sends as the first argument, one of up to 64 KiB completes once it is copied.");
+      app.prefix_command();
+      app.set_help_flag();  // The program's own -h must reach it.
+      app.callback([&app] {
+        const std::vector<std::string> arguments = app.remaining();
+        if (arguments.empty() || arguments.front() == "--help" || arguments.front() == "-h") throw CLI::CallForHelp();
+        if (const int status = run(arguments); status != 0) throw CLI::RuntimeError(status);
+      });
+    });
+
+}  // namespace
+}  // namespace sennit::tool
