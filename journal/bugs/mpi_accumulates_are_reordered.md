@@ -30,4 +30,4 @@ A random program with a model, `model.c`, tries all the atomic calls in the four
 
 **Cost.** While an accumulate waits for an earlier one, the window's other calls wait too. More fragments arrive before their receive. Streams of 7 KB puts or accumulates between two ranks took about a tenth longer, in single runs on a busy machine.
 
-**Test.** `tests/bugs/mpi_accumulates_are_reordered`.
+**Test.** The scenario `mpi_accumulates_are_reordered`.

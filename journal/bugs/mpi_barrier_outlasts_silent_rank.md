@@ -6,7 +6,7 @@
 
 **Fix.** `sennit mpirun` chooses recursive doubling, in which every receive names its sender. Under plain `mpirun`, give `--mca coll_tuned_use_dynamic_rules 1 --mca coll_tuned_barrier_algorithm 3`.
 
-**Test.** `tests/bugs/mpi_win_free_succeeds_for_silent_rank`, whose job of four fails without this.
+**Test.** The scenario `mpi_win_free_succeeds_for_silent_rank`, whose job of four fails without this.
 
 **Cost.** Open MPI's own choice may be faster at some sizes. That was not measured.
 

@@ -7,6 +7,6 @@ The other crash is [the race of freeing a request](mpi_threads_send_anothers_dat
 
 **Fix.** `MPI_Bsend`, `MPI_Ibsend` and `MPI_Request_free` take [the lock that the callbacks hold](mpi_threads_send_anothers_data.md).
 
-**Test.** `tests/bugs/mpi_bsend_crashes_with_threads`. It can only make the races likely.
+**Test.** The scenario `mpi_bsend_crashes_with_threads`. It can only make the races likely.
 
 **Cost.** That of the lock. Threads copy their buffered sends one at a time.

@@ -10,4 +10,4 @@ But most jobs also hung before that lock existed. By reading, Open MPI's `ompi_r
 **An attempt that failed.** `MPI_Isend` and `MPI_Irecv` did without the lock, and a second one kept synchronous sends in order. That ended the deadlock, yet 4 jobs of 6 still hung, against 5 of 6 of the same program before either lock.
 The remaining race is in code that is compiled into `coll/adapt`, where the plug-in cannot wrap it. The change was dropped, since it also lets a send that is truncated complete while it is being posted.
 
-**Test.** `tests/bugs/mpi_callback_deadlocks_with_threads`, an expected failure.
+**Test.** The scenario `mpi_callback_deadlocks_with_threads`, an expected failure.

@@ -12,4 +12,4 @@ And a fence sets a flag that allows sending, which `MPI_Win_lock_all` does not c
 
 **Cost.** The first local flush of an epoch takes one more round trip, and waits for whoever holds the lock, and until its target next calls MPI.
 
-**Test.** `tests/bugs/mpi_calls_pass_window_lock`.
+**Test.** The scenario `mpi_calls_pass_window_lock`.

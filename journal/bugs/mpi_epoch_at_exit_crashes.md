@@ -6,6 +6,6 @@
 
 **Fix.** The table is never destroyed.
 
-**Test.** `tests/bugs/mpi_epoch_at_exit_crashes`.
+**Test.** The scenario `mpi_epoch_at_exit_crashes`.
 
 **Cost.** None.

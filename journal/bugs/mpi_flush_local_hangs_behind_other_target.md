@@ -14,4 +14,4 @@ It also hangs on `ob1` if `osc/pt2pt` is chosen.
 
 **Cost.** An entry in a set for each read. The call still waits for the other rank's lock and answer, as Open MPI means it to.
 
-**Test.** `tests/bugs/mpi_flush_local_hangs_behind_other_target`.
+**Test.** The scenario `mpi_flush_local_hangs_behind_other_target`.

@@ -9,7 +9,7 @@ So did unlocks, a second lock, `MPI_Win_complete`, `MPI_Win_wait`, and a large o
 
 **A way that was weighed** was to watch each peer for some time after a send to it. That would cost every send, end jobs in which nobody waits, and miss `MPI_Win_wait`, which sends nothing.
 
-**Test.** `tests/bugs/mpi_flush_outlasts_silent_target` has ten such calls, which all went on waiting before the fix. A right program waits each of them out, and then outlives a pause of 13 s in which it waits for nothing.
+**Test.** The scenario `mpi_flush_outlasts_silent_target` has ten such calls, which all went on waiting before the fix. A right program waits each of them out, and then outlives a pause of 13 s in which it waits for nothing.
 
 **Cost.** An indirect call and a few stores for each wrapped call, and an entry in a table for each `MPI_Win_start` and `MPI_Win_post`. That was not measured. Sends pay nothing.
 A long call that names no one rank watched its whole window or group, so the silence of any of those ended the job. [For windows that was narrowed later](mpi_whole_window_call_ends_job_for_bystander.md). [Some cases are left](mpich_window_outlasts_silent_target.md).

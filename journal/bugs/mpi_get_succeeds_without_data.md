@@ -7,6 +7,6 @@
 
 **Fix.** Any operation of an MPI library that fails for want of its peer ends the job. The one exception is a receive whose context is on the polling thread's stack, which is `MPI_Recv` itself and returns the error.
 
-**Test.** `tests/bugs/mpi_get_succeeds_without_data` has six such calls, each with a control whose pause is 3 s.
+**Test.** The scenario `mpi_get_succeeds_without_data` has six such calls, each with a control whose pause is 3 s.
 
 **Cost.** With `MPI_ERRORS_RETURN`, `MPI_Wait` for a receive from a lost rank no longer returns an error: the rank exits with status 1, as it already did for a send.

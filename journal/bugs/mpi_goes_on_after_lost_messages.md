@@ -7,6 +7,6 @@ After a pause of 13 s an MPI job lost nine messages, received later ones in thei
 **Fix.** For a domain that an MPI library opened, the endpoint refuses every send once one has failed with its session (`halts_at_lost_message`). That is in the core, under the lock, since the progress thread
 may end a session at any time. The plug-in ends the process with status 1 when it next reads the queue, which closing does too. A statically linked MPI [needs a variable](static_mpi_goes_on.md).
 
-**Tests.** `tests/bugs/mpi_goes_on_after_lost_messages`; `SennitMpirun.AJobNeitherGoesOnNorSucceedsAfterALostMessage`, in both modes; `Adoption.AHaltedSenderSendsNothingPastALostMessage`.
+**Tests.** The scenario `mpi_goes_on_after_lost_messages`; `SennitMpirun.AJobNeitherGoesOnNorSucceedsAfterALostMessage`, in both modes; `Adoption.AHaltedSenderSendsNothingPastALostMessage`.
 
 **Cost.** A program with `MPI_ERRORS_RETURN` can no longer go on after a send to a dead rank.

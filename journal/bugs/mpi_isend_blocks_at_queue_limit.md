@@ -6,6 +6,6 @@
 
 **Fix.** The plug-in's endpoints with `FI_TAGGED` have the deepest queues.
 
-**Tests.** `tests/bugs/mpi_isend_blocks_at_queue_limit`; `Programs.ASafeProgramRunsHoweverManyOperationsItHasPending`, in both modes.
+**Tests.** The scenario `mpi_isend_blocks_at_queue_limit`; `Programs.ASafeProgramRunsHoweverManyOperationsItHasPending`, in both modes.
 
 **Cost.** A client's memory follows what it has posted.

@@ -7,6 +7,6 @@ The source of 5.0.10 has the same lines.
 
 **Fix.** The plug-in redirects `libmpi`'s calls of `opal_convertor_pack`, which lies in another library, and corrects that count (`imports.cpp`, and `Pack` in `open_mpi_repairs.cpp`).
 
-**Test.** `tests/bugs/mpi_local_copy_drops_tail`.
+**Test.** The scenario `mpi_local_copy_drops_tail`.
 
 **Cost.** The plug-in writes one entry of `libmpi`'s table of imports, and each such call takes one call more.

@@ -6,6 +6,6 @@
 
 **Fix.** It is wrapped as `MPI_Win_lock` is.
 
-**Test.** `tests/bugs/mpi_lock_all_outlasts_silent_holder`.
+**Test.** The scenario `mpi_lock_all_outlasts_silent_holder`.
 
 **Cost.** While the call waits, the silence of any rank of the window ended the job, until [that was narrowed](mpi_whole_window_call_ends_job_for_bystander.md) to the holders.

@@ -10,4 +10,4 @@ At every level above `MPI_THREAD_SINGLE` Open MPI lets only the first waiter pol
 
 **Fix.** It loops on `MPI_Test`. That costs nothing.
 
-**Test.** `tests/bugs/mpi_long_datatype_hangs_with_thread_level`.
+**Test.** The scenario `mpi_long_datatype_hangs_with_thread_level`.

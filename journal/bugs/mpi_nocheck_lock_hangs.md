@@ -14,4 +14,4 @@ And a long call waits for a flag that only a grant sets, while `MPI_Win_lock` wi
 
 **Cost.** Such an epoch pays the round trip of an ordinary lock, and its first local flush waits until the target calls MPI. Conflicting locks with the assertion, which MPI forbids, now wait for each other.
 
-**Test.** `tests/bugs/mpi_nocheck_lock_hangs`.
+**Test.** The scenario `mpi_nocheck_lock_hangs`.

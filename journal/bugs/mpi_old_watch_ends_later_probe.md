@@ -6,6 +6,6 @@
 
 **Fix.** Such a watch is marked as lapsed. Its failure is ignored, and a new watch takes its place.
 
-**Test.** `tests/bugs/mpi_old_watch_ends_later_probe`.
+**Test.** The scenario `mpi_old_watch_ends_later_probe`.
 
 **Cost.** The new watch begins 100 ms later.

@@ -9,7 +9,7 @@ That makes a new request with the size in bytes as its count, or sends from a po
 
 **An attempt that failed** wrapped the call in the component's table. `MPI_Start` goes by a pointer in each request.
 
-**Test.** `tests/bugs/mpi_persistent_send_grows_with_threads`. The finder's program took up to a minute to meet the race, so this one holds the polling thread up at the second of the two places. Without the fix it fails in its first rounds.
+**Test.** The scenario `mpi_persistent_send_grows_with_threads`. The finder's program took up to a minute to meet the race, so this one holds the polling thread up at the second of the two places. Without the fix it fails in its first rounds.
 With the fix, the finder's program passes too.
 
 **Cost.** That of the lock. Open MPI 5 is left as it is, since none was at hand to try.

@@ -6,6 +6,6 @@
 
 **Fix.** [The repair no longer needs the size](mpi_send_leaks_datatypes.md).
 
-**Test.** `tests/bugs/mpi_preconnect_aborts_in_init`.
+**Test.** The scenario `mpi_preconnect_aborts_in_init`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Returning the error would not do, since Open MPI drops it and peeks again. A wat
 
 **An attempt that failed** watched for `MPI_Iprobe` too. It ended a right program, which polled for a spawned process that had finalized without ever speaking to it.
 
-**Test.** `tests/bugs/mpi_probe_never_sees_silence` has both calls, and four right programs that must finish.
+**Test.** The scenario `mpi_probe_never_sees_silence` has both calls, and four right programs that must finish.
 
 **Cost.** A reading of the clock for each named peek. The calls are known by their names in a backtrace, which was tried only with Open MPI.

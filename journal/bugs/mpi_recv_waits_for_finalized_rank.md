@@ -7,6 +7,6 @@
 **Fix.** Outlasting is now an option of each receive. Open MPI keeps the context of a blocking receive on the caller's stack, so the plug-in leaves the option out for such a one, and it fails with `FI_ESHUTDOWN`.
 A receive that is posted behind one that has outlasted its session has the peer watched again.
 
-**Tests.** `tests/bugs/mpi_recv_waits_for_finalized_rank`; `Adoption.AReceiveCanOutlastItsPeersClosingButNotItsFailure`, which now has a receive of each kind.
+**Tests.** The scenario `mpi_recv_waits_for_finalized_rank`; `Adoption.AReceiveCanOutlastItsPeersClosingButNotItsFailure`, which now has a receive of each kind.
 
 **Cost.** Three comparisons for each of MPI's receives. [Other receives still wait](mpi_receive_outlasts_finalized_rank.md).

@@ -7,7 +7,7 @@ The program's own `MPI_Isend` goes the same way on any provider, and is left as 
 
 **Fix.** The send stays a blocking one. While it lasts, its thread calls `opal_progress` before each read of the queue (`open_mpi_polls.hpp`).
 
-**Test.** `tests/bugs/mpi_send_leaks_datatypes`.
+**Test.** The scenario `mpi_send_leaks_datatypes`.
 
 **Cost.** With `MPI_THREAD_MULTIPLE` a waiting sender spins again, and may yield its core with Open MPI's lock of the queue held.
 With eight such threads on four shared cores, `MPI_Ssend` took 1.5 to 2.2 times as long as before either fix, and `MPI_Send` 1.2 times.

@@ -9,6 +9,6 @@
 
 **An attempt that failed** turned the send into a nonblocking one and a wait. That [leaked datatypes](mpi_send_leaks_datatypes.md), [aborted in `MPI_Init`](mpi_preconnect_aborts_in_init.md) and [left injects out](mpi_small_sends_stop_other_progress.md).
 
-**Test.** `tests/bugs/mpi_send_stops_other_progress`.
+**Test.** The scenario `mpi_send_stops_other_progress`.
 
 **Cost.** Two stores for each blocking send, and [more with many threads](mpi_send_leaks_datatypes.md).

@@ -7,6 +7,6 @@
 **Fix.** A safe program's blocking send may wait behind those of its own thread. So the limit stays, and counts only the sends of the thread that initialized MPI. Those of other threads have the new `SendOptions::unlimited_copy`.
 So has a synchronous send, which is posted under [the plug-in's lock](mpi_threads_send_anothers_data.md) and must not wait there.
 
-**Tests.** `tests/bugs/mpi_sender_grows_with_threads` and `Room.AnUnlimitedCopyNeitherNeedsRoomNorTakesAny`. `tests/bugs/mpi_threads_send_starves` now also has the main thread stream.
+**Tests.** The scenario `mpi_sender_grows_with_threads` and `Room.AnUnlimitedCopyNeitherNeedsRoomNorTakesAny`. `mpi_threads_send_starves` now also has the main thread stream.
 
 **Cost.** One more option. Nothing holds back the other threads, nor any thread from Open MPI 4.1.6 on. A limit for each thread would need the library to account for each.

@@ -19,7 +19,7 @@ The tables are the same from 4.0.0 to 4.1.8, but only 4.1.4 was run.
 - A larger `osc_pt2pt_buffer_size` mends only puts and accumulates up to that size, and no get or persistent send.
 - MPI's profiling interface does not see the sends of `osc/pt2pt`, nor calls from Fortran.
 
-**Test.** `tests/bugs/mpi_sends_from_wrong_offset`. Its control, the run over `pml/ob1`, has given way to that comparison.
+**Test.** The scenario `mpi_sends_from_wrong_offset`. Its control, the run over `pml/ob1`, has given way to that comparison.
 
 **Cost.** The plug-in relies on private tables of a series that has ended. The two calls are refused even where they happened to be right. A mended call builds a datatype, which Open MPI before 4.1.7 never frees.
 An Open MPI that is linked statically exports no tables, and [is refused](static_open_mpi_keeps_faults.md).

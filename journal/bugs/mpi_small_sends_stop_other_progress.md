@@ -6,6 +6,6 @@
 
 **Fix.** [Every blocking send lets the rest go on](mpi_send_leaks_datatypes.md), whatever it waits for.
 
-**Test.** `tests/bugs/mpi_small_sends_stop_other_progress`, with and without threads.
+**Test.** The scenario `mpi_small_sends_stop_other_progress`, with and without threads.
 
 **Cost.** None beyond that of the other fix.

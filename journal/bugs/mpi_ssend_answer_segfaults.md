@@ -6,6 +6,6 @@ Without buffered sends, the rank that had received an `MPI_Ssend` died of a segm
 
 **Fix.** The failure of any send of an MPI library ends the job with its reason. No other entry without a context is given to Open MPI either.
 
-**Tests.** `tests/bugs/mpi_ssend_answer_segfaults`.
+**Tests.** The scenario `mpi_ssend_answer_segfaults`.
 
 **Cost.** Nothing.

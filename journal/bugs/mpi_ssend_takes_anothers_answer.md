@@ -9,6 +9,6 @@ Such messages are matched in order, so the nth answer now shows that the first n
 
 **Options that were rejected.** A nonblocking send and a wait [would leak the datatype](mpi_send_leaks_datatypes.md). Holding the lock until the first poll would deadlock with a reader that waits for it.
 
-**Test.** `tests/bugs/mpi_ssend_takes_anothers_answer`.
+**Test.** The scenario `mpi_ssend_takes_anothers_answer`.
 
 **Cost.** That of the lock. Threads pack the data of their synchronous sends one at a time.

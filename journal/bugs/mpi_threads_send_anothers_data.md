@@ -12,7 +12,7 @@ and replaces the repair of [`MPI_Start`](mpi_persistent_send_grows_with_threads.
 
 No holder waits for a peer. A send is refused only after a lost message, until that failure has been read. So a holder whose send is refused looks for the failure itself.
 
-**Test.** `tests/bugs/mpi_threads_send_anothers_data`. The window is a few instructions wide and has no call in it, so the check can only make the race likely.
+**Test.** The scenario `mpi_threads_send_anothers_data`. The window is a few instructions wide and has no call in it, so the check can only make the race likely.
 
 **Cost.** With threads, a lock for each such call and each batch of completions. Two ranks of one thread each made this many thousand exchanges of 16 bytes a second, before and after (median and range of three short runs on a shared machine):
 `MPI_Send` 931 (815 to 1,125) and 679 (665 to 1,065); `MPI_Ssend` 585 (498 to 718) and 461 (366 to 471); `MPI_Isend` 727 (573 to 855) and 591 (545 to 768).

@@ -7,6 +7,6 @@ And from 4.1.6 on, `MPI_Isend` injects too, so there one thread would have been 
 
 **Fix.** The limit stays only before 4.1.6, and under `MPI_THREAD_MULTIPLE` [only for the main thread](mpi_sender_grows_with_threads.md).
 
-**Test.** `tests/bugs/mpi_threads_send_starves`. The case of 4.1.6 comes from reading its source, and has not been run.
+**Test.** The scenario `mpi_threads_send_starves`. The case of 4.1.6 comes from reading its source, and has not been run.
 
 **Cost.** In the other cases nothing holds back a rank that sends small messages faster than they are received, so its memory grows, as on MPICH. The receiver's memory stays capped.

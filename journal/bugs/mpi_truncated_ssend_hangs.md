@@ -11,6 +11,6 @@
 
 **A way that was weighed** was for the plug-in to send the answer. The bits that mark it depend on which layout of tags Open MPI has chosen.
 
-**Test.** `tests/bugs/mpi_truncated_ssend_hangs` crosses three ways of sending with five of receiving, at four sizes. Each receive must give `MPI_ERR_TRUNCATE`, and write as many bytes as it has room for. It hung before the fix.
+**Test.** The scenario `mpi_truncated_ssend_hangs` crosses three ways of sending with five of receiving, at four sizes. Each receive must give `MPI_ERR_TRUNCATE`, and write as many bytes as it has room for. It hung before the fix.
 
 **Cost.** None in time. After `MPI_ERR_TRUNCATE`, `MPI_Get_count` gives the size of the message, and a buffer that is not contiguous now gets the part that fits.

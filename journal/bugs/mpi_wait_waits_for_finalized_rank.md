@@ -9,6 +9,6 @@ Open MPI's `MPI_Wait` or `MPI_Waitall` waited for a receive from a process that 
 **Fix.** On Open MPI 4 the plug-in takes those two waits over (`open_mpi_repairs.cpp`). Once one has lasted for 250 ms, its receives cease to outlast a closing (`Endpoint::cease_outlasting`), and their failure ends the job.
 The delay decides no outcome: it only spares short waits the search for their receives. `MPI_Irecv` shows where a request keeps its receive's context, so no layout is assumed.
 
-**Tests.** `tests/bugs/mpi_wait_waits_for_finalized_rank`, whose last two cases must still be able to cancel; `Adoption.AReceiveThatCeasesToOutlastEndsAloneAtTheNextClosing`.
+**Tests.** The scenario `mpi_wait_waits_for_finalized_rank`, whose last two cases must still be able to cancel; `Adoption.AReceiveThatCeasesToOutlastEndsAloneAtTheNextClosing`.
 
 **Cost.** One more call in the library's interface. Each `MPI_Irecv` and each wait takes one more indirect call and a few stores, and a wait reads the clock at every eighth poll. That was not measured.

@@ -22,7 +22,7 @@ To end a watch with its receive changes the failure detector for every program, 
 
 Its case `answered` failed now and then, by a fault of its own. Rank 1 could answer the flush from within the first barrier, and rank 0 then rightly gave the paused rank up in `MPI_Win_free`. All now wait until rank 1 has left that barrier.
 
-**Test.** `tests/bugs/mpi_whole_window_call_ends_job_for_bystander`. It also has two jobs whose paused rank was needed only earlier, and seven in which it is needed, which must end.
+**Test.** The scenario `mpi_whole_window_call_ends_job_for_bystander`. It also has two jobs whose paused rank was needed only earlier, and seven in which it is needed, which must end.
 At first the others slept for a fixed time. On a busy machine the pause then began so late that `MPI_Win_free` rightly failed on it, so they now wait for a mark.
 
 **Cost.** A look-up in a table for each such message. An epoch of one put took 28 to 31 µs, and 33 before, among four ranks on busy cores. Each poll of a rank whose lock was ever contended makes one more call.

@@ -6,6 +6,6 @@
 
 **Fix.** The exception is only for a receive that fails inside `MPI_Recv` itself.
 
-**Test.** `tests/bugs/mpi_win_free_succeeds_for_silent_rank`. It used to tell an early return by a clock, which a slow barrier could mislead either way. Now the last rank leaves a mark just before its call, and every return without the mark is early.
+**Test.** The scenario `mpi_win_free_succeeds_for_silent_rank`. It used to tell an early return by a clock, which a slow barrier could mislead either way. Now the last rank leaves a mark just before its call, and every return without the mark is early.
 
 **Cost.** With `MPI_ERRORS_RETURN`, a blocking collective never returns a lost rank's error: this rank exits with status 1.

@@ -7,6 +7,6 @@ For one wait of 13 s that was a recorded cost. But a row of waits of 0.3 s or 1 
 
 **Fix.** That change is undone, so a call that names a rank watches only that one. An origin cannot tell whether it waits for a silent holder of the lock or for a target that computes, so any such watch would still end the job with the long wait.
 
-**Test.** `tests/bugs/mpi_window_call_ends_job_for_bystander` has a job of each kind. Both were lost before.
+**Test.** The scenario `mpi_window_call_ends_job_for_bystander` has a job of each kind. Both were lost before.
 
 **Cost.** The older bug, a hang, is open again.

@@ -13,4 +13,4 @@
 [it also ended right programs for the pause of a rank that they did not need](mpi_window_call_ends_job_for_bystander.md).
 It also made each rank that had waited open a session with every rank of its window: among 96 ranks there were 7,104 in place of 510. With 256 ranks on four cores, three rounds of such waits took 4.1 s in place of 0.9.
 
-**Test.** `tests/bugs/mpi_window_call_waits_for_third_rank`, which is expected to fail.
+**Test.** The scenario `mpi_window_call_waits_for_third_rank`, which is expected to fail.

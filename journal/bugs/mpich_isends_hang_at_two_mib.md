@@ -6,6 +6,6 @@ On MPICH a safe exchange hung once a rank had started 2 MiB of small `MPI_Isend`
 
 **Fix.** Endpoints with `FI_TAGGED` have no limit on copies, except [where Open MPI 4 injects only the blocking sends of one thread](mpi_threads_send_starves.md). This does not depend on recognising MPICH. MPICH itself has not been run again; the check makes its calls.
 
-**Tests.** `tests/bugs/mpich_isends_hang_at_two_mib`.
+**Tests.** The scenario `mpich_isends_hang_at_two_mib`.
 
 **Cost.** Nothing holds back a client that injects tagged messages faster than its peer receives them. The receiver's memory stays capped.

@@ -8,6 +8,6 @@ A recording of the link held the key of an encrypted MPI job.
 
 The check was replaced by one that needs no packet format: neither key may be in the recording, and a rank that has mpirun's key and another key file must be refused.
 
-**Tests.** `tests/bugs/mpirun_sends_encryption_key`; `KeyFile.IsNeededUnderMpirunIfTheJobIsEncrypted`, `SennitMpirun.NeverExportsTheKeyOfAnEncryptedJob`.
+**Tests.** The scenario `mpirun_sends_encryption_key`; `KeyFile.IsNeededUnderMpirunIfTheJobIsEncrypted`, `SennitMpirun.NeverExportsTheKeyOfAnEncryptedJob`.
 
 **Cost.** The machines of an encrypted job need a common key file.

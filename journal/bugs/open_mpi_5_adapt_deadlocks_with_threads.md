@@ -10,4 +10,4 @@ This came with [the lock for threads](open_mpi_5_persistent_send_loses_data.md).
 
 **Open.** The lock was kept, since without it threads lose data with the default settings. Version 4's page has an attempt to post without it. The test needs `OPEN_MPI_5` to name an Open MPI 5.
 
-**Test.** `tests/bugs/open_mpi_5_adapt_deadlocks_with_threads`, an expected failure.
+**Test.** The scenario `open_mpi_5_adapt_deadlocks_with_threads`, an expected failure.

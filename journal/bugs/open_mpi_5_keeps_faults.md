@@ -7,6 +7,6 @@ Open MPI 5.0.7 was built from source and run for the first time. [`MPI_Mrecv` dr
 
 **Fix.** Those of `pml/cm` and of copies are made in version 5 too, whose table has one entry more.
 
-**Test.** The programs of `tests/bugs/mpi_mrecv_drops_data` and `mpi_local_copy_drops_tail`, by hand: Debian 12 has no Open MPI 5.
+**Test.** The programs of `mpi_mrecv_drops_data` and `mpi_local_copy_drops_tail`, by hand: Debian 12 has no Open MPI 5.
 
 **Cost.** `MPI_Bsend_init`, and `MPI_Imrecv` of data that is not contiguous, are refused in every release of version 5.

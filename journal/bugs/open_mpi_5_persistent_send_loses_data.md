@@ -11,4 +11,4 @@ It could not simply be turned on: a reader held it until its next read, and vers
 **Cost.** With threads, a lock for each call that makes, starts or frees a request, and for each batch of completions. The first send to a rank in a session's communicator waits for that rank, and holds the lock meanwhile.
 The callbacks of error entries run without it, and so do all if `mtl_ofi_progress_event_cnt` is set to 1. [`coll/adapt` now hangs with threads](open_mpi_5_adapt_deadlocks_with_threads.md), as in version 4.
 
-**Test.** `tests/bugs/open_mpi_5_persistent_send_loses_data`. It needs an Open MPI 5, which Debian 12 lacks, so it is skipped unless `OPEN_MPI_5` names one. With 5.0.7 it failed before the fix, and passed three times after it.
+**Test.** The scenario `open_mpi_5_persistent_send_loses_data`. It needs an Open MPI 5, which Debian 12 lacks, so it is skipped unless `OPEN_MPI_5` names one. With 5.0.7 it failed before the fix, and passed three times after it.

@@ -7,4 +7,4 @@
 
 **Fix and cost.** See [open_mpi_5_persistent_send_loses_data](open_mpi_5_persistent_send_loses_data.md).
 
-**Test.** `tests/bugs/open_mpi_5_threads_share_requests`. It needs an Open MPI 5, which Debian 12 lacks, so it is skipped unless `OPEN_MPI_5` names one. With 5.0.7 it failed before the fix, and passed three times after it.
+**Test.** The scenario `open_mpi_5_threads_share_requests`. It needs an Open MPI 5, which Debian 12 lacks, so it is skipped unless `OPEN_MPI_5` names one. With 5.0.7 it failed before the fix, and passed three times after it.

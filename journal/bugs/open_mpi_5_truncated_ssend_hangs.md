@@ -7,4 +7,4 @@
 
 **An attempt that failed.** Version 4's fix reports the receive as an ordinary entry, on which [version 5 exits](open_mpi_5_exits_at_truncation.md).
 
-**Test.** `tests/bugs/open_mpi_5_truncated_ssend_hangs`, an expected failure. It needs `OPEN_MPI_5` to name an Open MPI 5.
+**Test.** The scenario `open_mpi_5_truncated_ssend_hangs`, an expected failure. It needs `OPEN_MPI_5` to name an Open MPI 5.

@@ -7,4 +7,4 @@ A put to the silent rank, a fence and `MPI_Win_free` end the job in time. Nothin
 
 **No fix was attempted.** The calls of `osc/rdma` would have to be wrapped in the same way, and made safe for threads, which that component allows.
 
-**Test.** `tests/bugs/open_mpi_5_window_outlasts_silent_rank`, an expected failure. It needs `OPEN_MPI_5` to name an Open MPI 5.
+**Test.** The scenario `open_mpi_5_window_outlasts_silent_rank`, an expected failure. It needs `OPEN_MPI_5` to name an Open MPI 5.

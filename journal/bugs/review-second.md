@@ -21,7 +21,7 @@ Two of those datatypes were copied wrongly by one-sided calls on the rank's own 
 
 | test | verdict |
 |---|---|
-| `tests/bugs/mpi_sends_from_wrong_offset` | Stricter: it demands the same result as before, and two runs more. The control that it dropped could only have excused a failure. |
+| `mpi_sends_from_wrong_offset` | Stricter: it demands the same result as before, and two runs more. The control that it dropped could only have excused a failure. |
 | `PutBack.AMessageThatWaitsBehindHeldOnesOutlivesItsSendersClosing` | Needed, and stricter: it asserts that the receive waits. It fails with the release of such messages taken out. |
 | `PutBackFuzz` | As strict, with the same model. It fails if either the mask or the older messages are left out of the new rule. |
 | `held_poll.py` | It added two ways to poll, but lost the old case, a receive for one exact tag. That is back. |

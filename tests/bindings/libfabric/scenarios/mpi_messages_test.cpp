@@ -1,0 +1,119 @@
+// MPI's messages, where no rank fails.
+#include "scenario/scenario.hpp"
+
+namespace sennit::test {
+
+constexpr char kTruncatedSsend[] = R"sh(
+  . "$here/mpi.sh"
+  compile truncated_ssend
+  trial() { passes "all sends returned" yielding 15 2 $program $1; has 0 WRONG; }
+  control trial 2
+  each trial 1 0
+)sh";
+
+static const Scenarios kTable{
+    {.name = "mpi_isend_blocks_at_queue_limit", .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile many_requests
+      control passes '^finished$' mpi 15 2 $program 30000 sends
+      for first in sends receives; do passes '^finished$' mpi 15 2 $program 50000 $first; done
+    )sh"},
+    {.name = "mpi_local_copy_drops_tail", .script = R"sh(
+      . "$here/mpi.sh"
+      compile local_rows
+      result=$(mpi 100 1 $program) || fail "the job failed"
+      is "$result" "gather: 0 wrong, put: 0 wrong"
+    )sh"},
+    {.name = "mpi_mrecv_drops_data", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile matched_receives
+      result=$(yielding 100 2 $program) || fail "the job failed"
+      is "$result" "0 wrong, 0 refused"
+    )sh"},
+    {.name = "mpi_preconnect_aborts_in_init", .script = R"sh(
+      . "$here/mpi.sh"
+      compile nothing
+      control yielding 60 2 --mca mpi_preconnect_all 0 $program
+      yielding 60 2 --mca mpi_preconnect_all 1 $program || fail "a job that sends within MPI_Init failed"
+    )sh"},
+    {.name = "mpi_send_hangs_behind_isends", .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile send_behind_isends
+      export FI_SENNIT_COMPLETION=inject
+      trial() { says finished mpi 15 2 $program "$@"; }
+      control trial 16 65536
+      sends=--confirmed-sends control trial 40 65536
+      each trial "40 65536" "3000 1000"
+    )sh"},
+    {.name = "mpi_send_leaks_datatypes", .script = R"sh(
+      . "$here/mpi.sh"
+      compile datatype_leak
+      control prints "100 of*" yielding 60 2 $program 100
+      prints "100 of*" yielding 60 2 $program 8192
+    )sh"},
+    {.name = "mpi_send_stops_other_progress", .script = R"sh(
+      . "$here/mpi.sh"
+      compile overlap_long_send
+      trial() { says "got 42" yielding 20 2 $program "$@"; }
+      control each trial {iallreduce,get}" 1000"
+      each trial {iallreduce,get}" 100000"
+    )sh"},
+    {.name = "mpi_small_sends_stop_other_progress", .script = R"sh(
+      . "$here/mpi.sh"
+      compile overlap_small_sends
+      trial() { says "got 42" yielding 20 2 $program "$@"; }
+      control trial 100
+      each trial 400 "400 threads"
+    )sh"},
+    {.name = "mpi_sends_from_wrong_offset", .script = R"sh(
+      . "$here/mpi.sh"
+      trial() { result=$(yielding 100 2 "${@:2}") || fail "the job failed: $result"; is "$result" "$1"; }
+      compile offset
+      trial "persistent send: 0 wrong, put: 0 wrong" $program
+      compile datatypes
+      trial "0 wrong, 0 refused" $program
+      trial "0 wrong, 0 refused" --mca osc_pt2pt_buffer_size 65536 $program has-room
+    )sh"},
+    {.name = "mpi_truncated_ssend_hangs", .script = kTruncatedSsend},
+    {.name = "open_mpi_5_truncated_ssend_hangs",
+     .versions = {kOpenMpi5},
+     .seconds = 20,
+     .open = "Open MPI 5 never answers a synchronous send whose receive is too small",
+     .script = kTruncatedSsend},
+    {.name = "mpi_finalize_aborts_listening_rank", .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile listening_rank
+      control passes "canceled: 1" mpi 40 1 $program spawn stays
+      passes "canceled: 1" mpi 40 1 $program spawn
+    )sh"},
+    {.name = "mpi_receive_outlasts_finalized_rank",
+     .seconds = 20,
+     .open = "An MPI_Irecv that is polled, or any receive of MPICH's, waits for ever for a rank that has finalized",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile orphan_irecv
+      control says "the receive failed|receive from.*failed|still pending" mpi 40 1 $program
+      has + "the receive failed|receive from.*failed"
+    )sh"},
+    {.name = "mpi_recv_waits_for_finalized_rank", .script = R"sh(
+      . "$here/mpi.sh"
+      compile orphan_recv
+      says "2 failed, 1 canceled" mpi 40 1 $program
+    )sh"},
+    // The wait ends the job, unless the program can still cancel its receive.
+    {.name = "mpi_wait_waits_for_finalized_rank", .seconds = 15, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile orphan_wait
+      trial() {
+        logged mpi 40 1 "${@:4}" $program $1
+        is $? $2
+        has + '^waiting$'
+        has + "$3"
+      }
+      for case in early late all; do trial $case 1 "receive from.*failed"; done
+      trial others 0 ^canceled
+      trial threads 0 ^canceled --mca osc ^pt2pt # That component refuses threads.
+    )sh"},
+};
+
+}  // namespace sennit::test

@@ -1,0 +1,81 @@
+// The choices of `sennit mpirun`.
+#include "scenario/scenario.hpp"
+
+namespace sennit::test {
+
+static const Scenarios kTable{
+    {.name = "mpirun_confirms_unreceived_sends", .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile early_completion
+      says ^confirmed mpi 60 2 $program
+      has 0 ^EARLY
+    )sh"},
+    {.name = "mpirun_puts_reach_wrong_rank", .cores = 4, .script = R"sh(
+      . "$here/mpi.sh"
+      compile puts
+      lab 3 clean
+      trial() {
+        passes '^0 wrong$' across 25 h0:3,h1:3,h2:3 --mca mpi_yield_when_idle 1 -np $1 $program $2
+        has 1 ' wrong$'
+      }
+      control trial 6 allocate
+      each trial "7 allocate" "7 create" "6 dynamic"
+    )sh"},
+    // Somebody records the link of an encrypted job. The user's key must not be in the recording, and all that is
+    // there, mpirun's own key included, must not be enough to join.
+    {.name = "mpirun_sends_encryption_key", .seconds = 20, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile secret
+      lab 2 clean
+      export SENNIT_ENCRYPT=1 HOME=$tmp/home
+      unset SENNIT_KEY
+      make_home() { mkdir -m 700 $1 $1/.sennit && umask 077 && openssl rand -hex 32 >$1/.sennit/key; }
+      control each make_home $HOME $tmp/stranger
+      own_key=$(openssl rand -hex 32)
+      trial() {
+        ip netns exec $NETLAB-switch $python "$here/programs/listener.py" p1 $tmp $own_key "$(<$HOME/.sennit/key)" &
+        control within 60 test -e listening
+        logged across 30 h0,h1 -np 2 $program
+        rm listening
+        wait $! || fail "a key is in the recording, or nothing was recorded"
+        has + "the job ran|sennit.*SENNIT_KEY" # To fail, and say what to do, is right too.
+      }
+      SENNIT_KEY=$own_key trial
+      trial
+      says peer_refused across 30 h0,h1 -np 1 $program : -np 1 env HOME=$tmp/stranger $program
+      has 0 "the job ran"
+    )sh"},
+    // Neither a key nor a home is shared, and MPICH would choose UCX.
+    {.name = "mpirun_needs_no_settings", .versions = {kOpenMpi5, kMpich}, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile one_put
+      lab 2 lossy
+      unset SENNIT_KEY FI_PROVIDER_PATH
+      as_by_ssh=1
+      FI_SENNIT_REPORT=1 passes ': right' across 30 h0,h1 -np 2 sh -c 'HOME=$(mktemp -d) exec "$0" single' $program
+      has 2 ': right'
+      for host in 0 1; do has + "endpoint $(netlab addr $host):.* messages_sent=.* bytes_sent="; done
+    )sh"},
+    {.name = "spawned_ranks_need_no_settings", .versions = {kDebian, kOpenMpi5, kMpich}, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile spawn
+      lab 2
+      unset SENNIT_KEY FI_PROVIDER_PATH
+      as_by_ssh=1 passes '^the sum is 3$' across 30 h0:2,h1:2 -np 1 $program
+    )sh"},
+    {.name = "mpich_on_another_transport_fails", .versions = {kMpich}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile nothing
+      logged timeout 30 "$sennit" mpirun -n 2 env FI_PROVIDER=tcp $program
+      is $? 1
+      has 1 "DID NOT RUN ON SENNIT"
+    )sh"},
+    {.name = "mpich_sends_no_encryption_key", .versions = {kMpich}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile secret
+      SENNIT_ENCRYPT=1 says "must not pass SENNIT_KEY on" timeout 30 "$sennit" mpirun -n 2 $program
+      has 0 "the job ran"
+    )sh"},
+};
+
+}  // namespace sennit::test

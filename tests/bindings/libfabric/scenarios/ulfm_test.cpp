@@ -1,0 +1,65 @@
+// Jobs that revoke and shrink. The stencil is the example, and ulfm.sh checks its answer.
+#include "scenario/scenario.hpp"
+
+namespace sennit::test {
+
+static const Scenarios kTable{
+    {.name = "ulfm_survivors_are_killed", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
+      . "$here/mpi.sh"
+      compile revoke_and_shrink
+      lab 4
+      says 'FINISHED with 3 ranks' across 25 h0,h1,h2,h3 --with-ft ulfm --mca async_mpi_finalize 1 -np 4 $program kill halo
+      has 0 WRONG
+    )sh"},
+    {.name = "stencil_survives_killed_rank",
+     .cases = {"0", "1", "3"},
+     .versions = {kOpenMpi5},
+     .cores = 4,
+     .script = R"sh(
+      . "$here/ulfm.sh"
+      stencil 3 signal_ranks KILL $1
+    )sh"},
+    {.name = "stencil_survives_lost_machine",
+     .cases = {"1", "3"},
+     .versions = {kOpenMpi5},
+     .seconds = 20,
+     .cores = 4,
+     .script = R"sh(
+      . "$here/ulfm.sh"
+      stencil 3 netlab cut $1
+      has 1 "MPI rank $1 on host h$1 has failed: .*SENNIT_PEER_TIMEOUT"
+    )sh"},
+    // Exits are proved, so they need no majority. The last rank must outlast the peer timeout.
+    {.name = "stencil_survives_all_ranks_but_one", .versions = {kOpenMpi5}, .seconds = 20, .cores = 4, .script = R"sh(
+      shape="200000 256"
+      . "$here/ulfm.sh"
+      kill_three() { for host in 0 1 2; do signal_ranks KILL $host; done; }
+      SENNIT_PEER_TIMEOUT=2s stencil 1 kill_three
+    )sh"},
+    // mpirun would end the job when a keepalive failed, which takes too long to wait for.
+    {.name = "launcher_sends_no_keepalives", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
+      . "$here/ulfm.sh"
+      look() { netlab on 0 ss -Htno dst "$(netlab addr 2)" >connections; }
+      stencil 4 look
+      has + ESTAB connections
+      has 0 keepalive connections
+    )sh"},
+    // The two ranks that are cut off still hear each other, and must not finish too.
+    {.name = "stencil_minority_stops", .versions = {kOpenMpi5}, .seconds = 20, .cores = 4, .script = R"sh(
+      . "$here/ulfm.sh"
+      slots=2 stencil 6 netlab cut 2
+      is "$(ranks_on 2)" ""
+    )sh"},
+    {.name = "stencil_ignores_woken_rank", .versions = {kOpenMpi5}, .seconds = 20, .cores = 4, .script = R"sh(
+      . "$here/ulfm.sh"
+      pause() { signal_ranks STOP 2; { await 20 1 "going on" && signal_ranks CONT 2; } & }
+      stencil 3 pause
+    )sh"},
+    {.name = "stencil_outlasts_short_outage", .versions = {kOpenMpi5}, .seconds = 10, .cores = 4, .script = R"sh(
+      . "$here/ulfm.sh"
+      outage() { netlab cut 2; sleep 3; netlab heal; }
+      stencil 4 outage
+    )sh"},
+};
+
+}  // namespace sennit::test
