@@ -57,6 +57,7 @@ def train(state, steps, report_every):
         state.optimizer.step()
         state.schedule.step()
         state.step += 1
+        state.commit()
         if dist.get_rank() == 0 and state.step % report_every == 0:
             say(f"step {state.step} loss {loss.item():.4f}")
     return hashlib.sha256(b"".join(weights.detach().numpy().tobytes() for weights in state.model.parameters())).hexdigest()

@@ -192,15 +192,15 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_restarts_with_frozen_model](survive_restarts_with_frozen_model.md) | fixed |
 | [survive_takes_changed_weights_for_step](survive_takes_changed_weights_for_step.md) | fixed |
 | [survive_takes_continue_for_top](survive_takes_continue_for_top.md) | fixed |
-| [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | **open** |
-| [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | **open** |
-| [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | **open** |
+| [survive_loses_buffers_under_join](survive_loses_buffers_under_join.md) | fixed |
+| [survive_loses_other_ranks_buffers](survive_loses_other_ranks_buffers.md) | fixed |
+| [survive_misses_plain_attributes](survive_misses_plain_attributes.md) | fixed |
 | [survive_repeats_early_counts](survive_repeats_early_counts.md) | fixed |
-| [survive_has_no_exact_start](survive_has_no_exact_start.md) | **open** |
-| [survive_repeats_code_between_loops](survive_repeats_code_between_loops.md) | **open** |
-| [survive_restarts_frozen_at_noted_position](survive_restarts_frozen_at_noted_position.md) | **open** |
-| [survive_takes_back_late_position](survive_takes_back_late_position.md) | **open** |
-| [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | **open** |
+| [survive_has_no_exact_start](survive_has_no_exact_start.md) | fixed |
+| [survive_repeats_code_between_loops](survive_repeats_code_between_loops.md) | fixed |
+| [survive_restarts_frozen_at_noted_position](survive_restarts_frozen_at_noted_position.md) | fixed |
+| [survive_takes_back_late_position](survive_takes_back_late_position.md) | fixed |
+| [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | fixed |
 | [taken_port_notices_are_lost](taken_port_notices_are_lost.md) | **open** |
 | [unread_message_delays_error](unread_message_delays_error.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |

@@ -12,8 +12,10 @@
 
 **Cause.** A recovery has two starts, and here neither is right. Before a second loop's first `forward`, its early changes look like the end of an epoch, which must stay, and there is no state to check a start against.
 
-**Open.** An error in place of the warning would end jobs whose weights are exact: a note of the time, or a count of the calls of `train`, also differs with both starts.
+**Why it stayed open in 0.4.** An error in place of the warning would end jobs whose weights are exact: a note of the time, or a count of the calls of `train`, also differs with both starts.
 
 **To avoid it,** count after the first `forward`.
 
 **Test.** `tests/bugs/survive_has_no_exact_start` shows the first case, and that of a second loop.
+
+**Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

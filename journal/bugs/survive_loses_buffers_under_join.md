@@ -7,7 +7,7 @@ By reading, so it does if that has another group than the default or a hook for 
 
 **Cause.** The update has not left its process.
 
-**Open.** The fix adds a broadcast. A rank that has joined imitates only the collectives that torch knows of, so the ranks would disagree without any fault. And no call that all ranks make alike need follow a later change.
+**Why it stayed open in 0.4.** The fix adds a broadcast. A rank that has joined imitates only the collectives that torch knows of, so the ranks would disagree without any fault. And no call that all ranks make alike need follow a later change.
 
 **Attempts that failed.** The last rank that still trains sent its buffers, and a rank that had joined imitated that broadcast along with the gradients' all-reduce. The test's loop became exact.
 
@@ -18,3 +18,5 @@ By reading, so it does if that has another group than the default or a hook for 
 **To avoid it,** give all ranks as many batches, and do without `join`.
 
 **Test.** `tests/bugs/survive_loses_buffers_under_join`.
+
+**Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

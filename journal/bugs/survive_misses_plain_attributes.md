@@ -6,7 +6,7 @@
 
 **Cause.** A model's state is its `state_dict`, as for torch's own checkpoints. A replacement gets nothing else, and nothing else is taken back.
 
-**Open.** Nothing tells such a count from an attribute that must not be copied. A module may hold its rank's number, or the length of a cache in a buffer that is not persistent. To restore half of such a pair
+**Why it stayed open in 0.4.** Nothing tells such a count from an attribute that must not be copied. A module may hold its rank's number, or the length of a cache in a buffer that is not persistent. To restore half of such a pair
 [killed every survivor](survive_takes_back_too_much.md).
 
 **An attempt that failed.** A recovery took back and passed on the numbers and names that had changed since `survive` began, and only in modules that hold nothing else outside their `state_dict`.
@@ -16,3 +16,5 @@ An error for such changes would end those two as well, and every job whose modul
 **To avoid it,** keep the value in a buffer, or give the module `get_extra_state` and `set_extra_state`.
 
 **Test.** `tests/bugs/survive_misses_plain_attributes`. The case `extra_state` of `tests/bugs/survive_repeats_early_changes` shows the remedy.
+
+**Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

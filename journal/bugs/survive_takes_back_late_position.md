@@ -11,7 +11,7 @@ With a failure at those places, both were exact before [survive_repeats_early_ch
 
 **Cause.** As the step's first `forward` begins, `State` does not say which batch that is for. All that follows is taken back.
 
-**Open.** [A check of the state at the first `forward`](survive_loses_guarded_changes.md) was built, and cannot see either: the state is the same, and only the batch is another.
+**Why it stayed open in 0.4.** [A check of the state at the first `forward`](survive_loses_guarded_changes.md) was built, and cannot see either: the state is the same, and only the batch is another.
 To compare the inputs would fail for any random augmentation. And if the failure comes before the note, no rank's `State` has ever held the position, so nothing that is kept of this step can tell it.
 
 **Attempts that failed.** Each made one of the test's loops exact, and broke a more usual one.
@@ -23,3 +23,5 @@ To compare the inputs would fail for any random augmentation. And if the failure
 **To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/pytorch.md#a-loop-over-epochs) does.
 
 **Test.** `tests/bugs/survive_takes_back_late_position`.
+
+**Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

@@ -44,6 +44,7 @@ def run_epochs(state, fault=None):
             state.optimizer.zero_grad()  # So nothing here clears what an interrupted step leaves.
             state.step += 1
             state.batch += 1
+            state.commit()
         if fault == "between-epochs" and rank == 2:
             dist.recv(torch.zeros(1), 1)
             die()

@@ -65,6 +65,7 @@ def run_steps(trainer, state, fatal_step=None):
         state.step += 1
         if clears_last:
             trainer.optimizer.zero_grad(set_to_none=True)
+        state.commit()
     return nn.utils.parameters_to_vector(trainer.model.parameters())
 
 

@@ -8,16 +8,16 @@ import torch
 import torch.distributed as dist
 
 import sennit.torch
-from sennit.torch import _survival
+from sennit.torch._first_state import FirstState
 
 # Which rank dies, and when; the ranks that have loaded a file, and its step.
 victim, moment, loaders, step = sys.argv[1:]
 rank = os.environ["RANK"]
-choose_leader = _survival._Sharing._choose_leader
+choose_leader = FirstState._choose_leader
 
 
 def choose_leader_and_die(sharing):
-    _survival._Sharing._choose_leader = choose_leader
+    FirstState._choose_leader = choose_leader
     if moment == "announced":
         choose_leader(sharing)
         sharing._job.barrier()  # Every rank has heard the steps.
@@ -26,7 +26,7 @@ def choose_leader_and_die(sharing):
     sharing._job.barrier()
 
 
-_survival._Sharing._choose_leader = choose_leader_and_die
+FirstState._choose_leader = choose_leader_and_die
 state = sennit.torch.State(weight=torch.zeros(1))
 if rank in loaders:
     state.weight += 42

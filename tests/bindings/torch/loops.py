@@ -1,10 +1,10 @@
-"""Loops of many shapes are interrupted wherever they could communicate, go back, and start again. Each must end as a run in one piece does."""
+"""Loops of many shapes are interrupted wherever they could communicate, and go on from their last commit, in the same
+objects or in a replacement's. Each must end as a run in one piece does."""
 
 import collections
-import copy
+import contextlib
 import dataclasses
 import itertools
-import pickle
 import random
 import sys
 import time
@@ -15,9 +15,11 @@ import numpy as np
 import torch
 from torch import nn
 
+import sennit
 from sennit.torch import State
-from sennit.torch._replay import Replay, WrongStart
-from sennit.torch._step_start import StepStart
+from sennit.torch._commits import Commits, global_generators
+from sennit.torch._inventory import Inventory
+from sennit.torch._wrappers import Wrappers
 
 EPOCHS, BATCHES = 3, 2
 STEPS = EPOCHS * BATCHES
@@ -48,9 +50,24 @@ def fresh_state():
     torch.manual_seed(0)
     model = nn.Sequential(nn.utils.spectral_norm(nn.Linear(4, 4)), nn.BatchNorm1d(4), nn.Linear(4, 1))
     optimizer = torch.optim.Adam(model.parameters(), 0.05)
-    return State(model=model, optimizer=optimizer, schedule=torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9), epoch=0, batch=0, noise=1.0,
-                 second=torch.optim.LBFGS(model.parameters(), 0.1, max_iter=3), progress=Progress(), holder=Holder(), is_reset=False, losses=[],
-                 average=torch.zeros(1), seen=collections.Counter(), array=np.ones(2), recent=collections.deque(maxlen=3), dice=random.Random(0))
+    return State(
+        model=model,
+        optimizer=optimizer,
+        schedule=torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9),
+        epoch=0,
+        batch=0,
+        noise=1.0,
+        second=torch.optim.LBFGS(model.parameters(), 0.1, max_iter=3),
+        progress=Progress(),
+        holder=Holder(),
+        is_reset=False,
+        losses=[],
+        average=torch.zeros(1),
+        seen=collections.Counter(),
+        array=np.ones(2),
+        recent=collections.deque(maxlen=3),
+        dice=random.Random(0),
+    )
 
 
 def gradients(state, *seeds):
@@ -82,6 +99,7 @@ def change_early(state):
 
 def over_steps(state):
     while state.step < STEPS:
+        state.commit()
         change_early(state)
         state.schedule.step()
         update(state)
@@ -98,6 +116,7 @@ def over_epochs(state):
             update(state, state.epoch, batch)
             state.step += 1
             state.batch += 1
+            state.commit()
         communicate()
         state.schedule.step()
         state.epoch, state.batch = state.epoch + 1, 0
@@ -106,11 +125,13 @@ def over_epochs(state):
 def with_epochs_from_the_step(state):
     def run_epoch(epoch):
         for batch in range(state.step % BATCHES, BATCHES):
+            state.commit()
             change_early(state)
             update(state, epoch, batch)
             state.step += 1
 
     for epoch in range(state.step // BATCHES, EPOCHS):
+        state.commit()
         run_epoch(epoch)
         state.schedule.step()
         communicate()
@@ -121,6 +142,7 @@ def breaking_out(state):
         for batch in itertools.count(state.step % BATCHES):
             if batch == BATCHES:
                 break
+            state.commit()
             change_early(state)
             update(state, epoch, batch)
             state.step += 1
@@ -129,8 +151,9 @@ def breaking_out(state):
 
 
 def with_the_state_as_loop_variables(state):
-    for state.epoch in range(state.epoch, EPOCHS):
-        for state.batch in range(state.batch, BATCHES):
+    for state.epoch in range(state.epoch, EPOCHS):  # noqa: B020
+        for state.batch in range(state.batch, BATCHES):  # noqa: B020
+            state.commit()
             communicate()
             update(state, state.epoch, state.batch)
             state.step += 1
@@ -139,7 +162,8 @@ def with_the_state_as_loop_variables(state):
 
 
 def with_the_step_as_loop_variable(state):
-    for state.step in range(state.step, STEPS):
+    for state.step in range(state.step, STEPS):  # noqa: B020
+        state.commit()
         update(state)
 
 
@@ -148,9 +172,11 @@ def noting_the_epoch_in(name):
         for epoch in range(getattr(state, name).epoch, EPOCHS):
             getattr(state, name).epoch = epoch
             while state.batch < BATCHES:
+                state.commit()
                 update(state, epoch)
                 state.step, state.batch = state.step + 1, state.batch + 1
             state.batch = 0
+
     return loop
 
 
@@ -158,12 +184,14 @@ def noting_the_random_state(state):
     torch.set_rng_state(getattr(state, "random", torch.get_rng_state()))
     while state.step < STEPS:
         state.random = torch.get_rng_state()
+        state.commit()
         update(state, torch.randint(1000, ()).item())
         state.step += 1
 
 
 def with_a_forward_between_its_counts(state):
     while state.batch < STEPS:
+        state.commit()
         update(state)
         state.step += 1
         state.model[2](torch.ones(4))
@@ -173,6 +201,7 @@ def with_a_forward_between_its_counts(state):
 
 def with_a_flag(state):
     while state.step < STEPS:
+        state.commit()
         if state.step == 3 and not state.is_reset:
             state.is_reset = True
             state.model[2].weight.data /= 2
@@ -182,6 +211,8 @@ def with_a_flag(state):
 
 def accumulating(state):
     for batch in range(state.step * 3, STEPS * 3):
+        if batch % 3 == 0:
+            state.commit()
         state.model[2].weight.data *= 0.9
         gradients(state, batch)
         state.seen["samples"] += state.dice.randrange(100)
@@ -193,9 +224,11 @@ def accumulating(state):
 
 def in_two_phases(state):
     while state.step < 3:
+        state.commit()
         update(state)
         state.step += 1
     while state.step < STEPS:
+        state.commit()
         state.second.step(lambda: (state.second.zero_grad(), gradients(state))[1])
         state.step += 1
 
@@ -211,15 +244,18 @@ def counting_in_a_second_loop(state):
     while state.step < 3:
         update(state)
         state.step += 1
+        state.commit()
     if state.step == 3:
         state.noise /= 2
     while state.step < STEPS:
         count_early(state)
+        state.commit()
 
 
 def counting_in_a_second_function(state):
     def warm_up():
         for _ in range(state.step, STEPS):
+            state.commit()
             update(state)
             state.step += 1
             if state.step == 3:
@@ -227,6 +263,7 @@ def counting_in_a_second_function(state):
 
     def go_on():
         for _ in range(state.step, STEPS):
+            state.commit()
             count_early(state)
 
     if state.step < 3:
@@ -237,9 +274,11 @@ def counting_in_a_second_function(state):
 def with_two_loops_in_each_epoch(state):
     while state.epoch < EPOCHS:
         for _ in range(state.batch, 1):
+            state.commit()
             count_early(state)
             state.batch += 1
         for _ in range(state.batch, BATCHES):
+            state.commit()
             count_early(state)
             state.batch += 1
         state.epoch, state.batch = state.epoch + 1, 0
@@ -250,12 +289,15 @@ def preparing_its_second_loop_once(prepare):
         if state.step < 3:
             state.model[2].bias.requires_grad = False
             while state.step < 3:
+                state.commit()
                 update(state)
                 state.step += 1
             prepare(state)
         while state.step < STEPS:
+            state.commit()
             update(state)
             state.step += 1
+
     return loop
 
 
@@ -263,10 +305,12 @@ def needing_what_its_first_loop_has_left(state):
     state.began = 0.0
     if state.step < 3:
         while state.step < 3:
+            state.commit()
             update(state)
             state.step += 1
         state.scale = 0.5
     while state.step < STEPS:
+        state.commit()
         state.began, state.noise = time.perf_counter(), state.scale
         update(state)
         state.step += 1
@@ -274,6 +318,7 @@ def needing_what_its_first_loop_has_left(state):
 
 def validating_at_the_top(state):
     while state.step < STEPS:
+        state.commit()
         was_training = state.model.training
         state.model.eval()
         communicate()
@@ -292,10 +337,12 @@ def continuing_without_a_position(state):
         state.optimizer.step()
         state.optimizer.zero_grad()
         state.step += 1
+        state.commit()
 
 
 def clearing_what_an_epoch_has_left(state):
     for _ in range(state.step, 3):
+        state.commit()
         communicate()
         state.optimizer.zero_grad()
         for batch in range(3):
@@ -310,6 +357,7 @@ def clearing_what_an_epoch_has_left(state):
 def counting_batches_before_the_update(state):
     for epoch in range(state.step // 3, 2):
         while state.step < epoch * 3 + 3:
+            state.commit()
             gradients(state)
             state.step += 1
             if state.step % 2 == 0:
@@ -319,7 +367,8 @@ def counting_batches_before_the_update(state):
 
 
 def counting_batches_as_loop_variable(state):
-    for state.step in range(state.step, STEPS):
+    for state.step in range(state.step, STEPS):  # noqa: B020
+        state.commit()
         communicate()
         if state.step % 3 == 0:
             state.optimizer.zero_grad()
@@ -331,6 +380,7 @@ def counting_batches_as_loop_variable(state):
 def leaving_gradients_unused(state):
     last = torch.optim.SGD(state.model[2].parameters(), 0.1)
     while state.step < STEPS:
+        state.commit()
         gradients(state)
         last.step()
         last.zero_grad(set_to_none=True)
@@ -346,6 +396,7 @@ def with_two_updates(state):
 
     with torch.enable_grad():
         while state.step < STEPS:
+            state.commit()
             step()
 
 
@@ -356,12 +407,14 @@ def counted_by_a_generator(state):
             state.step += 1
 
     for _ in steps():
+        state.commit()
         change_early(state)
         update(state)
 
 
 def counting_early(state):
     while state.step < STEPS:
+        state.commit()
         state.seen["samples"] += state.dice.randrange(100)
         change_early(state)
         update(state, state.seen["samples"])
@@ -371,6 +424,7 @@ def counting_early(state):
 def counting_its_batch_early(state):
     while state.epoch < EPOCHS:
         while state.batch < BATCHES:
+            state.commit()
             state.batch += 1
             update(state, state.epoch, state.batch)
             state.step += 1
@@ -386,6 +440,7 @@ def ending_epochs_in_a_generator(state):
             communicate()
 
     for batch in itertools.islice(batches(), STEPS - state.step):
+        state.commit()
         update(state, batch)
         state.step += 1
 
@@ -393,6 +448,7 @@ def ending_epochs_in_a_generator(state):
 def noting_its_position_in_a_float(state):
     for batch in range(int(state.noise), STEPS):
         state.noise = float(batch)
+        state.commit()
         communicate()
         update(state, batch)
         state.step += 1
@@ -400,6 +456,7 @@ def noting_its_position_in_a_float(state):
 
 def noting_the_time(state):
     while state.step < STEPS:
+        state.commit()
         state.began = time.perf_counter()
         change_early(state)
         update(state)
@@ -412,12 +469,14 @@ def noting_the_time_of_a_later_epoch(state):
         if epoch > first:
             state.schedule.step()
         for batch in range(state.step % BATCHES, BATCHES):
+            state.commit()
             update(state, epoch, batch)
             state.step += 1
 
 
 def adding_a_group(state):
     while state.step < STEPS:
+        state.commit()
         if state.step == 3 and len(state.optimizer.param_groups) == 1:
             state.optimizer.add_param_group({"params": nn.Parameter(torch.ones(1))})
         update(state)
@@ -426,133 +485,85 @@ def adding_a_group(state):
 
 def without_gradients(state):
     while state.step < STEPS:
+        state.commit()
         change_early(state)
         state.step += 1
 
 
-def outcome(loop, failures=(), tracer=None, counts_per_update=1):
+def outcome(loop, failures=(), is_replaced=False):
     """`failures` are the numbers of the communications that fail. Also returns how many there were."""
     global communicate
-    numbers, state = itertools.count(), fresh_state()
-    replay = Replay(state)
+    numbers, state, checkpoint = itertools.count(), None, sennit.Checkpoint(job, copies=0)
 
     def communicate():
+        assert sys.gettrace() is None and sys.getprofile() is None
         if next(numbers) in failures:
             raise Failure
 
     while True:
-        sys.settrace(tracer)
-        start = StepStart(state, True, sys._getframe(), replay)
-        try:
+        if state is None or is_replaced:
+            state = fresh_state()
+            inventory = Inventory(vars(state), False, global_generators())
+        state._commits = commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False)
+        if not commits.go_back():
+            commits.save()
+        with contextlib.suppress(Failure):
             loop(state)
-            replay.check()
             break
-        except (Failure, WrongStart):
-            pass
-        finally:
-            start.close()
-            assert sys.gettrace() is tracer and sys.getprofile() is None
-            sys.settrace(None)
-        counted = state.step
-        start.go_back()
-        assert state.step == counted - counted % counts_per_update
+    checkpoint.close()
     tensors = [each.tolist() for each in (*state.model.state_dict().values(), state.average, state.array)]
     return (tensors, state.losses, state.progress, state.seen, state.recent, state.schedule.last_epoch), next(numbers)
 
 
 class Trials(unittest.TestCase):
-    def expect_exact(self, loop, **options):
+    def expect_exact(self, *loops):
         warnings.filterwarnings("ignore", "Detected call of `lr_scheduler")
-        expected, communications = outcome(loop)
-        for first in range(communications):
-            for failures in {first}, {first, first + 1}:
-                with self.subTest(loop=loop.__name__, failures=failures):
-                    self.assertEqual(outcome(loop, failures, **options)[0], expected)
+        for loop in loops:
+            expected, communications = outcome(loop)
+            for first in range(communications):
+                for failures, is_replaced in ({first}, False), ({first, first + 1}, False), ({first}, True):
+                    with self.subTest(loop=loop.__name__, failures=failures, is_replaced=is_replaced):
+                        self.assertEqual(outcome(loop, failures, is_replaced)[0], expected)
 
 
 class Loops(Trials):
     def test_what_a_step_changes_before_its_forward_is_taken_back(self):
-        for loop in over_steps, over_epochs, with_epochs_from_the_step, breaking_out, accumulating, counted_by_a_generator:
-            self.expect_exact(loop)
+        self.expect_exact(over_steps, over_epochs, with_epochs_from_the_step, breaking_out, accumulating)
+        self.expect_exact(counted_by_a_generator, counting_early, counting_its_batch_early, without_gradients)
 
-    def test_a_position_that_is_noted_at_the_top_stays(self):
-        for loop in (with_the_state_as_loop_variables, with_the_step_as_loop_variable, noting_the_epoch_in("progress"), noting_the_epoch_in("holder"),
-                     noting_the_random_state, with_a_flag):
-            self.expect_exact(loop)
+    def test_a_position_may_be_noted_anywhere(self):
+        self.expect_exact(with_the_state_as_loop_variables, with_the_step_as_loop_variable, noting_the_random_state)
+        self.expect_exact(noting_the_epoch_in("progress"), noting_the_epoch_in("holder"), with_a_flag)
+        self.expect_exact(noting_its_position_in_a_float, with_a_forward_between_its_counts)
 
-    def test_a_start_that_does_not_repeat_the_step_gives_way_to_the_other(self):
-        for loop in counting_early, counting_its_batch_early, ending_epochs_in_a_generator, noting_its_position_in_a_float, adding_a_group, without_gradients:
-            self.expect_exact(loop)
-
-    def test_a_step_that_no_start_repeats_goes_on_from_the_nearer(self):
-        for loop in noting_the_time, noting_the_time_of_a_later_epoch:
-            with self.assertLogs("sennit"):
-                self.expect_exact(loop)
-
-    def test_a_forward_after_a_step_is_not_the_next_step(self):
-        self.expect_exact(with_a_forward_between_its_counts)
-
-    def test_updates_within_a_step_are_taken_back(self):
-        for loop in in_two_phases, with_two_updates:
-            self.expect_exact(loop)
+    def test_a_step_need_not_be_repeatable(self):
+        self.expect_exact(noting_the_time, noting_the_time_of_a_later_epoch)
 
     def test_the_mode_of_a_validation_is_not_kept(self):
         self.expect_exact(validating_at_the_top)
 
-    def test_a_step_goes_back_to_before_its_gradients_and_no_further(self):
-        for loop in continuing_without_a_position, clearing_what_an_epoch_has_left:
-            self.expect_exact(loop)
 
-    def test_a_debugger_keeps_its_trace_function(self):
-        self.expect_exact(with_two_updates, tracer=lambda *_: None)
+class Gradients(Trials):
+    def test_updates_within_a_step_are_taken_back(self):
+        self.expect_exact(in_two_phases, with_two_updates, adding_a_group)
 
-    def test_a_tensor_of_integers_can_still_be_resized(self):
-        start = StepStart(state := State(counts=torch.zeros(1, dtype=torch.int32)), False, sys._getframe(), Replay(state))
-        self.addCleanup(start.close)
-        state.counts.resize_(100)
+    def test_gradients_since_the_commit_are_dropped(self):
+        self.expect_exact(continuing_without_a_position, clearing_what_an_epoch_has_left)
 
-    def test_the_loop_may_copy_its_state(self):
-        start = StepStart(state := State(noise=1.0), False, sys._getframe(), Replay(state))
-        self.addCleanup(start.close)
-        self.assertEqual((pickle.loads(pickle.dumps(state)).noise, copy.deepcopy(state).noise), (1, 1))
-
-
-class CountedBatches(Trials):
-    def test_they_are_repeated_until_their_gradients_are_used(self):
-        self.expect_exact(counting_batches_before_the_update, counts_per_update=2)
-        self.expect_exact(counting_batches_as_loop_variable, counts_per_update=3)
-
-    def test_an_update_is_not_repeated_for_gradients_that_nothing_uses(self):
+    def test_gradients_before_the_commit_are_kept(self):
+        self.expect_exact(counting_batches_before_the_update, counting_batches_as_loop_variable)
         self.expect_exact(leaving_gradients_unused)
 
 
-class UnseenTops(Trials):
+class Phases(Trials):
     def test_the_first_round_of_a_second_loop_is_taken_back(self):
-        for loop in counting_in_a_second_loop, counting_in_a_second_function, with_two_loops_in_each_epoch:
-            self.expect_exact(loop)
+        self.expect_exact(counting_in_a_second_loop, counting_in_a_second_function, with_two_loops_in_each_epoch)
 
-    def test_what_comes_once_between_two_loops_stays(self):
+    def test_what_comes_once_between_two_loops_happens_once(self):
         for prepare in lambda state: state.schedule.step(), lambda state: state.model.requires_grad_():
             self.expect_exact(preparing_its_second_loop_once(prepare))
-        self.expect_exact(needing_what_its_first_loop_has_left)
-
-    def test_early_changes_are_taken_back_under_a_debugger(self):
-        for loop in counting_in_a_second_loop, ending_epochs_in_a_generator:
-            self.expect_exact(loop, tracer=lambda *_: None)
-
-    def test_early_changes_are_taken_back_under_a_tool_that_tells_of_no_line(self):
-        for loop in counting_its_batch_early, with_the_state_as_loop_variables:
-            self.expect_exact(loop, tracer=lambda frame, *_: setattr(frame, "f_trace_lines", False))
-
-    def test_a_debugger_still_sees_every_line(self):
-        def debugger(frame, event, _):
-            if frame.f_code is without_gradients.__code__:
-                lines[frame.f_lineno] += event == "line"
-                return debugger
-
-        lines = collections.Counter()
-        outcome(without_gradients, tracer=debugger)
-        self.assertEqual(list(lines.values()), [0, STEPS + 1, STEPS, STEPS])
+        self.expect_exact(needing_what_its_first_loop_has_left, ending_epochs_in_a_generator)
 
 
-unittest.main()
+with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
+    unittest.main()

@@ -38,6 +38,7 @@ def run_steps(state, dies=False):
         state.losses.append(loss.item())
         state.seen = torch.cat([state.seen, torch.ones(1)])
         state.heads["first"] = (state.heads["first"][0], state.step)
+        state.commit()
     return [each.tolist() for each in parameters_of(state)], state.losses, state.seen.tolist()
 
 

@@ -36,6 +36,7 @@ def run_steps(state, fatal_step=None):
         state.optimizer.step()
         state.sizes.append(dist.get_world_size())
         state.step += 1
+        state.commit()
     return torch.cat([parameter.detach().flatten() for parameter in state.model.parameters()])
 
 

@@ -83,10 +83,6 @@ TEST(Torch, AFailureLeavesNoTraceInTheWeights) {
   }
 }
 
-TEST(Torch, WhatCannotBeCopiedDoesNotCostTheTraining) {
-  expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/late_objects.py"), 3);
-}
-
 /// The arguments of first_state.py, and what each of the two survivors must say.
 class FirstState : public testing::TestWithParam<std::pair<const char*, const char*>> {};
 
@@ -125,18 +121,18 @@ TEST(Torch, AStateIsTakenWholeAndInPlaceOrRefused) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-TEST(Torch, ALoopOfAnyShapeGoesBackToTheStartOfItsStep) {
+TEST(Torch, ALoopOfAnyShapeGoesOnFromItsLastCommit) {
   const ShellResult result = script("$python $here/loops.py Loops");
   EXPECT_EQ(result.status, 0) << result;
 }
 
-TEST(Torch, CountedBatchesKeepTheirGradients) {
-  const ShellResult result = script("$python $here/loops.py CountedBatches");
+TEST(Torch, ACommitKeepsItsGradients) {
+  const ShellResult result = script("$python $here/loops.py Gradients");
   EXPECT_EQ(result.status, 0) << result;
 }
 
-TEST(Torch, AStepWhoseTopIsNotSeenIsTakenBack) {
-  const ShellResult result = script("$python $here/loops.py UnseenTops");
+TEST(Torch, ALoopOfSeveralPhasesGoesOnFromItsLastCommit) {
+  const ShellResult result = script("$python $here/loops.py Phases");
   EXPECT_EQ(result.status, 0) << result;
 }
 

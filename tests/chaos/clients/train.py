@@ -29,6 +29,7 @@ def train(state):
         ddp(torch.full((20000,), float(state.step * (dist.get_rank() + 1) % 101)).double()).sum().backward()
         optimizer.step()
         state.step += 1
+        state.commit()
         note(
             "stepped",
             step=state.step,

@@ -99,7 +99,6 @@ class Calls:
         self.rank, self.size = channel.ranks.index(channel.job.rank), len(channel.ranks)
         self._channel, self._make_group = channel, make_group
         self._completer = Completer()
-        self.before_all_reduce: Callable[[Any], None] | None = None  # For `survive`.
         weakref.finalize(self, self._completer.stop_when_idle).atexit = False
 
     def timeout(self) -> timedelta:
@@ -240,8 +239,6 @@ class Calls:
 
     @_collective
     def allreduce(self, tensors: Any, opts: Any = None) -> Operation:
-        if self.before_all_reduce is not None:
-            self.before_all_reduce(dist.group.WORLD)
         (tensor,) = _one(tensors)
         if tensor.is_sparse:
             return self._sum_sparse(tensor, opts)

@@ -1,0 +1,210 @@
+"""Packs a graph of objects as plain data, and puts that back into the same objects, or into a replacement's.
+
+The objects that a state holds at first are its *originals*. Each is known by the path on which it was first found,
+which is the same in a replacement. They are restored in place, wherever they have moved since, so the program's own
+names for them stay right. Tensors and plain data that come later are made anew. A model or an optimizer that comes
+later must have taken the place of an original of its class, into which it is then restored.
+"""
+
+from __future__ import annotations
+
+import collections
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import torch
+
+from .. import _values
+from . import _kinds as kinds
+from ._storages import StorageReader, StorageWriter, View
+
+_MAKE_IT_EARLIER = "put it into the state before calling `survive`, or pass it to `state.restore`"
+
+
+class _Found(NamedTuple):
+    value: Any
+    path: str
+    kind: kinds.Kind
+    contents: Any
+    is_held: bool  # Whether it lies within a model, an optimizer or another holder.
+    is_lent: bool  # Whether it lies within a `state_dict`.
+
+
+class Inventory:
+    """`is_for_others` packs only what other ranks may start from: a model's `state_dict`, and no generator that they
+    have themselves."""
+
+    def __init__(self, root: dict[str, Any], allow_pickle: bool, beside: Any = None, is_for_others: bool = False):
+        self.allow_pickle, self._is_for_others = allow_pickle, is_for_others
+        self._root, self._beside = root, beside
+        self._originals: dict[str, Any] = {}  # By their paths.
+        self._marks: dict[str, Any] = {}  # Likewise.
+        found = [each for each in self._walk(None) if _is_original(each)]
+        self._paths = {id(each.value): each.path for each in found}
+        for each in found:
+            self._originals[each.path], self._marks[each.path] = each.value, _mark_of(each, self._paths)
+
+    def parameters(self) -> list[torch.Tensor]:
+        tensors = (each for each in self._originals.values() if isinstance(each, torch.Tensor) and not each.is_sparse)
+        return [each for each in tensors if each.is_leaf and (each.requires_grad or type(each) is torch.nn.Parameter)]
+
+    def pack(self, storages: StorageWriter, extra: Any = None) -> bytearray:
+        """Raises `TypeError` or `ValueError` for what `unpack` could not restore."""
+        found = self._walk(extra)
+        paths = self._paths_for(found)
+        listed = [each for each in found if self._is_listed(each, paths)]
+        entries = tuple(self._entry_of(each, paths, storages) for each in listed)
+        apart = {id(each.value): number for number, each in enumerate(listed)}
+        index = _values.dumps([paths.get(id(each.value)) for each in listed])
+        data = _values.dumps((entries, extra), self.allow_pickle, kinds.to_plain, apart)
+        if not self.allow_pickle:
+            _values.check_loadable(data, kinds.from_plain, lambda number: listed[number].value)
+        return _values.dumps((index, data))
+
+    def unpack(self, packed: Any, buffers: Mapping[str, Any]) -> Any:
+        """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be."""
+        index, data = _values.loads(packed)
+        paths = _values.loads(index)
+        objects = [self._originals.get(path, object()) for path in paths]
+
+        def read() -> tuple[list[tuple[int, Any, Any]], Any]:
+            entries, extra = _values.loads(data, self.allow_pickle, kinds.from_plain, objects.__getitem__)
+            in_order = sorted(enumerate(entries), key=lambda pair: int(pair[1][0]))
+            return [(number, kinds.KINDS[kind], saved) for number, (kind, saved) in in_order], extra
+
+        def make_missing(entries: list[tuple[int, Any, Any]], are_composite: bool) -> None:
+            for number, kind, saved in entries:
+                if isinstance(kind, kinds.Composite) == are_composite and not self._has(paths[number], kind, saved):
+                    objects[number] = kind.make(saved)
+                    if objects[number] is None:
+                        raise TypeError(f"this rank lacks `{paths[number]}`, which the others have: {_MAKE_IT_EARLIER}")
+
+        make_missing(entries := read()[0], are_composite=False)
+        _fill([(objects[number], saved) for number, kind, saved in entries if kind is kinds.DENSE], buffers)
+        if any(isinstance(kind, kinds.Composite) for _, kind, _ in entries):
+            make_missing(read()[0], are_composite=True)
+        entries, extra = read()
+        for number, kind, saved in entries:
+            if not (self._is_for_others and kind is kinds.GENERATOR and id(objects[number]) in self._paths):
+                kind.put(objects[number], saved)
+        holders = [(objects[number], kind, saved) for number, kind, saved in entries if isinstance(kind, kinds.Holder)]
+        for own, kind, saved in holders:
+            kind.give_back(own, saved)
+        for own, kind, saved in holders:
+            if isinstance(own, torch.optim.Optimizer):  # A holder may have loaded it, which casts its tensors.
+                kind.put(own, saved)
+        return extra
+
+    def _kind_of(self, value: Any) -> kinds.Kind | None:
+        return kinds.HOLDER if self._is_for_others and isinstance(value, torch.nn.Module) else kinds.kind_of(value)
+
+    def _has(self, path: str | None, kind: kinds.Kind, saved: Any) -> bool:
+        if path is None or (own := self._originals.get(path)) is None:
+            return False
+        return self._kind_of(own) is kind and kind.fits(own, saved) and not _has_graph(own)
+
+    def _walk(self, extra: Any) -> list[_Found]:
+        found: dict[int, _Found] = {}
+        roots = (extra, "wrappers"), (self._beside, "generators"), (self._root, "state")
+        unread = collections.deque((value, path, False, False) for value, path in roots)
+        while unread:
+            value, path, is_held, is_lent = unread.pop()
+            try:
+                if id(value) in found or (kind := self._kind_of(value)) is None:
+                    continue
+                contents = kind.read(value)
+            except kinds.Refusal as reason:
+                raise TypeError(f"`{path}` cannot be committed: {reason}") from None
+            found[id(value)] = _Found(value, path, kind, contents, is_held, is_lent)
+            if isinstance(kind, kinds.Holder):
+                is_held, is_lent = True, False
+                unread.append((kind.lent(contents), f"{path}.state_dict()", True, True))
+            elif type(value) is set or kind is kinds.TABLE:  # Keys come last, since their order may differ elsewhere.
+                keys = (key for key in value if type(key) not in kinds.LEAVES)
+                unread.extendleft((key, f"{path}.keys()[{at}]", is_held, is_lent) for at, key in enumerate(keys))
+            parts = [(name, part) for name, part in kind.parts(contents) if type(part) not in kinds.LEAVES]
+            unread.extend((part, _joined(path, name), is_held, is_lent) for name, part in reversed(parts))
+        return list(found.values())
+
+    def _paths_for(self, found: list[_Found]) -> dict[int, str]:
+        """By an object's `id`: the path of the original that it is, or whose place it has taken."""
+        paths = {id(each.value): self._paths[id(each.value)] for each in found if id(each.value) in self._paths}
+        for value, path, kind, *_ in found:
+            if id(value) not in paths and type(original := self._originals.get(path)) is type(value):
+                if kind is kinds.OPAQUE or (isinstance(kind, kinds.Holder) and id(original) not in paths):
+                    paths[id(value)] = path
+        return paths
+
+    def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
+        """Whether it gets an entry. Anything else is written where it is referred to, and comes back as a copy."""
+        if isinstance(found.kind, kinds.Container) and id(found.value) not in paths:
+            return found.kind is kinds.TABLE and any(isinstance(key, torch.Tensor) for key in found.value)
+        if found.kind is kinds.OPAQUE:
+            return not (self.allow_pickle and found.contents.is_picklable)
+        return found.kind is not kinds.FROZEN
+
+    def _entry_of(self, found: _Found, paths: dict[int, str], storages: StorageWriter) -> tuple[int, Any]:
+        value, kind, path = found.value, found.kind, paths.get(id(found.value))
+        saved = kind.saved(found.contents)
+        if kind is kinds.DENSE:
+            view = View.of(value)
+            saved += storages.add(value, view), value.is_conj(), value.is_neg(), *view
+        elif kind is kinds.SHARDED:
+            saved += (value if path else self._sharded_like(found, paths),)
+        elif kind is kinds.OPAQUE:
+            if not (path and found.is_held and self._marks[path] == _mark_of(found, paths)):
+                raise _refusal(
+                    found,
+                    "it is not plain data, nor a constant of a model. Give it `state_dict` and `load_state_dict`, or "
+                    "its module `get_extra_state` and `set_extra_state`. To pickle it, give every rank "
+                    "`allow_pickle=True`, which lets the ranks run code in each other",
+                )
+        elif path is None:
+            if kind is not kinds.SPARSE and kind.make(saved) is None:
+                raise _refusal(found, f"a replacement would lack it. So {_MAKE_IT_EARLIER}")
+        elif self._marks[path] != _mark_of(found, paths):
+            raise _refusal(found, "a replacement would have other hooks. Prune or normalize it before `survive`")
+        return kinds.KINDS.index(kind), saved
+
+    def _sharded_like(self, found: _Found, paths: dict[int, str]) -> Any:
+        tensor = found.value
+        for each in self._originals.values():
+            if type(each) is type(tensor) and id(each) in paths:
+                if each.placements == tensor.placements and each.device_mesh == tensor.device_mesh:
+                    return each
+        raise _refusal(found, "no tensor that was passed to `state.restore` with it is sharded alike")
+
+
+def _joined(path: str, name: Any) -> str:
+    return f"{path}.{name}" if type(name) is str and name.isidentifier() else f"{path}[{name!r}]"
+
+
+def _refusal(found: _Found, reason: str) -> TypeError:
+    return TypeError(f"the {type(found.value).__name__} at `{found.path}` cannot be committed: {reason}")
+
+
+def _has_graph(value: Any) -> bool:
+    return isinstance(value, torch.Tensor) and not value.is_leaf
+
+
+def _is_original(found: _Found) -> bool:
+    if isinstance(found.kind, (kinds.Container, kinds.Tensor)) and not isinstance(found.value, torch.nn.Parameter):
+        return not found.is_lent and not _has_graph(found.value)
+    return found.kind is not kinds.FROZEN
+
+
+def _mark_of(found: _Found, paths: dict[int, str]) -> Any:
+    parts = found.contents.parts if found.kind is kinds.OPAQUE else ()
+    # A part that is no original cannot be put back into it, and so is never the same.
+    return found.kind.mark(found.value, found.contents), [paths.get(id(part)) or object() for part in parts]
+
+
+def _fill(tensors: list[tuple[torch.Tensor, Any]], buffers: Mapping[str, Any]) -> None:
+    """Gives dense tensors the elements that their entries describe."""
+    storages, groups = StorageReader(buffers), collections.defaultdict(list)
+    for own, (_, _, _, storage, is_conj, is_neg, *view) in tensors:
+        groups[storage].append((View(*view), own, is_conj, is_neg))
+    for storage, group in groups.items():
+        for (_, own, is_conj, is_neg), data in zip(group, storages.read(storage, [each[:2] for each in group])):
+            data = torch._neg_view(data) if is_neg else data
+            own.data = data.conj() if is_conj else data

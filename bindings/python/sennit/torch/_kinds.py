@@ -1,0 +1,448 @@
+"""The kinds of object that a training state holds, and how each is read and put back in place."""
+
+from __future__ import annotations
+
+import collections
+import copy
+import dataclasses
+import hashlib
+import io
+import pickle
+import random
+import sys
+import types
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+import torch
+
+from .. import _values
+from .._hash_tables import check_for_dict
+
+Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
+
+_NAMED = (torch.dtype, torch.layout, torch.memory_format, torch.qscheme)
+LEAVES = frozenset({type(None), bool, int, float, str, bytes, torch.device, torch.Size, *_NAMED})
+
+
+def to_plain(value: Any) -> tuple[str, Any] | None:
+    if isinstance(value, torch.Size):
+        return "size", list(value)
+    if isinstance(value, torch.device):
+        return "device", str(value)
+    return ("named", str(value).removeprefix("torch.")) if isinstance(value, _NAMED) else None
+
+
+def from_plain(plain: Any) -> Any:
+    match plain:
+        case ("size", list(shape)):
+            return torch.Size(shape)
+        case ("device", str(name)):
+            return torch.device(name)
+        case ("named", str(name)):
+            if isinstance(value := vars(torch).get(name), _NAMED):
+                return value
+    raise ValueError("it is of no known kind")
+
+
+class Refusal(Exception):
+    """Says why an object cannot be committed."""
+
+
+class Kind:
+    def read(self, value: Any) -> Any:
+        """What the object holds now: its *contents*."""
+        return value
+
+    def parts(self, contents: Any) -> Parts:
+        return ()
+
+    def lent(self, contents: Any) -> Any:
+        """What the object has handed out as its `state_dict`. It is given a copy back."""
+
+    def saved(self, contents: Any) -> Any:
+        """The contents as plain data around their parts. The calls below are given this."""
+        return copy.copy(contents)
+
+    def make(self, saved: Any) -> Any:
+        """A new object to `put` them in, or `None` if only the program can make one."""
+
+    def fits(self, own: Any, saved: Any) -> bool:
+        return True
+
+    def put(self, own: Any, saved: Any) -> None:
+        pass
+
+    def mark(self, value: Any, contents: Any) -> Any:
+        """Stands for what `put` cannot restore, and which therefore must not change."""
+
+
+def _numbered(values: Any) -> Parts:
+    return () if LEAVES.issuperset(map(type, values)) else enumerate(values)  # A history may have millions of numbers.
+
+
+def _fields_of(record: Any) -> dict[str, Any]:
+    names = [field.name for field in dataclasses.fields(record)] if dataclasses.is_dataclass(record) else []
+    return {name: getattr(record, name) for name in names if hasattr(record, name)} | getattr(record, "__dict__", {})
+
+
+class Frozen(Kind):
+    """A tuple, or a dataclass with a hash. It is always replaced by a copy."""
+
+    def parts(self, contents: Any) -> Parts:
+        return _numbered(contents) if isinstance(contents, tuple) else _fields_of(contents).items()
+
+
+class Container(Kind):
+    def make(self, saved: Any) -> Any:
+        return saved
+
+    def fits(self, own: Any, saved: Any) -> bool:
+        return type(own) is type(saved)
+
+
+class Collection(Container):
+    def parts(self, contents: Any) -> Parts:
+        return () if isinstance(contents, (set, bytearray)) else _numbered(contents)
+
+    def put(self, own: Any, saved: Any) -> None:
+        if isinstance(own, (list, bytearray)):
+            own[:] = saved
+        else:
+            own.clear()
+            (own.update if isinstance(own, set) else own.extend)(saved)
+
+
+class Table(Container):
+    """It is saved as an empty one, its keys and its values, since an optimizer's keys are tensors."""
+
+    def parts(self, contents: Any) -> Parts:
+        return ((key if type(key) in LEAVES else (at,), each) for at, (key, each) in enumerate(contents.items()))
+
+    def saved(self, contents: Any) -> Any:
+        empty = type(contents)()
+        if isinstance(contents, collections.defaultdict):
+            factory = contents.default_factory
+            empty = collections.defaultdict(factory) if factory in (list, dict, set, int, float) else None
+        return empty, tuple(contents), tuple(contents.values())
+
+    def make(self, saved: Any) -> Any:
+        return saved[0]
+
+    def fits(self, own: Any, saved: Any) -> bool:
+        return saved[0] is None or type(own) is type(saved[0])
+
+    def put(self, own: Any, saved: Any) -> None:
+        check_for_dict(list(saved[1]))
+        own.clear()
+        for key, value in zip(*saved[1:]):
+            own[key] = value
+
+
+class Record(Container):
+    def parts(self, contents: Any) -> Parts:
+        return _fields_of(contents).items()
+
+    def put(self, own: Any, saved: Any) -> None:
+        getattr(own, "__dict__", {}).clear()
+        for name, value in _fields_of(saved).items():
+            object.__setattr__(own, name, value)
+
+
+class Array(Container):
+    def parts(self, contents: Any) -> Parts:
+        return enumerate(contents.flat) if contents.dtype == object else ()
+
+    def fits(self, own: Any, saved: Any) -> bool:
+        return bool((own.dtype, own.shape) == (saved.dtype, saved.shape) and own.flags.writeable)
+
+    def put(self, own: Any, saved: Any) -> None:
+        own[...] = saved
+
+
+class Generator(Kind):
+    """Of random numbers."""
+
+    def read(self, value: Any) -> Any:
+        if isinstance(value, torch.Generator):
+            return "torch", value.get_state().numpy()
+        if isinstance(value, random.Random):
+            version, words, gauss = value.getstate()
+            return "python", (version, np.array(words, np.uint32), gauss)
+        if isinstance(value, np.random.RandomState):
+            return "legacy", value.get_state(legacy=False)
+        return "numpy", value.bit_generator.state
+
+    def make(self, saved: Any) -> Any:
+        family, state = saved
+        if family in ("torch", "python"):
+            return torch.Generator() if family == "torch" else random.Random()
+        bits = vars(np.random).get(state["bit_generator"])
+        if not (isinstance(bits, type) and issubclass(bits, np.random.BitGenerator)):
+            return None
+        return np.random.RandomState(bits()) if family == "legacy" else np.random.Generator(bits())
+
+    def put(self, own: Any, saved: Any) -> None:
+        family, state = saved
+        if family == "python":
+            own.setstate((state[0], tuple(state[1].tolist()), state[2]))
+        elif family == "numpy":
+            own.bit_generator.state = state
+        else:
+            own.set_state(torch.from_numpy(state) if family == "torch" else state)
+
+
+class Tensor(Kind):
+    """Its contents are whether it is a parameter, whether it learns, its gradient, and what a subclass adds."""
+
+    def read(self, value: Any) -> Any:
+        is_leaf = value.is_leaf  # Any other comes back without its graph.
+        return isinstance(value, torch.nn.Parameter), is_leaf and value.requires_grad, value.grad if is_leaf else None
+
+    def parts(self, contents: Any) -> Parts:
+        return zip(("grad", "values", "indices"), contents[2:])
+
+    def put(self, own: Any, saved: Any) -> None:
+        if own.requires_grad != saved[1]:
+            own.requires_grad = saved[1]
+        own.grad = saved[2]
+
+
+class Dense(Tensor):
+    """Its elements are left to `_storages`."""
+
+    def make(self, saved: Any) -> Any:
+        return torch.nn.Parameter(torch.empty(0), requires_grad=False) if saved[0] else torch.empty(0)
+
+
+class Composite(Tensor):
+    """It consists of dense tensors, and so can be made only once those have their elements."""
+
+    def build(self, saved: Any) -> torch.Tensor:
+        raise NotImplementedError
+
+    def make(self, saved: Any) -> Any:
+        return torch.nn.Parameter(self.build(saved), requires_grad=False) if saved[0] else self.build(saved)
+
+
+class Sparse(Composite):
+    def read(self, value: Any) -> Any:
+        return *super().read(value), value._values(), value._indices(), value.shape, value.is_coalesced()
+
+    def build(self, saved: Any) -> torch.Tensor:
+        values, indices, shape, is_coalesced = saved[3:]
+        torch._validate_sparse_coo_tensor_args(indices, values, shape)
+        return torch.sparse_coo_tensor(indices, values, shape)._coalesced_(is_coalesced)
+
+    def put(self, own: Any, saved: Any) -> None:
+        own.data = self.build(saved)
+        super().put(own, saved)
+
+
+class Sharded(Composite):
+    """A `DTensor`. Its mesh has process groups, so a new one takes the mesh of one that the program has made."""
+
+    def read(self, value: Any) -> Any:
+        return *super().read(value), value._local_tensor, value.shape, value.stride()
+
+    def build(self, saved: Any) -> Any:
+        local, shape, stride, like = saved[3:]
+        return type(like).from_local(local.detach(), like.device_mesh, like.placements, shape=shape, stride=stride)
+
+    def put(self, own: Any, saved: Any) -> None:
+        own._local_tensor.data.copy_(saved[3].data)
+        super().put(own, saved)
+
+
+class Holder(Kind):
+    """It has `load_state_dict`. The models among its attributes are parts too, since they hold more than that tells."""
+
+    def read(self, value: Any) -> Any:
+        members = {}
+        for name, held in getattr(value, "__dict__", {}).items():
+            places = held.items() if type(held) is dict else _numbered(held if type(held) in (list, tuple) else [held])
+            for key, each in places:
+                if isinstance(each, (torch.nn.Module, torch.optim.Optimizer, torch.nn.Parameter)):
+                    members[name if each is held else f"{name}.{key}"] = each
+        return members, (value.state_dict(),)
+
+    def parts(self, contents: Any) -> Parts:
+        return list(contents[0].items())
+
+    def lent(self, contents: Any) -> Any:
+        return contents[1]
+
+    def give_back(self, own: Any, saved: Any) -> None:
+        """Follows the `put` of all objects."""
+        own.load_state_dict(*saved[1])
+
+
+class Attributes(Holder):
+    """A module or an optimizer, of which a `state_dict` leaves too much out."""
+
+    def read(self, value: Any) -> Any:
+        if isinstance(value, _class("torch.distributed.fsdp", "FSDPModule")):
+            _reshard(value)
+        return _attributes_of(value), (value.get_extra_state(),) if _has_extra_state(value) else None
+
+    def put(self, own: Any, saved: Any) -> None:
+        for name in _attributes_of(own).keys() - saved[0].keys():
+            del vars(own)[name]
+        vars(own).update(saved[0])
+
+    def give_back(self, own: Any, saved: Any) -> None:
+        if saved[1]:
+            own.set_extra_state(*saved[1])
+
+    def mark(self, value: Any, contents: Any) -> Any:
+        """Pruning and the older normalizations of weights work by hooks."""
+        hooks = map(type, getattr(value, "_forward_pre_hooks", {}).values())
+        return [each for each in hooks if each.__module__.startswith("torch.nn.utils")]
+
+
+class Script(Holder):
+    """A TorchScript module, whose attributes are in C++."""
+
+    def read(self, value: Any) -> Any:
+        listed = torch._C._jit_debug_module_iterators(value._c)["named_attributes"]  # type: ignore[attr-defined]
+        own = {name: each for name, each in listed if not isinstance(kind_of(each), Opaque)}
+        return own | dict(value.named_children()), None
+
+    def put(self, own: Any, saved: Any) -> None:
+        for name, value in saved[0].items():
+            if not isinstance(value, torch.nn.Module):
+                own._c.setattr(name, value)
+
+    def give_back(self, own: Any, saved: Any) -> None:
+        pass
+
+
+class Fingerprint(pickle.Pickler):
+    """Looks into an object of any class. Making a pickle is safe; only loading one is not."""
+
+    def __init__(self, value: Any):
+        super().__init__(stream := io.BytesIO())
+        self.parts: list[Any] = []  # The tensors, models and generators in it.
+        self.is_picklable = True
+        self.digest: bytes | None = None  # Of all the rest. `None` if it has a resource, such as a file or a lock.
+        try:
+            self.dump(value)
+            self.digest = hashlib.sha256(stream.getbuffer()).digest()
+        except Exception:
+            self.parts, self.is_picklable = [], False
+
+    def persistent_id(self, value: Any) -> Any:
+        if isinstance(value, (type, types.FunctionType)):
+            self.is_picklable &= "<" not in value.__qualname__
+            line = value.__code__.co_firstlineno if isinstance(value, types.FunctionType) else 0
+            return f"{value.__module__} {value.__qualname__} {line}"
+        if isinstance(value, torch.Tensor) or type(value) in _GENERATORS or hasattr(type(value), "load_state_dict"):
+            self.parts.append(value)
+            return "part"
+        return None
+
+
+class Opaque(Kind):
+    """Anything else, such as a function or a configuration. Each rank keeps its own, so only its parts may change."""
+
+    def read(self, value: Any) -> Any:
+        return Fingerprint(value)
+
+    def parts(self, contents: Any) -> Parts:
+        return enumerate(contents.parts)
+
+    def saved(self, contents: Any) -> Any:
+        return None
+
+    def mark(self, value: Any, contents: Any) -> Any:
+        return object() if isinstance(value, types.GeneratorType) else contents.digest  # Its place cannot be seen.
+
+
+def _class(module: str, name: str) -> Any:
+    """For `isinstance`, without importing the module, which an older torch lacks."""
+    return getattr(sys.modules.get(module), name, ())
+
+
+def _has_extra_state(value: Any) -> bool:
+    return getattr(type(value), "get_extra_state", None) not in (None, torch.nn.Module.get_extra_state)
+
+
+def _attributes_of(value: Any) -> dict[str, Any]:
+    """Without hooks, wrapped methods and resources, or the objects for which `get_extra_state` answers."""
+    if isinstance(value, (torch.nn.parallel.DistributedDataParallel, _class("torch._dynamo", "OptimizedModule"))):
+        return {"_modules": value._modules}
+    attributes = {}
+    for name, held in vars(value).items():
+        if name.startswith("_") and (name.startswith("__composable") or "_hook" in name):
+            continue
+        if type(held) not in LEAVES and not isinstance(held, types.GeneratorType) and kind_of(held) is OPAQUE:
+            is_method = callable(held) and (name == "_compiled_call_impl" or callable(getattr(type(value), name, None)))
+            if is_method or _has_extra_state(value) or Fingerprint(held).digest is None:
+                continue
+        attributes[name] = held
+    return attributes
+
+
+def _reshard(module: Any) -> None:
+    """After a `forward` alone, the module may still show its gathered parameters."""
+    module.reshard()
+    state = module._get_fsdp_state()
+    for group in state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]:
+        unreduced = [getattr(group, "_partial_reduce_output", None)]
+        for each in getattr(group, "fsdp_params", ()):
+            unreduced += each.unsharded_accumulated_grad, getattr(getattr(each, "_unsharded_param", None), "grad", None)
+        if any(gradient is not None for gradient in unreduced):
+            raise Refusal("FSDP holds gradients that it has not reduced: commit after a `backward` that reduces them")
+
+
+FROZEN, COLLECTION, TABLE, RECORD, ARRAY, GENERATOR = Frozen(), Collection(), Table(), Record(), Array(), Generator()
+DENSE, SPARSE, SHARDED = Dense(), Sparse(), Sharded()
+HOLDER, ATTRIBUTES, SCRIPT, OPAQUE = Holder(), Attributes(), Script(), Opaque()
+KINDS = (COLLECTION, TABLE, RECORD, ARRAY, GENERATOR, SPARSE, SHARDED, DENSE, HOLDER, ATTRIBUTES, SCRIPT, OPAQUE)
+"""A commit names a kind by its place here. Objects are put back in this order."""
+
+_GENERATORS = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)
+_BY_TYPE: dict[type, Kind] = {
+    tuple: FROZEN,
+    types.SimpleNamespace: RECORD,
+    np.ndarray: ARRAY,
+    **dict.fromkeys((list, set, bytearray, collections.deque), COLLECTION),
+    **dict.fromkeys((dict, collections.OrderedDict, collections.Counter, collections.defaultdict), TABLE),
+    **dict.fromkeys(_GENERATORS, GENERATOR),
+}
+
+
+def kind_of(value: Any) -> Kind | None:
+    """`None` for plain data without parts."""
+    if (kind := _BY_TYPE.get(cls := type(value))) is not None or cls in LEAVES:
+        return kind
+    if isinstance(value, torch.Tensor):
+        return _kind_of_tensor(value)
+    if isinstance(value, (torch.nn.Module, torch.optim.Optimizer)):
+        return SCRIPT if isinstance(value, torch.jit.ScriptModule) else ATTRIBUTES
+    if hasattr(cls, "load_state_dict"):
+        return HOLDER
+    if "<locals>" not in cls.__qualname__:
+        if dataclasses.is_dataclass(cls):
+            hashing: object = cls.__hash__
+            return RECORD if hashing in (None, object.__hash__) else FROZEN
+        if isinstance(value, tuple) and hasattr(value, "_fields"):
+            return FROZEN
+    try:
+        _values.dumps(value)
+    except TypeError:
+        return OPAQUE
+    return None
+
+
+def _kind_of_tensor(tensor: torch.Tensor) -> Kind:
+    if type(tensor) in (torch.Tensor, torch.nn.Parameter):
+        if tensor.device.type == "cpu" and not tensor.is_quantized and not tensor.is_nested:
+            if tensor.layout in (torch.strided, torch.sparse_coo):
+                return SPARSE if tensor.is_sparse else DENSE
+    elif isinstance(tensor, _class("torch.distributed.tensor", "DTensor")):
+        return SHARDED
+    elif torch.nn.parameter.is_lazy(tensor):
+        raise Refusal("it is still lazy: call its module once before `survive`")
+    raise Refusal("only ordinary tensors on the CPU can be, dense or COO, and not quantized")

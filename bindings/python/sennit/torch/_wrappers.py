@@ -1,0 +1,110 @@
+"""Lets a new DistributedDataParallel go on where the one before a failure was at the last commit.
+
+Left to itself, it would give every rank the buffers of rank 0. It would also forget which parameters have gathered
+gradients under `no_sync`, and so leave those gradients unreduced.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import weakref
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import torch
+from torch.nn.parallel import DistributedDataParallel
+
+
+class Record(NamedTuple):
+    """What a commit holds of one wrapper."""
+
+    first_parameter: torch.Tensor  # Tells which model it wraps.
+    buffers: tuple[torch.Tensor, ...]
+    will_broadcast: bool  # Whether its next `forward` broadcasts the buffers.
+    unreduced: tuple[int, ...]  # The numbers of the parameters that have had a gradient since the last reduction.
+
+
+class Wrappers:
+    """Serves one call of `train`. Its tables of wrappers go by the `id` of the model's first parameter."""
+
+    def __init__(self) -> None:
+        self._latest: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        self._unreduced: dict[int, set[int]] = {}  # As in `Record`, for each of the latest wrappers.
+        self._awaited: dict[int, Record] = {}  # The committed wrappers that this call has yet to make again.
+        self._committed: dict[int, torch.Tensor] = {}  # Copies of their buffers, by the buffer's `id`.
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        original = DistributedDataParallel.__init__
+
+        @functools.wraps(original)
+        def construct(wrapper: Any, module: torch.nn.Module, *arguments: Any, **keywords: Any) -> None:
+            pairs = [(each, self._committed.pop(id(each), None)) for each in module.buffers()]
+            unchanged = [(each, values) for each, values in pairs if values is not None and torch.equal(each, values)]
+            original(wrapper, module, *arguments, **keywords)
+            for buffer, values in unchanged:
+                if not torch.equal(buffer, values):
+                    buffer.data.copy_(values)
+            key = id(next(module.parameters()))
+            self._latest[key], self._unreduced[key] = wrapper, _track_unreduced(wrapper)
+            self._update_awaited()
+
+        setattr(DistributedDataParallel, "__init__", construct)  # noqa: B010
+        try:
+            yield
+        finally:
+            setattr(DistributedDataParallel, "__init__", original)  # noqa: B010
+
+    def records(self) -> tuple[Record, ...]:
+        return *self._awaited.values(), *(_record_of(each, self._unreduced[key]) for key, each in self._latest.items())
+
+    def resume(self, records: tuple[Record, ...]) -> None:
+        for record in records:
+            self._awaited[id(record.first_parameter)] = record
+            self._committed.update((id(each), each.clone()) for each in record.buffers if not each.is_sparse)
+        self._update_awaited()
+
+    def _update_awaited(self) -> None:
+        for key, wrapper in self._latest.items():
+            if (record := self._awaited.pop(key, None)) is None:
+                continue
+            for buffer in record.buffers:
+                self._committed.pop(id(buffer), None)
+            wrapper.require_forward_param_sync = record.will_broadcast
+            for number, parameter in enumerate(wrapper.parameters()):
+                if number in record.unreduced and parameter.requires_grad:
+                    gradient, parameter.grad = parameter.grad, None
+                    parameter.backward(torch.zeros_like(parameter))  # Only this makes the reducer count it as used.
+                    parameter.grad = gradient
+
+
+def _record_of(wrapper: Any, unreduced: set[int]) -> Record:
+    buffers = tuple(wrapper.buffers())
+    return Record(next(wrapper.parameters()), buffers, wrapper.require_forward_param_sync, tuple(unreduced))
+
+
+def _track_unreduced(wrapper: Any) -> set[int]:
+    """The reducer knows this too, but does not tell. It matters only with `find_unused_parameters`."""
+    unreduced: set[int] = set()
+    weak = weakref.proxy(wrapper)
+
+    def note(number: int, _: torch.Tensor) -> None:
+        if weak.require_forward_param_sync:  # So this `backward` reduces.
+            unreduced.clear()
+        else:
+            unreduced.add(number)
+
+    for number, parameter in enumerate(wrapper.parameters()):
+        if wrapper.find_unused_parameters and not wrapper.static_graph and parameter.requires_grad:
+            weakref.finalize(wrapper, parameter.register_hook(functools.partial(note, number)).remove)
+    return unreduced
+
+
+def drop_reducers(parameter: torch.Tensor) -> None:
+    """The old DistributedDataParallel has hooks on the parameter's gradient accumulator for as long as anything keeps
+    it alive, as a loss does. torch makes a new accumulator when the dtype changes."""
+    data, parameter.grad = parameter.data, None
+    if data.is_floating_point() or data.is_complex():
+        parameter.data = torch.empty(0, dtype=torch.float32 if data.dtype is torch.float64 else torch.float64)
+        parameter.data = data

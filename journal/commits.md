@@ -1,0 +1,43 @@
+# Training goes on from the last commit
+
+## The problem
+
+In 0.4, `survive` found the start of a step by itself, with `sys.settrace`, bytecode and hooks, and checked its guess by replaying. Eight bugs stayed open because two loops could not be told apart.
+With PyTorch 2 it also lost a scheduler's step, and its hooks broke `torch.compile(fullgraph=True)`. It gave every rank one rank's state, so buffers, random generators and shards could not be exact.
+
+The loop now says where it may go on, as in Horovod's elastic training, and each commit is one version of a `Checkpoint`.
+
+## What a commit holds
+
+| option | result |
+|---|---|
+| The loop lists tensors and plain values, and loads them itself. | A trial of 46 lines was exact through 27 kills. But every old program needs new code for loading, and whatever it forgets is silently wrong. |
+| Each object's `state_dict`, with the generators. | Not built. It leaves out gradients, modes, plain attributes and buffers that are not persistent, and an optimizer's `load_state_dict` casts its tensors. Each of these already had a bug's page. |
+| The graph of objects, restored in place. | Chosen. |
+
+An object is known by the path on which it was found **when `survive` began**, and not at the commit. Only that path is the same in a replacement: a loop may swap two models, or set `state.best = model`.
+Survivors and replacements load a commit by the same code, so what a replacement could not load is known as it is committed.
+
+A module's attribute of an unknown class, such as a configuration, cannot be sent without pickles. To refuse all would refuse most real models, and to skip them would hide a counter. So each commit hashes a pickle of it,
+which is never loaded, and refuses one that has changed. What cannot be pickled is taken for a resource and left alone. A counter beside a lock in such an object is therefore not seen.
+
+The first state is still one rank's, but only its `state_dict`s and values: a module may hold its rank's number.
+
+## A new DistributedDataParallel is not the old one
+
+Its constructor gives every rank the buffers of rank 0, which undoes the restore. Its first `forward` broadcasts them again, which the old one would not have done after `no_sync`.
+With `find_unused_parameters` its reducer also forgets which parameters had gradients under `no_sync`. While `train` runs, `survive` therefore wraps the constructor, and carries these three over.
+The reducer does not tell the last, so hooks on the parameters note it.
+
+The constructor may still broadcast parameters. A loop that has drawn new ones on each rank relies on that, and without it the ranks would silently train different models.
+Parameters that differ on purpose, as in local SGD, cannot be told from those, and need `state.restore()` after the constructor. A test met this by accident: PyTorch 1.13 never reduces
+a gradient that only `no_sync` has seen, so its ranks differ without any fault. The reducer was wrongly suspected first.
+
+## Copies
+
+In 0.4 any one survivor had the whole state. Now a rank's own part must survive, so the default is two copies where `Checkpoint` has one: a replacement takes seconds to import torch, and a second failure in that time
+must not cost the training.
+
+## Shrinking
+
+Each survivor gets its own part, and those of lost ranks are dropped. That would lose shards, so `state.restore` with objects is refused in a job that may shrink. Dealing shards out anew has not been tried.

@@ -1,0 +1,61 @@
+"""A generator and a critic, each with an optimizer."""
+
+import time
+
+import torch
+import trial
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+from trial import State, has
+
+generator, critic = nn.Linear(8, 8), nn.Linear(8, 1)
+for_generator, for_critic = (torch.optim.Adam(each.parameters(), 0.01) for each in (generator, critic))
+schedule = torch.optim.lr_scheduler.ExponentialLR(for_critic, 0.7)
+
+
+def teach_critic(judge: nn.Module, fake: torch.Tensor, number: int, is_fatal: bool = False) -> None:
+    for_critic.zero_grad()
+    scores = judge(torch.cat([fake.detach(), trial.data(number, 4)]))
+    trial.strike(is_fatal)
+    (scores[:4] - scores[4:]).mean().backward()
+    for_critic.step()
+
+
+def freezing(state: State, generate: nn.Module, judge: nn.Module) -> None:
+    """The critic is frozen while the generator learns."""
+    state.calls, state.began = state.calls + 1, time.time()
+    for index in range(state.step, 6):
+        if has("note"):
+            state.batch = index
+        critic.requires_grad_(False)
+        for_generator.zero_grad()
+        fake = generate(torch.randn(4, 8))
+        trial.strike(index == 3)
+        critic(fake).mean().neg().backward()
+        for_generator.step()
+        critic.requires_grad_(True)
+        teach_critic(judge, fake, index)
+        state.step += 1
+        state.commit()
+
+
+def alternating(state: State, generate: nn.Module, judge: nn.Module) -> None:
+    """The critic learns from all five batches of an epoch, and the generator from every second, which is a step."""
+    for epoch in range(state.step // 2, 3):
+        for batch in range(state.step % 2 * 2, 5):
+            if batch in (0, 2):  # Only here does the position follow from the step.
+                state.commit()
+            teach_critic(judge, generator(torch.randn(4, 8)), epoch * 5 + batch, epoch == 1 and has(f"in_{batch}"))
+            if batch % 2 == 1:
+                for_generator.zero_grad()
+                critic(generate(torch.randn(4, 8))).mean().neg().backward()
+                for_generator.step()
+                state.step += 1
+        schedule.step()
+
+
+def train(state: State) -> None:
+    globals()[trial.words[0]](state, DistributedDataParallel(generator), DistributedDataParallel(critic))
+
+
+trial.run(train, generator=generator, critic=critic, others=[for_generator, for_critic, schedule], calls=0)

@@ -1,0 +1,59 @@
+// What `sennit.torch.survive` outlives, and what it refuses.
+#include "scenario/scenario.hpp"
+
+namespace sennit::test {
+
+static const Scenarios kTable{
+    {.name = "random_kills_leave_every_bit",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 200,
+     .cores = 2,
+     .script = "source $here/random_kills.sh ddp 100"},
+    {.name = "random_kills_leave_every_bit_of_fsdp",
+     .versions = {kLatestTorch},
+     .seconds = 100,
+     .cores = 2,
+     .script = "source $here/random_kills.sh fsdp 20"},
+    {.name = "survive_breaks_fullgraph", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
+      source $here/compare.sh
+      logged compare layers "compiled 1"
+      has 1 '( 1 graphs.*){2}'
+    )sh"},
+    {.name = "survive_cannot_take_back_new_group", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
+      source $here/compare.sh
+      ranks=3 weights leftovers in_0+new_group+shrink 2
+    )sh"},
+    {.name = "survive_ignores_resumed_state",
+     .cases = {"resuming", "resumed"},
+     .versions = {kDebian, kLatestTorch},
+     .cores = 2,
+     .script = R"sh(
+      OMP_NUM_THREADS=1 logged job 30 -n 3 --restart 1 -- $python $here/leaving.py $1
+      has 3 'rank (0 finished in its second|[12] finished in its first) life'
+    )sh"},
+    {.name = "survive_killed_by_exiting_rank",
+     .cases = {"SIGKILL", "SIGTERM"},
+     .versions = {kDebian, kLatestTorch},
+     .cores = 2,
+     .script = R"sh(
+      OMP_NUM_THREADS=1 logged job 25 -n 3 --restart 1 -- $python $here/leaving.py $1
+      has 3 'rank (1 finished in its second|[02] finished in its first) life'
+    )sh"},
+    {.name = "survive_old_reducer_kills_survivors", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
+      OMP_NUM_THREADS=1 logged job 25 -n 3 --restart 1 -- $python $here/leaving.py kept_loss
+      has 3 'rank (1 finished in its second|[02] finished in its first) life'
+    )sh"},
+    {.name = "what_cannot_be_exact_is_refused_without_a_fault",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 15,
+     .script = R"sh(
+      refused() { ! logged job 100 -n 1 -- $python $here/shapes.py $1 "$(mktemp -d)" || fail "$1 ran"; has 1 "$2"; }
+      refused never_committing '    state.commit\(\)$'
+      refused restoring_late 'RuntimeError: .*only before its first'
+      refused counting+function 'TypeError: .*`state.progress.report` cannot be committed'
+      refused counting+functions 'TypeError: .*`state.functions\[0\]` cannot be committed'
+      refused new_schedule 'TypeError: .*`state.decay` cannot be committed: a replacement would lack it'
+    )sh"},
+};
+
+}  // namespace sennit::test
