@@ -59,9 +59,10 @@ std::uint64_t EndpointTable::identity() {
   return layout_->identity;
 }
 
-std::optional<EndpointTable::Entry> EndpointTable::add(const Address& address, std::uint64_t incarnation) {
+std::optional<EndpointTable::Entry> EndpointTable::add(const Address& address, std::uint64_t incarnation,
+                                                       std::uint64_t last_words) {
   while (true) {
-    if (const auto entry = add_in_free_place(address, incarnation)) return entry;
+    if (const auto entry = add_in_free_place(address, incarnation, last_words)) return entry;
     const auto retired = longest_retired();
     if (!retired) return std::nullopt;
     remove(*retired);
@@ -80,15 +81,15 @@ std::optional<EndpointTable::Entry> EndpointTable::longest_retired() const {
   return longest;
 }
 
-std::optional<EndpointTable::Entry> EndpointTable::add_in_free_place(const Address& address,
-                                                                     std::uint64_t incarnation) {
+std::optional<EndpointTable::Entry> EndpointTable::add_in_free_place(const Address& address, std::uint64_t incarnation,
+                                                                     std::uint64_t last_words) {
   for (std::size_t index = 0; layout_ != nullptr && index < kPlaces; ++index) {
     Place& place = layout_->places[index];
     std::uint64_t free = kFree;
     if (place.ticket != kFree || !place.ticket.compare_exchange_strong(free, kBeingWritten)) continue;
     place.address.set(address);
     place.incarnation = incarnation;
-    place.last_words = 0;
+    place.last_words = last_words;
     place.process = 0;
     place.announcements = 0;
     place.tended_at = 0;

@@ -35,7 +35,8 @@ class EndpointTable {
 
   /// Enters an endpoint, which must already have bound the address. In a full table it takes the place of the retired
   /// entry that has been gone the longest. Returns nothing if there is none, or no shared memory.
-  std::optional<Entry> add(const Address& address, std::uint64_t incarnation);
+  /// `last_words` are those of an endpoint that is gone already.
+  std::optional<Entry> add(const Address& address, std::uint64_t incarnation, std::uint64_t last_words = 0);
   void remove(const Entry& entry);
   bool holds(const Entry& entry) const;
   std::vector<Entry> entries() const;
@@ -74,7 +75,7 @@ class EndpointTable {
   struct Layout;
 
   std::optional<Entry> read(std::size_t place) const;
-  std::optional<Entry> add_in_free_place(const Address& address, std::uint64_t incarnation);
+  std::optional<Entry> add_in_free_place(const Address& address, std::uint64_t incarnation, std::uint64_t last_words);
   std::optional<Entry> longest_retired() const;
 
   MachineMemory memory_;

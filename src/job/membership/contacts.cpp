@@ -16,14 +16,21 @@ constexpr std::size_t kMostContactsPerSlot = 4;
 
 }  // namespace
 
-Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots)
-    : channel_(channel), membership_(membership), slots_(slots), report_bytes_(max_report_bytes(slots)) {
+Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots,
+                   std::function<void(std::uint64_t)> keep_words)
+    : channel_(channel),
+      membership_(membership),
+      slots_(slots),
+      report_bytes_(max_report_bytes(slots)),
+      keep_words_(std::move(keep_words)) {
   leave_last_words();
 }
 
 void Contacts::leave_last_words() {
   const std::uint64_t words = membership_.last_words();
-  if (std::exchange(last_words_, words) != words) channel_.leave_last_words(words);
+  if (std::exchange(last_words_, words) == words) return;
+  if (keep_words_) keep_words_(words);
+  channel_.leave_last_words(words);
 }
 
 void Contacts::completed(const Completion& completion, Time now) {
@@ -65,6 +72,7 @@ void Contacts::Contact::failed(Errc reason) {
   if (reason == Errc::try_again || (reason == Errc::peer_restarted && !met)) return;
   if (reason != Errc::session_reset) reply.reset();
   if (reason != Errc::session_reset && owner.membership_.finished()) news = owner.membership_.news_for(member);
+  if (reason == Errc::peer_unreachable && owner.membership_.finished() && !knows_end) owner.missed_one_ = true;
   owner.membership_.contact_failed(member, reason, owner.last_words_of(member));
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
 #include "job/collectives/channel.hpp"
 #include "job/membership/membership.hpp"
@@ -19,8 +20,9 @@ class Contacts {
   /// The lowest of the tags that this class uses on the channel.
   static constexpr Tag kFirstTag = 1 << 16;
 
-  /// `slots` is the size that the job began with.
-  Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots);
+  /// `slots` is the size that the job began with. Last words are left with the channel, and given to `keep_words`.
+  Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots,
+           std::function<void(std::uint64_t)> keep_words = {});
 
   /// Takes the completion of a transfer that was posted on the channel.
   void completed(const Completion& completion, Time now);
@@ -29,6 +31,8 @@ class Contacts {
   Time run(Time now);
   /// Whether the job has finished, and each contact has heard of that or has failed since.
   bool all_told() const { return all_told_; }
+  /// Whether a contact has fallen silent without hearing that the job has finished.
+  bool missed_one() const { return missed_one_; }
 
  private:
   struct ReportReceive final : collectives::Listener {
@@ -69,12 +73,13 @@ class Contacts {
   collectives::Channel& channel_;
   Membership& membership_;
   const std::size_t slots_, report_bytes_;
+  const std::function<void(std::uint64_t)> keep_words_;
   std::array<ReportReceive, 8> receives_;
   std::map<Member, Contact> contacts_;
   /// The last words as we last left them with the machine, and the digest of the latest news that we flooded.
   std::uint64_t last_words_ = 0, flooded_ = 0;
   Time now_{}, next_flood_{}, next_look_{};
-  bool all_told_ = false;
+  bool all_told_ = false, missed_one_ = false;
 };
 
 }  // namespace sennit::membership

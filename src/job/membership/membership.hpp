@@ -30,7 +30,7 @@ class Membership {
     member,
     // The others are final.
     written_off,  ///< The job has gone on without this member.
-    stranded,     ///< A majority is gone, and may have gone on without this member first.
+    stranded,     ///< A majority is gone, and had gone on without this member first.
     not_needed,   ///< This candidate's slot is closed, or the job has replaced it or has finished.
     broken,       ///< This process ran out of memory in the middle of a step.
   };

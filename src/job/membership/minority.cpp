@@ -84,7 +84,7 @@ bool Minority::allows(const View& view, std::span<const Slot> absent, const Chan
 
 bool Minority::overtaken(const View& view, const Change* accepted) const {
   return std::ranges::any_of(last_words_, [&](const auto& entry) {
-    return view.contains(entry.first) && went_elsewhere(entry.first, entry.second, view, accepted);
+    return entry.second != 0 && view.contains(entry.first) && went_elsewhere(entry.first, entry.second, view, accepted);
   });
 }
 

@@ -25,20 +25,21 @@ class Minority {
   /// Whether these last words show that the member entered the view that `change` makes of `view`.
   static bool says_entered(const Member& member, std::uint64_t last_words, const View& view, const Change& change);
 
-  /// Records the last words of a member that has failed, where 0 means that none are to be expected. Returns whether
-  /// that is news.
+  /// Records the last words of a member that has failed, where 0 means that it seems gone but nobody has given any.
+  /// Returns whether that is news.
   bool note(const Member& member, std::uint64_t last_words);
   /// Call when a report has come from `sender`. It is then not gone after all, and the last words of any member that
   /// had its address before can no longer be asked for. Returns whether that is news.
   bool heard_from(const Member& sender, const View& view);
   bool knows(const Member& member) const { return last_words_.contains(member); }
+  bool has_words_of(const Member& member) const { return knows(member) && last_words_.at(member) != 0; }
   void forget_all_but(const View& view);
 
   /// Whether the members that are not `absent` may, all together, decide `change`. Without one: whether they may decide
   /// any change that they like.
   bool allows(const View& view, std::span<const Slot> absent, const Change* change) const;
-  /// Whether a member entered a later view before it exited, other than the one that `accepted` makes, or will never
-  /// say. A minority can then never go on.
+  /// Whether a member entered a later view before it exited, other than the one that `accepted` makes. A minority
+  /// can then never go on. Missing words show nothing, since a later process on that machine may yet give them.
   bool overtaken(const View& view, const Change* accepted) const;
 
  private:

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/job_key.hpp"
 #include "base/library_thread.hpp"
 #include "base/secret.hpp"
 
@@ -32,7 +33,9 @@ Monitor::Monitor(Fabric& fabric, Options options)
       domain_(fabric),
       mailbox_(domain_, Address{options_.rank_address.address.ip}),
       membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
-      contacts_(channel_, membership_, options_.slots) {
+      records_(job_key(fabric.settings()), options_.job_name),
+      contacts_(channel_, membership_, options_.slots, [this](std::uint64_t words) { keep_on_disk(words); }) {
+  records_.publish_ended();
   if (options_.contact_points) contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);
   mailbox_.queue().descriptor();  // Opening these can fail, which the thread could not report.
   wake_.descriptor();
@@ -47,6 +50,7 @@ Monitor::~Monitor() {
   wait_until(told, now() + kFarewellTimeout);
   with_membership([this](Membership&) { stopping_ = true; });
   thread_.join();
+  if (membership_.finished() && membership_.view()->former.empty() && !contacts_.missed_one()) records_.withdraw();
   mailbox_.endpoint().close(kLinger);
   while (mailbox_.queue().next(Duration::zero())) continue;
 }
@@ -100,6 +104,14 @@ void Monitor::break_down() noexcept {
   mailbox_.endpoint().abort(Errc::out_of_resources);
   if (view) options_.on_revoked(view->epoch);
   changed_.notify_all();
+}
+
+void Monitor::keep_on_disk(std::uint64_t last_words) {
+  if (options_.slots == 1) return;
+  records_.keep({incarnation_, last_words, options_.slot, membership_.self().monitor});
+  // The job has agreed that this slot's earlier processes are gone, so their words decide nothing more.
+  if (membership_.standing() == Membership::Standing::member && !std::exchange(has_been_member_, true))
+    records_.remove_ended(options_.slot);
 }
 
 void Monitor::keep_record() {

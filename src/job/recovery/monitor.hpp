@@ -11,6 +11,7 @@
 #include "job/collectives/endpoint_channel.hpp"
 #include "job/membership/contacts.hpp"
 #include "job/recovery/contact_points.hpp"
+#include "job/recovery/view_records.hpp"
 
 namespace sennit::recovery {
 
@@ -19,6 +20,7 @@ class Monitor {
   struct Options {
     bootstrap::Rank slot = 0;
     std::uint32_t slots = 1;
+    std::string job_name;
     bootstrap::RankAddress rank_address;  ///< The addresses of this rank's application and control endpoints.
     std::optional<ContactPoints::Options> contact_points;  ///< A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
@@ -62,6 +64,7 @@ class Monitor {
   Time take_turn(std::span<const Completion> completions);
   /// Logs whom this rank has accused, and notes the milestones.
   void keep_record();
+  void keep_on_disk(std::uint64_t last_words);
 
   Options options_;
   Log log_;
@@ -73,6 +76,9 @@ class Monitor {
   std::mutex mutex_;
   std::condition_variable changed_;
   membership::Membership membership_;
+  ViewRecords records_;
+  const std::uint64_t incarnation_ = mailbox_.endpoint().incarnation();
+  bool has_been_member_ = false;
   membership::Contacts contacts_;
   std::optional<ContactPoints> contact_points_;
   std::uint32_t recorded_view_ = 0;

@@ -58,8 +58,10 @@ std::string what_recovery_awaits(const View& view, const membership::SlotSet& su
     return count == 1 ? fmt::format("rank {}", first) : fmt::format("rank {} and {} more", first, count - 1);
   };
   if (!suspected.empty()) {
-    return fmt::format("agreement on the loss of {}, which needs a majority of the job or proof of the exits",
-                       ranks(suspected.bounds.front(), suspected.size()));
+    return fmt::format(
+        "agreement on the loss of {}, which needs a majority of the job or proof of the exits; where "
+        "nothing of the job is left on a machine, start its ranks there again",
+        ranks(suspected.bounds.front(), suspected.size()));
   }
   if (view.vacant.empty()) return "every rank to call `recover`";
   return fmt::format(
@@ -73,6 +75,7 @@ Survival::Survival(JobState& job)
     : job_(job),
       monitor_(job.fabric, {.slot = job.rank,
                             .slots = job.size,
+                            .job_name = job.launch.name,
                             .rank_address = job.rank_address(),
                             .contact_points = contact_options(job),
                             .on_revoked = [this](std::uint32_t epoch) {
@@ -426,8 +429,9 @@ bool Survival::wait(const Monitor::Condition& condition, Time deadline, const st
 void Survival::throw_if_broken() {
   if (monitor_.with_membership([](Membership& membership) { return membership.standing(); }) != Standing::broken)
     return;
-  throw Error(Errc::out_of_resources,
-              fmt::format("rank {} ran out of memory while it watched the job, and has left it", job_.rank));
+  throw Error(Errc::out_of_resources, fmt::format("rank {} ran out of memory while it watched the job, or could not "
+                                                  "change its record in /var/tmp, and has left it",
+                                                  job_.rank));
 }
 
 void Survival::throw_unless_member() {
@@ -437,8 +441,7 @@ void Survival::throw_unless_member() {
   throw Error(
       Errc::written_off,
       standing == Standing::stranded
-          ? fmt::format("rank {} cannot go on: most of the job has exited, and may have gone on without it first",
-                        job_.rank)
+          ? fmt::format("rank {} cannot go on: most of the job has exited, and had gone on without it first", job_.rank)
           : fmt::format("rank {} was written off: {}", job_.rank, explain(Errc::written_off)));
 }
 

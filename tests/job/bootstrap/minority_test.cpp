@@ -45,8 +45,14 @@ TEST_F(Minority, AFirewallThatRejectsPacketsLetsOnlyOneSideGoOn) {
     for n in 0 1; do SENNIT_PEER_TIMEOUT=3s launch $n -n 4 --nodes 2; done
     await joined; sleep 1
     for n in 0 1; do wall $n input "iifname eth0 meta l4proto udp reject"; done
+    await "ok 0"; await "ok 1"; await "so far for agreement"; sleep 10
+    grep -q "error: rank" $dir/log && echo "gave up without proof"
+    for n in 0 1; do $lab on $n nft delete table ip wall; done
+    PROGRAM="sleep 10" launch 0 -n 4 --nodes 2
     wait; cat $dir/log)");
   expect_all_ok(result, 2);
+  EXPECT_EQ(occurrences(result, "ok "), 2) << result;
+  EXPECT_EQ(occurrences(result, "gave up without proof"), 0) << result;
   EXPECT_EQ(occurrences(result, "error: rank"), 2) << result;
 }
 

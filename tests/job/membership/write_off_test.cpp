@@ -160,16 +160,35 @@ TEST(WriteOff, ARankThatStillAwaitsTheAddressTableCanRefute) {
   EXPECT_FALSE(job[0].revoked());
 }
 
-TEST(WriteOff, AMinorityThatAFirewallHasStrandedTakesNoMajorityWithIt) {
-  SmallJob job(5);
-  job.is_cut = [](std::size_t from, std::size_t to) { return (from < 3) != (to < 3); };
-  for (std::size_t other = 0; other < 3; ++other) job[3].contact_failed(job[other].self(), Errc::peer_unreachable, 0);
-  while (job[3].standing() == Standing::member) job.pass(kStep);
-  job.is_cut = [](std::size_t, std::size_t) { return false; };
-  job.pass(20s);
-  for (std::size_t process = 0; process < 5; ++process)
-    EXPECT_EQ(job[process].standing(), process < 3 ? Standing::member : Standing::stranded) << process;
-  EXPECT_EQ(job.vacant_for(0), (std::vector<Slot>{3, 4}));
+TEST(WriteOff, AMinorityBehindAFirewallWaitsAndTakesNoMajorityWithIt) {
+  for (const Duration wall : {1s, 60s}) {
+    SmallJob job(5);
+    job.is_cut = [](std::size_t from, std::size_t to) { return (from < 3) != (to < 3); };
+    for (std::size_t other = 0; other < 3; ++other) job[3].contact_failed(job[other].self(), Errc::peer_unreachable, 0);
+    job.accuse(0, 3);
+    job.accuse(0, 4);
+    job.pass(wall);
+    EXPECT_EQ(job[3].standing(), Standing::member);
+    EXPECT_EQ(job[3].view()->number, 0U);
+    job.is_cut = [](std::size_t, std::size_t) { return false; };
+    job.pass(20s);
+    for (std::size_t process = 0; process < 5; ++process)
+      EXPECT_EQ(job[process].standing(), process < 3 || wall == 1s ? Standing::member : Standing::written_off)
+          << process;
+    EXPECT_EQ(job.vacant_for(0), (wall == 1s ? kNobody : std::vector<Slot>{3, 4}));
+  }
+}
+
+TEST(WriteOff, AMinorityKeepsAskingForLastWordsAndGoesOnWhenTheyCome) {
+  SmallJob job(2);
+  job.paused = {0};
+  job[1].contact_failed(job[0].self(), Errc::peer_unreachable, 0);
+  job.pass(600s);
+  ASSERT_TRUE(job[1].links().contains(job[0].self()));
+  EXPECT_EQ(job.vacant_for(1), kNobody);
+  job[1].contact_failed(job[0].self(), Errc::peer_exited, job[0].last_words());
+  job.pass(1s);
+  EXPECT_EQ(job.vacant_for(1), std::vector<Slot>{0});
 }
 
 TEST(Replacement, OneThatIsAdmittedTwiceIsReportedAsLostAndAsNew) {

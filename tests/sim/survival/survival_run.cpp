@@ -173,6 +173,7 @@ class SurvivalRun {
 
   void remove(Rank& rank) {
     gone_.insert(rank.process->membership().self());
+    last_words_[rank.process->membership().self()] = world_.witnesses.last_words_at(rank.process->node());
     write_offs_.exited(rank.process->membership().self(), world_.now());
     marks_.operations += rank.process->calls_done();
     ranks_.remove_if([&](const Rank& other) { return &other == &rank; });
@@ -274,6 +275,21 @@ class SurvivalRun {
     }
   }
 
+  /// Whether those that are left of this view must wait: they are no quorum, and some member's last words are lost.
+  bool cannot_tell(const View& view) const {
+    membership::SlotSet left;
+    bool are_words_lost = false;
+    for (const membership::Member& member : view.members) {
+      const auto words = last_words_.find(member);
+      if (words == last_words_.end()) {
+        left.append(member.slot);
+      } else if (words->second != world_.witnesses.last_words_at(world_.topology().node_at(member.monitor))) {
+        are_words_lost = true;
+      }
+    }
+    return are_words_lost && !membership::is_quorum(view, left);
+  }
+
   void check_nobody_waits() const {
     for (const Rank& rank : ranks_) {
       const membership::News& news = rank.process->membership().news();
@@ -290,7 +306,7 @@ class SurvivalRun {
     }
     for (const Rank& rank : ranks_) {
       const Membership& membership = rank.process->membership();
-      if (membership.standing() != Standing::member) continue;
+      if (membership.standing() != Standing::member || cannot_tell(*membership.view())) continue;
       throw Violation("survival-progress", "{} still waits, in view {}", rank.process->name(),
                       membership.view()->number);
     }
@@ -415,6 +431,7 @@ class SurvivalRun {
   std::map<int, Time> outage_ends_;  ///< For each fault that was a pause, a cut or a lossy link, by its number.
   std::map<std::uint32_t, View> views_;
   std::set<membership::Member> gone_;  ///< The processes that have exited, or have given up for want of a quorum.
+  std::map<membership::Member, std::uint64_t> last_words_;  ///< Those of each process that has exited.
   WriteOffChecker write_offs_{world_.topology()};
   Marks marks_;
 };

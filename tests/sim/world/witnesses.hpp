@@ -23,6 +23,10 @@ class Witnesses final : private Listener, private Event {
   void opened(Node node, std::uint64_t incarnation);
   void met(Node node, const Address& peer);
   void leave_last_words(Node node, std::uint64_t words);
+  /// The last words that the node's host has for it, or 0.
+  std::uint64_t last_words_at(Node node) const {
+    return entries_.contains(node) ? entries_.at(node).notice.last_words : 0;
+  }
   /// The endpoint is gone. The host's next sweep finds that.
   void closed(Node node, bool in_order);
   /// As `Neighbourhood::suspect`.

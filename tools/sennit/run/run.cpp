@@ -15,6 +15,7 @@
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
 #include "providers/tcp/tcp_provider.hpp"
+#include "job/recovery/view_records.hpp"
 #include "run/supervisor.hpp"
 
 namespace sennit::tool {
@@ -186,11 +187,14 @@ int run(RunOptions options) {
   const Secret key = job_key(settings);
   fabric::EndpointTable endpoints(key);
   fabric::Witness witness(endpoints, key, settings.port_range);
+  const recovery::ViewRecords views(key, options.name);
+  views.publish_ended();
   const FileDescriptor records = bootstrap::RankRecord::make_file();
   const std::string root = server ? server->address().to_string() : options.given_root();
   start_ranks(options, root, settings, fabric::Witness::name_for(endpoints), records, supervisor);
   std::optional<EndReporter> ends(std::in_place, options, settings, root, records);
   const int status = supervisor.wait([&] { witness.sweep_now(); }, [&](int rank, bool ok) { ends->report(rank, ok); });
+  options.has_other_machines() ? views.publish_ended() : views.remove_ended();
   // Ranks that are still starting elsewhere are told as the server closes that ours will never come.
   if (server && server->has_started_a_job()) {
     ends.reset();

@@ -1,0 +1,145 @@
+#include "job/recovery/view_records.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <bit>
+#include <charconv>
+#include <fstream>
+
+#include "fabric/witness/endpoint_table.hpp"
+#include "job/bootstrap/hosts.hpp"
+
+namespace sennit::recovery {
+namespace {
+
+namespace fs = std::filesystem;
+using Record = ViewRecords::Record;
+using Words = std::array<std::uint64_t, sizeof(Record) / sizeof(std::uint64_t)>;
+static_assert(std::has_unique_object_representations_v<Record>);
+
+// As long as systemd keeps files in /var/tmp.
+constexpr std::chrono::seconds kLongestKept = std::chrono::days(30);
+
+/// Not in the home, which may be shared, and whose server may be across the very partition.
+fs::path users_folder() { return fmt::format("/var/tmp/sennit-{}", geteuid()); }
+
+bool is_ours_alone(const fs::path& folder) {
+  struct stat facts{};
+  return lstat(folder.c_str(), &facts) == 0 && S_ISDIR(facts.st_mode) && facts.st_uid == geteuid() &&
+         (facts.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
+// The constructor of libstdc++'s `directory_iterator` ends the process if memory runs out.
+std::vector<fs::path> paths_in(const fs::path& folder) {
+  std::vector<fs::path> paths;
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(folder.c_str()), &closedir);
+  while (const dirent* entry = stream ? readdir(stream.get()) : nullptr) {
+    if (entry->d_name[0] != '.') paths.push_back(folder / entry->d_name);
+  }
+  return paths;
+}
+
+void remove_old_jobs() {
+  for (const fs::path& job : paths_in(users_folder())) {
+    struct stat facts{};
+    if (lstat(job.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode)) continue;
+    if (std::time(nullptr) - facts.st_mtime < kLongestKept.count()) continue;
+    for (const fs::path& record : paths_in(job)) unlink(record.c_str());
+    rmdir(job.c_str());
+  }
+}
+
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
+/// Any name gives some record. Only its signature shows whether it is one.
+Record parse(const std::string& name) {
+  Words words{};
+  const char *next = name.data(), *const end = next + name.size();
+  for (std::uint64_t& word : words) {
+    next = std::from_chars(next, end, word, 16).ptr;
+    if (next != end) ++next;
+  }
+  return std::bit_cast<Record>(words);
+}
+
+}  // namespace
+
+ViewRecords::ViewRecords(const Secret& job_key, std::string_view job_name)
+    : key_(job_key),
+      folder_(users_folder() /
+              fmt::format("{:016x}", key_.derive("view records", {std::as_bytes(std::span(job_name))}))),
+      boot_(boot_id()) {}
+
+fs::path ViewRecords::path_of(const Record& record, const FileDescriptor& file) const {
+  const std::string name = fmt::format("{:x}", fmt::join(std::bit_cast<Words>(record), "-"));
+  std::string covered = name;
+  if (record.is_final == 0) {
+    struct statx facts{};
+    statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts);
+    covered += fmt::format(" {} {} {}.{}", boot_, facts.stx_ino, facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
+  }
+  return folder_ / fmt::format("{}-{:x}", name, key_.derive("view record 1", {std::as_bytes(std::span(covered))}));
+}
+
+void ViewRecords::make_own_file() {
+  mkdir(users_folder().c_str(), S_IRWXU);
+  if (boot_.empty() || !is_ours_alone(users_folder())) return;
+  if (mkdir(folder_.c_str(), S_IRWXU) == 0) remove_old_jobs();
+  std::string path = folder_ / "new-XXXXXX";
+  own_file_ = FileDescriptor(mkostemp(path.data(), O_CLOEXEC));
+  own_path_ = path;
+  if (own_file_ && flock(own_file_.get(), LOCK_EX | LOCK_NB) != 0) withdraw();
+}
+
+void ViewRecords::keep(const Record& record) {
+  if (!own_file_) make_own_file();
+  if (!own_file_) return;
+  fs::path path = path_of(record, own_file_);
+  if (std::rename(own_path_.c_str(), path.c_str()) == 0) return own_path_.swap(path);
+  if (unlink(own_path_.c_str()) != 0 && errno != ENOENT) throw_system_error("replace " + own_path_.string());
+  own_file_ = {};
+}
+
+void ViewRecords::withdraw() noexcept {
+  if (std::exchange(own_file_, {})) unlink(own_path_.c_str());
+  rmdir(folder_.c_str());
+}
+
+std::vector<ViewRecords::Ended> ViewRecords::ended() const {
+  std::vector<Ended> found;
+  if (!is_ours_alone(users_folder())) return found;
+  for (const fs::path& path : paths_in(folder_)) {
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    const Record record = parse(path.filename());
+    if (!file || path != path_of(record, file) || !bootstrap::is_this_machine(record.monitor)) continue;
+    // Its process may have renamed it and ended since it was opened.
+    if (flock(file.get(), LOCK_SH | LOCK_NB) == 0 && access(path.c_str(), F_OK) == 0) found.push_back({path, record});
+  }
+  return found;
+}
+
+void ViewRecords::publish_ended() const {
+  std::optional<fabric::EndpointTable> table;
+  for (auto& [path, record] : ended()) {
+    if (!table) table.emplace(key_);
+    if (!table->find(record.monitor)) table->add(record.monitor, record.incarnation, record.last_words);
+    if (std::exchange(record.is_final, 1) == 0) (void)std::rename(path.c_str(), path_of(record, {}).c_str());
+  }
+}
+
+void ViewRecords::remove_ended(std::optional<membership::Slot> slot) const {
+  for (const auto& [path, record] : ended()) {
+    if (!slot || record.slot == slot) unlink(path.c_str());
+  }
+  rmdir(folder_.c_str());
+}
+
+}  // namespace sennit::recovery

@@ -1,0 +1,60 @@
+// Keeps each rank's last words, which name its latest view, on the disk of its machine. A later launcher or rank of the
+// same job there can then prove the exit (see membership/minority.hpp), although every earlier process is gone.
+//
+// A record is an empty file in a folder of the job's. Its name holds the words, so a change is one atomic `rename`. Its
+// process keeps it locked, so whoever gets the lock knows that the words are final.
+//
+// A missing record proves nothing, but a stale one would let two sides go on. So the name is signed together with the
+// identity of the file and of this boot, and neither a copy nor a disk that has been rolled back can pass. For that
+// reason no write needs to be synced. Once the words are final they can never be stale, and are signed for good.
+// journal/proof-on-disk.md has the alternatives.
+#pragma once
+
+#include <filesystem>
+
+#include "base/file_descriptor.hpp"
+#include "base/secret.hpp"
+#include "job/membership/view.hpp"
+
+namespace sennit::recovery {
+
+/// The records of one job on this machine. A disk that cannot be used costs only the proof.
+class ViewRecords {
+ public:
+  struct Record {
+    std::uint64_t incarnation = 0;  ///< That of the endpoint at `monitor`.
+    std::uint64_t last_words = 0;
+    membership::Slot slot = 0;
+    Address monitor;
+    std::uint16_t is_final = 0;  ///< 1 once the record's process is known to have ended.
+  };
+
+  ViewRecords(const Secret& job_key, std::string_view job_name);
+
+  /// Makes or replaces this process's record. If it cannot, it leaves none. Throws `Error` if an old one is left.
+  void keep(const Record& record);
+  /// Removes this process's record, when nobody can need it.
+  void withdraw() noexcept;
+  /// Has the machine's witnesses answer for each process that has ended, and makes its record outlast a reboot.
+  void publish_ended() const;
+  /// Removes the records of the processes that have ended: those of one slot, or else all.
+  void remove_ended(std::optional<membership::Slot> slot = {}) const;
+
+ private:
+  struct Ended {
+    std::filesystem::path path;
+    Record record;
+  };
+
+  std::vector<Ended> ended() const;
+  std::filesystem::path path_of(const Record& record, const FileDescriptor& file) const;
+  void make_own_file();
+
+  const Secret key_;
+  const std::filesystem::path folder_;
+  const std::string boot_;  ///< The kernel's id of this boot, or empty if it gives none.
+  FileDescriptor own_file_;
+  std::filesystem::path own_path_;
+};
+
+}  // namespace sennit::recovery
