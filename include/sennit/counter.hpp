@@ -32,8 +32,8 @@ class SENNIT_API Counter {
   /// Waits until `value() >= threshold`. Returns `timed_out`, or the failure of an operation that was counted
   /// meanwhile, or earlier and not yet seen by `errors` or `wait`. Errors added by hand show as `canceled`. In a job
   /// that survives, a counter of remote accesses counts one error when an epoch is revoked, and until `Job::recover`
-  /// every wait on it that would block returns `revoked`. A peer's failure from before a recovery counts as seen once
-  /// `set_value` has been called after it.
+  /// every wait on it that would block returns `revoked`. A failure from before a recovery ends a wait only if the
+  /// operations posted since then cannot reach its threshold, and `set_value` forgets it.
   Status wait(std::uint64_t threshold, Duration timeout = kForever);
   /// Returns how many errors have been counted, and the latest, without marking any as seen. A caller that waits in
   /// slices learns from it of a failure that another has seen between two of them.

@@ -80,7 +80,7 @@ class SENNIT_API Job {
   CompletionQueue& queue();
   AddressVector& peers();
 
-  /// All ranks of the job, for collectives. Once a rank has failed they throw, until `refresh` finds it back.
+  /// All ranks of the job, for collectives. Once a rank has failed they throw, until `recover`.
   Group& world();
 
   /// A barrier of `world`. Like the `all_gather` calls below, it also waits until this rank's last messages are
@@ -111,16 +111,20 @@ class SENNIT_API Job {
   /// Throws `Errc::written_off` if another process has taken this rank.
   std::vector<int> refresh(const OnWait& on_wait = {});
 
-  // These are for a job that was joined with `survive`; docs/recovery.md has the details. When a rank fails, the job's
-  // epoch is *revoked* on every survivor within 10 s: all that is pending on `endpoint` or in a group fails with
-  // `Errc::revoked`, which names that rank, and so does every later call, and `queue` gets at least one such
-  // completion.
+  // docs/recovery.md has the details of the rest. When a rank of a job with `survive` fails, the epoch is *revoked* on
+  // every survivor within 10 s: all that is pending on `endpoint` or in a group fails with `Errc::revoked`, which names
+  // that rank, and so does every later call, and `queue` gets at least one such completion. `revoke` and `finish` need
+  // `survive`.
 
   /// Agrees with the other survivors on who is gone, and begins a new epoch with replacements or without. Call it after
   /// a `PeerFailed`. Nothing posted before matches anything posted after. If the job shrinks, the
   /// ranks close up in order. `endpoint`, `peers` and `world` are new, but references to them stay good; `queue` is
   /// emptied; memory regions keep their keys; groups must be split again. No other thread may use the job meanwhile.
   /// Throws `Errc::written_off` if the job has gone on without this process. An `OnWait` may not call it.
+  ///
+  /// Without `survive` it fails all groups, and waits until a rank has restarted or all have called it. It then does
+  /// what `refresh` does, and leaves `endpoint` and `queue` alone. It throws `Errc::closed` if a rank has ended in
+  /// order.
   Recovery recover(const RecoveryOptions& options = {});
   /// Ends the epoch for all, as a failure would. On return nothing is pending here, so buffers may be freed: it
   /// waits for a custom reduction that another thread is running. `recover` begins with this. Any thread may call it,
@@ -130,8 +134,8 @@ class SENNIT_API Job {
   /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, and ignores a
   /// failure.
   void finish(const OnWait& on_wait = {});
-  /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does. Without
-  /// `survive`, it is how many restarts this rank has learned of from `join` and `refresh`.
+  /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does.
+  /// Without `survive`, each restart counts as one.
   std::uint32_t epoch() const;
 
  private:

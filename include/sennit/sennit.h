@@ -282,7 +282,8 @@ int sennit_refresh(sennit_job* job, int* ranks, int* count);
 /* Jobs that go on when ranks fail: see `Job::recover` in sennit/job.hpp. After a failure, calls give SENNIT_REVOKED. */
 int sennit_join_surviving(sennit_job** job, double timeout);
 /* Waits so many seconds for replacements, and then goes on without those that are missing. `lost`, unless it is NULL,
- * has room for the job's size, and is filled with the ranks that are gone, as they were numbered before. */
+ * has room for the job's size, and is filled with the ranks that are gone, as they were numbered before.
+ * A job from `sennit_join` can recover too, but must wait for replacements for ever. */
 int sennit_recover(sennit_job* job, double wait_for_replacements, int* lost, int* count);
 int sennit_revoke(sennit_job* job);
 int sennit_finish(sennit_job* job);

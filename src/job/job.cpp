@@ -13,6 +13,7 @@
 #include "base/at_exit.hpp"
 #include "base/interface.hpp"
 #include "base/job_key.hpp"
+#include "base/on_wait.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
 #include "fabric/objects/access.hpp"
@@ -125,7 +126,12 @@ struct Job::State : JobState {
   void adopt_address_table();
   Group world_of(std::uint32_t epoch) const;
   void abort_world(Group& old_world, Rank restarted) const;
-  Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait);
+  /// Enters the server's latest epoch, and returns the ranks that have restarted since ours. With `ready_in`, it also
+  /// says that this rank has left that epoch.
+  std::vector<int> catch_up(const OnWait& on_wait, std::optional<std::uint32_t> ready_in = {});
+  Recovery recover_through_server(const RecoveryOptions& options);
+  void warn_if_no_restart_is_due();
+  Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, std::optional<std::uint32_t> ready_in);
   Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
   void open_detour(std::list<Mailbox>& own);
   void list_guests();
@@ -141,8 +147,9 @@ struct Job::State : JobState {
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
   /// The endpoints through which `refresh` asks the bootstrap server, but for those that calls are using.
   std::list<Mailbox> idle_inquiries;
-  std::mutex refreshing;                    ///< It is never held during `on_wait`, which may refresh too.
-  std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
+  std::mutex refreshing;                            ///< It is never held during `on_wait`, which may refresh too.
+  std::atomic<std::uint32_t> restarts = 0;          ///< The epoch of the latest world.
+  std::atomic<std::uint64_t> settled_give_ups = 0;  ///< `groups_given_up` at the last warning or new epoch.
   bool rejoined = false;
   std::optional<AtExit> at_exit;
 };
@@ -219,7 +226,8 @@ void Job::State::adopt_address_table() {
   for (const RankAddress& member : address_table.rank_addresses)
     list_rank(member.address, member.control(), member.incarnation);
   if (size > 1) list_guests();
-  start_collectives(false);
+  start_collectives();
+  begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
   world = world_of(address_table.epoch);
   restarts = address_table.epoch;
   for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {
@@ -243,7 +251,9 @@ void Job::State::abort_world(Group& old_world, Rank restarted) const {
 }
 
 /// Returns who has rejoined since the latest world. It asks again if another call has made a new one meanwhile.
-Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait) {
+Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait,
+                                std::optional<std::uint32_t> ready_in) {
+  if (size == 1) return {.epoch = restarts + 1};
   while (true) {
     if (idle_inquiries.empty()) {
       await_own_ip(address, fabric.settings().peer_timeout, kNever);
@@ -253,7 +263,8 @@ Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait
     own.splice(own.end(), idle_inquiries, idle_inquiries.begin());
     const std::uint32_t since = restarts;
     lock.unlock();
-    Rejoined answer = ask_through(own, {address_table.job, size, since}, on_wait);
+    const std::vector<Member> recovering(since == ready_in ? 1 : 0, self());
+    Rejoined answer = ask_through(own, {address_table.job, size, since, recovering}, on_wait);
     lock.lock();
     idle_inquiries.splice(idle_inquiries.begin(), own);
     if (restarts == since) return answer;
@@ -420,7 +431,10 @@ void Job::close_groups() {
 void Job::revoke() { state_->surviving().revoke(); }
 Recovery Job::recover(const RecoveryOptions& options) {
   const Uncancelable uncancelable;
-  return state_->surviving().recover(options);
+  state_->owner.check();
+  if (InOnWait::this_thread())  // The call that waits would return into a world that has been destroyed.
+    throw Error(Errc::invalid_argument, "an `on_wait` cannot recover: call `revoke`, and recover outside it");
+  return state_->survival ? state_->survival->recover(options) : state_->recover_through_server(options);
 }
 void Job::finish(const std::function<void()>& on_wait) {
   const Uncancelable uncancelable;
@@ -435,37 +449,81 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
-  job.ledger->keep();
-  std::unique_lock lock(job.refreshing);
-  const Rejoined rejoined = job.ask_server(lock, on_wait);
+  std::vector<int> restarted = job.catch_up(on_wait);
+  if (restarted.empty()) job.warn_if_no_restart_is_due();
+  return restarted;
+}
+
+void Job::State::warn_if_no_restart_is_due() {
+  const std::uint64_t give_ups = collectives->groups_given_up();
+  if (settled_give_ups.exchange(give_ups) == give_ups) return;
+  Log(fabric.settings())
+      .write(LogLevel::warn,
+             "rank {} calls `refresh` after another has given up a collective. If that rank lives on, no restart will "
+             "come: call `recover`, which serves either way",
+             rank);
+}
+
+// The server begins an epoch when a rank has restarted, or when all are here.
+Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
+  if (options.wait_for_replacements != kForever)
+    throw Error(Errc::invalid_argument, "only a job that survives failures can shrink: set JoinOptions::survive");
+  const Time deadline = deadline_after(now(), options.timeout);
+  const std::uint32_t ended = restarts;
+  collectives->give_up_all();
+  collectives->revoke_calls(Errc::revoked);
+  Reminder reminder;
+  for (Duration pause = std::chrono::milliseconds(1);; pause = std::min<Duration>(2 * pause, kOnWaitPeriod)) {
+    const std::vector<int> restarted = catch_up(options.on_wait, ended);
+    if (restarts != ended) return {.lost = restarted, .replacements = restarted};
+    constexpr std::string_view kAwaited = "a failed rank to restart, or for every rank to call `recover`";
+    if (now() >= deadline) throw Error(Errc::timed_out, fmt::format("waited in vain for {}", kAwaited));
+    if (const auto seconds = reminder.take()) {
+      // One of the first two is left if a single rank has failed.
+      Log(fabric.settings())
+          .write(rank < 2 ? LogLevel::warn : LogLevel::info, "recovering: waited {} s so far for {}", *seconds,
+                 kAwaited);
+    }
+    std::this_thread::sleep_for(std::min(pause, deadline - now()));
+    InOnWait::call(options.on_wait);
+    owner.check();  // It may have forked.
+  }
+}
+
+std::vector<int> Job::State::catch_up(const OnWait& on_wait, std::optional<std::uint32_t> ready_in) {
+  ledger->keep();
+  std::unique_lock lock(refreshing);
+  const Rejoined news = ask_server(lock, on_wait, ready_in);
   const auto has_our_rank = [&](const Member& member) {
-    return member.rank == job.rank && member.rank_address.incarnation != job.incarnation;
+    return member.rank == rank && member.rank_address.incarnation != incarnation;
   };
-  if (std::ranges::any_of(rejoined.members, has_our_rank))
+  if (std::ranges::any_of(news.members, has_our_rank))
     throw Error(Errc::written_off, "another process has rejoined the job as this rank; let this one exit");
-  note_replaced(rejoined.replaced);
+  note_replaced(news.replaced);
   // All the new incarnations are named first, so that none is taken for the old one of a rank whose address it has got.
-  for (const Member& member : rejoined.members)
-    job.control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
+  for (const Member& member : news.members)
+    control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
   std::vector<int> ranks;
   std::vector<Address> old_members;
-  for (const Member& member : rejoined.members) {
-    RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
-    job.peers.restarted(Peer(member.rank), member.rank_address.address, member.rank_address.incarnation).check();
+  for (const Member& member : news.members) {
+    RankAddress& listed = address_table.rank_addresses.at(member.rank);
+    peers.restarted(Peer(member.rank), member.rank_address.address, member.rank_address.incarnation).check();
     // The server's list is bounded.
-    if (rank_address.incarnation != member.rank_address.incarnation) note_replaced({&rank_address.incarnation, 1});
-    old_members.push_back(rank_address.control());
-    rank_address = member.rank_address;
+    if (listed.incarnation != member.rank_address.incarnation) note_replaced({&listed.incarnation, 1});
+    old_members.push_back(listed.control());
+    listed = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }
-  if (ranks.empty()) return ranks;
-  job.list_guests();
-  job.abort_world(*job.world, ranks.back());
+  if (news.epoch == restarts) return ranks;
+  list_guests();
+  if (!ranks.empty()) abort_world(*world, ranks.back());
   // This rank makes no more calls in those groups, and may have been the only one to wait for the restarted rank.
-  for (const Address& member : old_members) job.collectives->fail_groups_of_restarted(member);
-  auto world = std::make_shared<const Group>(job.world_of(rejoined.epoch));
-  job.restarts = rejoined.epoch;  // Only now, so that a call which has thrown can be repeated.
-  job.collectives->set_successor(*job.world, std::move(world));
+  for (const Address& member : old_members) collectives->fail_groups_of_restarted(member);
+  begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
+  settled_give_ups = collectives->groups_given_up();
+  auto next_world = std::make_shared<const Group>(world_of(news.epoch));
+  restarts = news.epoch;  // Only now, so that a call which has thrown can be repeated.
+  collectives->set_successor(*world, std::move(next_world));
   return ranks;
 }
 

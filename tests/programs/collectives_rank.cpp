@@ -189,7 +189,8 @@ void operation_that_throws_a_code(Job& job, const Words& /*words*/) {
     const auto fussy = [&](int a, int b) { return job.rank() == 0 ? throw Error(code, "no sums today") : a + b; };
     Group group = job.world().split(0);
     const Status status = group.async_all_reduce(values, values, Reduction::of<int>(fussy)).wait().status;
-    require(status == Errc::canceled, fmt::format("a request that ended with `{}`", name(status.code())));
+    require(status == (job.rank() == 0 ? Errc::canceled : Errc::revoked),
+            fmt::format("a request that ended with `{}`", name(status.code())));
   }
 }
 

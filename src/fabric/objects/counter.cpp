@@ -42,6 +42,7 @@ std::uint64_t Counter::errors() {
 void Counter::add(std::uint64_t successes, std::uint64_t errors) {
   const auto locked = state_->lock();
   state_->successes += successes;
+  state_->expect(successes);
   state_->changed.raise();
   if (errors == 0) return;
   state_->errors += errors - 1;
@@ -51,7 +52,7 @@ void Counter::add(std::uint64_t successes, std::uint64_t errors) {
 void Counter::set_value(std::uint64_t successes) {
   const auto locked = state_->lock();
   state_->successes = successes;
-  if (state_->failure_recovered_from) state_->failure_unseen = false;
+  if (state_->reach) state_->failure_unseen = false;
   state_->changed.raise();
 }
 
@@ -70,7 +71,8 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
   const Status& remote_failure = counter.domain().remote_failure;
   const auto cut_off = [&] { return counter.counts_remote_accesses && !remote_failure.ok(); };
   const auto over = [&, errors_before = counter.errors] {
-    return counter.successes >= threshold || counter.failure_unseen || counter.errors > errors_before || cut_off();
+    return counter.successes >= threshold || counter.has_failure_for(threshold) || counter.errors > errors_before ||
+           cut_off();
   };
   const bool in_time = over() || counter.progress().wait(over, timeout);
   counter.at_last_read = {counter.successes, counter.errors};

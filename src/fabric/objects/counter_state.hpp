@@ -22,10 +22,16 @@ class CounterState : public InDomain {
       ++errors;
       last_failure = status;
       failure_unseen = true;
-      failure_recovered_from = false;
+      reach.reset();
     }
     changed.raise();
   }
+
+  /// Notes that so many more successes may come.
+  void expect(std::uint64_t more) {
+    if (reach) *reach += std::min(more, UINT64_MAX - *reach);
+  }
+  bool has_failure_for(std::uint64_t threshold) const { return failure_unseen && (!reach || threshold > *reach); }
 
   std::uint64_t successes = 0;
   std::uint64_t errors = 0;
@@ -34,9 +40,9 @@ class CounterState : public InDomain {
   /// Whether a failure has been counted that neither `errors` nor `wait` has reported yet. It ends the next wait at
   /// once.
   bool failure_unseen = false;
-  /// Whether the last failure is a peer's, and the job has recovered since. A wait whose threshold includes the old
-  /// operations must still end, so it counts as seen only once the program sets the value anew.
-  bool failure_recovered_from = false;
+  /// Set if the last failure is a peer's, and the job has recovered since. It is the value that the counter will have
+  /// if all that was posted since then succeeds. A wait for more than that counts on an operation which has failed.
+  std::optional<std::uint64_t> reach;
   bool counts_remote_accesses = false;  ///< Whether it has ever been given to a region, or to an endpoint for that.
   ReadyFlag changed;
 };

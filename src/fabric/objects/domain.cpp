@@ -53,7 +53,8 @@ void Domain::fail_remote_counters(Status reason) {
   for (const auto& each : state_->counters) {
     const std::shared_ptr<fabric::CounterState> counter = each.lock();
     if (!counter) continue;
-    counter->failure_recovered_from = reason.ok() && is_peer_failure(counter->last_failure.code());
+    const bool has_recovered = reason.ok() && is_peer_failure(counter->last_failure.code());
+    counter->reach = has_recovered ? std::optional(counter->successes) : std::nullopt;
     if (!counter->counts_remote_accesses) continue;
     if (reason.ok()) {
       counter->failure_unseen = false;  // Or the first wait of the next epoch would seem to be revoked too.

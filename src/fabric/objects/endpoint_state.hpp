@@ -48,6 +48,9 @@ class EndpointState : public InDomain {
       stack_->stop(Errc::out_of_resources);  // The call was accepted, so this gives it its completion.
       return {};
     }
+    if (options.counter != nullptr && status.ok()) [[unlikely]] {
+      tell_counter(options);
+    }
     // A send may have left already, but what is held back elsewhere waits for any post.
     if (stack_->messenger().take_transmit_due() || std::is_same_v<Options, SendOptions>) {
       progress.posted(more_follows(options));
@@ -105,6 +108,13 @@ class EndpointState : public InDomain {
  private:
   static bool more_follows(const SendOptions& options) { return options.more; }
   static bool more_follows(const ReceiveOptions& /*options*/) { return false; }
+  static std::uint64_t most_successes(const SendOptions& /*options*/) { return 1; }
+  static std::uint64_t most_successes(const ReceiveOptions& options) { return options.multi_min_free ? UINT64_MAX : 1; }
+  [[gnu::noinline]] static void tell_counter(const auto& options) {
+    const bool is_request = options.counter == RequestState::marker();
+    const Counter* counter = is_request ? static_cast<RequestState*>(options.context)->counter : options.counter;
+    if (counter != nullptr) Access::state(*counter)->expect(most_successes(options));
+  }
 
   void start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
   void stop(Status reason);

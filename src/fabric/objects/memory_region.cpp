@@ -84,7 +84,7 @@ class RegionState : public InDomain {
 
   ~RegionState() {
     const auto locked = lock();
-    domain().regions.close(start_.key);
+    domain().regions.close(start_.key, std::uncaught_exceptions() != 0);
     tell_transports(&Transport::memory_deregistered);
   }
 

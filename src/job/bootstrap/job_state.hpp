@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/library_epoch.hpp"
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/domain_state.hpp"
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
@@ -42,11 +44,16 @@ struct JobState {
     peers.insert(application, its_incarnation);
     control->peers().insert(collectives_address, its_incarnation);
   }
+  void begin_epoch_of_regions(messaging::RegionTable::Revoking revoking) const {
+    fabric::DomainState& state = *fabric::Access::state(domain);
+    const std::scoped_lock locked(state.progress);
+    state.regions.begin_epoch(revoking);
+  }
   /// Hands the control endpoint over to the collectives.
-  void start_collectives(bool survives) {
-    collectives = make_process_bound<collectives::Runtime>(collectives::Runtime::Resources{
-        domain, control->endpoint(), control->peers(), control->queue(),
-        [this](const Completion& completion) { control->complete(completion); }, survives});
+  void start_collectives() {
+    collectives = make_process_bound<collectives::Runtime>(
+        collectives::Runtime::Resources{domain, control->endpoint(), control->peers(), control->queue(),
+                                        [this](const Completion& completion) { control->complete(completion); }});
   }
 
   const OwningProcess owner;

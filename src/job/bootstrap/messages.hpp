@@ -63,7 +63,8 @@ struct Request {
     arrive,
     rejoin,   ///< A restarted rank takes its place with these addresses, unless another has since `epoch`.
     give_up,  ///< The member has waited long enough, and asks who is missing.
-    refresh,  ///< Who has rejoined since `epoch`?
+    /// Who has rejoined since `epoch`? A member says by this that it is in `recover`, and ready for the next.
+    refresh,
     /// A job that survives failures is running, and these are some of its members. With no members, it has finished.
     announce,
     /// A replacement asks for the job. It is answered with the members that were last announced, if any were.
@@ -90,7 +91,7 @@ struct Request {
 
 /// Every rank's addresses. Neighbouring ranks on one machine share its IP address, so a rank costs 14 bytes.
 struct AddressTable {
-  std::uint32_t epoch = 0;  ///< How many times a rank has rejoined the job so far.
+  std::uint32_t epoch = 0;  ///< How many times a rank has rejoined, or all have recovered without that.
   bool pass_on = false;     ///< Whether the receiver should send the table on, down the tree of ranks.
   std::vector<RankAddress> rank_addresses;
   JobId job = 0;

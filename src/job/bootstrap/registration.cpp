@@ -284,6 +284,7 @@ Inquiry::Inquiry(Mailbox& mailbox, const Address& root, const RefreshQuestion& q
   mailbox.send(root, kRequestTag,
                encode(Request{.kind = Kind::refresh,
                               .epoch = question.since,
+                              .members = question.recovering,
                               .job = question.job,
                               .reply_to = mailbox.address(),
                               .question = number_}));
@@ -305,7 +306,9 @@ std::optional<Rejoined> Inquiry::take(const TransferResult& transfer) const {
   if (!transfer.status.ok()) fail(transfer.status.code(), explain(transfer.status.code()));
   std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer) throw_nonsense();
-  if (const auto* refusal = std::get_if<Refusal>(&*answer)) fail(refusal->code, refusal->text);
+  const auto* refusal = std::get_if<Refusal>(&*answer);
+  if (refusal != nullptr && refusal->code == Errc::closed) throw Error(refusal->code, refusal->text);
+  if (refusal != nullptr) fail(refusal->code, refusal->text);
   auto* rejoined = std::get_if<Rejoined>(&*answer);
   if (rejoined == nullptr || rejoined->question != number_) return std::nullopt;  // It is for the port's last user.
   const auto fits = [&](const Member& member) { return member.fits(question_.job_size); };

@@ -81,6 +81,7 @@ struct RefreshQuestion {
   JobId job;
   std::uint32_t job_size;
   std::uint32_t since;
+  std::vector<Member> recovering;  ///< The asker, if it is in `recover`.
 };
 
 /// Asks it through one mailbox, which can be used again once the answer has come.

@@ -92,9 +92,20 @@ Rejoined Registry::some_founders() const {
   return referral;
 }
 
-Answer Registry::answer_refresh(const Request& request) const {
+std::uint32_t Registry::begin_epoch() {
+  recovering_.clear();
+  return ++epoch_;
+}
+
+Answer Registry::answer_refresh(const Request& request) {
   if (!started() || request.job != job_)
     return Refusal{Errc::peer_restarted, "it has restarted and does not know this job, so no rank can rejoin"};
+  if (request.epoch == epoch_ && request.members.size() == 1 && request.members[0].fits(size())) {
+    if (!ended_.empty())
+      return Refusal{Errc::closed, fmt::format("rank {} has ended, so the job cannot recover", ended_.begin()->first)};
+    recovering_.insert(request.members[0].rank);
+    if (recovering_.size() == size()) begin_epoch();
+  }
   Rejoined rejoined{.epoch = epoch_, .job = job_, .question = request.question};
   for (const auto& [rank, epoch] : rejoined_in_) {
     if (epoch <= request.epoch) continue;
@@ -192,7 +203,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
     keep_adapters(member.rank, request);
     const std::uint64_t earlier = std::exchange(rank_addresses_[member.rank], member.rank_address).incarnation;
     if (earlier != member.rank_address.incarnation) note_replaced(earlier);
-    rejoined_in = ++epoch_;
+    rejoined_in = begin_epoch();
   }
   replies.push_back({to, table(false)});
   return std::nullopt;

@@ -50,7 +50,7 @@ void Communicator::fail(const Failure& failure) {
 // The receiver may post its receive only after a new session has opened, and would then wait for ever.
 void Communicator::send_was_lost(const Completion& completion) {
   if (!may_come_back(completion.status.code())) return;
-  fail({.sequence = sequence_of(completion.tag, next_sequence_),
+  fail({.sequence = sequence_of(completion.tag, std::min(next_sequence_, oldest_sequence() + kCallWindow)),
         .culprit = Call::peer_of(completion),
         .reporter = rank_,
         .code = completion.status.code(),
@@ -69,7 +69,8 @@ void Communicator::forget_transfers() {
 void Communicator::record(const Failure& failure) {
   if (!failure_ || failure.sequence < failure_->sequence) {
     engine_.loose_sends_.may_be_stranded = true;
-    failure_ = engine_.job_survives_ ? failure.as_recoverable_by(rank_) : failure;
+    failure_ = failure.as_recoverable_by(rank_);
+    if (failure_->cause == Failure::Cause::gave_up) ++engine_.groups_given_up_;
     try {
       engine_.notices_.spread(*this, failure);
     } catch (const std::bad_alloc&) {

@@ -114,6 +114,17 @@ void Engine::fail_groups_of_restarted(const Address& member) {
   tidy();
 }
 
+void Engine::give_up_all() {
+  for (auto& [context, group] : groups_) {
+    if (group.failure()) continue;
+    group.fail({.sequence = group.oldest_sequence(),
+                .culprit = group.rank(),
+                .code = Errc::revoked,
+                .cause = Failure::Cause::gave_up});
+  }
+  tidy();
+}
+
 void Engine::revoke_calls(Status revocation) {
   for (auto& [context, group] : groups_) {
     if (group.idle()) continue;

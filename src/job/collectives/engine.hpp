@@ -32,8 +32,7 @@ class Engine {
 
   /// Posts a few receives for notices of failure. When the engine is destroyed, the channel must have ended all
   /// transfers, or never run again.
-  explicit Engine(Channel& channel, bool job_survives = false)
-      : job_survives_(job_survives), posts_(channel), notices_(*this, channel, posts_) {}
+  explicit Engine(Channel& channel) : posts_(channel), notices_(*this, channel, posts_) {}
 
   /// Makes this rank's state for a group, without sending anything. Every member gives the same context and layout, and
   /// its own rank. Throws `Error` if the context is in use.
@@ -53,6 +52,10 @@ class Engine {
   void fail(Communicator& group, const Failure& failure);
   /// Fails every group that has this member, from the oldest call that this rank has not finished.
   void fail_groups_of_restarted(const Address& member);
+  /// Fails every group, on all its members, because this rank has begun to recover.
+  void give_up_all();
+  /// How often a group has failed because a member gave up, who may well live on.
+  std::uint64_t groups_given_up() const { return groups_given_up_; }
   /// Fails every group that has a call under way, because the endpoint's epoch has ended.
   void revoke_calls(Status revocation);
   /// Takes the completion of a transfer that was posted on the channel.
@@ -99,7 +102,7 @@ class Engine {
   void fail_all();
   void tidy();
 
-  const bool job_survives_;
+  std::uint64_t groups_given_up_ = 0;
   PostQueue posts_;
   ScratchPool scratch_;
   std::deque<PastGroup> past_groups_;  ///< The last of those that have been removed, the oldest first.

@@ -20,7 +20,7 @@ struct Failure {
     local,           ///< `culprit` could not do its part: its arguments were wrong, or its operation threw.
     aborted,         ///< `culprit` aborted the group, or closed its endpoint.
     missed_notices,  ///< `culprit` was silent while more of its groups failed than the others remember.
-    gave_up,         ///< What `local` and `aborted` are to the other ranks of a job that can recover.
+    gave_up,         ///< What `local` and `aborted` are to the other ranks.
   };
 
   Sequence sequence = 0;  ///< The sequence number of the first call that fails. Earlier ones may still succeed.
@@ -32,7 +32,7 @@ struct Failure {
   /// If the code is `revoked`, the status of the revocation. It names a rank of the job, who need not be a member.
   Status revocation{};
 
-  /// What it is to `member` in a job that survives failures. There, another rank's own trouble must be a `PeerFailed`,
+  /// What it is to `member`. Another rank's own trouble must be a `PeerFailed`,
   /// since the program ends on any other error. Wrong arguments are left as they are: a recovery would not mend them.
   Failure as_recoverable_by(Rank member) const;
   /// Whether a rank could have sent this to another, in a group of so many.

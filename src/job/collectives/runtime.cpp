@@ -240,7 +240,8 @@ Group Runtime::duplicate(Group& group, const OnWait& on_wait) {
   } catch (...) {
     if (had_failed || parent->runtime->owner_.inherited()) throw;
     const std::optional<Failure> failure = parent->runtime->failure_of(parent->communicator).first;
-    if (!failure || failure->code != Errc::canceled) throw;  // The new group finds a member's failure by itself.
+    // The new group finds a member's failure by itself.
+    if (!failure || (failure->code != Errc::canceled && failure->cause != Failure::Cause::gave_up)) throw;
     std::vector<Rank> all(parent->communicator.layout().size());
     std::iota(all.begin(), all.end(), 0);
     parent->part(all, sequence, 0).abort();
@@ -270,6 +271,17 @@ void Runtime::fail_groups_of_restarted(const Address& member) {
   const Lock lock = enter();
   engine_.fail_groups_of_restarted(member);
   wake_waiters();
+}
+
+void Runtime::give_up_all() {
+  const Lock lock = enter();
+  engine_.give_up_all();
+  wake_waiters();
+}
+
+std::uint64_t Runtime::groups_given_up() {
+  const Lock lock = enter();
+  return engine_.groups_given_up();
 }
 
 // Completions that came in time may still be queued, and would take their calls a step further.

@@ -35,7 +35,6 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
     CompletionQueue& queue;
     /// Takes the completions of what others posted on the endpoint, with tags that are not `is_collective`.
     std::function<void(const Completion&)> other_completions;
-    bool job_survives = false;  ///< As `JoinOptions::survive`.
   };
 
   explicit Runtime(Resources resources);
@@ -65,6 +64,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   static Group duplicate(Group& group, const OnWait& on_wait);
   void fail(Communicator& group, const Failure& failure);
   void fail_groups_of_restarted(const Address& member);
+  void give_up_all();
+  std::uint64_t groups_given_up();
   /// Call once the endpoint's epoch has ended. On return no call touches its arrays, unless a custom operation made
   /// this call and so is still running.
   void revoke_calls(Status revocation);
@@ -135,7 +136,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::array<Completion, 32> completions_;
 
   /// It posts receives into itself as it is made, so no member that can throw comes after it.
-  Engine engine_{channel_, resources_.job_survives};
+  Engine engine_{channel_};
   std::jthread background_;
   std::optional<AtExit> at_exit_;
 };

@@ -5,8 +5,6 @@
 #include "base/interface.hpp"
 #include "base/on_wait.hpp"
 #include "base/replaced_incarnations.hpp"
-#include "fabric/objects/access.hpp"
-#include "fabric/objects/domain_state.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
 
@@ -40,12 +38,6 @@ std::vector<std::uint64_t> incarnations_lost(const View& view) {
   std::vector<std::uint64_t> lost;
   for (const membership::Member& member : view.former) lost.push_back(member.incarnation);
   return lost;
-}
-
-void begin_epoch_of_regions(const Domain& domain) {
-  fabric::DomainState& state = *fabric::Access::state(domain);
-  const std::scoped_lock locked(state.progress);
-  state.regions.begin_epoch();
 }
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
@@ -251,7 +243,7 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   if (job_.launch.size > 1) job_.ledger->learn(view->checkpoints);
   if (job_.collectives) job_.collectives->close();
   if (view->epoch != 0) endpoints_.enter(view->epoch);
-  begin_epoch_of_regions(job_.domain);
+  job_.begin_epoch_of_regions(messaging::RegionTable::Revoking::all);
   view_ = std::move(view);
   job_.rank = static_cast<Rank>(view_->position_of(slot_));
   job_.size = static_cast<std::uint32_t>(view_->members.size());
@@ -267,7 +259,7 @@ void Survival::open_world() {
     monitors.push_back(member.monitor);
   }
   monitor_.set_relays(std::move(monitors));
-  job_.start_collectives(true);
+  job_.start_collectives();
   job_.world =
       job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
@@ -300,8 +292,6 @@ void Survival::revoke() {
 }
 
 Recovery Survival::recover(const RecoveryOptions& options) {
-  if (InOnWait::this_thread())  // The call that waits would return into a world that has been destroyed.
-    throw Error(Errc::invalid_argument, "an `on_wait` cannot recover: call `revoke`, and recover outside it");
   const Time deadline = deadline_after(now(), options.timeout);
   if (!called_) {
     called_ = now();

@@ -45,8 +45,9 @@ Status RegionTable::open(RegionKey key, IoVec memory, const RegionOptions& optio
   return regions_.try_emplace(key, std::move(region)).second ? Errc::ok : Errc::invalid_argument;
 }
 
-void RegionTable::close(RegionKey key) {
-  if (regions_.erase(key) != 0) closed_.push_back(key);
+void RegionTable::close(RegionKey key, bool by_exception) {
+  if (regions_.erase(key) != 0 && revoking_ >= (by_exception ? Revoking::by_exception : Revoking::all))
+    closed_.push_back(key);
 }
 
 void RegionTable::close_all_in(AddressRange range) {
@@ -54,18 +55,18 @@ void RegionTable::close_all_in(AddressRange range) {
     const bool closes = range.is_everything() || std::ranges::any_of(entry.second.pieces, [range](Bytes piece) {
                           return range.overlaps(piece);
                         });
-    if (closes) closed_.push_back(entry.first);
+    if (closes && revoking_ == Revoking::all) closed_.push_back(entry.first);
     return closes;
   });
 }
 
-void RegionTable::begin_epoch() {
-  has_epochs_ = true;
+void RegionTable::begin_epoch(Revoking revoking) {
+  revoking_ = revoking;
   closed_.clear();
 }
 
 Errc RegionTable::refusal_of(RegionKey key) const {
-  return has_epochs_ && std::ranges::count(closed_, key) != 0 ? Errc::revoked : Errc::bad_key;
+  return std::ranges::count(closed_, key) != 0 ? Errc::revoked : Errc::bad_key;
 }
 
 void RegionTable::set_write_counter(RegionKey key, Counter* counter) {

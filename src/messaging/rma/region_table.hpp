@@ -49,7 +49,8 @@ class RegionTable {
   /// passes 2^64. A sparse region needs `probe`.
   Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
   /// Removes the region. No messenger or transport touches its memory afterwards.
-  void close(RegionKey key);
+  /// `by_exception` says that an exception is destroying the region.
+  void close(RegionKey key, bool by_exception = false);
   /// Removes the regions that have a piece in the range. A sparse region has none, and goes only with everything.
   void close_all_in(AddressRange range);
   bool empty() const { return regions_.empty(); }
@@ -69,9 +70,11 @@ class RegionTable {
     return region && region->serial == serial ? region : nullptr;
   }
 
-  /// Call as each epoch of a job that survives failures begins. A rank that leaves `main` closes its regions before its
-  /// job. So from then on the key of a region that was closed after the last was opened is refused as `revoked`.
-  void begin_epoch();
+  /// The closings that are a sign of their rank's failure. A rank that leaves `main` closes its regions before its job.
+  enum class Revoking : std::uint8_t { none, by_exception, all };
+  /// Call as each epoch of a job begins. From then on the key of a region that was closed in that way, and after the
+  /// last was opened, is refused as `revoked`.
+  void begin_epoch(Revoking revoking);
   /// Why an access fails whose region `find` has not found.
   Errc refusal_of(RegionKey key) const;
 
@@ -85,7 +88,7 @@ class RegionTable {
   std::unordered_map<RegionKey, Region> regions_;
   std::vector<RegionKey> closed_;  ///< See `begin_epoch`. It has room for every open region's key.
   std::uint64_t opened_ = 0;
-  bool has_epochs_ = false;
+  Revoking revoking_ = Revoking::none;
   bool suspended_ = false;
 };
 

@@ -103,7 +103,7 @@ class Results(unittest.TestCase):
         if rank in members:
             group = world.subgroup(members, label=9)
             gathering = group.async_all_gather(rank)
-            self.assertRaises((sennit.TimedOut, sennit.Canceled), gathering.wait, 0.5)
+            self.assertRaises((sennit.TimedOut, sennit.PeerFailed), gathering.wait, 0.5)
             group.abort()
 
     def test_uneven_blocks(self):
@@ -164,7 +164,7 @@ class Failures(unittest.TestCase):
         self.assertRaisesRegex(sennit.InvalidArgument, "GPU", world.split(rank).all_reduce, on_gpu)
 
     def test_even_blocks_never_cut_through_a_row(self):
-        data, refused = np.zeros((size + 1, size)), (sennit.InvalidArgument, sennit.Canceled)
+        data, refused = np.zeros((size + 1, size)), (sennit.InvalidArgument, sennit.PeerFailed)
         self.assertRaises(refused, world.split(0).all_to_all, data)
         self.assertRaises(refused, world.split(0).scatter, data, np.empty(size + 1))
 
@@ -174,7 +174,7 @@ class Failures(unittest.TestCase):
                 return np.zeros(1)
 
         for data in memoryview(b"read only"), Tensor(), [b"a\0"], "a\0":
-            self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).broadcast, data)
+            self.assertRaises((sennit.InvalidArgument, sennit.PeerFailed), world.split(0).broadcast, data)
 
     def test_masked_elements_are_not_summed(self):
         data = np.ma.array([1, 100], mask=[False, True])
@@ -182,25 +182,25 @@ class Failures(unittest.TestCase):
 
     def test_an_operation_must_exist_for_the_type(self):
         for value, op in ((1, "average"), (1.0, "mean"), (1.0, sennit.Op.read)):
-            self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, value, op)
+            self.assertRaises((sennit.InvalidArgument, sennit.PeerFailed), world.split(0).all_reduce, value, op)
 
     def test_an_exception_in_one_rank_fails_the_others(self):
         def fussy(left, right):
             raise KeyError("no")
 
-        self.assertRaises(KeyError if rank == 0 else sennit.Canceled, world.split(0).all_reduce, 1, fussy)
-        self.assertRaises(TypeError if rank == 1 else sennit.Canceled, world.split(0).all_gather, None if rank == 1 else 1)
+        self.assertRaises(KeyError if rank == 0 else sennit.PeerFailed, world.split(0).all_reduce, 1, fussy)
+        self.assertRaises(TypeError if rank == 1 else sennit.PeerFailed, world.split(0).all_gather, None if rank == 1 else 1)
 
     def test_a_split_that_one_rank_cannot_begin_is_not_paired_with_its_next(self):
         group = world.split(0)
-        self.assertRaises(TypeError if rank == 1 else sennit.Canceled, group.split, None if rank == 1 else 0)
-        self.assertRaises(sennit.Canceled, group.split, 0)
+        self.assertRaises(TypeError if rank == 1 else sennit.PeerFailed, group.split, None if rank == 1 else 0)
+        self.assertRaises(sennit.Canceled if rank == 1 else sennit.PeerFailed, group.split, 0)
 
     def test_an_operation_may_not_have_its_fractions_cut_off(self):
-        self.assertRaises((TypeError, sennit.Canceled), world.split(0).all_reduce, 3, np.hypot)
+        self.assertRaises((TypeError, sennit.PeerFailed), world.split(0).all_reduce, 3, np.hypot)
 
     def test_an_operation_must_give_a_result_for_each_element(self):
-        self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, np.eye(2), np.matmul)
+        self.assertRaises((sennit.InvalidArgument, sennit.PeerFailed), world.split(0).all_reduce, np.eye(2), np.matmul)
 
     def test_a_call_that_nobody_joins_times_out_and_does_not_keep_the_process_from_exiting(self):
         lonely = world.split(0)
@@ -213,8 +213,8 @@ class WorldFails(unittest.TestCase):
     """Its name makes it the last to run."""
 
     def test_a_value_that_one_rank_cannot_pickle_is_not_replaced_by_its_next(self):
-        self.assertRaises(TypeError if rank == 1 else sennit.Canceled, job.all_gather, memoryview(b"") if rank == 1 else 0)
-        self.assertRaises(sennit.Canceled, job.all_gather, 1)
+        self.assertRaises(TypeError if rank == 1 else sennit.PeerFailed, job.all_gather, memoryview(b"") if rank == 1 else 0)
+        self.assertRaises(sennit.Canceled if rank == 1 else sennit.PeerFailed, job.all_gather, 1)
 
 
 unittest.main(failfast=True)

@@ -56,7 +56,7 @@ def collective(call):
         job.finish()
     else:
         aside.barrier()
-        expect_raises(sennit.Canceled, job.barrier)
+        expect_raises(sennit.Canceled if job.rank == 0 else sennit.PeerFailed, job.barrier)
         aside.barrier()
 
 

@@ -144,7 +144,7 @@ TEST(ClosingCollectives, ARankThatLeavesAFailedGroupIsNotBlamedWhileItsReasonIsO
     nodes[rank].endpoint.put_back(notice, std::span(notices[rank]).first(notice.size)).check();
     join(rank);
   }
-  EXPECT_EQ(call.wait().status, Errc::canceled);
+  EXPECT_EQ(call.wait().status, Errc::revoked);
   for (const auto& [rank, runtime] : runtimes) nodes[rank].endpoint.abort(), runtime->close();
 }
 

@@ -1,11 +1,12 @@
-// rank. All save, and then the ranks of the first of two machines crash. The rest recover, and all restore.
 #include <unistd.h>
 
-#include <csignal>
 #include <cstdio>
 #include <sennit/sennit.hpp>
 
-int main() try {
+#include "scenario/program.hpp"
+
+// All save, and wait for a failure. Then they recover, and restore.
+SENNIT_PROGRAM(saver) try {
   sennit::Job job = sennit::Job::join({.survive = true});
   sennit::Checkpoint checkpoint(job);
   int step = 0;
@@ -26,7 +27,25 @@ int main() try {
     }
   }
   std::printf("finished %d with step %d\n", job.rank(), step);
+  return 0;
 } catch (const sennit::Error& error) {
   std::printf("error: %s\n", error.what());
   return 1;
+}
+
+// It waits for a failure, goes on without the lost, and says how its recovery ended.
+SENNIT_PROGRAM(shrinker) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  sennit::Job job = sennit::Job::join({.survive = true});
+  job.barrier();
+  std::puts("joined");
+  job.queue().next();
+  try {
+    job.recover({.wait_for_replacements = {}, .timeout = std::chrono::seconds(45)});
+    std::printf("rank went on with %d\n", job.size());
+    pause();
+  } catch (const sennit::Error& error) {
+    std::printf("recover ended as %s\n", std::string(name(error.code())).c_str());
+  }
+  _exit(0);
 }

@@ -1,6 +1,7 @@
 // A job without `survive` that saves, and reads rank 2's region. At step 3 rank 2 fails, once:
-// ranks kill | on_wait | memory | region | lives | stops | stale. In the last three every rank catches its error.
-// After the `bad_alloc`, nobody saves again in `lives`, and all exit at once in `stops`. `stale` is `region`, caught.
+// plain_saver kill | on_wait | memory | region | lives | stops | stale. In the last three it catches its error.
+// After the `bad_alloc`, that rank goes on without saving in `lives`, and exits at once in `stops`. `stale` is
+// `region`, caught. With a second argument the ranks call `refresh`, and not `recover`.
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -8,8 +9,11 @@
 #include <csignal>
 #include <cstdio>
 #include <fstream>
-#include <sennit/checkpoint.hpp>
 #include <sennit/sennit.hpp>
+
+#include "scenario/program.hpp"
+
+namespace {
 
 void save_too_much(sennit::Checkpoint& checkpoint) {
   constexpr std::size_t kBytes = std::size_t{1} << 29;
@@ -37,7 +41,9 @@ void read_leaving_rank(sennit::Job& job, bool fails) {
   job.barrier();
 }
 
-int main(int, char** argv) try {
+}  // namespace
+
+SENNIT_PROGRAM(plain_saver) try {
   const std::string fault = argv[1];
   sennit::Job job = sennit::Job::join();
   sennit::Checkpoint checkpoint(job);
@@ -67,19 +73,35 @@ int main(int, char** argv) try {
         } catch (const sennit::PeerFailed&) {
           throw;
         } catch (const std::exception&) {
-          if (fault == "stops") return std::puts("finished"), 0;
+          if (fault == "stops") return std::puts("stopped"), 0;
           if (fault != "lives") throw;
           break;
         }
       }
       job.barrier();
-      std::puts("finished");
+      std::printf("finished at step %d in epoch %u\n", step, job.epoch());
       return 0;
     } catch (const sennit::PeerFailed&) {
-      while (job.refresh().empty()) usleep(10000);
+      if (argc == 2) job.recover();
+      while (argc > 2 && job.refresh().empty()) usleep(10000);
     }
   }
 } catch (const std::exception& error) {
   std::printf("rank %s ends: %s\n", getenv("SENNIT_JOB_RANK"), error.what());
   return 1;
+}
+
+// A group of one gives its own values after a revocation, or fails. It never leaves its output as it was.
+SENNIT_PROGRAM(lone_group) {
+  sennit::Job job = sennit::Job::join({.survive = true});
+  sennit::Group alone = job.world().subgroup(std::vector{job.rank()}, 1);
+  job.revoke();
+  try {
+    std::puts(alone.all_reduce(7, sennit::ReduceOp::sum) == 7 ? "right" : "wrong");
+  } catch (const sennit::PeerFailed&) {
+    std::puts("right");
+  }
+  job.recover();
+  job.finish();
+  return 0;
 }

@@ -1,0 +1,44 @@
+// Recovery in a job without `survive`.
+#include "scenario/scenario.hpp"
+
+static const sennit::test::Scenarios kTable{
+    // One rank has an exception inside a save, or while its region is read. It dies of that, or lives on.
+    {.name = "failed_call_kills_plain_job", .seconds = 12, .script = R"sh(
+      ranks() { logged job 8 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; }
+      trial() { ranks "$@"; has 4 'finished at step 6 in epoch 1'; }
+      control trial kill
+      each trial on_wait memory region lives stale {kill,on_wait,memory,region}" refresh"
+      ranks stops
+      is $? 1
+      has 1 ^stopped
+      for rank in 0 1 3; do has + "rank $rank ends: rank 2 has ended, so the job cannot recover"; done
+    )sh"},
+
+    {.name = "python_recovers_without_survive", .cases = {"1", "3"}, .script = R"sh(
+      cat >rank.py <<'END'
+import os, sennit
+job = sennit.join()
+lost = []
+while True:
+    try:
+        if job.epoch < 20 and job.rank == job.epoch % job.size:
+            job.recover()
+            continue
+        if job.epoch == 20 and job.rank == 1:
+            os._exit(1)
+        assert job.all_gather(job.epoch) == [job.epoch] * job.size
+        break
+    except sennit.PeerFailed:
+        lost += job.recover().lost
+os.write(1, f"epoch {job.epoch} lost {lost}\n".encode())
+END
+      logged job 60 -n $1 --restart 1 -- "$python" rank.py
+      has $1 "^epoch $((20 + ($1 > 1))) "
+      has $(($1 - 1)) 'lost \[1\]'
+    )sh"},
+
+    {.name = "revoked_group_of_one_gives_no_wrong_answer", .script = R"sh(
+      logged job 60 -n 2 -- lone_group
+      has 2 ^right
+    )sh"},
+};

@@ -1,0 +1,90 @@
+// A minority waits until it can tell whether the others went on, and a later launcher on their machine tells it.
+#include "scenario/scenario.hpp"
+
+// `start HOST OPTION...` starts one of two machines, and `on_first SIGNAL PROGRAM` signals host 0's processes of that
+// name. `lose_first` leaves nothing of the job on host 0 but its disk, and lets no last words get out.
+static const std::string kTwoMachines = R"sh(
+  control mount -t tmpfs none /var/tmp
+  lab 2 clean
+  start() { netlab on $1 "$sennit" run --nodes 2 --node-rank $1 --root h0:7000 "${@:2}" >>"$log" 2>&1 & }
+  on_first() { netlab on 0 sh -c "kill -$1 \$(pgrep -x $2)"; }
+  lose_first() { netlab cut 0; on_first KILL sennit; sleep 1; }
+)sh";
+
+static const sennit::test::Scenarios kTable{
+    // The first machine is cut off, and its ranks crash. The cut may outlast the two minutes of their restarts' `join`.
+    {.name = "proof_ends_with_join_timeout", .cases = {"20", "135"}, .seconds = 170, .script = kTwoMachines + R"sh(
+      for host in 1 0; do start $host -n 4 --restart 1 -- saver; done
+      first=$!
+      control await 20 4 ^saved
+      sleep 1
+      netlab cut 0
+      on_first KILL saver
+      sleep $1
+      netlab heal
+      if (($1 > 120)); then
+        wait $first
+        sleep 25
+        start 0 -n 4 --restart 1 -- saver
+      fi
+      await 40 4 ^finished
+      has 4 '^finished . with step 1'
+    )sh"},
+
+    {.name = "proof_outlives_killed_launcher", .seconds = 30, .script = kTwoMachines + R"sh(
+      for host in 0 1; do start $host -n 4 -- saver; done
+      control await 20 4 ^saved
+      lose_first
+      netlab heal
+      sleep 25
+      start 0 -n 4 -- saver
+      await 40 4 ^finished
+      has 4 '^finished . with step 1'
+    )sh"},
+
+    // With `broken`, the flows from the last rank's own ports are broken, while all of its further flows work.
+    {.name = "minority_waits_for_ever", .cases = {"whole", "broken"}, .seconds = 20, .script = kTwoMachines + R"sh(
+      for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
+      control await 30 3 joined
+      sleep 1
+      ports=$(netlab on 1 ss -Huan | awk '{ sub(/.*:/, "", $4); print $4 }' | sort -u | paste -sd,)
+      [[ $1 == whole ]] || control netlab on 0 nft "add table ip trial;
+        add chain ip trial in { type filter hook input priority 0; }; add rule ip trial in udp sport { $ports } drop"
+      lose_first
+      netlab heal
+      sleep 12
+      start 0 -n 3 -- sleep 60
+      await 45 1 'went on|recover ended'
+      has 1 'went on with 1'
+    )sh"},
+
+    // The first machine goes on alone, and is then lost. Whatever becomes of its disk, the second must not go on too.
+    {.name = "disk_lets_only_one_side_go_on",
+     .cases = {"intact written_off", "empty timed_out", "old timed_out"},
+     .seconds = 60,
+     .script = kTwoMachines + R"sh(
+      for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
+      control await 30 3 joined
+      control cp -a /var/tmp/sennit-* backup
+      netlab cut 0
+      control await 30 2 'went on with 2'
+      lose_first
+      [[ $1 == intact ]] || rm -r /var/tmp/sennit-*
+      [[ $1 != old ]] || cp -a backup /var/tmp/sennit-$EUID
+      netlab heal
+      start 0 -n 3 -- sleep 100
+      await 60 1 'went on with 1|recover ended'
+      has 1 "recover ended as $2"
+    )sh"},
+
+    {.name = "finished_job_leaves_no_record", .cases = {"rw", "ro"}, .script = R"sh(
+      control mount -t tmpfs -o $1 none /var/tmp
+      for host in 0 1; do
+        job 60 -n 3 --nodes 2 --node-rank $host --root 127.0.0.1:7000 -- counting_ring calm >>"$log" 2>&1 &
+      done
+      wait
+      job 60 -n 3 --restart 1 -- counting_ring anew >>"$log" 2>&1
+      has 2 '^[01] recoveries'
+      is "$(find /var/tmp -mindepth 2)" ''
+    )sh"},
+};
