@@ -102,6 +102,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 **Jobs**
 
+- [proof-on-disk.md](proof-on-disk.md): a minority waits for proof, which a later launcher reads from its disk.
+- [plain-recovery.md](plain-recovery.md): `recover` without `survive`, and the rule for counters.
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
 
 **Testing and security**

@@ -108,7 +108,7 @@ has nobody to ask, so the job also calls on the machines of its vacant slots.
 
 ## Results
 
-[docs/recovery.md](../docs/recovery.md#how-large-a-recovery-has-been-shown-to-work) has the figures for 8,000 ranks.
+[docs/recovery.md](../docs/internals/membership.md#how-large-a-recovery-has-been-shown-to-work) has the figures for 8,000 ranks.
 
 ### Growth
 

@@ -119,12 +119,12 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 
 | bug | state |
 |---|---|
-| [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | **open** |
+| [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | fixed |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | a rule of the interface |
 | [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
-| [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | **open** |
+| [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | fixed |
 | [finish_fails_late](finish_fails_late.md) | **open** |
 | [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
@@ -162,7 +162,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | **open** |
 | [open_mpi_5_truncated_ssend_hangs](open_mpi_5_truncated_ssend_hangs.md) | **open** |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
-| [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | **open** |
+| [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | fixed |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | fixed |

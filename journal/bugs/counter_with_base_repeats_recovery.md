@@ -9,6 +9,4 @@ It is not new.
 
 **An attempt that was undone** hid the failure at the next post. That mended this program, and [hung another](recovered_counter_hangs_wait.md), whose threshold still includes what has failed. If that one logs `value`, the two make the same calls.
 
-**To avoid it,** call `errors` after `recover`.
-
-**Test.** `tests/bugs/counter_with_base_repeats_recovery`, an expected failure.
+**Fix.** [The old failure ends only a wait that counts on it](../plain-recovery.md). The test is the scenario `counter_with_base_repeats_recovery`.

@@ -8,9 +8,7 @@ With a cut of 20 s, or with `--restart 2`, all finish.
 
 **Cause.** The record of exits lives in the launcher, which ends 6 s after its last rank has failed for good.
 
-**Open.** The launcher would have to stay for as long as the other machine is silent. But that silence is the same if the other machine is down for good, or its ranks have given up. The launcher would then never end, nor would the script or the batch job that waits for it.
+**Why it stayed open in 0.4.** The launcher would have to stay for as long as the other machine is silent. But that silence is the same if the other machine is down for good, or its ranks have given up. The launcher would then never end, nor would the script or the batch job that waits for it.
 Any limit leaves a cut that is longer, and the user has one already: the record lasts for N times `JoinOptions::timeout` under `--restart N`. Nor may the second machine go on without the record, since the first may have gone on without it.
 
-**To avoid it,** raise either number, or use three machines.
-
-**Test.** `tests/bugs/proof_ends_with_join_timeout`, an expected failure.
+**Fix.** [The survivors wait, and a later launcher gives the proof from its disk](../proof-on-disk.md). The test is the scenario `proof_ends_with_join_timeout`.

@@ -178,7 +178,7 @@ class Failures(unittest.TestCase):
 
     def test_masked_elements_are_not_summed(self):
         data = np.ma.array([1, 100], mask=[False, True])
-        self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, data)
+        self.assertRaises((sennit.InvalidArgument, sennit.PeerFailed), world.split(0).all_reduce, data)
 
     def test_an_operation_must_exist_for_the_type(self):
         for value, op in ((1, "average"), (1.0, "mean"), (1.0, sennit.Op.read)):

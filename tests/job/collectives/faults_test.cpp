@@ -393,8 +393,10 @@ TEST(CollectivesUnderFaults, ARankThatLeavesAfterTheExchangeIsNotBlamed) {
       cluster.run_until(1s, [&] { return job[kLeaver].world->failure() && !job[kLeaver].engine->sending_notices(); }));
   cluster[kLeaver].start(cluster.now(), [&] { return cluster[kLeaver].process().close(20ms), true; });
   ASSERT_TRUE(job.fails_by(cluster.now() + 10s, {kLeaver}));
-  for (Node rank = 0; rank < kLeaver; ++rank)
-    EXPECT_EQ(job[rank].call->failure()->cause, collectives::Failure::Cause::aborted) << "rank " << rank;
+  for (Node rank = 0; rank < kLeaver; ++rank) {
+    EXPECT_EQ(job[rank].call->failure()->cause, collectives::Failure::Cause::gave_up) << "rank " << rank;
+    EXPECT_EQ(job[rank].call->failure()->culprit, kLeaver) << "rank " << rank;
+  }
 }
 
 TEST(CollectivesUnderFaults, AMessageThatIsTooShortIsAProtocolError) {

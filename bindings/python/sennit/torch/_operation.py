@@ -101,7 +101,7 @@ class Collective(Operation):
     def _remark_on(self, error: Error) -> str:
         """A rank that times out aborts the group, since the ranks' calls may no longer correspond. It is not the one at
         fault, so all ranks look for who is."""
-        if not isinstance(error, (TimedOut, Canceled)):
+        if not isinstance(error, (TimedOut, Canceled)) and error.code != "revoked":
             return ""
         late = self.channel.ranks_before_call(self._number)
         if isinstance(error, TimedOut):

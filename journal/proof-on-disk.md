@@ -1,0 +1,35 @@
+# The proof of exits is kept on disk
+
+## The problem
+
+A minority may go on only if it knows the latest view of every absent rank. That was kept in the memory of the job's processes on the rank's machine. Once those were gone the machine
+turned packets away, the minority gave up, and [the checkpoint went with it](bugs/proof_ends_with_join_timeout.md).
+
+Two things were wrong. A rank that could not tell threw away the only copies, and the proof lived no longer than a launcher.
+
+## Waiting
+
+Missing words no longer count as having been overtaken. The leader asks for them again and again, in a batch of their own, so that they do not crowd out members that it has yet to ask.
+
+The cost is real: a rank that comes back after its job has finished without it, and after every launcher has gone, now waits until its `timeout`. It says what it waits for, and any launch of the job on the
+other machines ends the wait. Its history is the same as that of the rank which holds the only copies.
+
+## What to trust on a disk
+
+| option | verdict |
+|---|---|
+| The launcher stays until the other machine answers. | It may never end, nor may the script that waits for it. |
+| Write and sync each view before acting on it, and always trust the file. | It would also cover a loss of power. But a machine that is restored from a snapshot names an old view, and both sides go on. It puts two syncs into every recovery too. |
+| Only a witness writes, once it has seen the exit. | Never stale, but it misses a launcher that is killed with its ranks. |
+| **Both: the rank's own file counts on this boot, and one that is known to be final counts for good.** | Chosen. It costs one `rename` for each view, and no sync. |
+
+So a job of two machines still does not outlive a loss of power at the first: it waits. Nothing on that disk can show that it is the latest.
+
+The file's name is signed with its inode and time of birth, so a folder that is restored from a copy on the same boot proves nothing. A hard link, or a snapshot of the file system that is rolled back without a reboot, would pass.
+A vacant port alone is no proof for a file, since two network namespaces may share a folder and an address. So the rank holds a lock on it.
+If a rank can neither rename nor remove its file, it leaves the job before it acts on the new view. If it cannot make one at all, it goes on without.
+
+## Tests
+
+The scenarios `job/recovery/proof` cover a launcher that has given up, one that is killed, and an intact, empty and old disk after the first machine went on alone. A real reboot has not been tried.
+The simulator's check of progress now excuses a waiting rank only if the rest of its view are no quorum and a dead member's words are really lost.
