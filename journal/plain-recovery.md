@@ -10,7 +10,10 @@ Without `survive`, only a restart began an epoch. When a rank gave up a call, [n
 |---|---|
 | Make every job survive, and delete the other way. | One mechanism, but any failure then revokes all operations of all ranks. A pool of workers could no longer lose one without noticing, and every job would pay two threads. |
 | Let `refresh` end the epoch when it has seen a rank give up, and return that rank. | Old loops would keep working. But `refresh` is also polled by programs in which nothing is wrong, and would report restarts that never were. |
-| **Let `recover` work without `survive`.** | Chosen. The caller says that it wants a new epoch. The bootstrap server begins one at a restart, or when all ranks have asked. |
+| **Let `recover` work without `survive`.** | Chosen. The caller says that it wants a new epoch. The bootstrap server begins one when all ranks have asked. |
+
+The first version renewed only the groups, and returned at any restart. A tester broke it in three ways: a halo from before the failure matched after the rollback and gave a wrong sum, a rank that waited for a live one in `recover` hung,
+and a cut of the server's machine made all ranks give up their copies. So `recover` now ends the endpoint's epoch on every rank, by the failure of a group that serves nothing else, and outwaits a silent server.
 
 Programs now have one loop, and the collectives one rule for errors. Two mechanisms remain below it. The cost is that an old loop on `refresh` waits for ever if a rank gives up and lives on. It logs what to write instead.
 

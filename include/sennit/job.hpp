@@ -113,8 +113,8 @@ class SENNIT_API Job {
 
   // docs/recovery.md has the details of the rest. When a rank of a job with `survive` fails, the epoch is *revoked* on
   // every survivor within 10 s: all that is pending on `endpoint` or in a group fails with `Errc::revoked`, which names
-  // that rank, and so does every later call, and `queue` gets at least one such completion. `revoke` and `finish` need
-  // `survive`.
+  // that rank, and so does every later call, and `queue` gets at least one such completion. Without `survive`, that
+  // happens when any rank calls `revoke` or `recover`, and there is no `finish`.
 
   /// Agrees with the other survivors on who is gone, and begins a new epoch with replacements or without. Call it after
   /// a `PeerFailed`. Nothing posted before matches anything posted after. If the job shrinks, the
@@ -122,9 +122,8 @@ class SENNIT_API Job {
   /// emptied; memory regions keep their keys; groups must be split again. No other thread may use the job meanwhile.
   /// Throws `Errc::written_off` if the job has gone on without this process. An `OnWait` may not call it.
   ///
-  /// Without `survive` it fails all groups, and waits until a rank has restarted or all have called it. It then does
-  /// what `refresh` does, and leaves `endpoint` and `queue` alone. It throws `Errc::closed` if a rank has ended in
-  /// order.
+  /// Without `survive` it waits until all ranks have called it, restarted ones too, and cannot shrink the job. It
+  /// throws `Errc::closed` if a rank has ended in order.
   Recovery recover(const RecoveryOptions& options = {});
   /// Ends the epoch for all, as a failure would. On return nothing is pending here, so buffers may be freed: it
   /// waits for a custom reduction that another thread is running. `recover` begins with this. Any thread may call it,
@@ -135,7 +134,7 @@ class SENNIT_API Job {
   /// failure.
   void finish(const OnWait& on_wait = {});
   /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does.
-  /// Without `survive`, each restart counts as one.
+  /// Without `survive`, each restart counts too.
   std::uint32_t epoch() const;
 
  private:

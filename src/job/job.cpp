@@ -8,6 +8,7 @@
 #include <atomic>
 #include <list>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/at_exit.hpp"
@@ -18,6 +19,7 @@
 #include "base/uncancelable.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/address_vector_state.hpp"
+#include "fabric/objects/endpoint_state.hpp"
 #include "job/bootstrap/departure.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -124,14 +126,23 @@ struct Job::State : JobState {
   void reopen_at(const Address& wanted);
   void take_back(const Address& address);
   void adopt_address_table();
-  Group world_of(std::uint32_t epoch) const;
+  Group all_ranks_in(collectives::Context context) const;
+  /// Each epoch's world has its own context, so that nothing sent before a restart matches anything sent after it.
+  Group world_of(std::uint32_t epoch) const { return all_ranks_in(collectives::derive_context({}, epoch)); }
+  /// The group whose failure revokes the job. The others' lacks a restarted rank, so its incarnation has one more.
+  collectives::Context alarm_for(std::uint64_t restart = 0) const {
+    return collectives::derive_context(collectives::derive_context({}, recoveries, 1), restart);
+  }
+  void listen_for_revocation();
+  void revoke_through_groups();
+  void catch_up_as_ready(const OnWait& on_wait);
   void abort_world(Group& old_world, Rank restarted) const;
-  /// Enters the server's latest epoch, and returns the ranks that have restarted since ours. With `ready_in`, it also
-  /// says that this rank has left that epoch.
-  std::vector<int> catch_up(const OnWait& on_wait, std::optional<std::uint32_t> ready_in = {});
+  /// Enters the server's latest epoch, and returns the ranks that have restarted since ours. With `ready`, it also
+  /// says that this rank is in `recover`.
+  std::vector<int> catch_up(const OnWait& on_wait, bool ready = false);
   Recovery recover_through_server(const RecoveryOptions& options);
   void warn_if_no_restart_is_due();
-  Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, std::optional<std::uint32_t> ready_in);
+  Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready);
   Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
   void open_detour(std::list<Mailbox>& own);
   void list_guests();
@@ -150,6 +161,11 @@ struct Job::State : JobState {
   std::mutex refreshing;                            ///< It is never held during `on_wait`, which may refresh too.
   std::atomic<std::uint32_t> restarts = 0;          ///< The epoch of the latest world.
   std::atomic<std::uint64_t> settled_give_ups = 0;  ///< `groups_given_up` at the last warning or new epoch.
+  std::uint32_t recoveries = 0;  ///< The epoch of `endpoint`. That in `address_table` is ahead at the end of `recover`.
+  std::vector<Group> alarms;
+  std::vector<std::uint64_t> untold_restarts;  ///< The incarnations that `alarms` do not reach.
+  std::optional<Endpoint> next_endpoint;       ///< Set from the first call of `recover` until one returns.
+  std::set<int> unreported_restarts;           ///< The ranks that `recover` will return.
   bool rejoined = false;
   std::optional<AtExit> at_exit;
 };
@@ -223,6 +239,8 @@ void Job::State::keep_lone_ledger() {
 
 void Job::State::adopt_address_table() {
   note_replaced(address_table.replaced);
+  recoveries = address_table.recoveries;
+  if (recoveries != 0) endpoint = endpoint.successor(peers, queue, recoveries);
   for (const RankAddress& member : address_table.rank_addresses)
     list_rank(member.address, member.control(), member.incarnation);
   if (size > 1) list_guests();
@@ -230,18 +248,17 @@ void Job::State::adopt_address_table() {
   begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
   world = world_of(address_table.epoch);
   restarts = address_table.epoch;
+  listen_for_revocation();
   for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {
     Group old_world = world_of(address_table.epoch - age);
     abort_world(old_world, rank);
   }
 }
 
-/// Makes the group of all ranks for an epoch. Each epoch's has its own context, so that nothing sent before a restart
-/// matches anything sent after it.
-Group Job::State::world_of(std::uint32_t epoch) const {
+Group Job::State::all_ranks_in(collectives::Context context) const {
   std::vector<Address> members;
   for (const RankAddress& member : address_table.rank_addresses) members.push_back(member.control());
-  return collectives->make_group(collectives::derive_context({}, epoch), std::move(members), rank);
+  return collectives->make_group(context, std::move(members), rank);
 }
 
 /// Fails the old epoch's group of all ranks. Ranks that are still in it would otherwise wait for those that have left.
@@ -251,9 +268,8 @@ void Job::State::abort_world(Group& old_world, Rank restarted) const {
 }
 
 /// Returns who has rejoined since the latest world. It asks again if another call has made a new one meanwhile.
-Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait,
-                                std::optional<std::uint32_t> ready_in) {
-  if (size == 1) return {.epoch = restarts + 1};
+Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready) {
+  if (size == 1) return {.epoch = restarts + 1, .recoveries = recoveries + 1};
   while (true) {
     if (idle_inquiries.empty()) {
       await_own_ip(address, fabric.settings().peer_timeout, kNever);
@@ -263,7 +279,7 @@ Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait
     own.splice(own.end(), idle_inquiries, idle_inquiries.begin());
     const std::uint32_t since = restarts;
     lock.unlock();
-    const std::vector<Member> recovering(since == ready_in ? 1 : 0, self());
+    const std::vector<Member> recovering(ready ? 1 : 0, self());
     Rejoined answer = ask_through(own, {address_table.job, size, since, recovering}, on_wait);
     lock.lock();
     idle_inquiries.splice(idle_inquiries.begin(), own);
@@ -428,7 +444,10 @@ void Job::close_groups() {
   state_->collectives->close();
 }
 
-void Job::revoke() { state_->surviving().revoke(); }
+void Job::revoke() {
+  state_->owner.check();
+  state_->survival ? state_->survival->revoke() : state_->revoke_through_groups();
+}
 Recovery Job::recover(const RecoveryOptions& options) {
   const Uncancelable uncancelable;
   state_->owner.check();
@@ -464,19 +483,54 @@ void Job::State::warn_if_no_restart_is_due() {
              rank);
 }
 
-// The server begins an epoch when a rank has restarted, or when all are here.
+void Job::State::listen_for_revocation() {
+  std::vector contexts{alarm_for()};
+  if (rejoined) contexts.push_back(alarm_for(incarnation));
+  // The runtime is closed before the domain goes, but `recover` replaces the endpoint.
+  collectives->set_alarm(contexts, [this, old = std::weak_ptr(fabric::Access::state(endpoint))] {
+    if (const auto state = old.lock()) state->revoke(Errc::revoked);
+    domain.fail_remote_counters(Errc::revoked);
+  });
+  alarms.clear();
+  untold_restarts.clear();
+  for (const collectives::Context context : contexts) alarms.push_back(all_ranks_in(context));
+}
+
+void Job::State::revoke_through_groups() {
+  std::vector<Group> of_restarts;
+  std::unique_lock lock(refreshing);
+  for (const std::uint64_t restart : std::exchange(untold_restarts, {}))
+    of_restarts.push_back(all_ranks_in(alarm_for(restart)));
+  lock.unlock();
+  collectives->give_up_all();
+  collectives->revoke_calls(Errc::revoked);
+}
+
+// A silent server may be across a partition, and this rank may have the only copies of a checkpoint. So it waits on.
+void Job::State::catch_up_as_ready(const OnWait& on_wait) {
+  bool in_on_wait = false;
+  const auto watched = [&] {
+    in_on_wait = true;
+    on_wait();
+    in_on_wait = false;
+  };
+  try {
+    for (const int restarted : catch_up(watched, true)) unreported_restarts.insert(restarted);
+  } catch (const Error& error) {
+    const Errc code = error.code();
+    if (in_on_wait || !(collectives::may_come_back(code) || code == Errc::timed_out || code == Errc::no_route)) throw;
+  }
+}
+
+// The server counts a recovery when every rank is here. A restarted rank is revoked too, and so comes as the others do.
 Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
   if (options.wait_for_replacements != kForever)
     throw Error(Errc::invalid_argument, "only a job that survives failures can shrink: set JoinOptions::survive");
   const Time deadline = deadline_after(now(), options.timeout);
-  const std::uint32_t ended = restarts;
-  collectives->give_up_all();
-  collectives->revoke_calls(Errc::revoked);
   Reminder reminder;
-  for (Duration pause = std::chrono::milliseconds(1);; pause = std::min<Duration>(2 * pause, kOnWaitPeriod)) {
-    const std::vector<int> restarted = catch_up(options.on_wait, ended);
-    if (restarts != ended) return {.lost = restarted, .replacements = restarted};
-    constexpr std::string_view kAwaited = "a failed rank to restart, or for every rank to call `recover`";
+  const auto still_waiting = [&] {
+    constexpr std::string_view kAwaited =
+        "failed ranks to restart, and for all to reach the bootstrap server in `recover`";
     if (now() >= deadline) throw Error(Errc::timed_out, fmt::format("waited in vain for {}", kAwaited));
     if (const auto seconds = reminder.take()) {
       // One of the first two is left if a single rank has failed.
@@ -484,16 +538,33 @@ Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
           .write(rank < 2 ? LogLevel::warn : LogLevel::info, "recovering: waited {} s so far for {}", *seconds,
                  kAwaited);
     }
-    std::this_thread::sleep_for(std::min(pause, deadline - now()));
     InOnWait::call(options.on_wait);
     owner.check();  // It may have forked.
+  };
+  for (Duration pause = std::chrono::milliseconds(1);; pause = std::min<Duration>(2 * pause, kOnWaitPeriod)) {
+    revoke_through_groups();
+    if (!next_endpoint) {
+      next_endpoint = endpoint.successor(peers, queue, recoveries + 1);
+      while (queue.next(Duration::zero())) continue;
+    }
+    catch_up_as_ready(still_waiting);
+    if (address_table.recoveries != recoveries) break;
+    std::this_thread::sleep_for(std::min(pause, deadline - now()));
+    still_waiting();
   }
+  endpoint = *std::exchange(next_endpoint, std::nullopt);
+  ++recoveries;
+  domain.fail_remote_counters({});
+  listen_for_revocation();
+  const std::vector restarted(unreported_restarts.begin(), unreported_restarts.end());
+  unreported_restarts.clear();
+  return {.lost = restarted, .replacements = restarted};
 }
 
-std::vector<int> Job::State::catch_up(const OnWait& on_wait, std::optional<std::uint32_t> ready_in) {
+std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   ledger->keep();
   std::unique_lock lock(refreshing);
-  const Rejoined news = ask_server(lock, on_wait, ready_in);
+  const Rejoined news = ask_server(lock, on_wait, ready);
   const auto has_our_rank = [&](const Member& member) {
     return member.rank == rank && member.rank_address.incarnation != incarnation;
   };
@@ -510,6 +581,8 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, std::optional<std::
     peers.restarted(Peer(member.rank), member.rank_address.address, member.rank_address.incarnation).check();
     // The server's list is bounded.
     if (listed.incarnation != member.rank_address.incarnation) note_replaced({&listed.incarnation, 1});
+    untold_restarts.push_back(member.rank_address.incarnation);
+    std::erase(untold_restarts, listed.incarnation);
     old_members.push_back(listed.control());
     listed = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
@@ -522,6 +595,7 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, std::optional<std::
   begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
   settled_give_ups = collectives->groups_given_up();
   auto next_world = std::make_shared<const Group>(world_of(news.epoch));
+  address_table.recoveries = news.recoveries;
   restarts = news.epoch;  // Only now, so that a call which has thrown can be repeated.
   collectives->set_successor(*world, std::move(next_world));
   return ranks;

@@ -130,6 +130,7 @@ TEST(BindingsAcrossAnEpoch, NothingInCOutlivesItsEpoch) {
   const auto act_as = [&](int rank, const Channel& test) {
     setenv("RANK", std::to_string(rank).c_str(), 1);
     setenv("WORLD_SIZE", "2", 1);
+    setenv("SENNIT_JOB_NAME", "epochs", 1);
     setenv("MASTER_ADDR", settings.interface.c_str(), 1);
     setenv("SENNIT_KEY", settings.key.c_str(), 1);
     sennit_job* job = nullptr;

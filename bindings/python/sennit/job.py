@@ -118,9 +118,8 @@ class Job(Endpoint):
     def recover(self, wait_for_replacements: float | None = None, timeout: float | None = None) -> Recovery:
         """Call it after `PeerFailed`, which every survivor gets. It agrees on who is gone, waits so many seconds for
         replacements, by default for ever, and then goes on without the missing ranks: the others close up in order.
-        Nothing posted before matches anything posted after. Raises `WrittenOff` if the job went on without us.
-        Without `survive` it renews only the groups, once a rank has restarted or all have called it."""
-        return Recovery(*self._core.recover(seconds(wait_for_replacements), seconds(timeout), self._survives))
+        Nothing posted before matches anything posted after. Raises `WrittenOff` if the job went on without us."""
+        return Recovery(*self._core.recover(seconds(wait_for_replacements), seconds(timeout)))
 
     def revoke(self) -> None:
         """Fails all that is pending on every rank, as a crash would. All must then `recover`."""

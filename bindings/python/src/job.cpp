@@ -72,13 +72,6 @@ class SoleUse {
   EndpointHandle& handle_;
 };
 
-Recovery call_recover(EndpointHandle& self, Duration wait_for_replacements, Duration timeout) {
-  GilReleased released;
-  return self.job().recover({.wait_for_replacements = wait_for_replacements, .timeout = timeout, .on_wait = [&] {
-                               released.check_signals();
-                             }});
-}
-
 Recovery enter_next_epoch(EndpointHandle& self, Duration wait_for_replacements, Duration timeout) {
   // If it is recovering, the job may be in the next epoch already.
   if (!self.recovering && !self.in_recover) (InUse(self), GilReleased(), self.job().revoke());
@@ -92,34 +85,22 @@ Recovery enter_next_epoch(EndpointHandle& self, Duration wait_for_replacements, 
   self.requests.release_garbage();
   self.unreported_events.clear();
   if (timeout != kForever) timeout -= std::min(timeout, std::chrono::steady_clock::now() - start);
-  return call_recover(self, wait_for_replacements, timeout);
-}
-
-void forget_old_incarnation(EndpointHandle& self, int rank) {
-  self.polled_peers.forget(Peer(rank));
-  self.receives.note_discarded([&](const Completion& message) {
-    return message.peer == Peer(rank) && message.address != self.peers().address_of(message.peer);
-  });
-}
-
-/// For a job without `survive`, whose endpoint and requests outlive the epoch.
-Recovery enter_next_world(EndpointHandle& self, Duration wait_for_replacements, Duration timeout) {
-  self.requests.catch_up();  // While the ranks' numbers still stand for their old addresses.
-  const Recovery recovery = (InUse(self), call_recover(self, wait_for_replacements, timeout));
-  for (const int rank : recovery.replacements) forget_old_incarnation(self, rank);
-  return recovery;
+  GilReleased released;
+  return self.job().recover({.wait_for_replacements = wait_for_replacements, .timeout = timeout, .on_wait = [&] {
+                               released.check_signals();
+                             }});
 }
 
 std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, double wait_for_replacements,
-                                                      double timeout, bool survives) {
+                                                      double timeout) {
   if (interrupted_calls != 0) {
     throw Error(
         Errc::invalid_argument,
         "a signal's handler cannot recover amid another call of the job: call `revoke`, and recover outside it");
   }
   if (!self.unreported_recovery) {
-    self.unreported_recovery = (survives ? enter_next_epoch : enter_next_world)(
-        self, timeout_from_seconds(wait_for_replacements), timeout_from_seconds(timeout));
+    self.unreported_recovery =
+        enter_next_epoch(self, timeout_from_seconds(wait_for_replacements), timeout_from_seconds(timeout));
     self.recovering = false;
   }
   const Recovery recovery = *self.unreported_recovery;
@@ -147,7 +128,10 @@ std::vector<int> refresh(EndpointHandle& self) {
   };
   for (const int rank : ask()) {
     self.unreported_restarts.insert(rank);
-    forget_old_incarnation(self, rank);
+    self.polled_peers.forget(Peer(rank));
+    self.receives.note_discarded([&](const Completion& message) {
+      return message.peer == Peer(rank) && message.address != self.peers().address_of(message.peer);
+    });
   }
   check_signals();  // As in `recover`.
   const std::set<int> ranks = std::exchange(self.unreported_restarts, {});

@@ -79,7 +79,7 @@ bool lists_monitors(const AddressTable& address_table) {
 
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = lists_monitors(address_table);
-  put(out, address_table.epoch, address_table.job,
+  put(out, address_table.epoch, address_table.recoveries, address_table.job,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   put_replaced(out, address_table.replaced);
   put_adapters(out, address_table.adapters);
@@ -97,7 +97,7 @@ void put_body(Message& out, const AddressTable& address_table) {
 }
 
 void put_body(Message& out, const Rejoined& rejoined) {
-  put(out, rejoined.epoch, rejoined.job, rejoined.question);
+  put(out, rejoined.epoch, rejoined.recoveries, rejoined.job, rejoined.question);
   put_replaced(out, rejoined.replaced);
   put_adapters(out, rejoined.adapters);
   for (const Member& member : rejoined.members) put(out, member);
@@ -116,7 +116,7 @@ void put_body(Message& out, const Notice& notice) {
 std::optional<Answer> decode_address_table(ConstBytes in) {
   AddressTable address_table;
   std::uint8_t flags = 0;
-  if (!take(in, address_table.epoch, address_table.job, flags)) return std::nullopt;
+  if (!take(in, address_table.epoch, address_table.recoveries, address_table.job, flags)) return std::nullopt;
   if (!take_replaced(in, address_table.replaced) || !take_adapters(in, address_table.adapters)) return std::nullopt;
   address_table.pass_on = (flags & kPassOn) != 0;
   while (!in.empty()) {
@@ -136,8 +136,9 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
 
 std::optional<Answer> decode_rejoined(ConstBytes in) {
   Rejoined rejoined;
-  if (!take(in, rejoined.epoch, rejoined.job, rejoined.question) || !take_replaced(in, rejoined.replaced) ||
-      !take_adapters(in, rejoined.adapters) || !take_members(in, rejoined.members))
+  if (!take(in, rejoined.epoch, rejoined.recoveries, rejoined.job, rejoined.question) ||
+      !take_replaced(in, rejoined.replaced) || !take_adapters(in, rejoined.adapters) ||
+      !take_members(in, rejoined.members))
     return std::nullopt;
   return rejoined;
 }

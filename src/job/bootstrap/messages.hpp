@@ -63,7 +63,7 @@ struct Request {
     arrive,
     rejoin,   ///< A restarted rank takes its place with these addresses, unless another has since `epoch`.
     give_up,  ///< The member has waited long enough, and asks who is missing.
-    /// Who has rejoined since `epoch`? A member says by this that it is in `recover`, and ready for the next.
+    /// Who has rejoined since `epoch`? A member says by this that it is in `recover`.
     refresh,
     /// A job that survives failures is running, and these are some of its members. With no members, it has finished.
     announce,
@@ -91,13 +91,14 @@ struct Request {
 
 /// Every rank's addresses. Neighbouring ranks on one machine share its IP address, so a rank costs 14 bytes.
 struct AddressTable {
-  std::uint32_t epoch = 0;  ///< How many times a rank has rejoined, or all have recovered without that.
+  std::uint32_t epoch = 0;  ///< How many times a rank has rejoined, or all have recovered.
   bool pass_on = false;     ///< Whether the receiver should send the table on, down the tree of ranks.
   std::vector<RankAddress> rank_addresses;
   JobId job = 0;
   /// The incarnations whose places others have taken, oldest first: at most `most_replaced`. They may still be running.
   std::vector<std::uint64_t> replaced{};
   MachineAdapters adapters{};
+  std::uint32_t recoveries = 0;  ///< How often all ranks have called `recover`. It is the epoch of their endpoints.
 
   bool operator==(const AddressTable&) const = default;
 };
@@ -108,9 +109,10 @@ struct Rejoined {
   std::vector<Member> members;
   JobId job = 0;
   std::vector<std::uint64_t>
-      replaced{};              ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
-  MachineAdapters adapters{};  ///< Those of the members' machines, in the answer to `refresh`.
-  std::uint64_t question = 0;  ///< That of the request, likewise.
+      replaced{};                ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
+  MachineAdapters adapters{};    ///< Those of the members' machines, in the answer to `refresh`.
+  std::uint64_t question = 0;    ///< That of the request, likewise.
+  std::uint32_t recoveries = 0;  ///< As in `AddressTable`.
 
   bool operator==(const Rejoined&) const = default;
 };

@@ -92,21 +92,20 @@ Rejoined Registry::some_founders() const {
   return referral;
 }
 
-std::uint32_t Registry::begin_epoch() {
-  recovering_.clear();
-  return ++epoch_;
-}
-
 Answer Registry::answer_refresh(const Request& request) {
   if (!started() || request.job != job_)
     return Refusal{Errc::peer_restarted, "it has restarted and does not know this job, so no rank can rejoin"};
-  if (request.epoch == epoch_ && request.members.size() == 1 && request.members[0].fits(size())) {
+  if (request.epoch >= recovered_in_ && request.members.size() == 1 && request.members[0].fits(size())) {
     if (!ended_.empty())
       return Refusal{Errc::closed, fmt::format("rank {} has ended, so the job cannot recover", ended_.begin()->first)};
     recovering_.insert(request.members[0].rank);
-    if (recovering_.size() == size()) begin_epoch();
+    if (recovering_.size() == size()) {
+      recovering_.clear();
+      recovered_in_ = ++epoch_;
+      ++recoveries_;
+    }
   }
-  Rejoined rejoined{.epoch = epoch_, .job = job_, .question = request.question};
+  Rejoined rejoined{.epoch = epoch_, .job = job_, .question = request.question, .recoveries = recoveries_};
   for (const auto& [rank, epoch] : rejoined_in_) {
     if (epoch <= request.epoch) continue;
     rejoined.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
@@ -203,14 +202,15 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
     keep_adapters(member.rank, request);
     const std::uint64_t earlier = std::exchange(rank_addresses_[member.rank], member.rank_address).incarnation;
     if (earlier != member.rank_address.incarnation) note_replaced(earlier);
-    rejoined_in = begin_epoch();
+    rejoined_in = ++epoch_;
+    recovering_.erase(member.rank);
   }
   replies.push_back({to, table(false)});
   return std::nullopt;
 }
 
 AddressTable Registry::table(bool pass_on) const {
-  AddressTable table{epoch_, pass_on, rank_addresses_, job_, replaced_};
+  AddressTable table{epoch_, pass_on, rank_addresses_, job_, replaced_, {}, recoveries_};
   for (const auto& entry : adapters_) list_adapters(entry.first, table.adapters);
   return table;
 }

@@ -56,7 +56,6 @@ class Registry {
   std::vector<Reply> answer_inquiry(const Request& request) const;
   Rejoined some_founders() const;
   Answer answer_refresh(const Request& request);
-  std::uint32_t begin_epoch();
   std::vector<Reply> take_arrivals(const Request& request, Time now);
   // These two return why the member must wait, or nothing if they have added its answer to `replies`.
   std::optional<Notice::Reason> admit(const Request& request, const Member& member, Time now,
@@ -73,7 +72,9 @@ class Registry {
   std::size_t arrived_ = 0;
   Time started_at_{};
   std::uint32_t epoch_ = 0;
-  std::set<Rank> recovering_;  ///< The ranks that have called `recover` in this epoch.
+  std::set<Rank> recovering_;  ///< The ranks that have called `recover` since the last recovery.
+  std::uint32_t recoveries_ = 0;
+  std::uint32_t recovered_in_ = 0;  ///< The epoch that the last recovery began.
   /// For each rank that has restarted, the epoch that began when it last rejoined.
   std::map<Rank, std::uint32_t> rejoined_in_;
   std::vector<std::uint64_t> replaced_;  ///< See `AddressTable::replaced`.

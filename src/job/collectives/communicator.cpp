@@ -71,6 +71,7 @@ void Communicator::record(const Failure& failure) {
     engine_.loose_sends_.may_be_stranded = true;
     failure_ = failure.as_recoverable_by(rank_);
     if (failure_->cause == Failure::Cause::gave_up) ++engine_.groups_given_up_;
+    if (failure.cause == Failure::Cause::gave_up && engine_.is_alarm(context_)) engine_.alarm_();
     try {
       engine_.notices_.spread(*this, failure);
     } catch (const std::bad_alloc&) {

@@ -102,6 +102,7 @@ void Engine::fail(Communicator& group, const Failure& failure) {
 
 void Engine::fail_groups_of_restarted(const Address& member) {
   for (auto& [context, group] : groups_) {
+    if (is_alarm(context)) continue;
     for (Rank rank = 0; rank < group.layout().size() && !group.failure(); ++rank) {
       if (group.layout().address_of(rank) != member) continue;
       group.fail({.sequence = group.oldest_sequence(),

@@ -54,6 +54,12 @@ class Engine {
   void fail_groups_of_restarted(const Address& member);
   /// Fails every group, on all its members, because this rank has begun to recover.
   void give_up_all();
+  /// Has `ring` called when a member's `give_up_all` reaches one of these groups. They take no calls, and a restart
+  /// leaves them alone, so nothing else fails them.
+  void set_alarm(std::vector<Context> groups, std::function<void()> ring) {
+    alarm_groups_ = std::move(groups);
+    alarm_ = std::move(ring);
+  }
   /// How often a group has failed because a member gave up, who may well live on.
   std::uint64_t groups_given_up() const { return groups_given_up_; }
   /// Fails every group that has a call under way, because the endpoint's epoch has ended.
@@ -102,6 +108,10 @@ class Engine {
   void fail_all();
   void tidy();
 
+  bool is_alarm(Context group) const { return std::ranges::count(alarm_groups_, group) != 0; }
+
+  std::vector<Context> alarm_groups_;
+  std::function<void()> alarm_;
   std::uint64_t groups_given_up_ = 0;
   PostQueue posts_;
   ScratchPool scratch_;

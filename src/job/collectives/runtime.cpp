@@ -279,6 +279,11 @@ void Runtime::give_up_all() {
   wake_waiters();
 }
 
+void Runtime::set_alarm(std::vector<Context> groups, std::function<void()> ring) {
+  const Lock lock = enter();
+  engine_.set_alarm(std::move(groups), std::move(ring));
+}
+
 std::uint64_t Runtime::groups_given_up() {
   const Lock lock = enter();
   return engine_.groups_given_up();

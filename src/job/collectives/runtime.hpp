@@ -65,6 +65,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void fail(Communicator& group, const Failure& failure);
   void fail_groups_of_restarted(const Address& member);
   void give_up_all();
+  /// As `Engine::set_alarm`. `ring` may run on any thread, and must not call the runtime.
+  void set_alarm(std::vector<Context> groups, std::function<void()> ring);
   std::uint64_t groups_given_up();
   /// Call once the endpoint's epoch has ended. On return no call touches its arrays, unless a custom operation made
   /// this call and so is still running.

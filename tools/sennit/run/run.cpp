@@ -14,8 +14,8 @@
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
-#include "providers/tcp/tcp_provider.hpp"
 #include "job/recovery/view_records.hpp"
+#include "providers/tcp/tcp_provider.hpp"
 #include "run/supervisor.hpp"
 
 namespace sennit::tool {

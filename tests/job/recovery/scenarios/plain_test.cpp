@@ -5,7 +5,7 @@ static const sennit::test::Scenarios kTable{
     // One rank has an exception inside a save, or while its region is read. It dies of that, or lives on.
     {.name = "failed_call_kills_plain_job", .seconds = 12, .script = R"sh(
       ranks() { logged job 8 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; }
-      trial() { ranks "$@"; has 4 'finished at step 6 in epoch 1'; }
+      trial() { ranks "$@"; has 4 'finished at step 6 in epoch [12]$'; }
       control trial kill
       each trial on_wait memory region lives stale {kill,on_wait,memory,region}" refresh"
       ranks stops
@@ -33,8 +33,24 @@ while True:
 os.write(1, f"epoch {job.epoch} lost {lost}\n".encode())
 END
       logged job 60 -n $1 --restart 1 -- "$python" rank.py
-      has $1 "^epoch $((20 + ($1 > 1))) "
+      has $1 "^epoch $((20 + 2 * ($1 > 1))) "
       has $(($1 - 1)) 'lost \[1\]'
+    )sh"},
+
+    // Rank 1 dies twice, while the others have messages on their way, or wait for a live rank or for any.
+    {.name = "nothing_crosses_plain_recovery", .cases = {"shm", "udp"}, .script = R"sh(
+      trial() { logged job 60 -n 4 --restart 2 --providers $1 -- "$python" "$here/plain_ring.py" $2; has 4 'total 45$'; }
+      each trial "$1 "{halo,pipeline,any}
+    )sh"},
+
+    // The server's machine is cut off for 25 s, and nobody is killed.
+    {.name = "plain_recovery_outwaits_silent_server", .seconds = 40, .script = R"sh(
+      lab 3 clean
+      machines 3 7000 100 -n 3 -- "$python" "$here/plain_ring.py" outage >>"$log" 2>&1
+      control await 30 3 halfway
+      netlab cut 0; touch go; sleep 25; netlab heal
+      wait "${launchers[@]}"
+      has 3 'total 45$'
     )sh"},
 
     {.name = "revoked_group_of_one_gives_no_wrong_answer", .script = R"sh(
