@@ -27,7 +27,10 @@ So a job of two machines still does not outlive a loss of power at the first: it
 
 The file's name is signed with its inode and time of birth, so a folder that is restored from a copy on the same boot proves nothing. A hard link, or a snapshot of the file system that is rolled back without a reboot, would pass.
 A vacant port alone is no proof for a file, since two network namespaces may share a folder and an address. So the rank holds a lock on it.
-If a rank can neither rename nor remove its file, it leaves the job before it acts on the new view. If it cannot make one at all, it goes on without.
+A forked child at first inherited that lock, and so hid its parent's exit.
+
+A rank that cannot make a file goes on without. One that could neither rename nor remove its file at first left the job, so a read-only disk and one kill made two failures. It now voids the file by a mark in /dev/shm,
+and a reader trusts only a file that it can rename. A stale file would still pass if the disk became writable again on the same boot, and the reader had another /dev/shm.
 
 ## Tests
 

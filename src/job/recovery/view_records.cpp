@@ -27,6 +27,9 @@ constexpr std::chrono::seconds kLongestKept = std::chrono::days(30);
 /// Not in the home, which may be shared, and whose server may be across the very partition.
 fs::path users_folder() { return fmt::format("/var/tmp/sennit-{}", geteuid()); }
 
+/// A file in memory that voids a record which could not be removed, as from a disk that has turned read-only.
+fs::path void_mark_of(const fs::path& record) { return "/dev/shm/sennit-void-" + record.filename().string(); }
+
 bool is_ours_alone(const fs::path& folder) {
   struct stat facts{};
   return lstat(folder.c_str(), &facts) == 0 && S_ISDIR(facts.st_mode) && facts.st_uid == geteuid() &&
@@ -94,7 +97,7 @@ void ViewRecords::make_own_file() {
   if (boot_.empty() || !is_ours_alone(users_folder())) return;
   if (mkdir(folder_.c_str(), S_IRWXU) == 0) remove_old_jobs();
   std::string path = folder_ / "new-XXXXXX";
-  own_file_ = FileDescriptor(mkostemp(path.data(), O_CLOEXEC));
+  own_file_ = FileDescriptor::not_inherited([&] { return mkostemp(path.data(), O_CLOEXEC); });
   own_path_ = path;
   if (own_file_ && flock(own_file_.get(), LOCK_EX | LOCK_NB) != 0) withdraw();
 }
@@ -104,7 +107,9 @@ void ViewRecords::keep(const Record& record) {
   if (!own_file_) return;
   fs::path path = path_of(record, own_file_);
   if (std::rename(own_path_.c_str(), path.c_str()) == 0) return own_path_.swap(path);
-  if (unlink(own_path_.c_str()) != 0 && errno != ENOENT) throw_system_error("replace " + own_path_.string());
+  const bool is_stale = unlink(own_path_.c_str()) != 0 && errno != ENOENT;
+  if (is_stale && mknod(void_mark_of(own_path_).c_str(), S_IFREG, 0) != 0)
+    throw_system_error("replace " + own_path_.string());
   own_file_ = {};
 }
 
@@ -129,9 +134,11 @@ std::vector<ViewRecords::Ended> ViewRecords::ended() const {
 void ViewRecords::publish_ended() const {
   std::optional<fabric::EndpointTable> table;
   for (auto& [path, record] : ended()) {
+    if (access(void_mark_of(path).c_str(), F_OK) == 0) continue;
+    // What we cannot rename, its process may have been unable to keep up to date.
+    if (std::exchange(record.is_final, 1) == 0 && std::rename(path.c_str(), path_of(record, {}).c_str()) != 0) continue;
     if (!table) table.emplace(key_);
     if (!table->find(record.monitor)) table->add(record.monitor, record.incarnation, record.last_words);
-    if (std::exchange(record.is_final, 1) == 0) (void)std::rename(path.c_str(), path_of(record, {}).c_str());
   }
 }
 

@@ -31,7 +31,7 @@ class ViewRecords {
 
   ViewRecords(const Secret& job_key, std::string_view job_name);
 
-  /// Makes or replaces this process's record. If it cannot, it leaves none. Throws `Error` if an old one is left.
+  /// Makes or replaces this process's record. If it cannot, it voids the old one, or else throws `Error`.
   void keep(const Record& record);
   /// Removes this process's record, when nobody can need it.
   void withdraw() noexcept;

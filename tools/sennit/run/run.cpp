@@ -71,8 +71,15 @@ std::string name_of_job(const RunOptions& options) {
   if (!options.has_other_machines()) return bootstrap::fresh_name();
   std::string line = "sennit run --name " + bootstrap::fresh_name();
   const auto subcommand = std::ranges::find(given_words, std::string_view("run"));
-  for (const auto& word : std::ranges::subrange(subcommand + 1, given_words.end()))
-    line += ' ' + quoted_for_shell(word);
+  const auto command = given_words.end() - std::ssize(options.command);
+  for (auto word = subcommand + 1; word < given_words.end(); ++word) {
+    const std::string_view text = *word;
+    if (word >= command || !text.starts_with("--name")) {
+      line += ' ' + quoted_for_shell(text);
+    } else if (text == "--name") {
+      ++word;  // Its value is empty.
+    }
+  }
   throw CLI::ValidationError(
       fmt::format("a job on several machines needs a name, from --name or {}. Give one name to all its machines, and "
                   "another to each other job, such as:\n    {}",

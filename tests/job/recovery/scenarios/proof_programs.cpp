@@ -5,9 +5,11 @@
 
 #include "scenario/program.hpp"
 
-// All save, and wait for a failure. Then they recover, and restore.
+// All save, and wait for a failure. Then they recover, and restore. With an argument, each has a child that outlives
+// it.
 SENNIT_PROGRAM(saver) try {
   sennit::Job job = sennit::Job::join({.survive = true});
+  if (argc > 1 && fork() == 0) _exit(pause());
   sennit::Checkpoint checkpoint(job);
   int step = 0;
   while (true) {

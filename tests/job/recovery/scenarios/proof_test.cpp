@@ -60,21 +60,33 @@ static const sennit::test::Scenarios kTable{
 
     // The first machine goes on alone, and is then lost. Whatever becomes of its disk, the second must not go on too.
     {.name = "disk_lets_only_one_side_go_on",
-     .cases = {"intact written_off", "empty timed_out", "old timed_out"},
+     .cases = {"intact written_off", "empty timed_out", "old timed_out", "read_only timed_out"},
      .seconds = 60,
      .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
       control await 30 3 joined
       control cp -a /var/tmp/sennit-* backup
+      [[ $1 != read_only ]] || control netlab on 0 mount --bind -o ro /var/tmp /var/tmp
       netlab cut 0
       control await 30 2 'went on with 2'
       lose_first
-      [[ $1 == intact ]] || rm -r /var/tmp/sennit-*
+      [[ $1 != read_only ]] || control netlab on 0 umount /var/tmp
+      [[ $1 == intact || $1 == read_only ]] || rm -r /var/tmp/sennit-*
       [[ $1 != old ]] || cp -a backup /var/tmp/sennit-$EUID
       netlab heal
       start 0 -n 3 -- sleep 100
       await 60 1 'went on with 1|recover ended'
       has 1 "recover ended as $2"
+    )sh"},
+
+    {.name = "forked_child_hides_no_record", .seconds = 15, .script = kTwoMachines + R"sh(
+      by_hand() { RANK=$1 WORLD_SIZE=2 MASTER_ADDR=h0 netlab on $1 saver forks >>"$log" 2>&1 & }
+      by_hand 0; by_hand 1
+      control await 20 2 ^saved
+      netlab on 0 sh -c 'kill -KILL $(pgrep --oldest -x saver)'
+      by_hand 0
+      await 40 2 ^finished
+      has 2 '^finished . with step 1'
     )sh"},
 
     {.name = "finished_job_leaves_no_record", .cases = {"rw", "ro"}, .script = R"sh(
