@@ -5,6 +5,7 @@ Each result is compared with that of one process that does all the work. BACKEND
 
 import faulthandler
 import os
+import time
 import unittest
 from datetime import timedelta
 from typing import Any
@@ -175,6 +176,21 @@ class Parallelism(unittest.TestCase):
             self.assertEqual(functional.all_reduce(torch.tensor(rank), "sum", pair).item(), rank % 2 * 2 + 2)
             self.assertEqual(pair.group_desc, "pair")
             dist.destroy_process_group(pair)
+
+    def test_destroying_a_group_waits_for_its_collectives(self) -> None:
+        group = dist.new_group()
+        time.sleep(0.2 * (rank == 0))
+        dist.all_reduce(total := torch.tensor(1), group=group, async_op=True)
+        dist.destroy_process_group(group)
+        self.assertEqual(total, size)
+
+    def test_a_timeout_names_ranks_that_have_yet_to_make_the_group(self) -> None:
+        if rank == 0:
+            with self.assertRaisesRegex(RuntimeError, "ranks 1, 2, 3 have not made this call"):
+                dist.barrier(dist.new_group(backend="sennit", timeout=timedelta(seconds=0.1)))
+        dist.barrier()
+        if rank != 0:
+            dist.new_group(backend="sennit")
 
 
 class Dispatcher(unittest.TestCase):

@@ -113,6 +113,12 @@ class Calls:
     def split(self, members: list[int], timeout: timedelta) -> Calls:
         return self._make_group([self._channel.peer_for(member) for member in members], timeout)
 
+    def shutdown(self) -> None:
+        """As with gloo, destroying a group waits for its collectives."""
+        if not self._channel.closed:
+            for operation in list(self._channel.unfinished.values()):
+                operation.finish()
+
     def abort(self) -> None:
         self._channel.give_up()
 

@@ -74,17 +74,21 @@ class Channel:
         number = self._calls[0] = self.calls_started() + 1
         return number
 
-    def ranks_before_call(self, number: int) -> list[int]:
-        """The ranks in the job that have yet to start this collective. Those that do not answer are left out."""
+    def ranks_before_call(self, number: int, is_aborted: bool) -> list[int]:
+        """The ranks in the job that have yet to start this collective. Those that do not answer are left out. One
+        that lacks the group has yet to make it, unless it may have dropped it after an abort."""
         calls = np.full(len(self.ranks), number, np.int64)
-        reads = []
+        reads = {}
         for member, rank in enumerate(self.ranks):
             with contextlib.suppress(Error):
-                reads.append(self.job.read(rank, RemoteAddress(self._label), calls[member : member + 1]))
+                reads[member] = self.job.read(rank, RemoteAddress(self._label), calls[member : member + 1])
         deadline = time.monotonic() + _INQUIRY_SECONDS
-        for read in reads:
-            with contextlib.suppress(Error):
+        for member, read in reads.items():
+            try:
                 read.wait(deadline - time.monotonic())
+            except Error as error:
+                if error.code == "bad_key" and not is_aborted:
+                    calls[member] = 0
         return [rank for rank, started in zip(self.ranks, calls) if started < number]
 
     def watch_senders(self) -> None:

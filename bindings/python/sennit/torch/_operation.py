@@ -103,7 +103,7 @@ class Collective(Operation):
         fault, so all ranks look for who is."""
         if not isinstance(error, (TimedOut, Canceled)) and error.code != "revoked":
             return ""
-        late = self.channel.ranks_before_call(self._number)
+        late = self.channel.ranks_before_call(self._number, is_aborted=not isinstance(error, TimedOut))
         if isinstance(error, TimedOut):
             self.channel.abort(self.request)
         if not late:

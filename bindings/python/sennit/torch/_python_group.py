@@ -91,7 +91,8 @@ class PythonGroup(dist.ProcessGroup):
     def __init__(self, calls: Calls):
         super().__init__(calls.rank, calls.size)  # type: ignore[call-arg]
         self._calls = calls
-        self.monitored_barrier, self.set_timeout, self.abort = calls.monitored_barrier, calls.set_timeout, calls.abort
+        self.monitored_barrier, self.set_timeout = calls.monitored_barrier, calls.set_timeout
+        self.shutdown, self.abort = calls.shutdown, calls.abort
         if HAS_BACKENDS:  # `async_save` asks for a group's devices.
             self._register_backend(torch.device("cpu"), self.BackendType.CUSTOM, None)  # type: ignore[attr-defined]
 

@@ -92,6 +92,7 @@ class Backend final : public c10d::Backend {
   void setSequenceNumberForGroup() override {}
   uint64_t getSequenceNumberForGroup() override { return calls_.call<uint64_t>("collectives_started"); }
   void setTimeout(milliseconds timeout) { calls_.call("set_timeout", timeout); }
+  void shutdown() { calls_.call("shutdown"); }
   void abort() { calls_.call("abort"); }
 
   WorkPointer barrier(const c10d::BarrierOptions& options) override { return start(Op::BARRIER, "barrier", options); }
