@@ -25,3 +25,6 @@ black-hole detection although the kernel had refused every packet. Now the route
 
 QUIC validates ECN once for each connection. Thousands of sessions here share few paths, so ECN and offload are suspended for a machine, and only after losses in a row. A ping that uses the feature ends the suspension, so
 ordinary loss costs one round trip without it.
+
+With 1% loss, 500 steps of the night on four hosts suspended ECN 484 times (424-975) and offload never, and took 1.64 s against version 0.4's 1.63 s. Without loss they took 0.565 s (0.503-0.700) against
+0.530 s (0.506-0.640), in eight runs each. Only the older build had LTO, so it is not known how much of that is the control message which each pure ACK now needs.
