@@ -2,6 +2,10 @@
 cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH tests)
 file(GLOB_RECURSE tables CONFIGURE_DEPENDS ${tests}/*_test.cpp)
 list(FILTER tables INCLUDE REGEX "/scenarios/[^/]*$")
+if(NOT TARGET sennit-fi)
+  list(FILTER tables EXCLUDE REGEX /bindings/libfabric/)
+endif()
+set(CMAKE_BUILD_RPATH_USE_ORIGIN OFF) # A program that is copied, or is set-user-ID, must still find the library.
 
 add_executable(scenarios runner.cpp ${tables})
 target_link_libraries(scenarios PRIVATE test_support fmt::fmt)

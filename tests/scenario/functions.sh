@@ -7,6 +7,7 @@ fail() { echo "FAILED: $*" >&2; exit 1; }
 needs() { "${@:2}" >/dev/null 2>&1 || { echo "NOTE: skipped, for it needs $1"; exit 77; }; }
 # control COMMAND...: a step of the set-up, or a trial without the fault. It runs in a subshell.
 control() { ("$@") || { echo "FAILED: the control or set-up '$*'" >&2; exit 2; }; }
+must() { "$@" || fail "'$*' ended with $?"; }
 # is TEXT GLOB
 is() { [[ $1 == $2 ]] || fail "line ${BASH_LINENO[0]}: '$1' is not '$2'"; }
 # holds NUMBER OPERATOR NUMBER, as in `holds "$seconds" '<=' 10`. What is no number fails.
@@ -54,11 +55,16 @@ has() {
   found=$(count "${@:2}")
   [[ $found == "$1" || ($1 == + && $found != 0) ]] || fail "$found lines, and not $1, have '$2'$(echo; tail -n 20 "${3:-$log}")"
 }
+# A program has said that all is right, none has said WRONG, and none has died of a signal.
+all_right() { has 0 'WRONG|signal'; has + ^right; }
+# pid_of RANK [FILE] prints the id in the last line "pid RANK ID".
+pid_of() { awk -v rank="$1" '$1 == "pid" && $2 == rank { id = $3 } END { print id }' "${2:-$log}"; }
+# Prints the largest of the numbers with which the lines of its input begin.
+largest() { sort -n | tail -n 1 | cut -d ' ' -f 1; }
 # within SECONDS COMMAND...: repeats the command until it succeeds, and returns whether it did.
 within() {
-  local tenths
-  for ((tenths = 0; tenths < 10 * $1; tenths++)); do "${@:2}" && return; sleep 0.1; done
-  false
+  local end=$((${EPOCHREALTIME/[.,]/} + $1 * 1000000))
+  until "${@:2}"; do ((${EPOCHREALTIME/[.,]/} < end)) || return; sleep 0.05; done
 }
 # await SECONDS COUNT PATTERN [FILE...]: returns whether at least so many lines matched in time.
 await() { within "$1" has_reached "${@:2}"; }
@@ -68,6 +74,7 @@ has_reached() { (($(count "${@:2}") >= $1)); }
 
 # job SECONDS OPTION... -- PROGRAM...: `sennit run` with a time limit.
 job() { timeout -k 3 "$1" "$sennit" run "${@:2}"; }
+quiet_job() { SENNIT_INTERFACE=lo SENNIT_LOG=off job "$@"; }
 netlab() { "$netlab" "$@"; }
 # lab HOSTS [PROFILE]
 lab() { control netlab up "$@"; }
@@ -82,3 +89,7 @@ machines() {
     launchers+=($!)
   done
 }
+# pair SECONDS OPTION... -- PROGRAM...: a logged job of two ranks on loopback, each of which may outlive the other.
+pair() { SENNIT_INTERFACE=lo logged job "$1" -n 2 --keep-going "${@:2}"; }
+# py SECONDS FILE ARGUMENT...: runs a Python program of the scenario's folder with a time limit.
+py() { timeout -k 2 "$1" "$python" "$here/$2" "${@:3}"; }

@@ -2,10 +2,12 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <filesystem>
 #include <fstream>
 
@@ -61,8 +63,14 @@ int play(const Trial& trial) {
            trial.folder.c_str(), trial.version.c_str(), trial.row.script.c_str(), trial.arguments.c_str(), nullptr);
     _exit(kCommandNotFound);
   }
+  const auto began = std::chrono::steady_clock::now();
   int status = 0;
-  return waitpid(child, &status, 0) == child && child > 0 && WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  rusage used{};
+  if (child < 0 || wait4(child, &status, 0, &used) != child) return -1;
+  fmt::print("It took {:.0f} s, and {} s of processor time.\n",
+             std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count(),
+             used.ru_utime.tv_sec + used.ru_stime.tv_sec);
+  return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
 class TrialTest : public testing::Test {

@@ -1,0 +1,6 @@
+sennit_scenario_program(abandoned_sum abandoned_sum.cpp LINK Sennit::sennit)
+sennit_scenario_program(freeing_handler freeing_handler.cpp LINK Sennit::sennit)
+sennit_scenario_program(stack_buffers stack_buffers.c LINK Sennit::sennit)
+sennit_scenario_program(slow_step slow_step.cpp SHARED)
+sennit_scenario_program(exit_hook exit_hook.c SHARED)
+sennit_scenario_program(returning_main returning_main.cpp LINK Sennit::sennit -Wl,--no-as-needed ${folder_target}_exit_hook)

@@ -1,0 +1,55 @@
+// What cannot reach its peer fails within 10 s, and with the true reason.
+#include "scenario/scenario.hpp"
+
+static const std::string kEncrypted =
+    "export SENNIT_ENCRYPT=1 SENNIT_PROVIDERS=udp SENNIT_MTU=1500 SENNIT_OFFLOAD=off;";
+
+static const sennit::test::Scenarios kTable{
+    // A close whose last acknowledgement never arrived must not be reported as clean.
+    {.name = "close_is_clean_though_unconfirmed", .script = "unconfirmed_close"},
+
+    // A live process that has closed its endpoint must not be reported as crashed.
+    {.name = "closed_peer_reported_exited", .script = "closing_server"},
+
+    // An operation to an unreachable peer must fail within 10 s, also if its own process was paused from second 1 to 5.
+    {.name = "own_pause_delays_error", .script = "paused_waiter"},
+
+    // A partition that is followed at once by a one-way black hole must fail a read within 10 s. CONTROL=1: B stays
+    // quiet.
+    {.name = "small_hello_renews_deadline", .script = "black_holed_read"},
+
+    // What waits for a stopped process of the same machine must fail within 10 s, whatever is posted to it meanwhile.
+    {.name = "full_ring_renews_deadline",
+     .cases = {"8", "4000000"},
+     .script = "SENNIT_INTERFACE=lo job 50 -n 2 -- full_ring $1 >$log; has 1 '^in time'"},
+
+    // Two outages in a row, with no moment at which packets pass both ways, must give an error within 10 s.
+    {.name = "held_answer_joins_two_outages", .script = "py 40 held_answer.py"},
+
+    // As held_answer_joins_two_outages, but the sender knows of so many processes that it takes its peer for a hub.
+    {.name = "hub_trusts_any_answer",
+     .open = "Where either side is a hub, an answer that is held up across two outages, or a rare probe on a path that "
+             "drops all data, puts the error off",
+     .script = "py 40 held_answer.py 600"},
+
+    // With encryption, whoever drops packets can only cause an error within 10 s.
+    {.name = "rare_probes_delay_error", .script = kEncrypted + "py 600 rare_probes.py 10/minute 1"},
+
+    // The same, if one probe passes each second, and the receiver still waits for an acknowledgement.
+    {.name = "starved_session_gives_no_error", .script = kEncrypted + "py 600 rare_probes.py 1/second 0"},
+
+    // A receive that names a peer which it cannot reach must fail within 10 s, however many others wait for that peer.
+    {.name = "hub_error_is_late", .cases = {"100", "2000"}, .script = R"sh(
+      lab 2 clean
+      export SENNIT_PROVIDERS=udp SENNIT_INTERFACE=eth0
+      control netlab on 1 nft "add table inet trial; add chain inet trial in { type filter hook input priority 0; }"
+      netlab on 0 crowd hub $(netlab addr 0):7000 &
+      coproc netlab on 1 crowd waiters $(netlab addr 0):7000 $1
+      exec 3<&"${COPROC[0]}" 4>&"${COPROC[1]}"
+      must read -r -t 60 port <&3
+      control netlab on 1 nft "add rule inet trial in udp dport $port drop"
+      echo >&4
+      must read -r -t 70 seconds <&3
+      holds "$seconds" '<=' 10
+    )sh"},
+};

@@ -1,0 +1,50 @@
+#include "scenario/parts.hpp"
+
+using namespace scenario;
+
+// A master keeps a receive posted for each worker of a large job, and posts it again if it fails. 7,000 workers, eight
+// on a machine, are cut off for good. 300 others are alive and idle, and are cut off once, for 4 s.
+namespace master_of_dead {
+constexpr int kLive = 300;
+
+SENNIT_PROGRAM(master_of_dead) {
+  const int dead = 7000;
+  nft("add table inet t; add chain inet t down { type filter hook input priority 0; }; "
+      "add rule inet t down ip daddr 127.2.0.0/16 drop; add chain inet t cut { type filter hook input priority 1; }");
+  Fabric fabric(Settings{.providers = "udp", .key = "a-key-for-this-trial"});
+  Domain domain(fabric), workers_domain(fabric);
+  AddressVector peers(domain), workers_peers(workers_domain);
+  CompletionQueue queue(domain), workers_queue(workers_domain);
+  Endpoint master(domain, peers, queue, {.address = Address::parse("127.0.0.2:7000")});
+  workers_peers.insert(master.address());
+  std::deque<Endpoint> workers;
+  std::vector<std::uint64_t> inbox(kLive + dead);
+  const auto expect = [&](Peer peer) { master.receive(peer, 1, bytes_of(inbox[int(peer)])).check(); };
+  for (int i = 0; i < kLive; ++i) {
+    const EndpointOptions options{.address = Address::ipv4(0x7f010001 + i, 7000)};
+    expect(peers.insert(workers.emplace_back(workers_domain, workers_peers, workers_queue, options).address()));
+  }
+
+  int given_up = 0;
+  const auto start = Clock::now();
+  const auto serve_until = [&](Duration when) {
+    while (const auto failed = queue.next(std::max<Duration>(start + when - Clock::now(), 0s))) {
+      given_up += int(failed->peer) < kLive;
+      expect(failed->peer);
+    }
+  };
+  for (int i = 0; i < dead; ++i) {  // One after another, over 8 s.
+    serve_until(1s + Duration(8s) * i / dead);
+    expect(peers.insert(Address::ipv4(0x7f020001 + i / 8, 7000 + i % 8)));
+  }
+  serve_until(10s);
+  const int before_cut = given_up;
+  nft("add rule inet t cut ip daddr 127.1.0.0/16 drop");
+  serve_until(14s);
+  nft("flush chain inet t cut");
+  serve_until(22s);
+  printf("beside %d dead peers, a cut of 4 s failed the receives of %d of %d live ones (%d before the cut)\n", dead,
+         given_up - before_cut, kLive, before_cut);
+  flush_and_exit(given_up != 0);
+}
+}  // namespace master_of_dead

@@ -1,0 +1,113 @@
+// Simulated machines and links that are very slow. A live peer must not be given up for that.
+#include "scenario/scenario.hpp"
+
+// figure NAME ARGUMENT... prints one figure of a simulation.
+static const std::string kFigure = R"sh(
+  figure() { logged sennit sim "${@:2}"; awk -v name=$1 '$1 == name { print $2 }' $log; }
+  nothing_fails() { is "$(figure failures "$@")" 0; }
+  pair="all-to-all --ranks 2 --per-host 1 --size 200K"
+  hub="hub --round-trip-us 1000 --socket 8M --queue 4M --sending --tunnel-us 150"
+  gather="incast --senders 7999 --size 4K --per-host 8 --round-trip-us 1000 --queue 64M --socket 8M --first-contact
+    --senders-compute-ms 5000"
+)sh";
+
+static const sennit::test::Scenarios kTable{
+    // Simulated, with no fault injected: hosts that are slow for each packet must not give each other up.
+    {.name = "overload_gives_up_live_peers",
+     .cases = {"slow_hosts", "full_hosts", "real_machines", "slow_root"},
+     .script = kFigure + R"sh(
+      job="all-to-all --ranks 64 --per-host 8 --size 100K"
+      slow_hosts() { each "nothing_fails $job --tunnel-us" 100 400; }
+      full_hosts() { nothing_fails all-to-all --ranks 128 --per-host 64 --size 20K --real-machines --tunnel-us 200; }
+      real_machines() { each "nothing_fails $job --real-machines --network-seed" {1..6}; }
+      slow_root() { nothing_fails $gather --tunnel-us 150; }
+      $1
+    )sh"},
+
+    // Simulated, with no fault injected: a slow link must only be slow.
+    {.name = "slow_link_gives_up_live_peers",
+     .cases = {"0.001", "0.000128"},
+     .script = kFigure + "nothing_fails $pair --gbit $1"},
+
+    // Simulated: 100 processes wait in sends to one on a very slow machine, which is cut off for 4.9 s. None may fail.
+    {.name = "outage_fails_very_slow_root", .script = kFigure + R"sh(
+      is "$(figure waiters_failed hub --waiters 100 --sending --tunnel-us 1000 --fault cut)" 0
+    )sh"},
+
+    // Simulated: 7,999 processes wait in sends to a slow hub, and most are paused for 4.9 s. None may fail.
+    {.name = "port_checks_overload_slow_hub", .script = kFigure + R"sh(
+      is "$(figure waiters_failed $hub --loss 1 --fault neighbours --network-seed 4)" 0
+    )sh"},
+
+    // Simulated: 7,999 ranks on 1,000 machines that take 150 us for a packet send 4 KB each to a root that waits for
+    // them. No fault is injected. Every message must arrive, as journal/overload.md says that it does, in 26.7 s.
+    {.name = "spare_relays_collapse_gather",
+     .script = kFigure + "nothing_fails $gather --warm-up 1 --tunnel-us 150; has 1 '^ *delivered +7999( |$)'"},
+
+    // Simulated: a link of 64 kbit/s must only be slow, and one of 700 packets a second must outlast a cut of 4.9 s.
+    {.name = "slowest_links_give_up_live_peers",
+     .open = "Live peers are given up on a link of under 128 kbit/s, and after an outage at a machine that carries "
+             "under 1,000 packets a second",
+     .script = kFigure + R"sh(
+      each nothing_fails "$pair --gbit 0.000064" "hub --waiters 100 --sending --tunnel-us 1400 --fault cut"
+    )sh"},
+
+    // Simulated, with no fault injected: a root whose host takes 170 us for a packet waits for 7,999 strangers.
+    {.name = "strangers_overload_slow_root",
+     .open = "A root that is slow for each packet gives live peers up in a gather from 8,000 strangers",
+     .script = kFigure + "nothing_fails $gather --tunnel-us 170"},
+
+    // Simulated, at 1% loss and with no fault: 999 processes send to a root that needs 6 ms to send a packet.
+    {.name = "starved_root_is_given_up",
+     .open = "The root of a gather that gets under a hundredth of a core is given up",
+     .script = kFigure + R"sh(
+      nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000
+    )sh"},
+
+    // Simulated: four machines of eight ranks, with links of 5 Mbit/s. One pair of them is cut apart, and has two
+    // detours.
+    {.name = "crowded_detour_gives_up_live_peers",
+     .open = "A cut between two machines with slow links and many busy sessions fails those, although a detour works",
+     .script = kFigure + R"sh(
+      control nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.005
+      nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.005 --cut-pairs 20
+    )sh"},
+
+    // Simulated: 7,999 processes wait in sends to a slow hub, and 79 of them are cut off. Each must get its error
+    // within 10 s.
+    {.name = "hub_error_is_late_amid_trouble",
+     .open = "At an overloaded process with many peers, a fault that strikes one port alone is reported after more "
+             "than 10 s",
+     .script = kFigure + R"sh(
+      is "$(figure waiters_failed_in_time $hub --fault ports --fault-ms 60000)" 79
+    )sh"},
+
+    // Simulated: a cut that has a detour, 30% loss and a pause. A seed is one run only for one version of the code, so
+    // a sweep of the same family follows the known seeds.
+    {.name = "heavy_loss_gives_up_live_peers",
+     .cores = 4,
+     .open = "A live peer is given up where a cut that has a detour meets 30% loss and a pause",
+     .script = R"sh(
+      trial() { logged sennit sim faults --violations 100 --seed "$@"; control has + "simulated runs"; has 0 VIOLATION; }
+      each trial 2000641002479 2000642001835 2000642011501 2000000002797 2000777006253 2000777036871 2000991015696 \
+        2000991018435 "2000641000001 --runs 4000 --jobs $(nproc)"
+    )sh"},
+
+    // Simulated: a receive from any peer matches, when its owner wakes from a pause of 4.8 s, the start of a dead
+    // sender's message. A change of timing may make this seed another run.
+    {.name = "unread_message_delays_error",
+     .open = "A receive from any peer fails 8.5 s after its owner wakes, if it then matches a message whose sender has "
+             "since fallen silent",
+     .script = R"sh(
+      logged sennit sim faults --seed 7105556 || { control has + "VIOLATION of P4-bounded"; false; }
+    )sh"},
+
+    // The case is among the simulator's own tests, where it is disabled.
+    {.name = "lossy_sender_slows_the_others",
+     .open = "A sound sender takes over four times as long beside one with 30% loss",
+     .script = R"sh(
+      logged test_sim --gtest_also_run_disabled_tests --gtest_filter='LossySender.*'
+      control has + "1 test from"
+      has 1 "PASSED.* 1 test"
+    )sh"},
+};
