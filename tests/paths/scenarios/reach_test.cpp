@@ -38,4 +38,10 @@ static const sennit::test::Scenarios kTable{
 
     // The direct path drops every packet of more than so many bytes.
     {.name = "narrow_path_ignores_detour", .cases = {"0", "300"}, .script = "py 40 narrow_path.py $1"},
+
+    {.name = "dead_peers_take_all_guesses",
+     .script = "unit_test test_paths CutBehindALongQueue.IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought"},
+
+    {.name = "flow_takes_dead_monitors_port",
+     .script = "unit_test test_providers_udp UdpSocket.AFlowNeverDrawsThePortOfAnEndpointThatHasGone"},
 };

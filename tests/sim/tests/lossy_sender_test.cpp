@@ -33,7 +33,7 @@ Duration time_beside(double loss) {
   return cluster.now() - start;
 }
 
-// An open bug: tests/bugs/lossy_sender_slows_the_others runs it. The two senders share the window, hence the margin.
+// An open bug: the scenario lossy_sender_slows_the_others runs it. The two senders share the window, hence the margin.
 TEST(LossySender, DISABLED_LeavesASoundSenderItsShareOfTheWindow) {
   EXPECT_LT(time_beside(0.3) / 1ms, 4 * time_beside(0) / 1ms);
 }

@@ -13,4 +13,7 @@ static const sennit::test::Scenarios kTable{
       sleep 3
       has 999 ^sent
     )sh"},
+
+    {.name = "dead_peers_take_all_retries",
+     .script = "unit_test test_transport ProbeBudget.PeersThatAreInTouchAndThoseThatAreNotLeaveEachOtherTheirRetries"},
 };

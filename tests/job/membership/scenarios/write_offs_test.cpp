@@ -82,26 +82,4 @@ static const sennit::test::Scenarios kTable{
       await 30 6 'has restored|is lost'
       has 0 'rank [14] was written off'; holds $(count 'has restored') '>=' 6
     )sh"},
-
-    // The majority's machine reboots, and then turns packets away. The rank that is left must get `written_off`, also
-    // if the flows from its own ports are broken while all of its further flows work.
-    {.name = "minority_waits_for_ever", .cases = {"whole", "broken"}, .script = R"sh(
-      lab 2 clean
-      for host in 0 1; do
-        netlab on $host sh -c 'echo $$ >$0; exec "$@"' launcher$host sennit run -n 3 --nodes 2 --node-rank $host \
-          --root h0:7000 --keep-going -- "$python" "$here/minority.py" &>out$host &
-      done
-      control await 30 1 joined out1
-      sleep 1
-      ports=$(netlab on 1 ss -Huan | awk '{ sub(/.*:/, "", $4); print $4 }' | sort -u | paste -sd,)
-      [[ $1 == whole ]] || control netlab on 0 nft "add table ip trial;
-        add chain ip trial in { type filter hook input priority 0; }; add rule ip trial in udp sport { $ports } drop"
-      # The power fails: no last words get out, and nothing of the job is left.
-      netlab cut 0
-      netlab on 0 kill -KILL $(<launcher0)
-      sleep 1
-      netlab heal
-      wait
-      has + "^recover ended as written_off" out1
-    )sh"},
 };

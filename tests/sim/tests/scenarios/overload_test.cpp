@@ -105,9 +105,5 @@ static const sennit::test::Scenarios kTable{
     // The case is among the simulator's own tests, where it is disabled.
     {.name = "lossy_sender_slows_the_others",
      .open = "A sound sender takes over four times as long beside one with 30% loss",
-     .script = R"sh(
-      logged test_sim --gtest_also_run_disabled_tests --gtest_filter='LossySender.*'
-      control has + "1 test from"
-      has 1 "PASSED.* 1 test"
-    )sh"},
+     .script = "unit_test test_sim 'LossySender.*'"},
 };
