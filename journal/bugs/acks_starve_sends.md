@@ -8,6 +8,6 @@ Over shared memory, a consumer's one message to its producer never left while th
 the rest, until their queue empties. Nothing depends on the order between the two: control messages are about the peer's operations, except
 `Flush`, which covers more if it comes later.
 
-**Tests.** `Turns.ASendLeavesThoughDeliveryAcksNeverRunOut`, and `tests/bugs/acks_starve_sends`.
+**Tests.** `Turns.ASendLeavesThoughDeliveryAcksNeverRunOut`, and the scenario `acks_starve_sends`.
 
 **Cost.** None unless more than 32 KiB of control messages are sent without a break.

@@ -7,6 +7,6 @@
 
 **Fix.** `Job::barrier` and `Job::all_gather` begin only once this rank's earlier calls of the world have ended. Every member has started those before, so that cannot deadlock. [Other groups](barrier_forgets_other_groups.md) were fixed later.
 
-**Test.** `tests/bugs/barrier_forgets_earlier_sends`.
+**Test.** The scenario `barrier_forgets_earlier_sends`.
 
 **Cost.** Those two calls no longer overlap with earlier ones. `Group::barrier` still does. At first the wait [delayed errors](held_barrier_misses_failure.md).

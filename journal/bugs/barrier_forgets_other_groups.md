@@ -11,6 +11,6 @@ The barrier is made first and held, so its watchdog finds a stopped rank in 8.5 
 It does not wait if this rank has another call under way, since an exit is then a crash anyway. Nor does it wait for over 1 ms after a group has failed here, until all messages are once found delivered: those of a failed group may never be received.
 Like `close_groups`, it waits for at most 10 s.
 
-**Test.** `tests/bugs/barrier_forgets_other_groups`. Calls that others start after the barrier, aborted groups, a second thread in another group, and stopped and killed ranks were tried beside the old code, and none was later.
+**Test.** The scenario `barrier_forgets_other_groups`. Calls that others start after the barrier, aborted groups, a second thread in another group, and stopped and killed ranks were tried beside the old code, and none was later.
 
 **Cost.** Up to a round trip in such a barrier. 2,000 pairs of an `all_reduce` and a barrier took 1.18 s and not 1.06 s, in one run on a busy machine.

@@ -7,6 +7,6 @@ A rank stopped right after `Job::barrier`. Its parent waited 8.5 s for an ACK an
 **Fix.** The watchdog notes the member. If the next call is still pending at a look, it asks the member, and fails the group after 0.6 s without an answer.
 A member that has come back fails nothing. The other ranks also watch it themselves: see [only_watcher_takes_news_with_it](only_watcher_takes_news_with_it.md).
 
-**Test.** `tests/bugs/barrier_swallows_silence`: 8.9 s at most, against 17.
+**Test.** The scenario `barrier_swallows_silence`: 8.9 s at most, against 17.
 
 **Cost.** None for a call that ends within 0.2 s.

@@ -6,4 +6,4 @@ A program kept a handled signal blocked, as is usual with `ppoll` or `sigsuspend
 
 **Fix.** That is now only a reason to look. If the thread's frames can be followed to its start, and none was interrupted by a signal, the exit is an ordinary one.
 
-**Test.** `tests/bugs/blocked_signal_makes_exit_a_crash`. **Cost.** None.
+**Test.** The scenario `blocked_signal_makes_exit_a_crash`. **Cost.** None.

@@ -7,7 +7,7 @@ A holder of the key made `sennit run` grow by 29 KB for each request.
 **Fix.** `Mailbox::answer` keeps four for an address and then forgets the address. A server takes no more requests while it owes 16 MB. Ranks, sizes, counts, epochs and codes are checked in requests,
 referrals, notices and the answer to `refresh`; a refusal is never `ok`, and its text is printable. A relay keeps at most one entry for each rank of the job.
 
-**Test.** `tests/bugs/bootstrap_answers_pile_up`, **which was replaced**: it speaks the new format in the library's epoch, demands that its request draws a refusal, and has two more attacks, with many deaf endpoints and
+**Test.** The scenario `bootstrap_answers_pile_up`, **which was replaced**: it speaks the new format in the library's epoch, demands that its request draws a refusal, and has two more attacks, with many deaf endpoints and
 with absent ones. The limit is the same. The launcher grows by 0, 1 and 42 MB.
 
 **Cost.** A holder of the key can stall the server by leaving answers unreceived at many addresses.

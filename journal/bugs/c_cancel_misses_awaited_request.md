@@ -6,6 +6,6 @@
 
 **Fix.** It takes second handles.
 
-**Test.** `tests/bugs/c_cancel_misses_awaited_request`.
+**Test.** The scenario `c_cancel_misses_awaited_request`.
 
 **Cost.** A counted reference for each request of the list.

@@ -8,6 +8,6 @@ its completion.
 **Fix.** As with `MPI_Testall`, nothing is freed unless all have ended. Until then the call returns `SENNIT_TIMED_OUT`, even if a request
 earlier in the list has failed, so that no caller takes buffers for free that are still in use. The completions show each request's state.
 
-**Tests.** `CEndpoints.AWaitForAllThatTimesOutKeepsEveryResult`, and `tests/bugs/c_wait_all_forgets_failure`.
+**Tests.** `CEndpoints.AWaitForAllThatTimesOutKeepsEveryResult`, and the scenario `c_wait_all_forgets_failure`.
 
 **Cost.** None.

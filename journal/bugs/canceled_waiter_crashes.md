@@ -8,7 +8,7 @@ other system calls under the lock, or in destructors, were cancellation points t
 **Fix.** No call is a cancellation point any more: a request to cancel stays pending until the call has returned. `Uncancelable` guards set-up,
 teardown, joining and recovering, and each such system call that a caller's thread reaches otherwise.
 
-**Tests.** `Cancellation.*` run the whole life of an endpoint on every provider, and of a job, with a cancellation pending. Also `tests/bugs/canceled_waiter_crashes`.
+**Tests.** `Cancellation.*` run the whole life of an endpoint on every provider, and of a job, with a cancellation pending. Also the scenario `canceled_waiter_crashes`.
 
 **Cost.** Two atomic instructions beside those system calls. A wait without a timeout cannot be canceled; `interrupt` ends one on a queue.
 

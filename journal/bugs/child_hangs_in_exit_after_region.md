@@ -6,6 +6,6 @@ One thread opened regions while another forked. Within ten forks a child hung fo
 
 **Fix.** Forks are held off meanwhile.
 
-**Test.** `tests/bugs/child_hangs_in_exit_after_region`.
+**Test.** The scenario `child_hangs_in_exit_after_region`.
 
 **Cost.** A region waits for a fork that is under way. Before glibc 2.36, `fork` keeps its lock while it is held off, so there the handler is registered only once, with the first domain. That is from memory of glibc's source, and was not tried.

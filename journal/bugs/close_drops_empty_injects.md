@@ -8,6 +8,6 @@ A libfabric client injected 100 messages of no bytes to a live receiver that had
 
 **Fix.** A request itself records that its caller has had the buffer back.
 
-**Tests.** `Adoption.AHandOverWaitsForEmptyMessagesToo`; `tests/bugs/close_drops_empty_injects`.
+**Tests.** `Adoption.AHandOverWaitsForEmptyMessagesToo`; the scenario `close_drops_empty_injects`.
 
 **Cost.** One store for each send.

@@ -6,6 +6,6 @@
 
 **Fix.** A session that fails after closing has begun counts too, unless its peer is known to have gone.
 
-**Tests.** `tests/bugs/close_is_clean_though_unconfirmed`; `Adoption.APeerThatIsGivenUpDuringTheCloseIsUnconfirmed`.
+**Tests.** The scenario `close_is_clean_though_unconfirmed`; `Adoption.APeerThatIsGivenUpDuringTheCloseIsUnconfirmed`.
 
 **Cost.** Nothing.

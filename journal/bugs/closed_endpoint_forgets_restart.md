@@ -8,6 +8,6 @@
 
 **Fix.** It also passes them on when closing begins.
 
-**Tests.** `tests/bugs/closed_endpoint_forgets_restart`, and `Replaced.AnEndpointThatIsOpenedAfterTheWarnedOneHasClosed*`.
+**Tests.** The scenario `closed_endpoint_forgets_restart`, and `Replaced.AnEndpointThatIsOpenedAfterTheWarnedOneHasClosed*`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The router remembers that a peer closed, until it meets or is told of a new incarnation, and reports a vacant address as `peer_closed`. For peers that never had its FIN, a closing endpoint marks its entry in the witnesses' table, and their notice carries the mark.
 
-**Test.** `tests/bugs/closed_peer_reported_exited`, and the scenario `torch_finished_worker_fails_recv` for a peer in a job.
+**Test.** The scenario `closed_peer_reported_exited`, and the scenario `torch_finished_worker_fails_recv` for a peer in a job.
 
 **Cost.** A flag in the exit notice, and a byte for each peer once one has closed.

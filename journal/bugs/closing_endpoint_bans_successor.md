@@ -8,6 +8,6 @@
 
 **Fix.** The sessions of a closing endpoint do not count. If no other has one, [the next session decides](restart_in_place_lists_nobody.md).
 
-**Tests.** `tests/bugs/closing_endpoint_bans_successor`, and `Replaced.TheStaleSessionOfAClosingEndpoint*`.
+**Tests.** The scenario `closing_endpoint_bans_successor`, and `Replaced.TheStaleSessionOfAClosingEndpoint*`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ As in [worker_takes_coordinators_failure](worker_takes_coordinators_failure.md),
 
 **Fix.** Injects on the library's own endpoints count apart.
 
-**Test.** `tests/bugs/collective_hides_loss_from_flusher`.
+**Test.** The scenario `collective_hides_loss_from_flusher`.
 
 **Cost.** None. A thread that injects on one of the program's endpoints still counts so on all of them, as `flush` says.

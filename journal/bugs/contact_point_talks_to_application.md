@@ -6,7 +6,7 @@ Under mpirun a contact point's port was one that an application's endpoint had o
 
 **Fix.** Servers, relays, monitors and a new endpoint for joining are in `kLibraryEpoch`, which has a key of its own and is silent to every other epoch.
 
-**Tests.** `tests/bugs/contact_point_talks_to_application`, `OtherJobs.NoMessageOfJoiningReachesAnApplicationsEndpoint`.
+**Tests.** The scenario `contact_point_talks_to_application`, `OtherJobs.NoMessageOfJoiningReachesAnApplicationsEndpoint`.
 
 **Cost.** One more endpoint while a rank joins, whose sessions the collectives do not inherit. Its port makes the table of 8,000 ranks 133 KB and not 117, and `Messages.TheAddressTableOfTheLargeJobIsSmall` has the new limit.
 A machine on which the port is taken still has no contact point.

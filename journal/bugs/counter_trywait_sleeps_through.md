@@ -6,6 +6,6 @@ A client that read a counter, then its errors, and then slept after `fi_trywait`
 
 **Fix.** Reading one count leaves the descriptor raised if the other has changed since the last read. `fi_trywait` refuses once for each change that the client has not read.
 
-**Tests.** `tests/bugs/counter_trywait_sleeps_through`; `Counters.TrywaitRefusesOnceForEachChangeThatTheClientHasNotRead`.
+**Tests.** The scenario `counter_trywait_sleeps_through`; `Counters.TrywaitRefusesOnceForEachChangeThatTheClientHasNotRead`.
 
 **Cost.** One needless wake-up, now and then.

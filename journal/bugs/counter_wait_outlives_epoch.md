@@ -7,7 +7,7 @@ In a job that survives, a rank waited on a counter of remote writes while the wr
 **Fix.** When an epoch ends, the job calls `Domain::fail_remote_counters`. Every counter of remote accesses counts one error, which wakes
 those who poll it or sleep on its descriptor. Until the program has entered the next epoch, a wait on one that would block returns `revoked`.
 
-**Tests.** `Waits.InCppEndWhenTheirEpochIsRevoked`, `Waits.InCEndWhenTheirEpochIsRevoked`, and `tests/bugs/counter_wait_outlives_epoch`.
+**Tests.** `Waits.InCppEndWhenTheirEpochIsRevoked`, `Waits.InCEndWhenTheirEpochIsRevoked`, and the scenario `counter_wait_outlives_epoch`.
 
 **Cost.** Making a counter takes the domain's lock. `errors` of such a counter grows by one with each revocation.
 

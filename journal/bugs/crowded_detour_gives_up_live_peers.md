@@ -23,4 +23,4 @@ Real processes show it too: twelve endpoints on each of four machines fail at 8 
 
 [Half of the guesses for the machine that most searches are for](dead_peers_take_all_guesses.md) moved the limit a little: at 7 Mbit/s four seeds have 0, 0, 0 and 12 failures, and had 16, 30, 76 and 8. At 5 Mbit/s it changed nothing.
 
-**Test.** `tests/bugs/crowded_detour_gives_up_live_peers`, an expected failure.
+**Test.** The scenario `crowded_detour_gives_up_live_peers`, an expected failure.

@@ -6,7 +6,7 @@
 
 **Fix.** The first retry in the last eighth of a peer's deadline always leaves. The further ones have a limit of their own for peers that are in a session, so that those who were never reached, or have been given up, cannot use it up.
 
-**Test.** `tests/bugs/dead_peers_starve_live_ones`.
+**Test.** The scenario `dead_peers_starve_live_ones`.
 
 **Cost.** One more packet for each peer that is about to be given up, and up to 4,000 retries a second in place of 2,000. While thousands of peers in sessions have just died, a live one may still get only one try.
 

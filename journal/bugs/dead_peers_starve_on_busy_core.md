@@ -11,4 +11,4 @@ The peers that were traced had each been asked about ten times in their last sec
 
 **Attempt.** Letting overdue keepalives go before the search for paths did not help there: 1 run of 8 failed with it, and 2 of 8 without.
 
-**Test.** `tests/bugs/dead_peers_starve_on_busy_core`, an expected failure. Since that fix it passes unless the machine is overloaded as well.
+**Test.** The scenario `dead_peers_starve_on_busy_core`, an expected failure. Since that fix it passes unless the machine is overloaded as well.

@@ -10,7 +10,7 @@ Its send failed in two of four runs on real processes, and took 8.9 and 9.7 s in
 **Fix.** Where a queue sets the pace, and more than half of a process's several searches are for one machine, that machine is sent only half of the guesses. The total is as it was.
 In six runs the send then took 4.6 to 5.5 s, while two of four failed without the fix. A lone search is not slowed, and nor are those of a hub, which are spread over many machines. So the gather of 8,000 strangers gives the same figures as before.
 
-**Tests.** `CutBehindALongQueue.IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought`, which `tests/bugs/dead_peers_take_all_guesses` runs. On slow links with cuts or broken flows, 66 simulated jobs had about as many failures as before, and none failed that used to finish.
+**Tests.** `CutBehindALongQueue.IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought`, which the scenario `dead_peers_take_all_guesses` runs. On slow links with cuts or broken flows, 66 simulated jobs had about as many failures as before, and none failed that used to finish.
 
 **Cost.** Behind a queue, the searches for a live machine's processes also get half as many guesses after their first 16 of each kind, if they are the majority. By reading, two dead machines can still use all guesses up between them.
 

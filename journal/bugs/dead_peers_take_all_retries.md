@@ -1,7 +1,7 @@
 # Beside thousands of dead peers, one late or lost answer left a live peer unasked for 6 s
 
 **How it showed.** On [a busy core](dead_peers_starve_on_busy_core.md), beside 7,000 dead peers, a cut of 4 s got up to 69 of 300 live ones given up.
-It needs no busy core. With a cut of 1.5 s that ends 3 s before that one, 63 were given up: `trial 7000 twice`, of `tests/bugs/dead_peers_starve_live_ones`.
+It needs no busy core. With a cut of 1.5 s that ends 3 s before that one, 63 were given up: `trial 7000 twice`, of the scenario `dead_peers_starve_live_ones`.
 
 **Found by** logging every check of the live peers in that trial.
 
@@ -11,7 +11,7 @@ A busy core made answers late, and the cut did the rest.
 
 **Fix.** Peers that are in touch have one budget, and all others have a second. An answer pays into the first, or if that is full into the second.
 
-**Test.** `ProbeBudget.PeersThatAreInTouchAndThoseThatAreNotLeaveEachOtherTheirRetries`, which `tests/bugs/dead_peers_take_all_retries` runs. Without the fix 2 of its 20 questions leave.
+**Test.** `ProbeBudget.PeersThatAreInTouchAndThoseThatAreNotLeaveEachOtherTheirRetries`, which the scenario `dead_peers_take_all_retries` runs. Without the fix 2 of its 20 questions leave.
 
 | live peers given up, of 300 | before | after |
 |---|---|---|

@@ -22,7 +22,7 @@ Without a pause nothing changes: 106 simulated jobs on overloaded machines and s
 | That, if the grant has also gone unused for as long. | Four ranks fail at 192 kbit/s, and eight at 320, which used to finish. |
 | After a pause, but only when the grant's timer comes due. | 3 of 48 runs took 0.9 s. Packets that have lain unread make all timers long, and a dead sender that was still queued gets a new one. |
 
-**Tests.** `DeadSenders.KeepNobodyWaitingAfterTheReceiversPause` took a second among 200 machines, and takes 2 ms, or 0.1 s after a pause of 4 s. The two tests beside it are for senders that were queued. In `tests/bugs/dead_senders_grant_stalls_others` the slowest write took a second, and takes about 30 ms.
+**Tests.** `DeadSenders.KeepNobodyWaitingAfterTheReceiversPause` took a second among 200 machines, and takes 2 ms, or 0.1 s after a pause of 4 s. The two tests beside it are for senders that were queued. In the scenario `dead_senders_grant_stalls_others` the slowest write took a second, and takes about 30 ms.
 
 **Cost.** After a long pause, the grants of live senders are taken back too unless they answer first, so a second window may be on its way for a moment.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The server names the user that it was when it began to listen, and a client the user that it was when it connected.
 
-**Test.** `tests/bugs/dropped_privileges_refuse_peers`.
+**Test.** The scenario `dropped_privileges_refuse_peers`.
 
 **Cost.** None.

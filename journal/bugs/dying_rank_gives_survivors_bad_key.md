@@ -9,6 +9,6 @@
 
 **Rejected.** Revoking the epoch when a region is destroyed in unwinding misses `return`. Holding the refusal back for a while only moves the limit, since destructors can take any time.
 
-**Test.** `tests/bugs/dying_rank_gives_survivors_bad_key`.
+**Test.** The scenario `dying_rank_gives_survivors_bad_key`.
 
 **Cost.** A program that uses a key after its live owner has closed it makes one needless recovery before it gets `bad_key`. If it does so anew in every epoch, it recovers for ever. Eight bytes for each region.

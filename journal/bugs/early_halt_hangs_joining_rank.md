@@ -11,4 +11,4 @@ That never ends, and the others wait in `recover` "for every rank to call `recov
 
 **Fix.** The change was undone, so [finish_fails_late](finish_fails_late.md) is open.
 
-**Test.** `tests/bugs/early_halt_hangs_joining_rank`.
+**Test.** The scenario `early_halt_hangs_joining_rank`.

@@ -12,4 +12,4 @@ With `barrier` in place of `finish`, or before that attempt, nobody is written o
 
 **Fix.** The change was undone, so [finish_fails_late](finish_fails_late.md) is open.
 
-**Test.** `tests/bugs/early_halt_strands_lagging_rank`.
+**Test.** The scenario `early_halt_strands_lagging_rank`.

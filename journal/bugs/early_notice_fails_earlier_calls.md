@@ -10,7 +10,7 @@ with `invalid_argument`. If rank 1 has made the group and is only late in callin
 
 **Fix.** A rank knows which groups it has removed ([late_maker_hides_exit](late_maker_hides_exit.md)). In one that it has yet to make it refuses only the call that failed, as a member does that is merely late in calling.
 
-**Test.** `tests/bugs/early_notice_fails_earlier_calls`.
+**Test.** The scenario `early_notice_fails_earlier_calls`.
 
 **Cost.** None.
 

@@ -9,4 +9,4 @@ A program for another processor now gives `Syntax error: "(" unexpected`, and a 
 
 **Fix.** It calls `execve` for each folder of `PATH`.
 
-**Test.** `tests/bugs/empty_program_counts_as_success`.
+**Test.** The scenario `empty_program_counts_as_success`.

@@ -6,4 +6,4 @@ Under hand-set variables, a peer read the memory of a rank's static object half 
 
 **Fix.** The handler only sends. The wait is a closing action of `AtExit`, which follows the disowning.
 
-**Test.** `tests/bugs/end_report_keeps_memory_open`. **Cost.** None.
+**Test.** The scenario `end_report_keeps_memory_open`. **Cost.** None.

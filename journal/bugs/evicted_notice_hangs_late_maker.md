@@ -10,4 +10,4 @@ was taken for news, and then the first one's later number was kept. The rank wai
 
 **Fix.** A notice for an unknown group starts from all that has been heard of it, and keeps the lower number. It costs nothing.
 
-**Test.** `tests/bugs/evicted_notice_hangs_late_maker`.
+**Test.** The scenario `evicted_notice_hangs_late_maker`.

@@ -7,6 +7,6 @@
 
 **Fix.** A checkpoint that is destroyed with a save begun fails its group with `peer_closed`, which the others would have got if the job had ended first.
 
-**Test.** `tests/bugs/exception_amid_save_kills_plain_job`.
+**Test.** The scenario `exception_amid_save_kills_plain_job`.
 
 **Cost.** If that rank lives on, the others get a `PeerFailed` for which no restart comes. `Checkpoint::abort` first gives them `canceled`, as a want of memory or an exception from `on_wait` inside the call still does in such a job, which is [open](failed_call_kills_plain_job.md).

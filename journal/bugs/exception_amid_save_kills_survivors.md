@@ -9,6 +9,6 @@ where killing that rank at the same place cost nothing. **Found by** a tester of
 
 **Rejected.** Revoking the epoch where a save is given up would end it whenever a checkpoint is destroyed with a save begun, although no other rank may be waiting.
 
-**Test.** `tests/bugs/exception_amid_save_kills_survivors`.
+**Test.** The scenario `exception_amid_save_kills_survivors`.
 
 **Cost.** In such a job the other ranks get `revoked` for `Group::abort` too, and no longer `canceled`.

@@ -6,6 +6,6 @@ A thread called `exit`, and a handler ended that thread with `pthread_exit`. The
 
 **Fix.** The definition has another name in the source, and may be unwound. A request to cancel stays pending during the steps.
 
-**Test.** `tests/bugs/exit_aborts_when_its_thread_ends`.
+**Test.** The scenario `exit_aborts_when_its_thread_ends`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ A rank left by `_exit` after `Job::barrier` with its last ACK lost, and 8.5 s la
 
 **Fix.** The algorithm no longer waits for the sends of a confirmed tree exchange; only the call does. A call whose algorithm has finished is not aborted.
 
-**Test.** `tests/bugs/exit_after_barrier_fails_others`: 0 of 80 jobs.
+**Test.** The scenario `exit_after_barrier_fails_others`: 0 of 80 jobs.
 
 **Cost.** `Job::barrier` and `Job::all_gather` copy what they send in the tree, at most 16 KiB for each neighbour.

@@ -7,6 +7,6 @@
 
 **Fix.** If no call is under way, `finish` first flushes the groups. An exit amid a call stays a crash.
 
-**Test.** `tests/bugs/exit_after_finish_fails_call`.
+**Test.** The scenario `exit_after_finish_fails_call`.
 
 **Cost.** `finish` waits for the last acknowledgements, normally for at most a round trip, and never for over 10 s.

@@ -4,4 +4,4 @@ A rank exited with an all-reduce under way. Its arrays were destroyed, and while
 
 **Cause and fix.** As in [exit_handlers_free_served_memory](exit_handlers_free_served_memory.md). The transfers of collectives count as the program's memory.
 
-**Test.** `tests/bugs/exit_feeds_collective_freed_memory`. **Cost.** The other ranks' calls wait for the handlers.
+**Test.** The scenario `exit_feeds_collective_freed_memory`. **Cost.** The other ranks' calls wait for the handlers.

@@ -9,7 +9,7 @@ So it was with vectors of a `main` that had returned, and with an `exit` from an
 A handler that waits in the library drives the domain itself, so it can still make a last barrier. A neighbour in shared memory must ask for copies, and no longer reads our memory by itself.
 A static object notices an `exit` in another thread.
 
-**Test.** `tests/bugs/exit_handlers_free_served_memory`.
+**Test.** The scenario `exit_handlers_free_served_memory`.
 
 **Cost.** Peers wait for such a process's handlers, for at most half of the peer timeout. So does a handler that waits for a descriptor instead of calling the library. A send that nobody waits for no longer advances during the handlers.
 

@@ -8,6 +8,6 @@ A program's own reduction called `exit` while it ran on the library's thread, an
 
 **Fix.** During an exit that thread is detached, since it never returns.
 
-**Test.** `tests/bugs/exit_in_reduction_aborts`.
+**Test.** The scenario `exit_in_reduction_aborts`.
 
 **Cost.** None.

@@ -7,4 +7,4 @@ It took a single copy over shared memory. **Found by** the check of [exit_feeds_
 
 **Fix.** That step goes from the youngest owner to the oldest, so a domain comes after all that works in it. None of 320 such jobs was wrong afterwards. It costs nothing.
 
-**Test.** `tests/bugs/exit_releases_collective_too_early`. It slows the thread of that step down, and so failed every time before the fix.
+**Test.** The scenario `exit_releases_collective_too_early`. It slows the thread of that step down, and so failed every time before the fix.

@@ -24,4 +24,4 @@ glibc runs two things before the youngest handler: whatever the name `exit` is b
 What remains is to keep our handler the youngest, and that cannot be done. The program may register one after its last call of ours. To register anew with every post, or whenever the progress thread takes over, would not even be a safe improvement:
 ours must first be withdrawn, or the list grows without bound, and an exit in that moment finds none. Those two were not built.
 
-**Test.** `tests/bugs/exit_serves_freed_memory_in_calls`.
+**Test.** The scenario `exit_serves_freed_memory_in_calls`.

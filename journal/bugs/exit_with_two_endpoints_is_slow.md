@@ -6,6 +6,6 @@
 
 **Fix.** The exit's deadline counts from before the hand-overs, unless a live receiver has made those last 10 s or more. As for one endpoint, it lies at 9.2 s.
 
-**Test.** `tests/bugs/exit_with_two_endpoints_is_slow`: 9.1 s, and the second endpoint's inject still arrives.
+**Test.** The scenario `exit_with_two_endpoints_is_slow`: 9.1 s, and the second endpoint's inject still arrives.
 
 **Cost.** An endpoint that follows one which has used the time up sends each FIN once. A rank that leaves out `MPI_Finalize` and returns 0 waits for its receivers for 9.2 s, and not 10.

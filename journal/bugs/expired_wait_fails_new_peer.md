@@ -18,4 +18,4 @@ If one operation from before is still pending, it must fail within 10 s, and all
 A receive could, but if the session goes on, its message fills the next receive that fits it: the program sees the first fail and the second succeed with the first one's data. Today a failure ends the session and both. That would trade a needless
 failure for a wrong answer. Moving the newer operations to a new session does not help either, since B's go with the old one.
 
-**Test.** `tests/bugs/expired_wait_fails_new_peer`, an expected failure.
+**Test.** The scenario `expired_wait_fails_new_peer`, an expected failure.

@@ -7,7 +7,7 @@ A rank injected a message and exited, with a handler that slept for 9 s. Its pee
 **Fix.** The session goes on. The fence fails as `canceled`, and so does all that is posted to that peer after it, until the session ends. The peer is watched meanwhile, so that its death still ends the session.
 Only an endpoint that is itself closing still ends the session at such a fence. It takes no more messages.
 
-**Test.** `tests/bugs/fence_loses_exiting_peers_inject`.
+**Test.** The scenario `fence_loses_exiting_peers_inject`.
 
 **Cost.** After such a fence nothing more can be sent to the exiting process. A handler that waits for a message of that peer is not told so until the peer closes. Each post looks whether a set is empty.
 

@@ -14,6 +14,6 @@ The simulator's and the chaos checkers exempt an inject whose sender had begun t
 The simulator also allows the failure of a receive that meets such a gap. The chaos check of the order of senders moved from `digest_sources.cpp` to `check_paths.cpp`, where the sender's record is known.
 `BindingLifetimes.NothingIn*OutlivesItsSession/Close_*` demanded that such an inject be dropped, and now demand that it arrives.
 
-**Tests.** `tests/bugs/finalize_drops_sent_messages`; `tests/messaging/adoption_test.cpp`; `Incarnations.InjectsWaitForTheirReceivesAfterTheirSenderHasClosed` and `ClosingWaitsForAsLongAsALiveReceiverHasNoRoom` in the plug-in's tests.
+**Tests.** The scenario `finalize_drops_sent_messages`; `tests/messaging/adoption_test.cpp`; `Incarnations.InjectsWaitForTheirReceivesAfterTheirSenderHasClosed` and `ClosingWaitsForAsLongAsALiveReceiverHasNoRoom` in the plug-in's tests.
 
 **Cost.** Two kinds of record and two control messages on the wire. `fi_close` can take longer than 10 s. Adopted messages that are never received keep their share of the budget.

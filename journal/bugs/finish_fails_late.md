@@ -7,4 +7,4 @@
 **An attempt that was undone.** If the epoch was revoked and a member waited to finish, the leader at once proposed to halt, with nobody lost. `finish` then threw after 8.5 s.
 But [a paused rank could fall two views behind, and a live majority hang](early_halt_strands_lagging_rank.md), which is worse than an error that is 0.6 s late. So could [one that was paused in `join`](early_halt_hangs_joining_rank.md). To allow that step a member would have to skip a view, on which the safety of the agreement rests.
 
-**Test.** `tests/bugs/finish_fails_late`, an expected failure.
+**Test.** The scenario `finish_fails_late`, an expected failure.

@@ -11,7 +11,7 @@ peer's first adapter. An endpoint draws its port up to eight times, until all of
 only the peer's signed response moves one. So the table need not say whose ports these are. A path to another adapter that was found before a session began is dropped when
 it begins. That held only for sessions that hellos had opened, and now holds for those that begin by an introduction too.
 
-**Tests.** `tests/bugs/first_adapter_dead`, and `LikelyAdapters.*` in `tests/lifetimes`, which also watch what a vacated port is sent.
+**Tests.** The scenario `first_adapter_dead`, and `LikelyAdapters.*` in `tests/lifetimes`, which also watch what a vacated port is sent.
 
 **Cost.** The table has 4 more bytes, and 17 for each machine with several adapters and 16 for each further adapter. The buffer that awaits it has 145 more bytes for each
 rank, in any job, and lasts until the answer has come. Strangers may search up to three times before their first message passes, since each side drops its path when the session begins.

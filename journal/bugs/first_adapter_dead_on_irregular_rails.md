@@ -14,4 +14,4 @@ But the option overrides the routing table for all of a socket's packets, and so
 **Not built.** A program that gives a host and a port has nothing more to give, and a `sockaddr_in` has no room left. A broadcast could find the peer. It would not cross a router, and whenever a hub
 paused, each of a thousand machines would receive the trials of all the others. Replacements could be told by the membership's view, which has no place for adapters yet.
 
-**Test.** `tests/bugs/first_adapter_dead_on_irregular_rails`, an expected failure.
+**Test.** The scenario `first_adapter_dead_on_irregular_rails`, an expected failure.

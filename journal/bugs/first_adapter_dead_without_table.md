@@ -10,6 +10,6 @@ A pair is spared if either side knows of the other's adapters and has something 
 address as ours are from our first. Rails are commonly numbered so. A guess is made only within the subnet of our own adapter, and only for a peer that is silent. As with the table, a trial holds nothing of a session,
 and only the peer's signed response moves one. Other numberings [are left open](first_adapter_dead_on_irregular_rails.md).
 
-**Tests.** `tests/bugs/first_adapter_dead_without_table`, and `AdaptersNumberedAlike.*`. The chaos checker no longer allows for an unplugged adapter.
+**Tests.** The scenario `first_adapter_dead_without_table`, and `AdaptersNumberedAlike.*`. The chaos checker no longer allows for an unplugged adapter.
 
 **Cost.** Where the guess is wrong, a machine on one of our subnets that nobody has named gets some of the trials, which it cannot answer.

@@ -7,4 +7,4 @@
 
 **Fix.** `Runtime::duplicate` makes and aborts that group whenever its split ends by an abort, whoever called that. It costs one more round of notices then.
 
-**Test.** `tests/bugs/first_save_outwaits_aborting_rank`.
+**Test.** The scenario `first_save_outwaits_aborting_rank`.

@@ -12,4 +12,4 @@ Rank 1 aborted only the world, and never made the new group, so rank 0 took it f
 **Fix.** A rank whose `on_wait` throws there makes the group all the same, and aborts it (`Runtime::duplicate`). That costs one more round of notices after such an exception.
 A program's own `split` cannot do so, since a rank that is interrupted does not know the members. To those who have the new group, it is a member that has not called yet.
 
-**Test.** `tests/bugs/first_save_outwaits_interrupted_rank`.
+**Test.** The scenario `first_save_outwaits_interrupted_rank`.

@@ -9,7 +9,7 @@ For the second, `restore` returned false, so the job began from scratch without 
 
 A vote also leaves out the checkpoint's own mark now. A first save that was interrupted and dropped could stay missed for good, so that a new checkpoint was called lost in a job that had never saved any.
 
-**Tests.** `tests/bugs/first_saves_share_mark`, `Procedure.AFirstSaveThatWasDroppedIsNotMissed`.
+**Tests.** The scenario `first_saves_share_mark`, `Procedure.AFirstSaveThatWasDroppedIsNotMissed`.
 
 **Cost.** A word more in the vote. Two checkpoints can still come to share a mark, which [no longer hides a loss](shared_mark_hides_loss.md).
 

@@ -11,7 +11,7 @@ A job starts only when all its machines have come to it, so by then none of them
 **Rejected.** Answering from the server's admission on: a third machine may still be in job A then. Binding the port only later: a faster rank would find it vacant, and take that for an exit.
 Dropping the strangers' messages at the start: their sends would have been confirmed, and the receive would still hang.
 
-**Test.** `tests/bugs/fixed_port_reaches_next_job`.
+**Test.** The scenario `fixed_port_reaches_next_job`.
 
 **Cost.** With a fixed port, a packet that comes before the address table has to be sent again. Jobs that share a key and a fixed port, and run at once on different sets of machines, can still address each other,
 as any two endpoints with one key can.

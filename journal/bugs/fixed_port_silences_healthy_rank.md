@@ -7,6 +7,6 @@
 
 **Fix.** The endpoint answers from the moment that the table comes.
 
-**Test.** `tests/bugs/fixed_port_silences_healthy_rank`.
+**Test.** The scenario `fixed_port_silences_healthy_rank`.
 
 **Cost.** None. A rank is still silent while its own table is late, as it is for some seconds if the rank above it has stopped.

@@ -7,6 +7,6 @@
 
 **Fix.** Reductions, custom ones included, and atomics on floats run in the default mode, and then put the thread's own back.
 
-**Tests.** `tests/bugs/float_mode_splits_reduction` and `FloatAtomics.IgnoreTheModeOfTheThreadThatServesThem`.
+**Tests.** The scenario `float_mode_splits_reduction` and `FloatAtomics.IgnoreTheModeOfTheThreadThatServesThem`.
 
 **Cost.** Three calls of the C library for each segment or atomic. A custom operation that needs another mode must set it itself.

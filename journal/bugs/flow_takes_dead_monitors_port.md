@@ -10,6 +10,6 @@ and dropped every question about that exit.
 
 **An attempt that failed.** The launcher waited for a sweep before each restart. One job of 34 still hung, since ranks go on dying while others start.
 
-**Test.** `UdpSocket.AFlowNeverDrawsThePortOfAnEndpointThatHasGone`, which `tests/bugs/flow_takes_dead_monitors_port` runs.
+**Test.** `UdpSocket.AFlowNeverDrawsThePortOfAnEndpointThatHasGone`, which the scenario `flow_takes_dead_monitors_port` runs.
 
 **Cost.** A port takes two draws on average, in place of one.

@@ -8,7 +8,7 @@ failure, and the first thread's own flush then succeeded, although its data was 
 **Fix.** An inject remembers the thread that posted it. Its failure still goes to the next flush of any thread, and is also kept for the
 poster until that thread flushes. Threads are told apart by a number that is never used again, since ids are.
 
-**Tests.** `Incarnations.AFailedInjectIsKeptForTheThreadThatPostedIt`, and `tests/bugs/flush_succeeds_for_lost_inject`.
+**Tests.** `Incarnations.AFailedInjectIsKeptForTheThreadThatPostedIt`, and the scenario `flush_succeeds_for_lost_inject`.
 
 **Cost.** A read of a thread-local number for each inject. A thread that ends without flushing after a failed inject leaves about 50 bytes
 until the endpoint closes.

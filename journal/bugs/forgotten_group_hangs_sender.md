@@ -8,6 +8,6 @@ A notice renews the refusal, but the sender told only its neighbours in the tree
 
 **Fix.** Once a second, a failed call that still has sends pending reminds their receivers of the failure.
 
-**Test.** `tests/bugs/forgotten_group_hangs_sender`.
+**Test.** The scenario `forgotten_group_hangs_sender`.
 
 **Cost.** One notice a second to each member that holds a send of a failed call, from a second after the failure.

@@ -6,6 +6,6 @@
 
 **Fix.** Only a frame or a notice from the peer is a proof. A peer that only reads still answers probes.
 
-**Test.** `tests/bugs/full_ring_renews_deadline`: the error now comes after 8.4 s.
+**Test.** The scenario `full_ring_renews_deadline`: the error now comes after 8.4 s.
 
 **Cost.** A reader that says nothing while it reads is probed about twice a second.

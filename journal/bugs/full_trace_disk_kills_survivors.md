@@ -7,6 +7,6 @@
 **Fix.** A write that does not fit is taken back. A trace is known by its beginning, and the next writer cuts off an event that a killed one left half written. Once a process has opened its trace, a later endpoint that cannot
 says so and goes without. A write past `ulimit -f` fails, and raises no signal.
 
-**Tests.** `tests/bugs/full_trace_disk_kills_survivors`, `Trace.MendsWhatAKilledWriterLeft` and `Trace.AFileThatGoesBadFailsNoLaterEndpoint`.
+**Tests.** The scenario `full_trace_disk_kills_survivors`, `Trace.MendsWhatAKilledWriterLeft` and `Trace.AFileThatGoesBadFailsNoLaterEndpoint`.
 
 **Cost.** None.

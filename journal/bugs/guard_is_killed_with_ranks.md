@@ -9,4 +9,4 @@ The launcher says "failed for good: cannot run rank: Operation not permitted", a
 
 **Fix.** The guard is named `lifeline`. Whoever kills that too still has this effect.
 
-**Test.** `tests/bugs/guard_is_killed_with_ranks`.
+**Test.** The scenario `guard_is_killed_with_ranks`.

@@ -22,7 +22,7 @@ In 2000777036871 a flow broke just before pauses in turn, one on each side. A fi
 In 2000888003007 both sides were on detours whose relays had died. The peer's trials kept arriving by the one relay that ran, and the search took no notice and went on guessing. Every other guess now goes to such a relay, which adds no packet.
 In `PausedPeer.IsSoughtByTheRelayThatItsOwnTrialsCameBy` that takes the failures from 148 in 1,000 to 56. A sweep is too coarse to show it.
 
-**Test.** `tests/bugs/heavy_loss_gives_up_live_peers`, an expected failure.
+**Test.** The scenario `heavy_loss_gives_up_live_peers`, an expected failure.
 
 **Cost.** More trials towards a late peer: the senders of a gather of 8,000 at 200 µs a packet send 131,000 packets, where they sent 93,000, with the change to narrow paths included. In a small job, a ping with each guess at a relay until eight are answered.
 A peer that responded to a trial and was then lost is reported up to 1.25 s later, still within 10 s.

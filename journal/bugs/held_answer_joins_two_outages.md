@@ -9,7 +9,7 @@ The test stages just that, and gets its error after 12.5 s, in version 0.3 too.
 **Fix.** An answer that ends a silence of over 1.25 s puts the error off only as far as 9.75 s after that silence began. It renews the whole deadline once a question that was asked *after it arrived* has been answered too, which
 no answer from the first outage can be. That question is asked at once, and retried at the fastest pace for a second.
 
-**Test.** `Watch.AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyondTenSeconds` and the two after it; `tests/bugs/held_answer_joins_two_outages`: 9.7 s.
+**Test.** `Watch.AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyondTenSeconds` and the two after it; the scenario `held_answer_joins_two_outages`: 9.7 s.
 
 **Cost.** One probe after each such silence. A lull between two outages must hold two round trips where one was enough, and a peer that is no hub must answer within about 4.8 s, where it had 8.
 Fault seed 1000007000098 showed the first: in a lull of 2 s at 30% loss, where answers had lagged, only the last of five keepalives was answered, 90 ms before the next pause.

@@ -8,6 +8,6 @@
 **Fix.** The watchdog also watches members for a call that has yet to begin. Nobody can have finished such a call, so a departure fails it too.
 While its earlier calls go on, a member refuses the messages of the call that has failed. Watching alone left up to four ranks of 19 waiting.
 
-**Test.** `tests/bugs/held_barrier_misses_failure`. It fails without either half.
+**Test.** The scenario `held_barrier_misses_failure`. It fails without either half.
 
 **Cost.** Up to eight watches, as for any call that waits. Such a barrier can take two seconds to tell of an exit.

@@ -9,7 +9,7 @@ and one after it filled every round.
 and its own rounds, and they take turns. While an untagged receive waits before the watermark no untagged message is held, so later ones
 are passed without asking. An untagged receive or peek behind a multi-receive that is still being filled from held messages waits for that, as the order of posting demands.
 
-**Tests.** Three in `Turns` that end in `LetsAHeldMessageThrough`, `Turns.AnUntaggedPeekEndsThoughAStreamFlowsIntoAnOlderMultiReceive`, and `tests/bugs/held_message_starves`.
+**Tests.** Three in `Turns` that end in `LetsAHeldMessageThrough`, `Turns.AnUntaggedPeekEndsThoughAStreamFlowsIntoAnOlderMultiReceive`, and the scenario `held_message_starves`.
 
 **Cost.** One more round trip for a receiver that waits for held messages of both kinds. The wire format is the same.
 

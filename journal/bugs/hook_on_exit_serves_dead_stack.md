@@ -6,6 +6,6 @@ A program was linked with another library that defines `exit`, or had one preloa
 
 **Fix.** That one is looked up in the C library itself.
 
-**Test.** `tests/bugs/hook_on_exit_serves_dead_stack`.
+**Test.** The scenario `hook_on_exit_serves_dead_stack`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ The same held for the hub, with the proofs of a roll call.
 So `PortChecks` makes them while the traffic with the peer's machine is calm, and holds a process to its own proof only on evidence that it alone is affected: a later question of a neighbour's was answered, and its own was not.
 It is then asked quickly, other paths are searched in a hurry, and the error comes 9.75 s after its last proof. [What is left](hub_error_is_late_amid_trouble.md) is a fault of one port amid other trouble.
 
-**Tests.** `tests/bugs/hub_error_is_late` (9.7 s), and the tests `Hub.*` with the new fault `ports`. With 8,000 simulated peers, of which 79 are cut off, all 79 get their error in time, and none does for a cut of 4.9 s.
+**Tests.** The scenario `hub_error_is_late` (9.7 s), and the tests `Hub.*` with the new fault `ports`. With 8,000 simulated peers, of which 79 are cut off, all 79 get their error in time, and none does for a cut of 4.9 s.
 That holds at 0, 1 and 10% loss, with 2, 8 and 64 to a machine, and whether or not the hub waits for them too.
 
 **Cost.** A calm hub of 8,000 carries twice the keepalives: 4,600 packets a second and not 2,200, or 7,700 and not 3,900 if it waits for its peers too. In the second case, at 200 µs a packet, a pause of 4.9 s already failed 24 waiters,

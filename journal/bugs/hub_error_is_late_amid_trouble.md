@@ -13,4 +13,4 @@ And a process whose one question is lost just before its whole machine is cut of
 Where the simulator's fault runs with hubs were changed to cut single pairs, the error was late in 200 of 10,000 seeds before the fix, and in 130 with it.
 Ignoring the machine's overload gave 79, but nearly doubled the waiters that a hub at 200 µs loses in a pause. Ignoring a silence for which nobody had vouched gave 117, but a first gather at 150 µs then lost 637 messages and not 8.
 
-**Test.** `tests/bugs/hub_error_is_late_amid_trouble`, an expected failure.
+**Test.** The scenario `hub_error_is_late_amid_trouble`, an expected failure.

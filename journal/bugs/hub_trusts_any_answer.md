@@ -7,7 +7,7 @@
 **It is open,** and cannot be fixed without giving up slow hubs. A hub may take 7 s for an answer. One that takes 6 s answers at 6 s what was asked at 0, and at 10 s what was asked at 4. So does a network that holds all answers
 for 6 s, and from 4 s on drops all questions. The two look the same up to 10 s, when one must fail and the other must not. Likewise an overloaded hub may lose a sender's data for seconds and answer its probes.
 
-**Test.** `tests/bugs/hub_trusts_any_answer`, an expected failure.
+**Test.** The scenario `hub_trusts_any_answer`, an expected failure.
 
 **Attempts that failed.** Ending a session whose data was stuck for a deadline, hub or not, failed 15 to 85 operations of an overloaded all-to-all that has no fault: see [the table](rare_probes_delay_error.md).
 

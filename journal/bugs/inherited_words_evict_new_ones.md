@@ -10,4 +10,4 @@ If that process stays, or before the fix that caused it, all finish. The launche
 
 **Fix.** An entry that is taken over keeps its age, and is not announced again. It costs nothing.
 
-**Test.** `tests/bugs/inherited_words_evict_new_ones`.
+**Test.** The scenario `inherited_words_evict_new_ones`.

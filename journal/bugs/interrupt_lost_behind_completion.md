@@ -6,6 +6,6 @@
 
 **Fix.** An interrupt lasts until a wait has shown it, by returning nothing.
 
-**Test.** `tests/bugs/interrupt_lost_behind_completion`.
+**Test.** The scenario `interrupt_lost_behind_completion`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Rejected.** A hello of another length would settle both directions, and change the format for this alone.
 
-**Test.** `tests/bugs/join_hides_version_mismatch` imitates 0.3. The finder's check with the real 0.3 passes too.
+**Test.** The scenario `join_hides_version_mismatch` imitates 0.3. The finder's check with the real 0.3 passes too.
 
 **Cost.** One more endpoint while the server is silent. A program's endpoint that calls one of the library's own by mistake gets `peer_refused`, and not silence.

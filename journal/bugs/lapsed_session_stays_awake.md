@@ -6,6 +6,6 @@
 
 **Fix.** A peer counts as heard only on new data, or on the echo of a packet from the last half of the timeout, whether the session is dormant or not.
 
-**Test.** `tests/bugs/lapsed_session_stays_awake`.
+**Test.** The scenario `lapsed_session_stays_awake`.
 
 **Cost.** A round trip before the first send to a peer whose answers take over 4.25 s.

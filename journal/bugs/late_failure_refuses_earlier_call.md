@@ -7,6 +7,6 @@
 
 **Fix.** The refusal waits until the failed call is less than 128 ahead of the oldest. No member can have begun it sooner.
 
-**Test.** `tests/bugs/late_failure_refuses_earlier_call`.
+**Test.** The scenario `late_failure_refuses_earlier_call`.
 
 **Cost.** None.

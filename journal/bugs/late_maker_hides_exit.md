@@ -10,6 +10,6 @@ If rank 0 has made the group and is only late in calling, it fails within a seco
 
 **Fix.** That of [second_exit_hides_first](second_exit_hides_first.md). A rank also remembers the last 65,536 groups that it has removed, and how many calls it made in each. Of any other group it has begun no call, and says so.
 
-**Test.** `tests/bugs/late_maker_hides_exit`: under a second.
+**Test.** The scenario `late_maker_hides_exit`: under a second.
 
 **Cost.** At most 1 MiB. A call could fail needlessly if a member has left after it, and another removes its group and 65,536 more, all while that call's result is on its way to a third.

@@ -10,7 +10,7 @@ the same place in that count. A rank that is behind the server is refused at onc
 A machine that is admitted takes the root's count, and [one that was not in its last job](unrelated_counts_refuse_job.md) counts from its own last. With the count, waiting ranks are now also told of a rank of another command that has ended without arriving.
 `SENNIT_JOB_NAME` stands for the command if it is set, and then only equal names make a job.
 
-**Tests.** `tests/bugs/late_rank_joins_next_job` has the trial that `mixed_commands_join_another_job` used to have, and seven more. It also demands that B runs. `RegistryTest.TakesAnotherCommandOnlyFromTheSamePlace*`, `OtherJobs.AMachineThatMissed*`.
+**Tests.** The scenario `late_rank_joins_next_job` has the trial that `mixed_commands_join_another_job` used to have, and seven more. It also demands that B runs. `RegistryTest.TakesAnotherCommandOnlyFromTheSamePlace*`, `OtherJobs.AMachineThatMissed*`.
 
 **Cost.** A file of 24 bytes in /tmp for each root at which a machine has launched a job of several machines, or for each rank that is started by hand. It stays, and counts for an hour. Requests and tables have 8 bytes more.
 If a start has failed, and a job of mixed commands is then launched with a corrected command on only some machines, the others are refused. They are taken when they have been started as often, or when the job has a name. The error says so.

@@ -12,4 +12,4 @@ Here all of rank 6's watchers are running.
 **Not fixed,** and no fix was tried. The error is late, and comes once a neighbour or watcher of the dead rank makes the call. A waiting rank could watch all members, but that costs a session to each.
 Late ranks could watch for it, but one that has yet to make the group does not know its members.
 
-**Test.** `tests/bugs/late_watchers_miss_death`, an expected failure.
+**Test.** The scenario `late_watchers_miss_death`, an expected failure.

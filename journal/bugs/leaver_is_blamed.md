@@ -8,7 +8,7 @@ When one rank's operation threw in a large call and the ranks left, a slow one n
 neighbours, or round them if they have gone too. They have had the leaver's reason, if there was one, and ignore the accusation; otherwise they flood it.
 The accuser takes its verdict from the flood, and believes itself after a second without one (`Watchdog::accuse`).
 
-**Tests.** `tests/bugs/leaver_is_blamed` (0 of 400 jobs), `ARequestWhoseOperationThrows...` and `ARankThatLeavesAFailedGroupIsNotBlamed...`, both unchanged;
+**Tests.** The scenario `leaver_is_blamed` (0 of 400 jobs), `ARequestWhoseOperationThrows...` and `ARankThatLeavesAFailedGroupIsNotBlamed...`, both unchanged;
 `ARankThatLeavesAfterTheExchangeIsNotBlamed`, which is deterministic.
 
 **Cost.** A real crash that only a data partner notices is reported one trip through the tree later, or 1.2 s later if that is stalled.

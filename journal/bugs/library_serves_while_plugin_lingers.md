@@ -6,6 +6,6 @@ A process had endpoints of both the library and the libfabric plug-in. While the
 
 **Fix.** If it has endpoints left open, the plug-in first calls `sennit_disown_at_exit`, where the process has that symbol.
 
-**Test.** `tests/bugs/library_serves_while_plugin_lingers`, in both orders of linking.
+**Test.** The scenario `library_serves_while_plugin_lingers`, in both orders of linking.
 
 **Cost.** One more exported function. In such a process, a library that is finalized after libfabric can still make collectives, but gets no more completions on the program's endpoints.

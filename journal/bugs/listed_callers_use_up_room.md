@@ -8,6 +8,6 @@
 
 **Fix.** It falls when such an address first gets a number.
 
-**Tests.** `tests/bugs/listed_callers_use_up_room`, and `PeerTable.ACallerThatIsListed*`.
+**Tests.** The scenario `listed_callers_use_up_room`, and `PeerTable.ACallerThatIsListed*`.
 
 **Cost.** One bit for each address. Callers that are never inserted count for good, as SECURITY.md says, since their records are kept.

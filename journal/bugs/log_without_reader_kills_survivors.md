@@ -7,6 +7,6 @@
 
 **Fix.** The log and the trace block `SIGPIPE` and `SIGXFSZ` while they write, and take back one that they have raised.
 
-**Test.** `tests/bugs/log_without_reader_kills_survivors`.
+**Test.** The scenario `log_without_reader_kills_survivors`.
 
 **Cost.** Five system calls for each line.

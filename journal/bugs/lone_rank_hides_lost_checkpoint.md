@@ -6,6 +6,6 @@
 
 **Fix.** It does.
 
-**Test.** `tests/bugs/lone_rank_hides_lost_checkpoint`.
+**Test.** The scenario `lone_rank_hides_lost_checkpoint`.
 
 **Cost.** None.

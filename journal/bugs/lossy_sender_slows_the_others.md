@@ -19,4 +19,4 @@ Where processes wait 15 to 30 ms for a core, it left a receiver 0.5 MB a second.
 On real processes the stalls stayed: the longest were 15 and 35 s, against 21 and 38 s without it. An estimate learns only from packets that met no queue, and on busy cores most seem to have met one.
 It would also change how every incast judges its losses, so it was not kept.
 
-**Test.** `tests/bugs/lossy_sender_slows_the_others`, an expected failure, runs the simulation with a round trip of 10 ms. The review's page has the command for real processes.
+**Test.** The scenario `lossy_sender_slows_the_others`, an expected failure, runs the simulation with a round trip of 10 ms. The review's page has the command for real processes.

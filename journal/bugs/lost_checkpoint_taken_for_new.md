@@ -6,4 +6,4 @@ A checkpoint was saved, and then all its keepers were replaced, one after the ot
 
 **Fix and cost.** See [unused_checkpoint_lost_without_founders](unused_checkpoint_lost_without_founders.md).
 
-**Test.** `tests/bugs/lost_checkpoint_taken_for_new`, with `recover` and with `refresh`.
+**Test.** The scenario `lost_checkpoint_taken_for_new`, with `recover` and with `refresh`.

@@ -14,7 +14,7 @@ stand-in and removes its entry from the table, with its last words, moments afte
 **Fix.** Ports without last words go first. Only if most ports have had their minute does the oldest go, so that [words that are kept](proof_of_exits_expires.md) leave room for new exits.
 The launcher also raises its own soft limit to the hard one. Its ranks get the old one, for which it starts them by `fork` and `exec`. What proves an exit is unchanged.
 
-**Test.** `tests/bugs/many_exits_overflow_witness`, and `WitnessRoom.AWitnessThatIsOutOfDescriptorsKeepsLastWordsFirst`.
+**Test.** The scenario `many_exits_overflow_witness`, and `WitnessRoom.AWitnessThatIsOutOfDescriptorsKeepsLastWordsFirst`.
 
 **Cost.** Room is still bounded: a hard limit of 1,024 serves 256 dead ranks a machine. When it is short, other exits are announced once and not answered for, so a peer may need its timeout.
 A reviewer measured 3.9 s to start 4,000 ranks by `fork`, against 0.9 s before, and 3% of a core for an idle process that holds 4,096 ports.

@@ -10,7 +10,7 @@ The client's write lands in the new life, and nothing has told it of the restart
 **Fix.** The mark is deleted. An endpoint with `EndpointOptions::draws_keys` says so in its hello, and in the handshake of shared memory. The first access after an unreported restart is refused unless the successor has said so.
 Drawn keys have 64 random bits again.
 
-**Tests.** `tests/bugs/marked_chosen_key_reaches_successor`, `Incarnations.EveryBitOfADrawnKeyIsRandom` and `Incarnations.AWriterThatChoosesItsOwnKeysMayUseADrawnOneAtOnce`.
+**Tests.** The scenario `marked_chosen_key_reaches_successor`, `Incarnations.EveryBitOfADrawnKeyIsRandom` and `Incarnations.AWriterThatChoosesItsOwnKeysMayUseADrawnOneAtOnce`.
 
 **Cost.** Both handshakes change within wire version 4, and keep their sizes. The hello had no spare bit, so the flag is the lowest one of the packet size, and an odd size is rounded down. The nonce of shared memory has 23 bytes, and not 24.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Challenges and responses are padded to 512 bytes, as in QUIC, and only an answer that proves life ends a search.
 
-**Test.** `PathThatPassesOnlySmallPackets.IsLeftForADetourWhicheverDirectionItIs`; `tests/bugs/narrow_path_ignores_detour`. `PausedPeer.IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath` knew a trial by its 61 bytes, and now knows it by holding no packet; its limits are the same.
+**Test.** `PathThatPassesOnlySmallPackets.IsLeftForADetourWhicheverDirectionItIs`; the scenario `narrow_path_ignores_detour`. `PausedPeer.IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath` knew a trial by its 61 bytes, and now knows it by holding no packet; its limits are the same.
 
 **Cost.** A trial has 512 bytes and not 61. The wire format changes.

@@ -8,7 +8,7 @@
 
 **Fix.** It is dropped when the life that is meant is met. The endpoint that meets it still fails one access.
 
-**Tests.** `tests/bugs/new_endpoints_mean_life_before_named`, and `Replaced.NewEndpointsReachANamedLife*`.
+**Tests.** The scenario `new_endpoints_mean_life_before_named`, and `Replaced.NewEndpointsReachANamedLife*`.
 
 **Cost.** None.
 

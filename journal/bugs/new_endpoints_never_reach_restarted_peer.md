@@ -9,6 +9,6 @@
 **Fix.** Once an access has failed for a restart, the endpoints that are enabled afterwards mean that successor. Those that were already open still fail their first access, and a later life fails one again.
 An event does not count, since nobody may have read it.
 
-**Tests.** `tests/bugs/new_endpoints_never_reach_restarted_peer`, and `Replaced.AnEndpointThatIsOpenedAfterAnAccessHasFailed*`.
+**Tests.** The scenario `new_endpoints_never_reach_restarted_peer`, and `Replaced.AnEndpointThatIsOpenedAfterAnAccessHasFailed*`.
 
 **Cost.** About 60 bytes for each such peer, in the address vector and in each later endpoint.

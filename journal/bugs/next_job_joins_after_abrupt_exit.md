@@ -8,7 +8,7 @@ That rank of the second job was taken for its restart, or with `survive` for its
 **Fix.** It no longer assumes. Either the newcomer says that it is a restart, by `SENNIT_JOB_RESTARTS`, or the job has asked for restarts, by `survive` or a `refresh`. In the second case the process's own arguments
 count as a launcher's command does. Any other newcomer waits for the next job. It still probes the rank's holder, so that a second claimant is refused at once.
 
-**Tests.** `tests/bugs/next_job_joins_after_abrupt_exit`, **which was extended** from one trial to six, and now also demands that the second job runs. All six failed. `Restart.UnderHandSetVariables*`, `RegistryTest.WithoutALauncher*`.
+**Tests.** The scenario `next_job_joins_after_abrupt_exit`, **which was extended** from one trial to six, and now also demands that the second job runs. All six failed. `Restart.UnderHandSetVariables*`, `RegistryTest.WithoutALauncher*`.
 
 **Cost.** Under hand-set variables, a restart that gains a flag, or whose job never calls `refresh`, needs the variable; its error says so. The first restart may wait 2 s for a `refresh` to have been heard.
 Ranks that differ in their arguments share no relay, so the root has a session for each. One more kind of notice.

@@ -8,7 +8,7 @@ Two machines each ran `sennit run A; sennit run B`. B's rank 1 met A's server, w
 reported to the server, by `sennit run` or, under torchrun-style variables, by the process. An arrival that is not a restart gets a notice, and is repeated until the next server takes it.
 A process that has found a finished job starts over.
 
-**Tests.** `tests/bugs/next_job_joins_the_last`, `OtherJobs.*`, `RegistryTest.ARankOfTheNextJob...`. The older tests of the registry now give the job's identity, and expect a notice where a replacement got a refusal.
+**Tests.** The scenario `next_job_joins_the_last`, `OtherJobs.*`, `RegistryTest.ARankOfTheNextJob...`. The older tests of the registry now give the job's identity, and expect a notice where a replacement got a refusal.
 
 **Cost.** A new format. Without `survive`, a launcher that outlasts the root's machine waits 1 s for it at its end, and so does a rank under torchrun-style variables. A replacement with another command needs `--join`.
 One that comes by the same command after the job has finished waits for a next job, where it was refused at once.

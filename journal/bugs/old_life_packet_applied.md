@@ -10,7 +10,7 @@ pause does not apply what a dead life left in its socket.
 
 Asking only dormant sessions for a recent echo was considered. It leaves out sessions that are kept awake, and bulk packets, which carry no echo.
 
-**Tests.** `OldPackets.*` and `PeerClock.*` in `tests/reliable/old_packets_test.cpp`, and `tests/bugs/old_life_packet_applied`. The simulator's `P4-bounded` no longer spares runs with replays. There it counts its 10 s for a dead life's message from the last moment at which that
+**Tests.** `OldPackets.*` and `PeerClock.*` in `tests/reliable/old_packets_test.cpp`, and the scenario `old_life_packet_applied`. The simulator's `P4-bounded` no longer spares runs with replays. There it counts its 10 s for a dead life's message from the last moment at which that
 may be accepted, a peer timeout after the death. Counting from the death itself fails for seed 1000000497, whose message came 2.8 s late and then waited for its receive, as it may.
 Starting the receiver's deadline at the packet's sending was rejected: a late copy from a live peer would leave that peer no time to answer. `P5-fresh`, there and between real
 processes, now fires for anything new from an incarnation that has been dead for 10 s, and the mutant `takes_old_packets` shows that it does.

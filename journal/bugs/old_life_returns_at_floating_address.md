@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** Those of [restart_in_place_lists_nobody](restart_in_place_lists_nobody.md): no session was open when the program told of the restart.
 
-**Test.** `tests/bugs/old_life_returns_at_floating_address`.
+**Test.** The scenario `old_life_returns_at_floating_address`.

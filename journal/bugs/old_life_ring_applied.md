@@ -9,7 +9,7 @@
 **Fix.** Open sessions are looked at twice in each peer timeout, so only a pause leaves old frames. After a gap of a whole timeout, and at the end of a handshake, the transport asks whether a peer still exists before it reads that ring.
 If the peer has crashed, the session ends unread. What a peer has left that closed in good order, or went on to another epoch, is still delivered.
 
-**Tests.** `tests/bugs/old_life_ring_applied`, `LongPause.AWriteOfASenderThatHasDiedDoesNotLand` and `LongPauseInMemory.WhatAnOrderlyCloseHasLeftStillLands`.
+**Tests.** The scenario `old_life_ring_applied`, `LongPause.AWriteOfASenderThatHasDiedDoesNotLand` and `LongPauseInMemory.WhatAnOrderlyCloseHasLeftStillLands`.
 
 **Cost.** One reading of the coarse clock whenever a ring has news, since the pause may come in the middle of a pass. One system call for each new session.
 Frames bear no time, so those of a peer that crashed just before the receiver woke are lost too, its last acknowledgements included. None of that had been confirmed.

@@ -9,7 +9,7 @@ all that was posted afterwards failed with it 2.2 s later, on both sides. At a h
 
 **Fix.** A session that opens after a wait of over 1.25 s puts the error off as far as the bound allows, to 9.75 s, as a lone answer or a response to a trial does. So it always has 1.25 s for a padded exchange.
 
-**Tests.** `LateStart.IntoAHole...` and `LateStart.APeerThatStartsAsAHubsAttemptRunsOutLosesNothing`; `tests/bugs/older_wait_fails_new_peer`.
+**Tests.** `LateStart.IntoAHole...` and `LateStart.APeerThatStartsAsAHubsAttemptRunsOutLosesNothing`; the scenario `older_wait_fails_new_peer`.
 
 **Cost.** If the outage lasts, the error comes after 9.75 s and not 8.5 s.
 

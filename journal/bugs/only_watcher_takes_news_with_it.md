@@ -9,7 +9,7 @@ one that had gone, while its only neighbour was late for the call.
 A notice that two looks find undelivered goes round its addressee, until 64 members have been told. A watched member that has left is reported to its neighbour,
 which fails the group if it has yet to make the call.
 
-**Tests.** `tests/bugs/only_watcher_takes_news_with_it`; `OneDeadlineCoversACall...` and `...ThoughItsOnlyNeighbourIsLate` in `faults_test.cpp`, whose driver now makes the looks too.
+**Tests.** The scenario `only_watcher_takes_news_with_it`; `OneDeadlineCoversACall...` and `...ThoughItsOnlyNeighbourIsLate` in `faults_test.cpp`, whose driver now makes the looks too.
 
 **Cost.** Up to 16 more sessions and their keepalives for a rank that waits for over 0.2 s, five wake-ups a second, and a reading of the clock for each wait on the queue. A cut of over 8.5 s between
 two ranks that never talk can now fail a call that waits for so long.

@@ -20,6 +20,6 @@
 
 The last two rows [are open](slowest_links_give_up_live_peers.md).
 
-**Tests.** `SmallHub.OnAVerySlowMachineOutlastsAnOutageOfUnderFiveSeconds`; `tests/bugs/outage_fails_very_slow_root`.
+**Tests.** `SmallHub.OnAVerySlowMachineOutlastsAnOutageOfUnderFiveSeconds`; the scenario `outage_fails_very_slow_root`.
 
 **Cost.** None beyond that of the other fix.

@@ -12,7 +12,7 @@
 A process whose packets keep waiting for over 50 ms before its link says that it is behind, and is spared as [a slow root](slow_root_is_given_up.md) is. All nine cases of the check now pass, and so does D below.
 [A gather from strangers at 170 µs](strangers_overload_slow_root.md) does not.
 
-**Tests.** `tests/bugs/overload_gives_up_live_peers`, and two of `AllToAll.GivesNobodyUp...`. The test of an overloaded machine's gap now expects twice the figure.
+**Tests.** The scenario `overload_gives_up_live_peers`, and two of `AllToAll.GivesNobodyUp...`. The test of an overloaded machine's gap now expects twice the figure.
 
 **Cost.** An overloaded machine becomes a hub at 285 sessions and not 570, so [a fault of one port](hub_error_is_late_amid_trouble.md) is then late in smaller jobs. A process that has run out of earned probes opens the machine's shared memory.
 In 40,000 fault seeds no new failure showed.

@@ -8,7 +8,7 @@ While a job lingered at exit, the program's own endpoints served regions and rec
 Disowning no longer aborts an endpoint that has an operation pending, which lost its injects: see `messaging/memory/disowning.hpp`. The transport is told of a send whose
 bytes are unacknowledged, and ends the session only if they would have to be sent again.
 
-**Tests.** `tests/bugs/own_endpoint_serves_at_exit`, `tests/fabric/disowning_test.cpp`.
+**Tests.** The scenario `own_endpoint_serves_at_exit`, `tests/fabric/disowning_test.cpp`.
 
 **Cost.** An exit with an unmatched send now lingers for it as `close` does, for up to 10 s, where it used to abort at once.
 

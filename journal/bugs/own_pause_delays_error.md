@@ -9,7 +9,7 @@ that two pauses of 4.5 s in turn can make, since the last proof may be 0.7 s old
 or more the bound is lost anyway, and it listens for 5.5 s, so that a job which is suspended as a whole and wakes 4 s apart fails nothing. A process knows the length of its pause only to
 within the gap between two timers, and takes the longer reading.
 
-**Test.** `Watch.AShortPauseOfOursDoesNotPutTheErrorBeyondTenSeconds` and the five tests after it; `tests/bugs/own_pause_delays_error`. `Watch.OnlyTimeThatWeWereAwakeCountsAgainstAPeer` demanded 7 s of listening, and is
+**Test.** `Watch.AShortPauseOfOursDoesNotPutTheErrorBeyondTenSeconds` and the five tests after it; the scenario `own_pause_delays_error`. `Watch.OnlyTimeThatWeWereAwakeCountsAgainstAPeer` demanded 7 s of listening, and is
 replaced by one that demands 5 to 6. In the simulator, `P4-bounded` no longer restarts its count at the owner's pause. There and in `sennit chaos`, `no-needless-failure` now accepts as a cause an outage of over 8 s by the clock that outlasts the owner's
 own pause, since the bound demands those failures. 40,000 seeds of the four families had 2 needless failures, and 1 before, all under heavy loss.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The clock that tells ages is read again after each batch. The short path is skipped if that shows the pass to be late.
 
-**Tests.** `tests/bugs/pause_amid_pass_admits_old_packets`, which stops the receiver just before it reads the socket, and `OldPackets.APauseBetweenReadingTheClockAndReadingTheSocketCounts`.
+**Tests.** The scenario `pause_amid_pass_admits_old_packets`, which stops the receiver just before it reads the socket, and `OldPackets.APauseBetweenReadingTheClockAndReadingTheSocketCounts`.
 
 **Cost.** One reading of the coarse clock for each batch.
 

@@ -6,6 +6,6 @@ While a machine's first rank was paused, its other ranks learned of a failure on
 
 **Fix.** The second member that other machines watch is sent the news too (`Membership::links`).
 
-**Test.** `tests/bugs/paused_head_holds_news_back`: 8.1 s.
+**Test.** The scenario `paused_head_holds_news_back`: 8.1 s.
 
 **Cost.** Half as many reports again between machines while there is news.

@@ -6,4 +6,4 @@ In a job of two machines, one fell silent, and the other's first rank was paused
 
 **Fix.** With two machines, the last member of each watches the other machine too (`Overlay::neighbours`).
 
-**Test.** `tests/bugs/paused_head_is_only_watcher`. **Cost.** Up to three more sessions between the two machines.
+**Test.** The scenario `paused_head_is_only_watcher`. **Cost.** Up to three more sessions between the two machines.

@@ -9,7 +9,7 @@
 **Fix.** If the sender was last known to be alive over a peer timeout ago, a receive takes only the message's header, and pulls the bytes, as it does when the budget for them is spent.
 A sender that lives answers. Otherwise the receive fails with the session. Messages that were adopted at an orderly close need no sender, and are delivered as before.
 
-**Tests.** `tests/bugs/paused_receiver_takes_old_message`, and `LongPause.AWaitingMessage*`.
+**Tests.** The scenario `paused_receiver_takes_old_message`, and `LongPause.AWaitingMessage*`.
 
 **Cost.** One reading of the coarse clock for each receive that finds its message waiting. After a long pause, a round trip for each such receive, until the sender has answered.
 A receive from any peer that has matched the dead life's message fails, and does not go on to the new life's.

@@ -14,7 +14,7 @@ A member now listens for a second after a pause before it suspects anybody, and 
 The simulator, which now judges the notice of every fault, found one more case. A leader that fell silent just after it had decided to go on was part of the new epoch, which ran for 2 s although it was accused.
 A standing accusation now revokes.
 
-**Tests.** `WriteOff.IsNotHeldUpThoughSomebodyIsAlwaysOverdue`, `Survival.AnEpochThatBeginsWithAnAccusedMemberEndsAtOnce`, and `tests/bugs/pauses_in_turn_block_recovery`.
+**Tests.** `WriteOff.IsNotHeldUpThoughSomebodyIsAlwaysOverdue`, `Survival.AnEpochThatBeginsWithAnAccusedMemberEndsAtOnce`, and the scenario `pauses_in_turn_block_recovery`.
 `WatchedMachine.ItsRanksAreNotAccusedAgainForOneThatIsStillHung` wrote a refutation as the counter 2, and now calls `refute`.
 
 **Cost.** Accusations are flooded too. When a silent rack of 10 of 80 machines is lost, the busiest handles 3,139 packets, and not 2,372, in the same time.

@@ -7,6 +7,6 @@ Before [the checks of ports](hub_error_is_late.md) it gave up none on three of t
 
 **Fix.** It went with [the fixes for overload](overload_gives_up_live_peers.md). The hub now carries a steady 4,100 packets a second, and on nine seeds nobody fails.
 
-**Test.** `tests/bugs/port_checks_overload_slow_hub`. With the three fixes of that page taken out, it fails: 6 waiters are given up.
+**Test.** The scenario `port_checks_overload_slow_hub`. With the three fixes of that page taken out, it fails: 6 waiters are given up.
 
 **An attempt that failed.** Beginning a new calm after a process's own pause, so that those who wake do not all ask at once, gave 13, 37 and 87 on three of the seeds.

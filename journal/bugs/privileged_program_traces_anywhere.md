@@ -7,6 +7,6 @@
 
 **Fix.** A program that has gained privileges at its start ignores `SENNIT_TRACE`, which is the only setting that names a file.
 
-**Test.** `tests/bugs/privileged_program_traces_anywhere`.
+**Test.** The scenario `privileged_program_traces_anywhere`.
 
 **Cost.** Such a program is traced only if it sets `Settings::trace` itself.

@@ -7,6 +7,6 @@
 
 **Fix.** A program that has gained privileges at its start makes the same check of an open descriptor.
 
-**Test.** `tests/bugs/privileged_rank_overwrites_open_file`.
+**Test.** The scenario `privileged_rank_overwrites_open_file`.
 
 **Cost.** Such a program has no record if its real user is not the launcher's. The other variables and settings were not examined for such programs.

@@ -13,7 +13,7 @@ checkpoints.md, 1. Only internals/protocol.md says that a witness holds the port
 **Fix.** After the minute, an entry with last words is only retired. The witness goes on answering for it until its place in the table, or [its descriptor](many_exits_overflow_witness.md), is needed.
 A restart binds over the port as before. What proves an exit is unchanged, and words name their member, so old ones speak for no other.
 
-**Test.** `tests/bugs/proof_of_exits_expires`, and `WitnessRoom.RetiredWordsStayUntilTheTableIsFullAndThenTheOldestGo`.
+**Test.** The scenario `proof_of_exits_expires`, and `WitnessRoom.RetiredWordsStayUntilTheTableIsFullAndThenTheOldestGo`.
 By hand: if the first machine goes on alone before it dies, the second is still written off after 65 s. And 192 ranks a machine with 1,024 files come through a cut of 70 s.
 
 **Cost.** Each rank of a surviving job that has ended keeps a port and a descriptor while a process with its key lives on the machine: at most 4,096, and a quarter of that process's limit.

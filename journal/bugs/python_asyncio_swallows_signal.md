@@ -6,6 +6,6 @@ The handler's `SystemExit` was printed as ignored, and the service went on.
 
 **Fix.** There are no callbacks. The thread that takes a completion writes to the loop's eventfd (`Alarm`), and the loop wakes the task. The finalizer of a receive is no Python code either.
 
-**Tests.** `tests/bugs/python_asyncio_swallows_signal`.
+**Tests.** The scenario `python_asyncio_swallows_signal`.
 
 **Cost.** One descriptor for each event loop.

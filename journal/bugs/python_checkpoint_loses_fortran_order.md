@@ -8,7 +8,7 @@
 
 **Fix.** The description says so, in checkpoints and in all plain data. The bytes stay in C's order, so `restore` can still fill a given array.
 
-**Tests.** `tests/bugs/python_checkpoint_loses_fortran_order`, and `test_an_array_keeps_the_order_of_c_or_of_fortran` in `tests/bindings/python/values.py`.
+**Tests.** The scenario `python_checkpoint_loses_fortran_order`, and `test_an_array_keeps_the_order_of_c_or_of_fortran` in `tests/bindings/python/values.py`.
 
 **Cost.** Such an array is copied once more when it is loaded. `all_gather` gives it in Fortran's order too, as a pickle does.
 

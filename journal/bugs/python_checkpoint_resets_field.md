@@ -8,4 +8,4 @@ A dataclass with slots had a subclass without, which gave a field another defaul
 
 **Fix.** Only the slots that are not hidden count.
 
-**Test.** `tests/bugs/python_checkpoint_resets_field`. **Cost.** None.
+**Test.** The scenario `python_checkpoint_resets_field`. **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The writer puts the buffer's names and description in its place, and so does the pickler. `restore` makes one object of each buffer, which is the given one if there is one.
 
-**Tests.** `tests/bugs/python_checkpoint_splits_shared_arrays`, and `test_so_does_a_buffer_that_is_saved_under_a_name` in `tests/bindings/python/values.py`.
+**Tests.** The scenario `python_checkpoint_splits_shared_arrays`, and `test_so_does_a_buffer_that_is_saved_under_a_name` in `tests/bindings/python/values.py`.
 
 **Cost.** Plain data has one more kind of node. With `allow_pickle` and any named array, pickling calls Python once for each object: in one run, saving a list of five million floats took 1.5 s and not 0.3, and restoring it 0.7 s and not 0.3. Different views of one array still come back as separate arrays.

@@ -10,7 +10,7 @@ A table and a list held the same dataclass, which had a `__hash__` and was not f
 
 The tester saw more that a round trip changed, and that is kept now too: the slots that a subclass adds, NaNs as distinct keys, the sign of a NaN, and a dtype's `isalignedstruct`. So is a slot that a class without slots inherits.
 
-**Tests.** `tests/bugs/python_checkpoint_splits_shared_records`; `test_so_does_a_dataclass_that_has_a_hash_and_can_change` and `test_slots_nans_and_alignment_are_kept` in `tests/bindings/python/values.py`.
+**Tests.** The scenario `python_checkpoint_splits_shared_records`; `test_so_does_a_dataclass_that_has_a_hash_and_can_change` and `test_slots_nans_and_alignment_are_kept` in `tests/bindings/python/values.py`.
 
 **Cost.** A program that has such a dataclass in a list and then in a set needs `allow_pickle`, [unless it is small](survive_dies_of_shared_key.md). The format has two new kinds, `nan` and `aligned`.
 

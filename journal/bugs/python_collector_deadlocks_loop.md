@@ -6,6 +6,6 @@ The loop hung in a finalizer, with no fault.
 
 **Fix.** No Python code runs while a batch is recorded, not even the release of a buffer, and the finalizer never waits.
 
-**Tests.** `tests/bugs/python_collector_deadlocks_loop`.
+**Tests.** The scenario `python_collector_deadlocks_loop`.
 
 **Cost.** None.

@@ -14,7 +14,7 @@ A counter leaves alone a receive that somebody else waits for or polls, since th
 
 **Attempts that failed.** At first a counter also left alone a receive that another task of the reader's own thread had polled. Then `done` followed by `asyncio.wait_for(counter.reached(1), ...)`, which makes a new task, never counted.
 
-**Tests.** `tests/bugs/python_counted_receive_passes_older`; `test_a_counted_receive_that_has_matched_moves_up` and the next four in `tests/bindings/python/cancellation.py`; `everything_at_once.py`.
+**Tests.** The scenario `python_counted_receive_passes_older`; `test_a_counted_receive_that_has_matched_moves_up` and the next four in `tests/bindings/python/cancellation.py`; `everything_at_once.py`.
 
 **Cost.** A counter now waits, as a request does, for a competitor that has an older message. If that does not look again for the peer timeout, `wait` and `reached` raise `TimedOut`, and `value` stays lower.
 A dropped receive keeps its buffer until it is counted, or until a later posting call finds that their number has doubled. On one core, reading `value` takes 1.2 µs and not 0.5, and an inject with a counted receive and its wait 4.1 µs and not 3.1.

@@ -10,6 +10,6 @@ A rank waited for three receives by one counter, and their sender crashed. After
 
 That change also made it common for one task in `reached` to clear the descriptor on which another slept, which then woke 0.1 s late. A task that returns from `reached` now sets it again. A read of `value` can still cause that delay.
 
-**Tests.** `tests/bugs/python_counter_repeats_old_failure`; `test_a_task_that_finds_a_count_reached_leaves_the_news_for_another` in `tests/bindings/python/cancellation.py`.
+**Tests.** The scenario `python_counter_repeats_old_failure`; `test_a_task_that_finds_a_count_reached_leaves_the_news_for_another` in `tests/bindings/python/cancellation.py`.
 
 **Cost.** One more call in `reached`, which was not measured.

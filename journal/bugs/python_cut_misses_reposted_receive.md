@@ -9,6 +9,6 @@ The second was given its small message, and the loss was told only afterwards. W
 
 **Fix.** Before a cut goes back, the affected receives that seem to be posted are withdrawn. That fails for one that has matched, and the cut then waits for its completion.
 
-**Tests.** `tests/bugs/python_cut_misses_reposted_receive`, and a case in `tests/bindings/python/cut_messages.py`. Both failed before the fix.
+**Tests.** The scenario `python_cut_misses_reposted_receive`, and a case in `tests/bindings/python/cut_messages.py`. Both failed before the fix.
 
 **Cost.** Giving up a receive that was cut off now also waits while a message lands for an overlapping one, as giving up one with a message does.

@@ -9,6 +9,6 @@ The second raised `PeerFailed`, and the small message came only afterwards. A pr
 
 **Fix.** It moves up in any case, as one from a named peer does.
 
-**Tests.** `tests/bugs/python_cut_overtakes_returned_message`, and a case in `tests/bindings/python/cut_messages.py`.
+**Tests.** The scenario `python_cut_overtakes_returned_message`, and a case in `tests/bindings/python/cut_messages.py`.
 
 **Cost.** No receive from any peer then fails for that last message, as if its sender had died before it matched. Its send never succeeded, and the event of the sender's failure comes as before.

@@ -8,6 +8,6 @@
 
 **Fix.** Both must be tuples. Those are never shared, so their length is paid for in bytes.
 
-**Test.** `tests/bugs/python_forged_buffer_exhausts_memory`.
+**Test.** The scenario `python_forged_buffer_exhausts_memory`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The elements are copied as plain bytes.
 
-**Test.** `tests/bugs/python_forged_fortran_array_hangs`, which failed before the fix.
+**Test.** The scenario `python_forged_fortran_array_hangs`, which failed before the fix.
 
 **Cost.** None. It is still one copy.

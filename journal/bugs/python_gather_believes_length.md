@@ -6,6 +6,6 @@ In Python's `Job.all_gather`, a rank claimed that its value had a gigabyte, and 
 
 **Fix.** Values are gathered a megabyte at a time, so memory is taken only for what has arrived.
 
-**Test.** `tests/bugs/python_gather_believes_length`.
+**Test.** The scenario `python_gather_believes_length`.
 
 **Cost.** One more collective for each megabyte beyond the first.

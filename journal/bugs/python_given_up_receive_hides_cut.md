@@ -15,6 +15,6 @@ A receive with a later message waits for the one that was cut off, as it does fo
 
 **Rejected.** Giving every such failure back would fail a later receive from any peer whenever a sender died amid a message.
 
-**Tests.** `tests/bindings/python/cut_messages.py`, where five of six cases fail without the fix, and the sixth shows that a last message fails no other receive. Also `tests/bugs/python_given_up_receive_hides_cut`, and a case of `PutBack`.
+**Tests.** `tests/bindings/python/cut_messages.py`, where five of six cases fail without the fix, and the sixth shows that a last message fails no other receive. Also the scenario `python_given_up_receive_hides_cut`, and a case of `PutBack`.
 
 **Cost.** None in speed. The binding does not tell a sender's lives apart. So if an unseen receive already has a message of the next life, the loss is reported ahead of that too, though it need not be.

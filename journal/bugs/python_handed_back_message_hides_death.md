@@ -9,7 +9,7 @@ If it kept giving up a receive for that other message, no error had come after 2
 
 **Fix.** Such a success leaves the watch as it is, as that of a peek does.
 
-**Test.** `tests/bugs/python_handed_back_message_hides_death`.
+**Test.** The scenario `python_handed_back_message_hides_death`.
 
 **Cost.** None.
 

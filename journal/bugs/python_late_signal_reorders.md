@@ -12,7 +12,7 @@ So a handler raises either before it, and the message goes back ahead of all oth
 
 **Attempts that failed.** [python_signal_lets_thread_overtake](python_signal_lets_thread_overtake.md) shortened the window to microseconds, and argued that a handler can raise after any step. That is true only of calls.
 
-**Tests.** `tests/bugs/python_late_signal_reorders`, in which a profiler's hook sends the signal inside the window; `test_nor_one_whose_signal_comes_as_it_returns` in `tests/bindings/python/cancellation.py`;
+**Tests.** The scenario `python_late_signal_reorders`, in which a profiler's hook sends the signal inside the window; `test_nor_one_whose_signal_comes_as_it_returns` in `tests/bindings/python/cancellation.py`;
 `everything_at_once.py`, with 3,000 real signals a second.
 
 **Cost.** About 0.1 µs for a wait. While a handler runs in that window, the other threads wait for it. The fix relies on where CPython 3.11 and later run handlers. A debugger's hook can raise at any line, and then the request keeps its message.

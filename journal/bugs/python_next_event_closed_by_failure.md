@@ -6,6 +6,6 @@ The survivors caught only `PeerFailed`, as they should, and so died. `events()` 
 
 **Fix.** It raises the endpoint's own reason.
 
-**Tests.** `tests/bugs/python_next_event_closed_by_failure`; `tests/bindings/python/waits.py`.
+**Tests.** The scenario `python_next_event_closed_by_failure`; `tests/bindings/python/waits.py`.
 
 **Cost.** None.

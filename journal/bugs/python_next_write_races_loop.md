@@ -6,6 +6,6 @@ Of 100,000 writes, several hundred went backwards.
 
 **Fix.** One thread at a time takes completions, and records its whole batch before any Python code runs (`Requests::take`).
 
-**Tests.** `tests/bugs/python_next_write_races_loop`.
+**Tests.** The scenario `python_next_write_races_loop`.
 
 **Cost.** An event loop leaves the queue to a thread that is sleeping in it, and is woken by that thread.

@@ -6,6 +6,6 @@ The polling loop reported 1, 0, 2.
 
 **Fix.** A request takes a write only at the moment at which it reports it.
 
-**Tests.** `tests/bugs/python_next_write_reordered`; `test_a_write_is_taken_only_by_the_request_that_reports_it` in `tests/bindings/python/cancellation.py`.
+**Tests.** The scenario `python_next_write_reordered`; `test_a_write_is_taken_only_by_the_request_that_reports_it` in `tests/bindings/python/cancellation.py`.
 
 **Cost.** Several requests get writes in the order in which they are waited for, and not that in which they were made.

@@ -6,7 +6,7 @@ A message landed between two polls. After its sender's restart the receiver got 
 
 **Fix.** `ReturnedMessages` keeps it. A restart only notes where the new incarnation's messages begin, and the older ones go when the program calls `restarted` or `refresh`, or with the epoch. The chaos checker's excuse for such a loss is gone.
 
-**Tests.** `tests/bugs/python_put_back_lost`; `PutBack.AMessageOutlivesItsSendersFailureAndRestart`, and `test_a_message_outlives_its_sender_and_the_next_at_that_address` in `tests/bindings/python/cancellation.py`.
+**Tests.** The scenario `python_put_back_lost`; `PutBack.AMessageOutlivesItsSendersFailureAndRestart`, and `test_a_message_outlives_its_sender_and_the_next_at_that_address` in `tests/bindings/python/cancellation.py`.
 
 **Cost.** A program may be given a dead sender's message after it has heard of the death.
 

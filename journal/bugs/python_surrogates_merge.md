@@ -8,4 +8,4 @@
 
 **Fix.** The text is written as UTF-8 that lets surrogates pass, which `json.loads` reads as it is. It costs nothing.
 
-**Test.** `tests/bugs/python_surrogates_merge`.
+**Test.** The scenario `python_surrogates_merge`.

@@ -6,6 +6,6 @@ Heartbeat threads caused a segmentation fault within some hundred recoveries.
 
 **Fix.** Every call that uses them holds an `InUse`. `recover` revokes the epoch, refuses new calls with `revoked`, and waits for the others to end. Meanwhile `rank`, `size` and `epoch` keep their old values.
 
-**Tests.** `tests/bugs/python_thread_amid_recover`; `tests/bindings/python/beside_recover.py`.
+**Tests.** The scenario `python_thread_amid_recover`; `tests/bindings/python/beside_recover.py`.
 
 **Cost.** Two atomic instructions for each call.

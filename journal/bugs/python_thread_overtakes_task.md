@@ -20,7 +20,7 @@ Only the program's own `close` or drop of that request can, or a cancellation be
 the message for a program that cancels a task and forgets it. So after the peer timeout the thread's wait raises `TimedOut`, with the remedy, and both messages stay.
 A task that has posted both receives, and blocks its own loop on the later one, has chosen that order, and gets its result at once.
 
-**Tests.** `tests/bugs/python_thread_overtakes_task`, six cases in `tests/bindings/python/cancellation.py`, and `threads_and_tasks.py`. In that, two threads and six tasks of two loops compete at random.
+**Tests.** The scenario `python_thread_overtakes_task`, six cases in `tests/bindings/python/cancellation.py`, and `threads_and_tasks.py`. In that, two threads and six tasks of two loops compete at random.
 Each result is compared with all that anybody had been shown before its receive was posted.
 
 **Cost.** A busy loop, or a thread that computes between two calls of `done`, delays those that compete with it, and after the peer timeout fails their waits. `keep_posted` avoids that. A small message waits for an older large one that it could have had.

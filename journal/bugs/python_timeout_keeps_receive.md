@@ -6,7 +6,7 @@ A program that asked again inside its `except` block got 1, 0, 2.
 
 **Fix.** The wait itself withdraws the receive: see [python.md](../python.md#withdrawing-at-once). The back end for PyTorch asks for `keep_posted`.
 
-**Tests.** `tests/bugs/python_timeout_keeps_receive`; `test_a_wait_that_times_out_withdraws_its_receive_though_the_request_lives_on` in `tests/bindings/python/cancellation.py`.
+**Tests.** The scenario `python_timeout_keeps_receive`; `test_a_wait_that_times_out_withdraws_its_receive_though_the_request_lives_on` in `tests/bindings/python/cancellation.py`.
 
 **Cost.** A program that times out on a receive, and then needs the peer's send to complete before it asks again, must say `keep_posted`.
 

@@ -6,7 +6,7 @@ A task posted a receive, and was cancelled while it awaited a send. The receive 
 
 **Fix.** It withdraws every receive whose result the program has not had, unless that has a counter, and never blocks. If the receive has matched, its message is put back and later receives move up: see [python.md](../python.md#withdrawing-at-once). `close()` does the same at a moment of the program's choosing.
 
-**Tests.** `tests/bugs/python_unawaited_receive_swallows`; `test_a_receive_that_is_dropped_without_a_look_takes_no_message`, `test_later_receives_move_up_when_an_earlier_one_is_given_up` and `test_polling_by_done_with_a_new_request_each_time` in `tests/bindings/python/cancellation.py`.
+**Tests.** The scenario `python_unawaited_receive_swallows`; `test_a_receive_that_is_dropped_without_a_look_takes_no_message`, `test_later_receives_move_up_when_an_earlier_one_is_given_up` and `test_polling_by_done_with_a_new_request_each_time` in `tests/bindings/python/cancellation.py`.
 
 **Cost.** A program that drops its request and reads the buffer later must keep the request, or give a counter. Of several unseen receives into one buffer, all but the first cost a copy and memory of their own. While a withdrawn receive's message is still landing, other receives that could match it show nothing.
 

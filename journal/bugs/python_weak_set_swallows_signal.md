@@ -8,4 +8,4 @@
 
 **An attempt that failed.** A list was pruned whenever its length was a power of two. A reviewer found that a task with 8,190 receives posted then walked it for each further one.
 
-**Test.** `tests/bugs/python_weak_set_swallows_signal`.
+**Test.** The scenario `python_weak_set_swallows_signal`.

@@ -11,6 +11,6 @@ If the launcher alone is killed, they end.
 
 **Fix.** The guard's name and whole command line are now `lifeline`. `PR_SET_PDEATHSIG` was not used: ranks that die before the guard has looked would hide their children from it.
 
-**Test.** `tests/bugs/ranks_outlive_launcher_and_guard`.
+**Test.** The scenario `ranks_outlive_launcher_and_guard`.
 
 **Cost.** None. Whoever kills the guard too, by its own name, its number or its program file, still leaves the ranks.

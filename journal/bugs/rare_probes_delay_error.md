@@ -7,7 +7,7 @@
 **Fix.** An answer that still lacks data which we sent before the question is a proof only as of when that data became stuck. So the ordinary deadline ends the session. Nor does such an answer confirm
 [a lone one](held_answer_joins_two_outages.md), so data that first waited through a silence for its grant gets no deadline of its own.
 
-**Test.** `Silences.RareProbesDoNotPutOffTheErrorOfDataThatIsAllDropped`, with gaps of 0.5 to 8.5 s; `tests/bugs/rare_probes_delay_error`: 8.9 s.
+**Test.** `Silences.RareProbesDoNotPutOffTheErrorOfDataThatIsAllDropped`, with gaps of 0.5 to 8.5 s; the scenario `rare_probes_delay_error`: 8.9 s.
 
 **Cost.** Data that is stuck counts against a peer as silence does, so it adds up with an outage that follows. And where a round trip is very long, few tries fit into the deadline.
 These are the transfers of 60 KB between two transports that failed, of 100, before and after the fix. None did without loss.

@@ -9,7 +9,7 @@ theirs. And an atomic read was answered on arrival, while earlier reads waited f
 reliability layer now keeps a copy until it is acknowledged. That made two other copies needless, those for sparse regions and for regions
 that close. An atomic that fetches is held at the initiator until its earlier reads have ended.
 
-**Tests.** `RemoteMemory.AFetchingAtomicSeesNoOlderStateThanAReadBeforeIt`, and `tests/bugs/reads_take_effect_out_of_order` for both causes.
+**Tests.** `RemoteMemory.AFetchingAtomicSeesNoOlderStateThanAReadBeforeIt`, and the scenario `reads_take_effect_out_of_order` for both causes.
 The victim of `tests/security` had its heap measured while the last reply to its honest peer could still be unacknowledged. That peer now makes an
 empty read afterwards, so that both measurements are at rest. The limit on growth is the same.
 

@@ -9,4 +9,4 @@ Its next wait never ends, every time. Before that fix that wait returned the fai
 
 **Fix.** Only `set_value` hides it. To take a call of `value` for a new base too would hang a program that only logs it.
 
-**Test.** `tests/bugs/recovered_counter_hangs_wait`.
+**Test.** The scenario `recovered_counter_hangs_wait`.

@@ -7,6 +7,6 @@ They exited, and the checkpoint was lost. **Found by** a tester of what operator
 
 **Fix.** `refresh` fails every group that had a restarted rank, with `peer_restarted` and that rank's number. Calls that the refreshing rank has finished still succeed elsewhere.
 
-**Test.** `tests/bugs/refresh_cancels_others_save` has both cases.
+**Test.** The scenario `refresh_cancels_others_save` has both cases.
 
 **Cost.** One notice for each such group.

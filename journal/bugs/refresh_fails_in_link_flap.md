@@ -6,6 +6,6 @@
 
 **Fix.** It waits for the rank's interface, for at most the peer timeout.
 
-**Test.** `tests/bugs/refresh_fails_in_link_flap`.
+**Test.** The scenario `refresh_fails_in_link_flap`.
 
 **Cost.** None.

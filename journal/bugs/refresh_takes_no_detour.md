@@ -8,7 +8,7 @@
 **Fix.** The control endpoints also forward between *guests*: the server, and the port through which each rank joined. If `refresh` has had no answer for 2 s, it also asks from that port, with the other machines' control endpoints as relays.
 It keeps the endpoint that got the answer. The port may still be sent answers for its last user, so a question has a number that the answer repeats.
 
-**Test.** `tests/bugs/refresh_takes_no_detour`. A paused server, an interrupted call and cuts that move were tried too.
+**Test.** The scenario `refresh_takes_no_detour`. A paused server, an interrupted call and cuts that move were tried too.
 
 **Cost.** A new field in the server's messages, and 18 bytes for each rank in each rank. The first `refresh` across a cut takes 2.1 s. With three machines or more, one that reaches nobody throws after 9.0 s and not 8.5 s.
 

@@ -8,7 +8,7 @@ With `survive`, the restart knew no member whose exit it could learn of. It wait
 
 **Fix.** The report of an end carries the number under which the launch was admitted, and the server judges it as it does a restart. With `survive`, a restart that knows no job gives up once it has been turned away for the peer timeout.
 
-**Tests.** `tests/bugs/refused_restart_mixes_later_jobs`, `RegistryTest.TheEndOfARankThatWasAdmitted*`.
+**Tests.** The scenario `refused_restart_mixes_later_jobs`, `RegistryTest.TheEndOfARankThatWasAdmitted*`.
 
 **Cost.** If the root's machine has been launched again while the job runs on, and no member reaches it or the restart for that long, one restart is used up. If it was the last, the job waits for a replacement.
 A machine that is later than `join`'s timeout [still mixes](mixed_commands_join_another_job.md).

@@ -7,7 +7,7 @@ and ids were under one mask, which any hello gave away. That alone left 40 bits,
 
 **Fix.** The mask follows from [a keyed hash of the whole packet](restarted_relay_forwards_forgery.md), so different packets never share one. The mask over the low 24 bits is a keyed hash of the other 40, so it differs for each nonce and id, and all 64 bits must be guessed.
 
-**Tests.** `RelayPort.NoTwoRelayedPacketsShareAMask` in `tests/security`, `Incarnations.AHelloToOneAddressGivesAwayNoBitOfTheSessionIdsOfOthers` in `tests/reliable`, and `tests/bugs/relay_mask_leaks_session_id`.
+**Tests.** `RelayPort.NoTwoRelayedPacketsShareAMask` in `tests/security`, `Incarnations.AHelloToOneAddressGivesAwayNoBitOfTheSessionIdsOfOthers` in `tests/reliable`, and the scenario `relay_mask_leaks_session_id`.
 That check looked for packets with the same envelope tag, and would now pass for want of any. It now finds shared masks by the masked id itself, and fails on any, even if no forgery gets through. It also fails if it saw no hello, or too few packets to tell.
 
 **Cost.** One SipHash for each arrival, to find its session. Wire version 4.

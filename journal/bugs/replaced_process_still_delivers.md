@@ -14,7 +14,7 @@ An old life that was neither met nor named cannot be told from a newcomer. For o
 
 Meeting a new incarnation at an address lists nothing by itself. A process may share one incarnation among its endpoints, and close one of them.
 
-**Tests.** `Replaced.*` in `tests/faults/restart_test.cpp`, `OldPackets.*Replaced*` in `tests/reliable/old_packets_test.cpp`, and `tests/bugs/replaced_process_still_delivers`.
+**Tests.** `Replaced.*` in `tests/faults/restart_test.cpp`, `OldPackets.*Replaced*` in `tests/reliable/old_packets_test.cpp`, and the scenario `replaced_process_still_delivers`.
 
 **Cost.** About 48 bytes for each replaced incarnation, for good, and a lock for each hello. A new kind of packet, and a new field in the shared-memory handshake.
 An operation that is posted to the address of a replaced process which still runs fails only at the timeout.

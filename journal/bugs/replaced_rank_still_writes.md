@@ -6,6 +6,6 @@
 
 **Fix.** The incarnation that the address table gave is put on the process's list of replaced ones. All endpoints of a rank share it, so the old life's collectives are refused too.
 
-**Tests.** `Replaced.OneThatWasOnlyNamedIsRefusedFromAllOfItsEndpoints` in `tests/faults/restart_test.cpp`, and `tests/bugs/replaced_rank_still_writes`.
+**Tests.** `Replaced.OneThatWasOnlyNamedIsRefusedFromAllOfItsEndpoints` in `tests/faults/restart_test.cpp`, and the scenario `replaced_rank_still_writes`.
 
 **Cost.** None beyond that fix's.

@@ -12,4 +12,4 @@ With a step of 100 s, or without the crash, the job finishes. Each further two m
 
 **Cost.** If the survivors live but never call `recover`, lack another replacement or have no majority, a replacement waits as long as they do. `JoinOptions::on_wait` can end that.
 
-**Test.** `tests/bugs/replacement_outwaited_by_long_step`.
+**Test.** The scenario `replacement_outwaited_by_long_step`.

@@ -9,6 +9,6 @@ In a job that survives failures, a rank was paused and written off. Later anothe
 That list also closes a gap which was found by reading. A candidate may be admitted and lost without hearing of either, and is then still a candidate. If the job had run without it meanwhile, the others refused its incarnation for good,
 and yet could admit it to a later vacancy. Now it is not proposed, and its `join` fails.
 
-**Tests.** `tests/bugs/replacement_serves_earlier_loss`, `Membership.ACandidateIsTakenAgainOnlyIf*`.
+**Tests.** The scenario `replacement_serves_earlier_loss`, `Membership.ACandidateIsTakenAgainOnlyIf*`.
 
 **Cost.** 35 bytes for each former member in a view, which only replacements are sent. As at the bootstrap server of other jobs, the list is bounded, by 1,024 more than the job has ranks.

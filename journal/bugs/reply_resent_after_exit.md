@@ -6,6 +6,6 @@ A lost reply to a read was sent again from a region that the owner's exit had fr
 
 **Fix.** It copies a reply as it takes it, which [the order of reads](reads_take_effect_out_of_order.md) needs too.
 
-**Test.** `tests/bugs/reply_resent_after_exit`.
+**Test.** The scenario `reply_resent_after_exit`.
 
 **Cost.** That copy.

@@ -10,7 +10,7 @@ Without `survive` its `join` then fails at once, so that its machine is in time 
 
 **Rejected.** Comparing the counts of all restarts would turn away those of a machine whose count has nothing to do with the root's.
 
-**Test.** `tests/bugs/restart_before_start_founds_next_job`.
+**Test.** The scenario `restart_before_start_founds_next_job`.
 
 **Cost.** The file of the count has 8 bytes more. A rank that is killed in the round trip between its arrival and the answer is not covered, nor is a machine that cannot write to /tmp, or a restart by hand:
 those are [open](mixed_commands_join_another_job.md). If the job has started and only the root is launched again, the restart no longer begins it anew. Turning it away could also [mix the next two jobs](refused_restart_mixes_later_jobs.md).

@@ -7,6 +7,6 @@
 
 **Fix.** A process whose record names a job is admitted only by that job's server.
 
-**Test.** `tests/bugs/restart_founds_next_job`, with and without `survive`.
+**Test.** The scenario `restart_founds_next_job`, with and without `survive`.
 
 **Cost.** If a job has died whole and only the root's launcher is run again, the other machines' restarts no longer begin it anew. That cannot be told from the case above. Run their launchers again too.

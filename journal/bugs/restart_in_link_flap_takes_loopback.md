@@ -8,6 +8,6 @@ on its own loopback, and so proved that it had exited. That healthy rank was wri
 **Fix.** A rank's record has its IP address. Its restart waits for that for the peer timeout, and takes it. Any rank waits for a route to the root before it chooses an interface.
 A replacement that cannot even resolve the root's name starts over if it finds itself on loopback and the job is not.
 
-**Test.** `tests/bugs/restart_in_link_flap_takes_loopback`.
+**Test.** The scenario `restart_in_link_flap_takes_loopback`.
 
 **Cost.** A restart on a machine whose address has changed for good begins 8.5 s later.

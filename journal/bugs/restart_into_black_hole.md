@@ -6,6 +6,6 @@
 
 **Fix.** A small answer renews the deadline if, once it has been taken in, nothing waits for the peer. No operation's deadline is thereby extended.
 
-**Test.** `tests/bugs/restart_into_black_hole`.
+**Test.** The scenario `restart_into_black_hole`.
 
 **Cost.** None. If an older operation is still pending, its 10 s come first, and the newer ones fail with it: [older_wait_fails_new_peer](older_wait_fails_new_peer.md).

@@ -7,7 +7,7 @@ If rank 2 had not restarted yet, the newcomer's `join` failed too, after it had 
 
 **Fix.** A restarted rank that cannot have its own address takes a free port that the address table does not list. A job's other endpoints take free ports anyway.
 
-**Test.** `tests/bugs/restart_takes_anothers_address`.
+**Test.** The scenario `restart_takes_anothers_address`.
 
 **Cost.** Such a rank's port is not `SENNIT_PORT`.
 

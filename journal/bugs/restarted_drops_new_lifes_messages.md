@@ -9,7 +9,7 @@
 **Fix.** If the incarnation that was last met there is taken for the new one, only what came before it is dropped, also if the ping then finds that it has gone.
 At a new address that is any which is not known to be old, as after `insert`. At the old address it must be one that another address vector of the domain has named, as `Job::refresh` does.
 
-**Tests.** `tests/bugs/restarted_drops_new_lifes_messages`, and `Replaced.WhatTheSuccessorHasLeftAtClosing*`.
+**Tests.** The scenario `restarted_drops_new_lifes_messages`, and `Replaced.WhatTheSuccessorHasLeftAtClosing*`.
 
 **Cost.** If the new life has not spoken yet, what an earlier holder of its new address left at closing stays, and is then taken for the peer's.
 

@@ -11,7 +11,7 @@ So was a message that had been put back.
 Without it, a life that has followed the one that was meant may be the successor, or an old one too. If its messages wait, the endpoint calls the address. They stay if that life answers or the address is vacant, since it is then the latest.
 Another's answer drops them, and so does silence, which may be a later life's.
 
-**Tests.** `tests/bugs/restarted_in_place_drops_successors_messages`, `Replaced.WhatTheSuccessorHasLeftAtClosing*`, which no longer names the successor, `Replaced.WhatANamedSuccessor*` and `Incarnations.InsertingTheNameOfAClosedSuccessor*`.
+**Tests.** The scenario `restarted_in_place_drops_successors_messages`, `Replaced.WhatTheSuccessorHasLeftAtClosing*`, which no longer names the successor, `Replaced.WhatANamedSuccessor*` and `Incarnations.InsertingTheNameOfAClosedSuccessor*`.
 `*.WhatASecondLifeHasLeftAtClosingGoes*` show that an old life's messages still go.
 
 **Cost.** In that case `restarted` waits for a round trip, or for the peer timeout if nothing answers, and there is one more event.

@@ -30,4 +30,4 @@ The test makes both runs. The silent address is the same: a successor whose mach
 The program can say which it is: by the incarnation of either life, given to `insert` for the old one or to `restarted` for the new one. A `Job` always does, and so does a libfabric name that holds one.
 C and Python now can too.
 
-**Test.** `tests/bugs/restarted_takes_only_known_life_for_old` demands the refusal in both runs, and then the right result of each. So does `Replaced.TheOnlyKnownLifesMessageWaitsForTheProgramToSayWhoseItIs`.
+**Test.** The scenario `restarted_takes_only_known_life_for_old` demands the refusal in both runs, and then the right result of each. So does `Replaced.TheOnlyKnownLifesMessageWaitsForTheProgramToSayWhoseItIs`.

@@ -9,6 +9,6 @@ such as `_`, `TERM`, `SSH_TTY` and `XDG_SESSION_ID`.
 
 **Fix.** The attempt is undone. A list of variables to ignore was rejected: each shell, login and module system has its own, and a corrected path cannot be told from a loop's input.
 
-**Test.** `tests/bugs/retry_from_other_terminal_is_refused`.
+**Test.** The scenario `retry_from_other_terminal_is_refused`.
 
 **Cost.** The loop's bug is open again.

@@ -7,6 +7,6 @@
 
 **Fix.** The first member of a second machine calls too. A machine that is cut off from both still needs `--join`, like any rank that cannot reach a bootstrap server.
 
-**Test.** `tests/bugs/returning_machine_needs_one_path`.
+**Test.** The scenario `returning_machine_needs_one_path`.
 
 **Cost.** Twice the announcements while a slot is vacant: twenty a second for each such machine.

@@ -23,5 +23,5 @@ A reviewer who had not written the code attacked the fixes for memory at exit an
 
 ## Changed tests
 
-- `tests/bugs/notices_grow_without_bound` is stricter. Its hand-made notice needs a valid code, or the new checks would drop it unseen, and the check now demands that the flood was taken in. It still fails on the old code.
+- the scenario `notices_grow_without_bound` is stricter. Its hand-made notice needs a valid code, or the new checks would drop it unseen, and the check now demands that the flood was taken in. It still fails on the old code.
 - The driver in `tests/job/collectives/faults_test.cpp` makes the looks that the real driver makes, at the same period. Its new switches are off in the old tests, whose limits and seeds are unchanged.

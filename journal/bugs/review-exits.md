@@ -14,7 +14,7 @@ A reviewer who had not written the code attacked what [the review of collectives
 
 ## Tried between real processes, and sound
 
-**Filler and withdrawn sends.** The program of `tests/bugs/exit_loses_inject_behind_write` posts 24 sends, writes and injects of up to 2 MiB, and exits, which zeroes or unmaps their memory. In 1,048 runs with the fixes above, no filler
+**Filler and withdrawn sends.** The program of the scenario `exit_loses_inject_behind_write` posts 24 sends, writes and injects of up to 2 MiB, and exits, which zeroes or unmaps their memory. In 1,048 runs with the fixes above, no filler
 reached a message or a region, and no inject was lost.
 
 | runs | how |
@@ -46,7 +46,7 @@ A read is counted when it has taken effect, as a write is. The count does not sa
 
 | test | verdict |
 |---|---|
-| `tests/bugs/notices_grow_without_bound` | Stricter. The notice has the same size, and the check demands that the flood was taken in. |
+| the scenario `notices_grow_without_bound` | Stricter. The notice has the same size, and the check demands that the flood was taken in. |
 | the driver in `tests/job/collectives/faults_test.cpp` | As strict. No limit or seed changed, and the new switches are off in the old tests. |
 | `tests/security/victim.cpp` | As strict. One empty read is added, and the limit is the same. |
 | `passes_held_messages.bug`, `halved_deadline.bug` | The same mutations, with the same checkers. |

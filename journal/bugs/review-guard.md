@@ -33,5 +33,5 @@ No send or write reported success without delivery.
 
 | test | verdict |
 |---|---|
-| `tests/bugs/slow_exit_serves_freed_memory` | Stricter. Its `freed main 6` is the old trial, and now also demands that the read fails and that the process lives. Without the fix every trial of freed memory fails, and the two controls pass. |
+| the scenario `slow_exit_serves_freed_memory` | Stricter. Its `freed main 6` is the old trial, and now also demands that the read fails and that the process lives. Without the fix every trial of freed memory fails, and the two controls pass. |
 | `tests/fuzz/rings.cpp` | As strict. The change was needed, since `attach` now reads the flag's address behind the incarnation. The single copy is still attached. |

@@ -19,4 +19,4 @@ The wait for padded hellos was scanned in virtual time: 3,840 starts around the 
 | changed test | change |
 |---|---|
 | `Freshness.*` of the chaos checker | Stricter. Five tests of when an unplugged adapter is an excuse became one, in which it never is. |
-| `tests/bugs/first_adapter_dead_without_table` | The same trial, moved to a file that the irregular case shares. It must now pass. |
+| the scenario `first_adapter_dead_without_table` | The same trial, moved to a file that the irregular case shares. It must now pass. |

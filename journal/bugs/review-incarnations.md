@@ -22,7 +22,7 @@ Each was shown between real processes.
 - **The model in `lives_test.cpp`** is looser in two places, and rightly. In UDP seed 498 the life that is refused had been given to `insert` for that peer before it restarted, so it must be refused.
   The model had not counted an introduction as a meeting. The other place shows in seed 90: the program says that a peer has restarted in place, while only another domain knows who is there.
   That life then leaves its address to another, and nothing tells whether it was the old one or the new. In three other places the model is stricter than it was.
-- **The deleted test of `ArrivalClock`** tested a mechanism that has gone. `tests/bugs/suspended_machine_takes_old_packets` covers its case, and one in which the earlier build fails.
+- **The deleted test of `ArrivalClock`** tested a mechanism that has gone. The scenario `suspended_machine_takes_old_packets` covers its case, and one in which the earlier build fails.
 - **The mutant `takes_old_packets`** only follows a renamed argument, and is still caught.
 - **`OldPackets.*`.** The five that expect a refusal after a suspension or a pause fail if the clock for ages is not read. Each of the short path's two guards has one that fails without it.
 - **The checks of real processes.** Six of seven failed on the earlier build. That of [pause_amid_pass_admits_old_packets](pause_amid_pass_admits_old_packets.md) passed there, in 160 pauses, since it left the moment to chance.

@@ -33,7 +33,7 @@ A reviewer who had not written the code attacked the fixes of membership, checkp
 | `StartsFromTorchsVariablesOnlyWithASharedKey`, `starting.py` | Right. The old test demanded the hole, and the file whose mode was checked holds no secret now. |
 | `test_other_objects_are_pickled` | As strict: both of its halves are still tested. |
 
-`tests/bugs/minority_waits_for_ever` could take its first trial's output for the second's under load, and now empties the file first.
+The scenario `minority_waits_for_ever` could take its first trial's output for the second's under load, and now empties the file first.
 
 ## Not done
 

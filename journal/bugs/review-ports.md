@@ -21,7 +21,7 @@ A second life that the program has neither named nor announced still gets back i
 - An endpoint on a flow's port, in both IP versions and for three lives, with the flow closed before or after the endpoint opened its second socket. It got every packet, and no other endpoint could bind.
 - Guessed adapters, in the lab, where the guess was another endpoint with the same key and port, a closed port, or the broadcast address. A peer that started 4.5 s late was met, and an absent one was reported as unreachable after 8.5 s.
 - A simulated hub of 3,000 with 5 to 50% of its flows broken, alone or with a pause or a cut of 4.9 s; and with 20 or 30% loss, alone or with a pause or a cut of the hub. No waiter failed.
-- `tests/bugs/hub_error_is_late`, four times at once on three cores, beside six spinning processes and other tests: 9.7 s each time.
+- the scenario `hub_error_is_late`, four times at once on three cores, beside six spinning processes and other tests: 9.7 s each time.
 - The maps of `PortChecks` hold at most one entry for each peer and each machine.
 - The tests of `flow_takes_port_of_restart` and `expiring_attempt_resets_new_peer` fail with their fixes taken out.
 
@@ -32,5 +32,5 @@ Not tried: MPICH and Mercury themselves, the checks of ports with other peer tim
 | test | verdict |
 |---|---|
 | Five tests `Freshness.*` that became one | Stricter. The checker's excuse is gone, and the two faults that it excused must now be reported. Three of the old tests only set up exceptions to that excuse, in fields that the check no longer reads for it. |
-| `tests/bugs/first_adapter_dead_without_table` | The same trial, moved to a file that another check shares. |
+| the scenario `first_adapter_dead_without_table` | The same trial, moved to a file that another check shares. |
 | `tests/sim/scenarios/hub.cpp` | As strict. For every older fault the expected figures are the same as before. The new fault counts failures and does not name the waiters, but a healthy one could fail unseen only if one that is cut off did not. |

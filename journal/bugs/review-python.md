@@ -28,7 +28,7 @@ It and `ASignalHandlerMayRefreshAmidARefresh` now wait until all have stopped, a
 
 | test | verdict |
 |---|---|
-| `tests/bugs/python_put_back_lost` | The change was needed, and it is stricter: it adds cancellation and the order. All 8 of its trials fail on the old code. |
+| the scenario `python_put_back_lost` | The change was needed, and it is stricter: it adds cancellation and the order. All 8 of its trials fail on the old code. |
 | The older reproductions `python_poll_loop`, `python_crosses_epoch` and `python_old_incarnation` | Each now hangs in the send that it aims at a receive whose wait has timed out. With `keep_posted=True` on that receive, and no other change, all three pass. |
 | Their replacements, `abandoned_receive.py` and `test_a_polling_loop_gets_every_message_once_and_in_order` | Neither gave a receive up after a timeout any more, and the first took every completion before the recovery or restart. Both now have such a case too, with `keep_posted`. Each of the three defects was planted again, and fails both its reproduction and its replacement. |
 | `test_a_receive_that_is_kept_posted_after_a_timeout_keeps_its_place` | Needed, with the same assertions. What a timeout now does by default has a test of its own. |

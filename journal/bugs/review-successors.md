@@ -24,7 +24,7 @@ Not tried: lossy links, libfabric and Python beyond their own tests, and threads
 
 ## The changed tests
 
-- **`tests/bugs/pause_amid_pass_admits_old_packets`** is stricter. It has 20 pauses for 80, but each is at the moment that matters: 20 of 20 receivers take the old packets on the earlier build, and none now. Its verdict and its control are unchanged.
+- **the scenario `pause_amid_pass_admits_old_packets`** is stricter. It has 20 pauses for 80, but each is at the moment that matters: 20 of 20 receivers take the old packets on the earlier build, and none now. Its verdict and its control are unchanged.
   If the library stopped reading through `syscall`, the check would time out and not pass.
 - **`Replaced.WhatTheSuccessorHasLeftAtClosing*`** is stricter. It expects the same, and tells the library less. The naming through another address vector that it dropped was deleted from the library,
   and `Replaced.WhatANamedSuccessor*` tests what replaces that. It passed 100 times over each provider on busy cores.

@@ -32,5 +32,5 @@ For arm64 the definition was only compiled, and the wheel was not tried. No stat
 | test | verdict |
 |---|---|
 | `Install.TheLibraryExportsOnlyWhatThePublicHeadersName` | As strict. It exempts exactly the one symbol `exit`. |
-| `tests/bugs/exit_serves_freed_memory_in_calls` | Rightly changed. The trial that was fixed moved to `slow_exit_serves_freed_memory`, which must pass. Both trials that it has now still fail. |
+| the scenario `exit_serves_freed_memory_in_calls` | Rightly changed. The trial that was fixed moved to `slow_exit_serves_freed_memory`, which must pass. Both trials that it has now still fail. |
 | `restart_under_threads` in `tests/programs/job_rank.cpp` | As strict, and the old test was wrong: `refresh` is documented to throw once the bootstrap server has gone. The 40 restarts and the threads are the same, and one more barrier must succeed. |

@@ -18,7 +18,7 @@ They were made to set `SENNIT_JOB_RESTARTS` when [mixed_job_takes_any_restart](m
 - **The system could not have been changed instead.** The stranger in that bug's check is the same program, with the same rank and root, and another argument. So is a replacement with another `--seed`. One of the two must say what it is.
   To take both is a wrong answer, and to take neither is an error. So the fix stays, and this is its cost in availability. The changelog and recovery.md have it.
 - **It is as strict in its faults, workload, limits and verdicts, but it takes another path.** With the variable, no command is compared. So the chaos trials no longer have a replacement that is known by its command alone, which is the default for ranks
-  started by hand. `tests/bugs/mixed_job_takes_any_restart` has one, but without those faults. Passing each life's seed outside its arguments would have kept that path.
+  started by hand. The scenario `mixed_job_takes_any_restart` has one, but without those faults. Passing each life's seed outside its arguments would have kept that path.
 
 That has since been done: the seed is in `CHAOS_SEED`, and the replacements no longer set `SENNIT_JOB_RESTARTS`.
 

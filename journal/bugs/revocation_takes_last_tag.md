@@ -15,4 +15,4 @@ With the tag one lower, all sends fail with `revoked` and the queue is always to
 
 **Fix.** The receive is gone. `EndpointState::revoke` puts the completion into the queue itself, under the lock that ends the epoch. It costs nothing.
 
-**Test.** `tests/bugs/revocation_takes_last_tag`.
+**Test.** The scenario `revocation_takes_last_tag`.

@@ -7,7 +7,7 @@
 
 **Fix.** `revoke` also stops every call that is under way, and waits for a custom operation that another thread is running.
 
-**Test.** `tests/bugs/revoke_returns_amid_reduction`.
+**Test.** The scenario `revoke_returns_amid_reduction`.
 
 **Cost.** `revoke`, and so `recover`, takes as long as that operation does. A call whose last completion was queued now fails with `revoked`, where it might have succeeded.
 So does one whose C++ operation calls `revoke` and then throws; its own exception is dropped.

@@ -9,4 +9,4 @@
 
 **Fix.** A whole `save` whose second half finds nothing throws `PeerFailed` with `peer_restarted`, in C++, C and Python. It costs nothing.
 
-**Test.** `tests/bugs/save_returns_unsaved`.
+**Test.** The scenario `save_returns_unsaved`.

@@ -10,6 +10,6 @@ A first start still fails, so that a misspelt name is noticed.
 
 **Rejected.** Waiting for the adapter would add 8.5 s to each recovery on a machine that has lost one for good.
 
-**Test.** `tests/bugs/second_adapter_down_fails_ranks`.
+**Test.** The scenario `second_adapter_down_fails_ranks`.
 
 **Cost.** Such a restart does without the adapter even when it is back.

@@ -15,7 +15,7 @@ If all have begun, nothing fails, however long the result takes. The first repor
 
 A notice for an unknown group is looked up in a list of up to 65,536 removed ones. With that list full, a reviewer's flood of forged notices was handled 8 to 20 times more slowly, and once stalled collectives for 4 s.
 
-**Tests.** `tests/bugs/second_exit_hides_first`: 1 s. `RanksThatHaveClosedAreFoundWhoeverElseIsLate` failed at seed 23, and passes 3,000 seeds. `RanksThatLeaveAfterTheirCallDoNotFailItForOthers` guards the other side.
+**Tests.** The scenario `second_exit_hides_first`: 1 s. `RanksThatHaveClosedAreFoundWhoeverElseIsLate` failed at seed 23, and passes 3,000 seeds. `RanksThatLeaveAfterTheirCallDoNotFailItForOthers` guards the other side.
 So did 3,000 simulated jobs with loss, pauses and cuts, whose ranks left as they finished. In 1,200 some had finished while others were still held up, and no call failed.
 
 **Cost.** A new kind of notice, `not_begun`. While a call is held up in the exchange after a member has left, each waiting rank sends a notice a second to each neighbour that it waits for.

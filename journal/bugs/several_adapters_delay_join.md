@@ -10,4 +10,4 @@ Every rank took that failure to mean that another had the relay, and called an a
 
 **Fix.** An endpoint of the library's own at a loopback address that is none of the adapters binds only that. It costs nothing.
 
-**Test.** `tests/bugs/several_adapters_delay_join`.
+**Test.** The scenario `several_adapters_delay_join`.

@@ -11,7 +11,7 @@ of the next epoch, and in its rank's record. A replacement misses none once that
 
 **An attempt before it** left the voting checkpoint out of the checksum. That mended the case above, and left 25 of 150,000 runs, in which calls of several checkpoints overlapped.
 
-**Tests.** `tests/bugs/shared_mark_calls_checkpoint_lost` and `Procedure.AFirstSaveThatWasDroppedIsNotMissedAmongManyCheckpoints` fail without the fix. `CheckpointChurn.*` is the model: 90,000 runs find nothing now.
+**Tests.** The scenario `shared_mark_calls_checkpoint_lost` and `Procedure.AFirstSaveThatWasDroppedIsNotMissedAmongManyCheckpoints` fail without the fix. `CheckpointChurn.*` is the model: 90,000 runs find nothing now.
 It finds a loss that goes unreported if a checkpoint counts as met one step too early, or if the barrier below is left out. `checkpoint_size_overflows_heap` alters the same field as before, at its new place.
 
 **Cost.** A save that is its checkpoint's first call after a recovery, with no restore before it, has one more barrier, which runs beside its exchange of sizes. The vote has four words fewer.

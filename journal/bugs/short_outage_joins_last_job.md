@@ -9,6 +9,6 @@
 
 **Rejected.** Waiting for the whole timeout would add 8.5 s to the end of every job whose first machine finishes first, and would only move the limit.
 
-**Test.** `tests/bugs/short_outage_joins_last_job`.
+**Test.** The scenario `short_outage_joins_last_job`.
 
 **Cost.** Once any rank of a launcher has exited with status 0, running that launcher again restarts none of its ranks. A machine that loses its /tmp at every launch still depends on the report.

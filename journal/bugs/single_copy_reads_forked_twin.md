@@ -6,6 +6,6 @@
 
 **Fix.** It lies in a page of its own that no child inherits (`IncarnationPage`). The receive fails with `peer_exited`.
 
-**Test.** `tests/bugs/single_copy_reads_forked_twin`.
+**Test.** The scenario `single_copy_reads_forked_twin`.
 
 **Cost.** One page and one mapping for each endpoint that has shared memory.

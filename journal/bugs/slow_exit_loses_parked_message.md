@@ -6,6 +6,6 @@ An exit handler slept for 18 s, and then waited for its receive. Meanwhile a pee
 
 **Fix.** One that is parked whole outlasts its session.
 
-**Test.** `tests/bugs/slow_exit_loses_parked_message`.
+**Test.** The scenario `slow_exit_loses_parked_message`.
 
 **Cost.** None. The sender still lingers in vain and counts the inject as undelivered, since nobody knows yet whether the program will come back.

@@ -11,7 +11,7 @@ An exit freed the memory of a region, a receive or a send, and peers still reach
 In a suspended domain, what arrives for a receive is parked in the library's memory, and is completed and acknowledged only when the program calls the library again. So a slow handler can still wait for
 its receive, or finalize MPI. Descriptors become readable, so that a handler which sleeps on one comes back.
 
-**Test.** `tests/bugs/slow_exit_serves_freed_memory`. It has a new program, which also demands that the exiting process is not given up and does not crash, and that a handler of 13 s still gets its messages.
+**Test.** The scenario `slow_exit_serves_freed_memory`. It has a new program, which also demands that the exiting process is not given up and does not crash, and that a handler of 13 s still gets its messages.
 
 **Cost.** It falls on a program whose exit stays out of the library for half of the peer timeout, though it frees nothing.
 

@@ -7,7 +7,7 @@ An exit handler slept for 7 s, and then waited for a flag which said that a peer
 **Fix.** The write is treated as [one that was withdrawn](exit_loses_inject_behind_write.md). The target refuses the session's later writes and atomics too, and answers all of them with `canceled`. After that answer a fence [fails](fence_loses_exiting_peers_inject.md),
 also one that is posted later.
 
-**Test.** `tests/bugs/slow_exit_takes_flag_without_data`.
+**Test.** The scenario `slow_exit_takes_flag_without_data`.
 
 **Cost.** A peer whose write was refused can write no more in that session, even when the program is back.
 An answer may have the code `canceled`.

@@ -44,7 +44,7 @@ The three figures are now 128, 192 and 96. For 2, 3, 4, 6 and 8 ranks, with 50 a
 Without the pace of guesses nearly nothing is gained. Without that of probes and retries four ranks need 288 or 384 kbit/s, and without the second rule one way needs 128.
 A reading for each session, in place of one for the endpoint, failed four ranks at 256 kbit/s and did nothing for [a slow root](outage_fails_very_slow_root.md), most of whose peers are silent while its link is full.
 
-**Tests.** `SlowLinks.AreOnlySlow`, `QueueWatch.*`, `Watch.OneLateAnswerRenews...` and the one after it, `Silences.HeldPacketsThatTrickleIn...`, and `tests/bugs/slow_link_gives_up_live_peers`.
+**Tests.** `SlowLinks.AreOnlySlow`, `QueueWatch.*`, `Watch.OneLateAnswerRenews...` and the one after it, `Silences.HeldPacketsThatTrickleIn...`, and the scenario `slow_link_gives_up_live_peers`.
 In 40,000 fresh fault seeds of the four families and 2,200 of survival nothing failed, before or after. Nor did 18 runs of a hub with 7,999 waiters, or the gathers of 8,000 that used to finish.
 
 **Cost.** Behind a queue of 0.5 s, a machine makes 16 guesses of each kind at once and then two a second, even near the deadline. An error can come 0.5 s later there.

@@ -22,7 +22,7 @@ In two typical seconds it read 2,048 packets, of which 1,599 were retries and 41
 Every 2.8 s each machine that retries has one answer put ahead of all others, in turn. It says that it is behind in its ACK frames. One answer to a machine is enough for all of its processes to adopt that gap, to stop hurrying, and to guess no paths until half of the deadline has gone.
 Queues that are short beside its lag no longer hold its window down, and a backlog of 0.5 s in its socket shrinks it. No deadline was changed.
 
-**Tests.** `tests/bugs/slow_root_is_given_up`. `Incast.ARootThatSendsFourHundredPacketsASecondIsNotGivenUp` is its simulated twin, and `rate_contract_test.cpp` has the rules.
+**Tests.** The scenario `slow_root_is_given_up`. `Incast.ARootThatSendsFourHundredPacketsASecondIsNotGivenUp` is its simulated twin, and `rate_contract_test.cpp` has the rules.
 
 **Cost.** A bit in the ACK frame. A process that is far behind can become a hub with as few as 21 peers, and its gap reaches 17 s, so [a fault of one port](hub_error_is_late_amid_trouble.md) can then go unreported for 30 s, or 2 minutes while its answers are late.
 A broken path to such a hub is searched for only from 4.25 s on. Where a slow receiver sits behind a shallow queue, more is dropped:

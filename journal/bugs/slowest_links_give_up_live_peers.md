@@ -9,4 +9,4 @@ A cut of 4.9 s fails most of 100 senders that wait for a machine which takes 1,4
 
 **Attempts.** The table of the first page has them. A first window of 16 KiB helps, and slows a first exchange on fast links by 16 to 26%.
 
-**Test.** `tests/bugs/slowest_links_give_up_live_peers`, an expected failure.
+**Test.** The scenario `slowest_links_give_up_live_peers`, an expected failure.

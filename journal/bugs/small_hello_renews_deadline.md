@@ -6,6 +6,6 @@
 
 **Fix.** An attempt that has long been silent also keeps its deadline unless the hello and its answer were both padded.
 
-**Test.** `tests/bugs/small_hello_renews_deadline`: 8.5 s.
+**Test.** The scenario `small_hello_renews_deadline`: 8.5 s.
 
 **Cost.** One padded probe after such a handshake.

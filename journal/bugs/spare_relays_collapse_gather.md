@@ -6,7 +6,7 @@
 
 **Fix.** While a process needs spares it also pings each relay that it tries. Once four members of the pool have answered its machine, it leaves the spares alone.
 
-**Test.** `tests/bugs/spare_relays_collapse_gather`: all 7,999 arrive. `AddressVectorOfAbsentMachines.HasADetourByAnyMachineThatHasEverAnswered` still holds.
+**Test.** The scenario `spare_relays_collapse_gather`: all 7,999 arrive. `AddressVectorOfAbsentMachines.HasADetourByAnyMachineThatHasEverAnswered` still holds.
 
 **Cost.** A few pings for each machine that searches. The gather's senders send 181,000 packets, where they sent 1,000,000.
 

@@ -6,6 +6,6 @@ A parent in the tree changed a rank's own colour in the result of `split`, and t
 
 **Fix.** A changed colour aborts the parent group and throws `protocol_error`.
 
-**Test.** `tests/bugs/split_crashes_on_wrong_colour`, and the fuzz target `groups`.
+**Test.** The scenario `split_crashes_on_wrong_colour`, and the fuzz target `groups`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@ With a struct of 12 bytes all get `invalid_argument`. By reading, a checkpoint's
 **Fix.** That type has an identity of its own, which is part of the call's signature on the wire. The honest ranks of the fuzz target `groups` now send it too.
 A checkpoint's first call of an epoch is a split with the colour 0, and still matches one of the program's.
 
-**Test.** `tests/bugs/split_matches_all_gather`.
+**Test.** The scenario `split_matches_all_gather`.

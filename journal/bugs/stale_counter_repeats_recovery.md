@@ -15,4 +15,4 @@ A program that never sets it must read `errors` after `recover`: its threshold m
 
 **Rejected.** To mark it as seen in `recover`, as for counters of remote accesses. A thread that came later to wait for the old epoch's operations would hang.
 
-**Test.** `tests/bugs/stale_counter_repeats_recovery`.
+**Test.** The scenario `stale_counter_repeats_recovery`.

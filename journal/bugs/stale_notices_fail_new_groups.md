@@ -10,7 +10,7 @@
 
 **Fix.** A rank remembers the last 65,536 groups that it has removed, and keeps no early failure for those.
 
-**Test.** `tests/bugs/stale_notices_fail_new_groups`.
+**Test.** The scenario `stale_notices_fail_new_groups`.
 
 **Cost.** See [late_maker_hides_exit](late_maker_hides_exit.md).
 

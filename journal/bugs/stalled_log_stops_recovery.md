@@ -7,6 +7,6 @@
 
 **Fix.** A line is dropped unless `poll` says that the stream has room. It waits 0.1 s for a slow reader, and not at all while the stream stays full.
 
-**Test.** `tests/bugs/stalled_log_stops_recovery`.
+**Test.** The scenario `stalled_log_stops_recovery`.
 
 **Cost.** Lines are lost while nobody reads them. A writer that fills the stream between the `poll` and the `write` can still block it; the stream is shared, so it cannot be made non-blocking.

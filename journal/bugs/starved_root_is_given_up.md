@@ -8,4 +8,4 @@ In simulation, the root of 999 senders on 125 machines bears 4,000 µs for a sen
 
 **Attempts.** That page has a table of them. Each moved the limit a little, or not at all. Some limit must remain, since a root that is slow enough cannot be told from a dead one within 10 s. A longer `peer_timeout` moves it.
 
-**Test.** `tests/bugs/starved_root_is_given_up`, an expected failure.
+**Test.** The scenario `starved_root_is_given_up`, an expected failure.

@@ -22,7 +22,7 @@ Their sessions then open without a proof, and no question gets through the queue
 
 So pacing is not the cure, and halving the greeting only moves the limit by about a tenth, at the price of a second kind of handshake. Even ranks that need no greeting (`--warm-up 1`) take 38 s at 170 µs, since keepalives fill most of the link.
 
-**Test.** `tests/bugs/strangers_overload_slow_root`, an expected failure.
+**Test.** The scenario `strangers_overload_slow_root`, an expected failure.
 
 **At 150 µs it shows now and then.** Of 16 network seeds, 12 and 15 have 3 and 4 failures among 7,999 sends. `overload_gives_up_live_peers` runs seed 1, which has none, and any change of timing can tip that.
 Since [strangers have a budget of retries of their own](dead_peers_take_all_retries.md), all 16 have none, and 170 µs has 1,807.

@@ -10,4 +10,4 @@ as `subgroup({rest...}, k)`. So it strikes a program that numbers its groups fro
 
 **Fix.** The hash begins with the number of members. It costs nothing, but a subgroup's context differs from that in 0.3.
 
-**Test.** `tests/bugs/subgroup_labels_collide`.
+**Test.** The scenario `subgroup_labels_collide`.

@@ -9,7 +9,7 @@ with "broadcast failed", without any fault. That was a regression of [survive_lo
 
 **Fix.** Rank 0 first tells the sizes. A rank whose own differ receives the bytes, and does not use them.
 
-**Test.** `tests/bugs/survive_breaks_uneven_buffers`.
+**Test.** The scenario `survive_breaks_uneven_buffers`.
 
 **Cost.** A model with buffers makes one more broadcast in each step, of 16 bytes. A step of a small convolutional network with batch normalization takes about 30 ms on three ranks,
 against 21 ms at 962aafe, which has neither the snapshots nor the broadcasts (three runs each, on a busy machine).

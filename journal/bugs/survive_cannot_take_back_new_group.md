@@ -9,4 +9,4 @@
 
 **Fix.** A recovery does not go back across a change of structure. So it loses the gradients that were carried across one, as before that fix.
 
-**Test.** `tests/bugs/survive_cannot_take_back_new_group`.
+**Test.** The scenario `survive_cannot_take_back_new_group`.

@@ -9,7 +9,7 @@
 **Fix.** `train` runs with a fusion strategy that specializes no graph. A loop that prefers speed can call `torch.jit.set_fusion_strategy` itself.
 The first fix turned the whole optimizer off, and [broke `autocast`](survive_ignores_torchscript_autocast.md).
 
-**Test.** `tests/bugs/survive_changes_torchscript_weights`.
+**Test.** The scenario `survive_changes_torchscript_weights`.
 
 **Cost.** With the first fix, a step of ten scripted layers of width 8 took 0.82 ms and not 0.53. At width 64 it took 1.9 ms either way. The last bits of a run without faults can differ from what they were.
 

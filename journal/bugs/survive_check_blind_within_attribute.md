@@ -9,6 +9,6 @@ So it was after two kills if that dictionary and another attribute held a functi
 
 **Fix.** Each named part of an attribute has a digest of its own: an entry of a dictionary or of a `state_dict`, or a field. The elements of a list still share one.
 
-**Test.** `tests/bugs/survive_check_blind_within_attribute`.
+**Test.** The scenario `survive_check_blind_within_attribute`.
 
 **Cost.** A recovery sends more digests.

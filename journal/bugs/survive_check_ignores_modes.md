@@ -8,6 +8,6 @@
 
 **Fix.** The check compares them too. It does not if the failure came before the step's first `forward`, since the modes may then be those of a validation, which must not stay.
 
-**Tests.** `tests/bugs/survive_check_ignores_modes`, and `test_the_mode_of_a_validation_is_not_kept` in `tests/bindings/torch/loops.py`.
+**Tests.** The scenario `survive_check_ignores_modes`, and `test_the_mode_of_a_validation_is_not_kept` in `tests/bindings/torch/loops.py`.
 
 **Cost.** A recovery in a step that has called `train()` after a validation sends the state twice.

@@ -8,6 +8,6 @@
 
 **Fix.** A step notes the functions and lines that led to its first `forward`, and the check waits for a `forward` from there. If a `backward`, a count or the end of `train` comes first, the state at the first `forward` is checked, as before.
 
-**Test.** `tests/bugs/survive_checks_at_trial_forward`.
+**Test.** The scenario `survive_checks_at_trial_forward`.
 
 **Cost.** Each step walks its stack once more.

@@ -11,4 +11,4 @@ After one kill the weights silently differ. With a warm-up of only a `forward`, 
 
 **Cost.** If a call's first batch has a `forward` on a line of its own, the check may be made in mid-step. In three such loops the weights stayed exact, but one logged a needless warning.
 
-**Test.** `tests/bugs/survive_checks_at_warm_up_backward`.
+**Test.** The scenario `survive_checks_at_warm_up_backward`.

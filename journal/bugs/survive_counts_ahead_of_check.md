@@ -11,6 +11,6 @@ With one kill the loop is exact. At 962aafe, which takes nothing back, it is exa
 **Fix.** The giver sends every rank an empty message once its check has passed (`Verdict`), and a rank keeps the starts until that has come. Nobody waits for it, since the giver may need the others on its way to the check.
 At the next recovery, a rank without the verdict stands at the step that it was given. If it becomes the giver, it goes back there and makes the check.
 
-**Test.** `tests/bugs/survive_counts_ahead_of_check`. Its first case is the control.
+**Test.** The scenario `survive_counts_ahead_of_check`. Its first case is the control.
 
 **Cost.** One message to each rank in a recovery that has two starts. Steps that were counted ahead of the verdict are repeated after a second failure, also if their start was right.

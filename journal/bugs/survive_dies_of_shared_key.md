@@ -8,7 +8,7 @@ Two tables of a training state were filled with the same key, a dataclass with `
 
 **Fix.** A key may refer back to one of at most 100 parts, counted as often as they are referred to. It stays one object, and a forger's reference costs a bounded time.
 
-**Tests.** `tests/bugs/survive_dies_of_shared_key`; `test_a_key_may_refer_back_to_it_only_if_it_is_small` in `tests/bindings/python/values.py`, which takes over the refusal from the test before it, with a large record.
+**Tests.** The scenario `survive_dies_of_shared_key`; `test_a_key_may_refer_back_to_it_only_if_it_is_small` in `tests/bindings/python/values.py`, which takes over the refusal from the test before it, with a large record.
 
 **Cost.** Each such reference is walked, by the writer and by the reader.
 

@@ -13,7 +13,7 @@ A loop that clears them lost what rank 0's leftover batch had made of the buffer
 
 **An attempt that failed.** To copy the gradients with the state made the test's first cases exact. But they differ between ranks under `no_sync`, and a loop that derives its batch from `state.step` would add them twice.
 
-**Tests.** `tests/bugs/survive_drops_carried_gradients`, and `test_a_step_goes_back_to_before_its_gradients_and_no_further` in `tests/bindings/torch/loops.py`.
+**Tests.** The scenario `survive_drops_carried_gradients`, and `test_a_step_goes_back_to_before_its_gradients_and_no_further` in `tests/bindings/torch/loops.py`.
 
 **Cost.** Such a step holds one more copy of the state, and a recovery in it repeats the last epoch's validation. One rare loop has become wrong: it derives its epoch from `state.step`, counts something else in `State`,
 has leftover batches, and fails in the next epoch before it has cleared their gradients. It loses the end of the epoch, as it [already did](survive_takes_back_late_position.md) after a failure in its validation.

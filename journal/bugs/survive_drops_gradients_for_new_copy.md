@@ -9,4 +9,4 @@ One kill in the next epoch's first step silently gives other weights.
 
 **Fix.** It asks whether the snapshot's own models and optimizers have kept their structure. That also saves a snapshot.
 
-**Test.** `tests/bugs/survive_drops_gradients_for_new_copy`.
+**Test.** The scenario `survive_drops_gradients_for_new_copy`.

@@ -12,7 +12,7 @@ Only a repetition can bring back a lost rank's gradients under `no_sync`.
 
 **An attempt that failed.** Only the parameters that had a gradient were compared. A loop that trains one layer, sets its gradients to `None` and never clears the others' would have gone back to its first step.
 
-**Tests.** `tests/bugs/survive_drops_gradients_of_counted_batches`, and `CountedBatches` in `tests/bindings/torch/loops.py`.
+**Tests.** The scenario `survive_drops_gradients_of_counted_batches`, and `CountedBatches` in `tests/bindings/torch/loops.py`.
 
 **Cost.** Such a loop holds one more copy of the state, and compares the parameters with it at each batch. Other loops compare only up to the first that has changed.
 A step that has changed no parameter, as with a learning rate of zero, is repeated if a failure comes before its gradients are cleared.

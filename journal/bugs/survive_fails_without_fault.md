@@ -9,6 +9,6 @@
 
 **Fix.** A call that is being traced begins no step. Inference tensors are left out of the versions; the weights' checksums still show an update.
 
-**Test.** `tests/bugs/survive_fails_without_fault`.
+**Test.** The scenario `survive_fails_without_fault`.
 
 **Cost.** What a trace itself does to buffers, before a step's first `forward`, is [not put back](survive_repeats_early_changes.md).

@@ -16,6 +16,6 @@
 
 **To avoid it,** count after the first `forward`.
 
-**Test.** `tests/bugs/survive_has_no_exact_start` shows the first case, and that of a second loop.
+**Test.** The scenario `survive_has_no_exact_start` shows the first case, and that of a second loop.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

@@ -8,6 +8,6 @@
 
 **Fix.** The passes run, and the fusion strategy allows no specialized graph. So a script's first call computes just what its later ones do.
 
-**Test.** `tests/bugs/survive_ignores_torchscript_autocast`. That of the earlier bug still passes.
+**Test.** The scenario `survive_ignores_torchscript_autocast`. That of the earlier bug still passes.
 
 **Cost.** The strategy is the process's, so it holds for other threads too. A script that is first called within `train` stays unspecialized afterwards. The speed was not measured again.

@@ -9,7 +9,7 @@ After one killed rank, `sennit.torch.survive` ended with other weights than a ru
 **Fix.** The buffers are copied as a step begins its first `forward` for training, and put back after a failure. A rank whose weights have changed since the interrupted step's first `backward` does not give its state to the others.
 If that leaves no rank, `survive` raises an error.
 
-**Test.** `tests/bugs/survive_keeps_half_a_step`. Unlike the tester's check, it accepts that error for `LBFGS`.
+**Test.** The scenario `survive_keeps_half_a_step`. Unlike the tester's check, it accepts that error for `LBFGS`.
 
 **Cost.** A model with buffers pays for one copy of them in each step, and for a hook at each call of a module. That was not measured. A loop that communicates between its updates no longer outlives a failure there.
 

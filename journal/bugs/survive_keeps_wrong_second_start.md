@@ -9,6 +9,6 @@ That was a regression of [survive_rejects_right_start](survive_rejects_right_sta
 
 **Fix.** [Each named part has its own digest](survive_check_blind_within_attribute.md), so the wrong start is plainly worse. A position and a time in one list would still tie, and the log then warns.
 
-**Test.** `tests/bugs/survive_keeps_wrong_second_start`.
+**Test.** The scenario `survive_keeps_wrong_second_start`.
 
 **Cost.** None beyond that fix's.

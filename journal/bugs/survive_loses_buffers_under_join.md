@@ -17,6 +17,6 @@ By reading, so it does if that has another group than the default or a hook for 
 
 **To avoid it,** give all ranks as many batches, and do without `join`.
 
-**Test.** `tests/bugs/survive_loses_buffers_under_join`.
+**Test.** The scenario `survive_loses_buffers_under_join`.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

@@ -11,7 +11,7 @@ A loop that noted its position in a float trained a batch twice. All four had be
 first `forward` with the state that the old one had there. If not, it revokes the epoch, and all start from the other snapshot. This also mends [early counts](survive_repeats_early_counts.md).
 If neither start is exact, as with a note of the time, the second is kept only if it misses fewer of the same attributes, and the log names them. An error would end jobs whose weights are exact.
 
-**Tests.** `tests/bugs/survive_loses_guarded_changes`, and eight more loops in `Torch.ALoopOfAnyShapeGoesBackToTheStartOfItsStep`.
+**Tests.** The scenario `survive_loses_guarded_changes`, and eight more loops in `Torch.ALoopOfAnyShapeGoesBackToTheStartOfItsStep`.
 
 **Cost.** A recovery may call `train` three times, and what a wrong start prints or writes stays. Each step reads the state twice. These are single runs of one rank with Adam, on a busy machine:
 

@@ -10,7 +10,7 @@ Batch normalization's running means then differed from those of a run without fa
 **Fix.** Rank 0 broadcasts those buffers ahead of the first all-reduce of a `backward` (`_buffers.py`). Ranks need not call their models alike, but they do make that call alike.
 The others put the values aside. A recovery uses them for the buffers that nothing has touched since the last finished step.
 
-**Test.** `tests/bugs/survive_loses_last_update_of_buffers`.
+**Test.** The scenario `survive_loses_last_update_of_buffers`.
 
 **Cost.** A model with buffers makes one more broadcast in each step, and [a second of their sizes](survive_breaks_uneven_buffers.md), and keeps four more copies of them. The time was not measured.
 

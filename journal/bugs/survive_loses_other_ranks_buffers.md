@@ -15,6 +15,6 @@ each rank receives every rank's buffers in each step. The test's loop became exa
 
 **To avoid it,** validate through DistributedDataParallel, which first broadcasts rank 0's.
 
-**Test.** `tests/bugs/survive_loses_other_ranks_buffers`.
+**Test.** The scenario `survive_loses_other_ranks_buffers`.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

@@ -9,7 +9,7 @@
 **Fix.** After a step's first broadcast, the snapshot takes the new values of the buffers that the step had not yet changed.
 For a short while a rank that had started its next step was preferred as the giver of the state. That could pass over rank 0, and is gone.
 
-**Test.** `tests/bugs/survive_loses_rank_zeros_buffers`.
+**Test.** The scenario `survive_loses_rank_zeros_buffers`.
 
 **Cost.** Each step compares and copies the buffers once more, and each call of a module has a second hook. That was not measured.
 

@@ -11,7 +11,7 @@ The opposite happened to a layer that masks its weights in `forward`. With accum
 **Fix.** When a parameter gets its first gradient of a step, the bits of the part that the gradient covers are added up. After a failure that sum is compared. Versions still serve for the other parameters,
 and now for the optimizers' own tensors, which change even at a learning rate of zero.
 
-**Test.** `tests/bugs/survive_misjudges_changed_weights`.
+**Test.** The scenario `survive_misjudges_changed_weights`.
 
 **Cost.** Each step reads the trained weights once more. For a network of 40 tiny tensors, all of `survive`'s hooks together make a step take 2.0 ms and not 1.3. With 25 million weights two runs on a busy machine gave 8% less and 7% more.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Each step looks at what is frozen then. After the state has been passed on, the ranks tell each other which parameters they have seen change.
 
-**Test.** `tests/bugs/survive_misses_frozen_weights`.
+**Test.** The scenario `survive_misses_frozen_weights`.
 
 **Cost.** One more all-gather at each start and recovery. Models without buffers now have the hook at each call of a module too. A network that is frozen as a step begins, and trained later in it, is copied at each step.
 

@@ -15,6 +15,6 @@ An error for such changes would end those two as well, and every job whose modul
 
 **To avoid it,** keep the value in a buffer, or give the module `get_extra_state` and `set_extra_state`.
 
-**Test.** `tests/bugs/survive_misses_plain_attributes`. The case `extra_state` of `tests/bugs/survive_repeats_early_changes` shows the remedy.
+**Test.** The scenario `survive_misses_plain_attributes`. The case `extra_state` of the scenario `survive_repeats_early_changes` shows the remedy.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

@@ -8,4 +8,4 @@
 
 **Fix.** [The whole state goes back](survive_repeats_early_changes.md) to the start of the step. That page has the cost.
 
-**Test.** `tests/bugs/survive_mistakes_batches_for_steps`.
+**Test.** The scenario `survive_mistakes_batches_for_steps`.

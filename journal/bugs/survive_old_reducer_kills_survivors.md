@@ -6,4 +6,4 @@ A loss tensor that the loop had kept made the first `backward` after a recovery 
 
 **Fix.** Each parameter of the state gets a new accumulator, whatever holds the old one.
 
-**Test.** `tests/bugs/survive_old_reducer_kills_survivors`. **Cost.** None.
+**Test.** The scenario `survive_old_reducer_kills_survivors`. **Cost.** None.

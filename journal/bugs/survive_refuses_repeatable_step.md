@@ -13,4 +13,4 @@
 
 **Rejected.** To ignore what `forward` changes would apply a decay twice. To begin anew when `State` counts on would miss the first of two optimizers, in a loop that counts its updates.
 
-**Test.** `tests/bugs/survive_refuses_repeatable_step`.
+**Test.** The scenario `survive_refuses_repeatable_step`.

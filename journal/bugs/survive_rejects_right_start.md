@@ -10,7 +10,7 @@ That was a regression of [survive_skips_check_of_lost_rank](survive_skips_check_
 
 **Fix.** If another rank has tried the first start, then the second is kept unless it is plainly worse: it differs in all those attributes, and in more.
 
-**Test.** `tests/bugs/survive_rejects_right_start`, which fails without the fix.
+**Test.** The scenario `survive_rejects_right_start`, which fails without the fix.
 
 **Cost.** After such a second failure, two starts that are equally far from the goal are decided for the second, and no longer for the first. The log then says that the step may not be exact, as before.
 That caused [survive_keeps_wrong_second_start](survive_keeps_wrong_second_start.md), and left [survive_check_blind_within_attribute](survive_check_blind_within_attribute.md). Both are fixed.

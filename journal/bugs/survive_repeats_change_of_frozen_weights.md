@@ -9,7 +9,7 @@
 **Fix.** A frozen parameter is compared with its checksum at each step. Once it has been seen to change, it is copied and put back like a buffer. If the interrupted step was the first to change it,
 the rank's weights count as holding half a step, which is an error unless another rank's do not.
 
-**Test.** `tests/bugs/survive_repeats_change_of_frozen_weights`.
+**Test.** The scenario `survive_repeats_change_of_frozen_weights`.
 
 **Cost.** Each step reads all frozen parameters once: 18 ms for a table of 480 MB, however little of it the step uses. Those that have ever changed, such as a moving average of the model, take twice their memory.
 

@@ -12,6 +12,6 @@ With the note at the start, 962aafe2 runs it once; the parent of fc77acd7 runs i
 
 **To avoid it,** keep the time out of `State`.
 
-**Test.** `tests/bugs/survive_repeats_code_between_loops`, an expected failure.
+**Test.** The scenario `survive_repeats_code_between_loops`, an expected failure.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

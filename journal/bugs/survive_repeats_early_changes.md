@@ -20,7 +20,7 @@ So a failure amid `LBFGS`, or between two optimizers, is now outlived too.
 A recovery goes back only to the step's first `forward` or `backward`, the moment used before, if [a start from the top does not repeat the step](survive_loses_guarded_changes.md).
 A second loop's first round, and a step under a debugger, [were mended later](survive_repeats_early_counts.md).
 
-**Tests.** `tests/bugs/survive_repeats_early_changes`, and `Torch.ALoopOfAnyShapeGoesBackToTheStartOfItsStep`, which interrupts 15 loops at every communication. The checks of `survive_keeps_half_a_step` and
+**Tests.** The scenario `survive_repeats_early_changes`, and `Torch.ALoopOfAnyShapeGoesBackToTheStartOfItsStep`, which interrupts 15 loops at every communication. The checks of `survive_keeps_half_a_step` and
 `survive_misjudges_changed_weights` no longer accept an error. Four whole programs, with data loaders, schedulers and accumulation, each met 12 kills at random times, and gave the bits of gloo and of a run without faults.
 
 **Cost.** The state takes twice its memory, frozen parameters included, and `state_dict` is called at each step. Python code in `train` runs slower while it is traced. These are single runs of one rank with Adam:

@@ -8,7 +8,7 @@ before that `forward` was changed twice.
 **Cause.** A loop may keep its position in a local variable, and note it at the top: `state.batch = index`. A state from before that would repeat the batch before.
 Such a note must stay, a count must be taken back, and both are an integer that has grown.
 
-**Fix.** A recovery [tries both starts](survive_loses_guarded_changes.md), and keeps the one that repeats the step. That page has the cost. The case `count` of `tests/bugs/survive_repeats_early_changes` shows it.
+**Fix.** A recovery [tries both starts](survive_loses_guarded_changes.md), and keeps the one that repeats the step. That page has the cost. The case `count` of the scenario `survive_repeats_early_changes` shows it.
 
 That left the steps whose top was not seen. Their top is now guessed. A guess is tried only after the start from the `forward` has failed its check, and is checked too.
 
@@ -17,7 +17,7 @@ That left the steps whose top was not seen. Their top is now guessed. A guess is
 
 **An attempt that failed.** Always to go back to the top silently trains a batch or an epoch twice in ordinary loops that had been exact.
 
-**Tests.** `tests/bugs/survive_repeats_early_counts`, and `Torch.AStepWhoseTopIsNotSeenIsTakenBack`. `test_a_position_that_is_noted_at_the_top_stays` in `tests/bindings/torch/loops.py` has the loops that a fix must keep exact.
+**Tests.** The scenario `survive_repeats_early_counts`, and `Torch.AStepWhoseTopIsNotSeenIsTakenBack`. `test_a_position_that_is_noted_at_the_top_stays` in `tests/bindings/torch/loops.py` has the loops that a fix must keep exact.
 Random programs of two loops were also interrupted at each communication. None of those in the table that had been exact became wrong.
 In a wider sample one did, under a tool that tells of no line: it makes a `forward` after its count, and then a change in place before any call. The tools there were stand-ins. A job of three ranks under `bdb` was exact too, and stopped at each breakpoint. coverage.py was not run.
 

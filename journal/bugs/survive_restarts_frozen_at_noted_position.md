@@ -11,6 +11,6 @@
 
 **To avoid it,** thaw the model at the top of `train`.
 
-**Test.** `tests/bugs/survive_restarts_frozen_at_noted_position`, an expected failure.
+**Test.** The scenario `survive_restarts_frozen_at_noted_position`, an expected failure.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

@@ -10,4 +10,4 @@ The second start had the critic frozen, and `train` made its DistributedDataPara
 
 **Fix.** If the starts differ only in modes, only those are checked. It costs nothing.
 
-**Test.** `tests/bugs/survive_restarts_with_frozen_model`.
+**Test.** The scenario `survive_restarts_with_frozen_model`.

@@ -13,7 +13,7 @@ If such a rank becomes the giver, it goes back to what it was given, and makes t
 A rank that counts a step without any communication, and so ahead of the check, [still took its start for right](survive_counts_ahead_of_check.md), which is fixed.
 The fix caused [survive_rejects_right_start](survive_rejects_right_start.md), which is fixed.
 
-**Test.** `tests/bugs/survive_skips_check_of_lost_rank`. Its first two cases fail without the fix. Besides, 18 jobs of three ranks were exact with up to four kills around one step: as the state was sent, as `train` began,
+**Test.** The scenario `survive_skips_check_of_lost_rank`. Its first two cases fail without the fix. Besides, 18 jobs of three ranks were exact with up to four kills around one step: as the state was sent, as `train` began,
 and before and after the `forward`.
 
 **Cost.** Each recovery makes one more small broadcast. If the step had changed `State` before its `forward`, the state is sent twice, and the other ranks hold two more copies until that step is counted. A run without faults has no more to do in a step.

@@ -9,4 +9,4 @@ That was a regression of [survive_repeats_early_changes](survive_repeats_early_c
 
 **Fix.** It copies them together, and leaves out what it puts back in place. That costs nothing.
 
-**Test.** `tests/bugs/survive_splits_shared_objects`.
+**Test.** The scenario `survive_splits_shared_objects`.

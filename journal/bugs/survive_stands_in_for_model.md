@@ -8,7 +8,7 @@ A loop put a tree with a cycle into its optimizer's settings, or into the dictio
 
 **Fix.** An attribute that holds anything which is restored in place gets no stand-in. Saving it raises `TypeError`.
 
-**Tests.** `tests/bugs/survive_stands_in_for_model`, and `test_nothing_stands_in_for_what_is_trained` in `tests/bindings/torch/states.py`.
+**Tests.** The scenario `survive_stands_in_for_model`, and `test_nothing_stands_in_for_what_is_trained` in `tests/bindings/torch/states.py`.
 
 **Cost.** Such a state, which is not plain data, cost the training again, and only at a recovery. With several cycles, saving it did not end in ten minutes.
 

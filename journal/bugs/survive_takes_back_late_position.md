@@ -22,6 +22,6 @@ To compare the inputs would fail for any random augmentation. And if the failure
 
 **To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/pytorch.md#a-loop-over-epochs) does.
 
-**Test.** `tests/bugs/survive_takes_back_late_position`.
+**Test.** The scenario `survive_takes_back_late_position`.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

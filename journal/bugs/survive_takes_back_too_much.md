@@ -10,6 +10,6 @@ In another, a module kept a growing table in a buffer that is not persistent, an
 
 **Fix.** A step begins with a call that trains one of the state's models. Only persistent buffers are put back.
 
-**Test.** `tests/bugs/survive_takes_back_too_much`.
+**Test.** The scenario `survive_takes_back_too_much`.
 
 **Cost.** Less is copied. A validation with neither `eval()` nor `no_grad()` still passed for the next step's first `forward`: see [survive_takes_validation_for_step](survive_takes_validation_for_step.md).

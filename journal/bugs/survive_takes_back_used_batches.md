@@ -13,6 +13,6 @@ Leaving out averages and tables with `max_norm` mended those, but by reading not
 
 **To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/pytorch.md#a-loop-over-epochs) does.
 
-**Test.** `tests/bugs/survive_takes_back_used_batches`, an expected failure.
+**Test.** The scenario `survive_takes_back_used_batches`, an expected failure.
 
 **Fixed in 0.5,** where [the loop says where it may go on](../commits.md). The scenario of this name in `tests/bindings/torch/survive/scenarios` passes.

@@ -9,4 +9,4 @@ One kill in the next epoch's first step silently gives other weights.
 
 **Fix.** That attempt was undone.
 
-**Test.** `tests/bugs/survive_takes_changed_weights_for_step`.
+**Test.** The scenario `survive_takes_changed_weights_for_step`.

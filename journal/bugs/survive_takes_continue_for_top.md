@@ -10,6 +10,6 @@
 Where that cannot be told, the fix of [survive_drops_carried_gradients](survive_drops_carried_gradients.md) applies. That alone was not enough for a loop that keeps its batch outside `State`:
 a failure before the second `backward` applied the first batch to the buffers twice.
 
-**Test.** `tests/bugs/survive_takes_continue_for_top`, and `continuing_without_a_position` in `tests/bindings/torch/loops.py`.
+**Test.** The scenario `survive_takes_continue_for_top`, and `continuing_without_a_position` in `tests/bindings/torch/loops.py`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ At the teacher's first change the job ended with an error instead. Both had work
 
 **Fix.** The step begins anew if that module is called again, with no `backward` between, after an integer of `State` has changed.
 
-**Test.** `tests/bugs/survive_takes_validation_for_step`. Its last loop counts samples between accumulated batches, which must begin no step.
+**Test.** The scenario `survive_takes_validation_for_step`. Its last loop counts samples between accumulated batches, which must begin no step.
 
 **Cost.** Until a step's first `backward`, each call of a module compares those integers. A step that changes one between two calls of its model, before any `backward`, is put back only as far as the second.
 

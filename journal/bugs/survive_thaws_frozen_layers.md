@@ -10,4 +10,4 @@ With a kill after that `forward` the weights are exact, but the guarded code run
 
 **Fix.** That attempt was undone.
 
-**Test.** `tests/bugs/survive_thaws_frozen_layers`.
+**Test.** The scenario `survive_thaws_frozen_layers`.

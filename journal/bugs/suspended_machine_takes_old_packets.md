@@ -8,7 +8,7 @@
 
 **Fix.** The wall clock leaps forward against the monotonic one on waking. The reliable layer looks for such a leap after it has read a batch, and tells the ages of packets and hellos by a clock that includes the leaps.
 
-**Tests.** `tests/bugs/suspended_machine_takes_old_packets`, over `udp` and `direct`. `OldPackets.TheTimeForWhichTheReceiverWasSuspendedCounts` and the five after it.
+**Tests.** The scenario `suspended_machine_takes_old_packets`, over `udp` and `direct`. `OldPackets.TheTimeForWhichTheReceiverWasSuspendedCounts` and the five after it.
 
 **An attempt that failed.** The reader of the UDP socket dropped the packets whose kernel stamps could be from before the leap. That missed packets that had waited in the adapter or the hypervisor and were stamped later, which the check shows.
 It is deleted, with its test `ArrivalClock.TellsWhichPacketsMayHaveWaitedThroughASuspension`.

@@ -13,7 +13,7 @@ If a member cannot be reached, the monitor takes the words that were left at its
 
 That cannot let two halves go on. A notice is signed only once the words are final, and they are masked with a hash of the member's incarnation, so an old or repeated notice passes for nobody else.
 
-**Test.** `tests/bugs/taken_port_hides_distant_exit`.
+**Test.** The scenario `taken_port_hides_distant_exit`.
 
 **Cost.** More notices when a port is taken, and an entry for each exit that an endpoint hears of. Such a recovery waits for one peer timeout.
 

@@ -12,7 +12,7 @@ and a witness that cannot take the port sends the notice to the latest peers fro
 
 A new endpoint with the same key removes the entry at its address. So one that is given such a port by chance draws another.
 
-**Tests.** `tests/bugs/taken_port_hides_exit`, and `TwoMachines.LastWords*`, which also show that a paused process's words are not final.
+**Tests.** The scenario `taken_port_hides_exit`, and `TwoMachines.LastWords*`, which also show that a paused process's words are not final.
 
 **Cost.** Four system calls in each sweep for each rank of a surviving job. A process that is its own witness starts that thread when it makes its first endpoint, and not when it enables it.
 

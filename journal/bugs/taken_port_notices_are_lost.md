@@ -7,4 +7,4 @@
 
 **Weighed, and not built.** The witness could answer queries at a port of its own. But such an answer says that the address is vacant now, which it cannot know. It could end the session of a live successor that does not share its table.
 
-**Test.** `tests/bugs/taken_port_notices_are_lost`, an expected failure.
+**Test.** The scenario `taken_port_notices_are_lost`, an expected failure.

@@ -8,6 +8,6 @@ A thread other than the main one forked. In the child it opened a domain, starte
 
 **Fix.** It counts only if `exit` is among the callers, as for all other threads.
 
-**Test.** `tests/bugs/thread_end_taken_for_exit`.
+**Test.** The scenario `thread_end_taken_for_exit`.
 
 **Cost.** None.

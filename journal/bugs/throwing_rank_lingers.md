@@ -8,6 +8,6 @@
 
 **Fix.** Unless the job has finished, the rank ends the epoch on both endpoints as soon as its monitor has closed.
 
-**Test.** `tests/bugs/throwing_rank_lingers`.
+**Test.** The scenario `throwing_rank_lingers`.
 
 **Cost.** None: the revocation ends whatever it still had under way.

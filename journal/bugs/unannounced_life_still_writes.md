@@ -7,6 +7,6 @@ A rank that has itself just rejoined knew none of the replaced lives either. And
 
 **Fix.** The bootstrap server remembers whom it has replaced, and sends that list with every address table and with every answer to `refresh` that names a rank. `refresh` in a replaced process throws `written_off`.
 
-**Tests.** `RegistryTest.EveryLifeThatWasReplacedIsNamedToNewcomersAndByRefreshUpToABound`, and `tests/bugs/unannounced_life_still_writes`.
+**Tests.** `RegistryTest.EveryLifeThatWasReplacedIsNamedToNewcomersAndByRefreshUpToABound`, and the scenario `unannounced_life_still_writes`.
 
 **Cost.** 8 bytes for each restart in those answers. The server keeps the latest 1,024 and one more for each rank, so a rank that lets more restarts than that pass between two calls of `refresh` misses the oldest lives that it never knew.

@@ -9,6 +9,6 @@ So it was with any user, if either side was in a user namespace and the sender h
 
 **Fix.** Such a process binds no marker, so both choose UDP. One without a descriptor goes by the marker, and so fails with `out_of_resources`, as it does outside a namespace.
 
-**Test.** `tests/bugs/unmapped_user_waits_for_ever`.
+**Test.** The scenario `unmapped_user_waits_for_ever`.
 
 **Cost.** None.

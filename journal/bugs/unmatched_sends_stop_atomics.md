@@ -9,7 +9,7 @@ A peer that holds nothing of a quota is always admitted. For MPI and torch, whos
 `deepest_queues` now lifts the limits on messages and receives altogether, and `unlimited_copies` that on copies. An empty inject
 counts as a small copy, or nothing would hold back a stream of them on such an endpoint.
 
-**Tests.** The first four of `Room`, and `tests/bugs/unmatched_sends_stop_atomics`.
+**Tests.** The first four of `Room`, and the scenario `unmatched_sends_stop_atomics`.
 
 **Cost.** At worst an endpoint holds twice `send_queue` operations, 9 MiB of copies in place of 3, and one more operation of each kind for each peer. A busy
 peer's state is 8 bytes larger. What a receiver holds is capped as before: 11.8 MB in `sennit sim flood --messages 2000000` both before and after,

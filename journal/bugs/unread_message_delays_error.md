@@ -11,4 +11,4 @@ Seeds 82167780 and 93629031 have the same pause and crash. There a receive that 
 **Attempt.** The watch began when the packet had arrived, if that was over 1.25 s ago, and left at least 1.5 s to listen. It broke nothing in 4,000 seeds, and did not mend this one, whose provider does not say when a packet arrived.
 It was not kept, since it would also shorten the deadlines of [a starved root](starved_root_is_given_up.md), which reads every packet late. Without arrival times, a process that watches nobody has no timer to tell it that it was paused.
 
-**Test.** `tests/bugs/unread_message_delays_error`, an expected failure.
+**Test.** The scenario `unread_message_delays_error`, an expected failure.

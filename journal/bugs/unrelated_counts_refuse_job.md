@@ -9,6 +9,6 @@ From then on every job of mixed commands was refused, or waited for `join`'s tim
 was not in that job, and then both count from their own last starts. A machine takes the root's count when it is admitted, and not only at the start, which it may miss.
 Machines are thus never further apart than their failed launches since then. A server that has outlasted its job stands for the next launch, where it used to keep that waiting.
 
-**Tests.** `tests/bugs/unrelated_counts_refuse_job`, `RegistryTest.MachinesThatWereNotInOneJob*`, `RegistryTest.AServerThatOutlasts*`, `OtherJobs.ANewMachineThatMissed*`.
+**Tests.** The scenario `unrelated_counts_refuse_job`, `RegistryTest.MachinesThatWereNotInOneJob*`, `RegistryTest.AServerThatOutlasts*`, `OtherJobs.ANewMachineThatMissed*`.
 
 **Cost.** 8 bytes in a notice. If a new machine's ranks die between their admission and its notice, and the job starts, that machine is one place ahead, as if its launch had failed alone.

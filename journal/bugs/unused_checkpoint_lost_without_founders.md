@@ -9,7 +9,7 @@ The converse was [lost data](lost_checkpoint_taken_for_new.md).
 If some rank has none left, an empty checkpoint is new. With `survive` the marks travel in the votes for the next epoch and in its view, so they come with the admission itself.
 Without it they are in the rank's record, since no save can succeed between a rank's death and its restart. Under other launchers than `sennit run` rank 0 cannot restart, and so knows.
 
-**Tests.** `tests/bugs/unused_checkpoint_lost_without_founders`, **which was extended** by six trials, and `Procedure.ReplacementsTell*`, `Procedure.ACheckpointThatNoReplacementHasMet*` and `Procedure.CheckpointsThatHaveBeenDestroyed*`.
+**Tests.** The scenario `unused_checkpoint_lost_without_founders`, **which was extended** by six trials, and `Procedure.ReplacementsTell*`, `Procedure.ACheckpointThatNoReplacementHasMet*` and `Procedure.CheckpointsThatHaveBeenDestroyed*`.
 The simulator carries the marks too. The fuzzer of saves no longer excuses "nothing was saved".
 
 **Cost.** A word more in a save's first vote, three in a report, and one in a view. And checkpoints have no names. So once a saved one has lost all its keepers, `restore` throws `data_lost` for any that has never been saved or restored

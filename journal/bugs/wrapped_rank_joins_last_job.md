@@ -9,7 +9,7 @@ exited with status 0, rank 1 of the second was taken for its restart, and its me
 **Fix.** A rank that lacks the descriptor opens the launcher's through /proc, once it has seen that this is the same file. For a rank that cannot see its launcher, as in a PID namespace of its own,
 the job's identity is also kept in the machine's count of launches, from which the launcher takes it.
 
-**Test.** `tests/bugs/wrapped_rank_joins_last_job` has a trial for each of the two ways.
+**Test.** The scenario `wrapped_rank_joins_last_job` has a trial for each of the two ways.
 
 **Cost.** The file of the count has 8 bytes more. A rank that has lost the descriptor and can reach neither the launcher's /proc nor its file in /tmp, as in a container that the command starts, is still
 [not covered](mixed_commands_join_another_job.md). One that reaches only /tmp restarts without a record, like a rank of another launcher.

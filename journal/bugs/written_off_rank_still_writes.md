@@ -6,7 +6,7 @@ In a job that survives failures, a rank was paused and written off. It woke afte
 
 **Fix.** A rank that enters an epoch adds the incarnations of those that it has lost to the process's list of replaced ones. A monitor now has an incarnation of its own, so that a rank that was written off is still told by the others' monitors.
 
-**Test.** `tests/bugs/written_off_rank_still_writes`.
+**Test.** The scenario `written_off_rank_still_writes`.
 
 **Cost.** About 48 bytes for each lost rank, for good.
 
