@@ -126,6 +126,9 @@ Words open_mpi_exports(const Words& arguments) {
 }
 
 Words for_open_mpi(int version, const Words& arguments) {
+  // A site's list of providers must not hide ours. The ranks' other clients of libfabric may need the rest.
+  if (const char* const listed = std::getenv("FI_PROVIDER"); listed != nullptr && *listed != 0 && *listed != '^')
+    setenv("FI_PROVIDER", fmt::format("sennit,{}", listed).c_str(), 1);
   Words words{"mpirun"};
   for (const auto& [name, value] : open_mpi_parameters(version, arguments)) {
     // Open MPI refuses a parameter that is given twice. The user's stands, and the announcement shows what came of it.

@@ -63,6 +63,12 @@ static const Scenarios kTable{
       unset SENNIT_KEY FI_PROVIDER_PATH
       as_by_ssh=1 passes '^the sum is 3$' across 30 h0:2,h1:2 -np 1 $program
     )sh"},
+    {.name = "mpirun_overrules_sites_provider", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile one_put
+      lab 2
+      FI_PROVIDER=tcp passes ': right' across 30 h0,h1 -np 2 $program single
+    )sh"},
     {.name = "mpich_on_another_transport_fails", .versions = {kMpich}, .script = R"sh(
       . "$here/mpi.sh"
       compile nothing
