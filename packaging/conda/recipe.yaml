@@ -47,7 +47,7 @@ requirements:
 
 tests:
   - requirements:
-      run: [mpi4py, openmpi, pytorch-cpu, cxx-compiler]
+      run: [mpi4py, openmpi, "pytorch-cpu >=2.13", cxx-compiler]
     files:
       source: [examples/python/blocking.py, tests/bindings/torch/starting.py]
     script:
@@ -58,6 +58,7 @@ tests:
       content:
         - sennit --version | grep -F "$PKG_VERSION"
         - sennit run -n 2 -- python examples/python/blocking.py
+        - unset FI_PROVIDER # conda's libfabric sets it to tcp during a build.
         - sennit mpirun --oversubscribe -np 2 python -m mpi4py.bench ringtest
         - python -m sennit.torch
         - sennit run -n 2 -- python tests/bindings/torch/starting.py 1
