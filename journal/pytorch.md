@@ -7,7 +7,7 @@ and a training loop that outlives its ranks. [docs/pytorch.md](../docs/pytorch.m
 
 A back end in C++ is tied to the ABI of one build of torch, so the wheel would fit only that. One in Python was to be kept unless it cost speed.
 At 4 x 1 on `clean`, an all-reduce of 25 MB took 24 to 28 ms through torch and 26 to 32 ms from a C++ program just after, on a busy machine.
-One of 4 KB takes a ninth of gloo's time. Autograd runs without the GIL, so the thread that completes futures does not wait for it. No C++ version was built.
+One of 4 KB takes a ninth of gloo's time. Autograd runs without the GIL, so the thread that completes futures does not wait for it. PyTorch 2 later needed [an adapter in C++](pytorch-backend.md).
 
 Python has three costs, all in `_work.py`.
 
@@ -92,6 +92,17 @@ The ranges behind the table in the guide, as the least and most milliseconds of 
 | step, 25 MB | 66-71 / 57-60 | 82-87 / 89-94 | 91-98 / 118-121 | 108-130 / 141-178 |
 
 Without communication the two steps take about 2 and 28 ms. The small model was added after the first run had shown the large one's misses. On `clean`, gloo ran only with cubic.
+
+The medians with PyTorch 1.13 on eight cores were, for Sennit and for gloo, with their ratio:
+
+| | `clean`, 4 x 1 | `clean`, 4 x 2 | `lossy`, 4 x 1 | `lossy`, 4 x 2 |
+|---|---|---|---|---|
+| all-reduce of 4 KB | 0.11 / 1.04, 9.5 | 0.16 / 6.2, 40 | 0.15 / 2.2, 15 | 0.25 / 7.5, 30 |
+| all-reduce of 1 MB | 1.09 / 1.70, 1.56 | 1.12 / 8.0, 7.2 | 2.8 / 5.6, 2.0 | 2.8 / 13.8, 5.0 |
+| all-reduce of 25 MB | 25 / 17, **0.68** | 29 / 42, 1.44 | 65 / 89, **1.37** | 61 / 125, 2.1 |
+| the same of float16 | 28 / 99, 3.6 | 31 / 139, 4.6 | 62 / 145, 2.3 | 61 / 190, 3.1 |
+| a training step with 1.6 MB of weights | 5.7 / 7.6, 1.32 | 7.0 / 22, 3.2 | 7.5 / 10.4, **1.39** | 9.7 / 34, 3.5 |
+| a training step with 25 MB of weights | 69 / 59, **0.85** | 84 / 89, **1.06** | 96 / 119, **1.24** | 111 / 149, **1.34** |
 
 ## torch's own tests
 
