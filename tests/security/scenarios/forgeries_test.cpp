@@ -25,7 +25,7 @@ static const sennit::test::Scenarios kTable{
 
     // A malformed failure notice, whose code is 0, must not make a collective succeed that has not run.
     {.name = "notice_code_is_trusted", .script = R"sh(
-      control is "$(job 30 -n 2 -- forged_notice canceled)" 'revoked*'
+      control is "$(job 30 -n 2 -- forged_notice canceled)" 'canceled*'
       job 30 -n 2 -- forged_notice ok >$log; has 0 ^ok
     )sh"},
 

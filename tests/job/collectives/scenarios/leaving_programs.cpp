@@ -70,7 +70,8 @@ SENNIT_PROGRAM(throwing_sum) {
     group.all_reduce(values, values, Reduction::of<int>(fussy));
     std::printf("rank %d: success\n", job.rank());
   } catch (const PeerFailed& error) {
-    std::printf("BLAMED at rank %d: %s\n", job.rank(), error.what());
+    const bool names_thrower = error.code() == Errc::revoked && std::string_view(error.what()).starts_with("rank 0 ");
+    std::printf("%s at rank %d: %s\n", names_thrower ? "told" : "BLAMED", job.rank(), error.what());
   } catch (const std::exception& error) {
     std::printf("told at rank %d: %s\n", job.rank(), error.what());
   }

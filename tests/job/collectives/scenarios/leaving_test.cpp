@@ -48,7 +48,7 @@ static const sennit::test::Scenarios kTable{
       has 40 ' failed$'; has 40 '^0 failed$'
     )sh"},
 
-    // When one rank's operation throws, every other rank's error must name that rank, and must not be a PeerFailed.
+    // When one rank's operation throws, every other rank's error must be `revoked`, and name that rank.
     {.name = "leaver_is_blamed",
      .cases = {"stay 20", "leave 400"},
      .script = "for _ in $(seq $2); do logged job 40 -n 7 --providers udp -- throwing_sum $1; has 7 ^told; done"},

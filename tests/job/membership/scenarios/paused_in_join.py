@@ -14,6 +14,8 @@ folder, victim, call = pathlib.Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
 rank = int(os.environ["SENNIT_JOB_RANK"])
 (folder / f"pid{rank}").write_text(str(os.getpid()))
 if rank == 3:
+    while not (folder / f"pid{victim}").exists():
+        time.sleep(0.01)
     time.sleep(2)
     paused = int((folder / f"pid{victim}").read_text())
     os.kill(paused, signal.SIGSTOP)
