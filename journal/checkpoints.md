@@ -67,3 +67,17 @@ It accepts `data_lost` only if more machines and more processes have failed than
 The counts are of ranks. The checker finds three planted bugs: a save without its second barrier, a restore that makes no new copies, and one that ignores checksums.
 
 The night keeps only times and counts, since its data follows from the seed and the step. Its traffic is unchanged.
+
+## The files
+
+`src/job/checkpoint` uses only the collectives of a group of its own, which it splits off in each epoch. It has no thread, socket or tag.
+
+| | |
+|---|---|
+| `copy` | A rank's buffers as one block with a checksum. |
+| `placement` | Who keeps whose copies: ranks at equal distances round the job, on different machines. |
+| `store` | The committed version and the candidate for the next, and the vote on which is the latest. |
+| `ledger` | The names that the job has saved, which tell a lost checkpoint from a new one. |
+| `save` | Sends the copies, commits after one barrier, and returns after a second. |
+| `restore`, `repair_plan` | Finds the intact copies, and moves them to where they are needed. |
+| `checkpoint` | Drives those in a real job. All the others do no I/O, so `sennit sim checkpoints` runs them as shipped. |

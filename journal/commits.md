@@ -19,7 +19,8 @@ An object is known by the path on which it was found **when `survive` began**, a
 Survivors and replacements load a commit by the same code, so what a replacement could not load is known as it is committed.
 
 A module's attribute of an unknown class, such as a configuration, cannot be sent without pickles. To refuse all would refuse most real models, and to skip them would hide a counter. So each commit hashes a pickle of it,
-which is never loaded, and refuses one that has changed. What cannot be pickled is taken for a resource and left alone. A counter beside a lock in such an object is therefore not seen.
+which is never loaded, and refuses one that has changed. At first an object that could not be pickled was skipped whole, and a review showed that a log file then hid a counter beside it. Now only the file or lock itself is skipped.
+That review also forgot to put a scheduler into `State`, which is now refused. Closures and the state of hooks, such as PowerSGD's, are not looked into.
 
 The first state is still one rank's, but only its `state_dict`s and values: a module may hold its rank's number.
 
@@ -41,3 +42,23 @@ must not cost the training.
 ## Shrinking
 
 Each survivor gets its own part, and those of lost ranks are dropped. That would lose shards, so `state.restore` with objects is refused in a job that may shrink. Dealing shards out anew has not been tried.
+
+## Results
+
+`random_kills.sh` kills one of three ranks at a random instant, and in every third round a second one. All ranks ended with the bits of a run without faults after 100 kills with PyTorch 1.13,
+100 with 2.13, and 20 under FSDP2. Its first version waited only for `train` to begin, so under FSDP2 every kill fell into an import, and nothing was trained.
+
+A second review found four more ways to other weights, all now mended: attributes of parameters, hooks that `train` registered again on survivors, a loader's seed in the guide's own loop,
+and `gradient_as_bucket_view` with three ranks, where the last bits depend on whether a gradient already lies in its bucket.
+
+## Cost
+
+Milliseconds for a step of one sample with Adam and a commit, on two ranks with PyTorch 1.13. Each figure is the median of 14 steps. The versions ran alternately, on four cores that another test shared.
+
+| model | 0.4, which copied the state locally | now | of that, the commit |
+|---|---|---|---|
+| 3 layers of 128 | 5.3, 4.7, 4.7 | 17.6, 9.9, 10.3 | 13.5, 7.2, 7.3 |
+| 6 layers of 1,024 (25 MB) | 148, 147, 171 | 169, 257, 273 | 71, 98, 92 |
+| 80 layers of 64 | 94, 91, 55 | 304, 191, 198 | 258, 170, 176 |
+
+So a commit at every step is slower than 0.4 was. The last row has little data, and its time is Python's: each commit walks the objects, encodes them and loads them again as a check. Nothing has been tried against that yet.

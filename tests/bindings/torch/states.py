@@ -18,6 +18,7 @@ import numpy as np
 import torch
 from torch import nn
 from torch.nn.utils import prune
+from torch.utils.data import DataLoader
 
 from sennit.torch import State, survive
 from sennit.torch._commits import Commits
@@ -211,6 +212,7 @@ class Restoring(unittest.TestCase):
         constants = {"file": sys.stdout, "log": logging.getLogger("a"), "call": lambda: 0, "config": Slotted(1)}
         own = taken(model_with(rank=1, **constants), model_with(rank=0, **constants)).model
         self.assertEqual((own.rank, {name: vars(own)[name] for name in constants}), (0, constants))
+        self.assertEqual(taken(model_with(_hook_scale=1), model_with(_hook_scale=2)).model._hook_scale, 2)
         own = taken(model_with(rank=1), other := model_with(rank=0), is_for_others=True).model
         self.assertEqual((own.rank, own.weight), (1, other.model.weight))
 
@@ -243,6 +245,23 @@ class Restoring(unittest.TestCase):
 
         state = taken_back(model_with(), add)
         self.assertFalse(hasattr(state, "warming_up") or hasattr(state.model, "cache") or hasattr(state.model, "head"))
+
+    def test_a_parameter_keeps_its_attributes(self) -> None:
+        own = taken(model_with(), model_with(), lambda state: setattr(state.model.weight, "velocity", torch.ones(1)))
+        self.assertEqual(own.model.weight.velocity, 1)
+
+    def test_only_the_hooks_from_before_the_start_outlive_a_failure(self) -> None:
+        def add_hooks(name: str) -> None:
+            model.register_forward_hook(lambda *_: calls.append(name))
+            model.weight.register_hook(lambda _: calls.append(name))
+
+        model, calls = nn.Linear(1, 1), []
+        add_hooks("early")
+        inventory = Inventory({"model": model}, False)
+        add_hooks("late")
+        inventory.drop_later_hooks()
+        model(torch.ones(1)).backward()
+        self.assertEqual(calls, ["early"] * 2)
 
     def test_the_loop_may_copy_its_state(self) -> None:
         (state := State(noise=1.0))._commits = lambda: None
@@ -290,10 +309,21 @@ class Refusing(unittest.TestCase):
             with self.assertRaisesRegex(TypeError, "`state.model.count`.*get_extra_state"):
                 taken(own, other, lambda state: setattr(state.model.count, "held", after))
 
+    def test_a_resource_beside_it_hides_no_change(self) -> None:
+        own, other = (model_with(count=Slotted([sys.stdout])) for _ in range(2))
+        taken(own, other)
+        self.assertRaisesRegex(TypeError, "count", taken, own, other, lambda state: state.model.count.held.append(1))
+
+    def test_an_optimizer_is_refused_without_its_scheduler(self) -> None:
+        schedule = torch.optim.lr_scheduler.StepLR(optimizer := torch.optim.SGD(nn.Linear(1, 1).parameters(), 1), 1)
+        self.assertRaisesRegex(TypeError, "scheduler is missing", survive, print, State(optimizer=optimizer))
+        Inventory({"optimizer": optimizer}, False).pack(StorageWriter(), None, [Inventory({"made": schedule}, False)])
+
     def test_what_cannot_be_read_is_refused_before_training(self) -> None:
         self.assertRaisesRegex(TypeError, "lazy", survive, print, State(model=nn.LazyLinear(1)))
         self.assertRaisesRegex(TypeError, "on the CPU", survive, print, State(weight=torch.empty(1, device="meta")))
         self.assertRaisesRegex(TypeError, "generator", survive, print, model_with(rates=(rate for rate in (1, 2))))
+        self.assertRaisesRegex(TypeError, "noise", survive, print, model_with(noise=iter(DataLoader([1]))))
 
     def test_a_first_state_with_a_model_that_this_rank_lacks_is_refused(self) -> None:
         with self.assertRaisesRegex(TypeError, "`state.best`.*before calling `survive`"):

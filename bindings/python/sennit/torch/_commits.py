@@ -46,7 +46,8 @@ class Commits:
 
     def save(self) -> None:
         storages, wrappers = StorageWriter(), self._wrappers.records()
-        documents = {name: each.pack(storages, wrappers) for name, each in self._inventories.items()}
+        together = self._inventories.values()
+        documents = {name: each.pack(storages, wrappers, together) for name, each in self._inventories.items()}
         self._checkpoint.save(**documents, **storages.buffers())
 
     def commit(self) -> None:

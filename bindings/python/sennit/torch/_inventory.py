@@ -9,7 +9,7 @@ later must have taken the place of an original of its class, into which it is th
 from __future__ import annotations
 
 import collections
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import torch
@@ -17,6 +17,7 @@ import torch
 from .. import _values
 from . import _kinds as kinds
 from ._storages import StorageReader, StorageWriter, View
+from ._wrappers import drop_reducers
 
 _MAKE_IT_EARLIER = "put it into the state before calling `survive`, or pass it to `state.restore`"
 
@@ -37,6 +38,7 @@ class Inventory:
     def __init__(self, root: dict[str, Any], allow_pickle: bool, beside: Any = None, is_for_others: bool = False):
         self.allow_pickle, self._is_for_others = allow_pickle, is_for_others
         self._root, self._beside = root, beside
+        self._first_later_hook = torch.utils.hooks.RemovableHandle.next_id
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
         found = [each for each in self._walk(None) if _is_original(each)]
@@ -44,13 +46,18 @@ class Inventory:
         for each in found:
             self._originals[each.path], self._marks[each.path] = each.value, _mark_of(each, self._paths)
 
-    def parameters(self) -> list[torch.Tensor]:
-        tensors = (each for each in self._originals.values() if isinstance(each, torch.Tensor) and not each.is_sparse)
-        return [each for each in tensors if each.is_leaf and (each.requires_grad or type(each) is torch.nn.Parameter)]
+    def drop_later_hooks(self) -> None:
+        """A replacement lacks them, and the next call of `train` would add them a second time."""
+        for each in self._originals.values():
+            if isinstance(each, (torch.Tensor, torch.nn.Module, torch.optim.Optimizer)):
+                kinds.drop_hooks(each, self._first_later_hook)
+            if isinstance(each, torch.Tensor) and (each.requires_grad or type(each) is torch.nn.Parameter):
+                drop_reducers(each)
 
-    def pack(self, storages: StorageWriter, extra: Any = None) -> bytearray:
-        """Raises `TypeError` or `ValueError` for what `unpack` could not restore."""
+    def pack(self, storages: StorageWriter, extra: Any = None, others: Iterable[Inventory] = ()) -> bytearray:
+        """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it."""
         found = self._walk(extra)
+        _require_schedulers(found, [each for other in others for each in other._originals.values()])
         paths = self._paths_for(found)
         listed = [each for each in found if self._is_listed(each, paths)]
         entries = tuple(self._entry_of(each, paths, storages) for each in listed)
@@ -183,6 +190,16 @@ def _refusal(found: _Found, reason: str) -> TypeError:
     return TypeError(f"the {type(found.value).__name__} at `{found.path}` cannot be committed: {reason}")
 
 
+def _require_schedulers(found: list[_Found], others: list[Any]) -> None:
+    """A scheduler is easily forgotten, but leaves a mark on its optimizer's `step`."""
+    objects = (*(each.value for each in found if each.kind is kinds.HOLDER), *others)
+    scheduled = {id(vars(each).get("optimizer")) for each in objects if isinstance(each, kinds.SCHEDULER)}
+    for each in found:
+        if isinstance(each.value, torch.optim.Optimizer) and id(each.value) not in scheduled:
+            if hasattr(each.value.step, "_wrapped_by_lr_sched") or hasattr(each.value.step, "_with_counter"):
+                raise _refusal(each, f"its scheduler is missing. So {_MAKE_IT_EARLIER}")
+
+
 def _has_graph(value: Any) -> bool:
     return isinstance(value, torch.Tensor) and not value.is_leaf
 
@@ -202,7 +219,7 @@ def _mark_of(found: _Found, paths: dict[int, str]) -> Any:
 def _fill(tensors: list[tuple[torch.Tensor, Any]], buffers: Mapping[str, Any]) -> None:
     """Gives dense tensors the elements that their entries describe."""
     storages, groups = StorageReader(buffers), collections.defaultdict(list)
-    for own, (_, _, _, storage, is_conj, is_neg, *view) in tensors:
+    for own, (_, _, _, _, storage, is_conj, is_neg, *view) in tensors:
         groups[storage].append((View(*view), own, is_conj, is_neg))
     for storage, group in groups.items():
         for (_, own, is_conj, is_neg), data in zip(group, storages.read(storage, [each[:2] for each in group])):

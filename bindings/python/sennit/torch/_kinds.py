@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import collections
 import copy
+import copyreg
 import dataclasses
 import hashlib
 import io
@@ -11,7 +12,7 @@ import pickle
 import random
 import sys
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,10 @@ Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
 
 _NAMED = (torch.dtype, torch.layout, torch.memory_format, torch.qscheme)
 LEAVES = frozenset({type(None), bool, int, float, str, bytes, torch.device, torch.Size, *_NAMED})
+SCHEDULER: Any = getattr(torch.optim.lr_scheduler, "LRScheduler", torch.optim.lr_scheduler._LRScheduler)
+_HOOK_TABLES = {name for name in vars(torch.nn.Module()) if "hook" in name} | {
+    f"_optimizer_{call}_{when}_hooks" for call in ("step", "state_dict", "load_state_dict") for when in ("pre", "post")
+}
 
 
 def to_plain(value: Any) -> tuple[str, Any] | None:
@@ -194,19 +199,25 @@ class Generator(Kind):
 
 
 class Tensor(Kind):
-    """Its contents are whether it is a parameter, whether it learns, its gradient, and what a subclass adds."""
+    """Its contents are whether it is a parameter, whether it learns, its gradient and its attributes. Subclasses add
+    more."""
 
     def read(self, value: Any) -> Any:
-        is_leaf = value.is_leaf  # Any other comes back without its graph.
-        return isinstance(value, torch.nn.Parameter), is_leaf and value.requires_grad, value.grad if is_leaf else None
+        learns, gradient = (value.requires_grad, value.grad) if value.is_leaf else (False, None)  # A graph is not kept.
+        return isinstance(value, torch.nn.Parameter), learns, gradient, _attributes_of(value) or None
 
     def parts(self, contents: Any) -> Parts:
-        return zip(("grad", "values", "indices"), contents[2:])
+        return ("grad", contents[2]), *(contents[3] or {}).items(), *zip(("values", "indices"), contents[4:])
 
     def put(self, own: Any, saved: Any) -> None:
-        if own.requires_grad != saved[1]:
-            own.requires_grad = saved[1]
-        own.grad = saved[2]
+        learns, gradient, attributes = saved[1:4]
+        if own.requires_grad != learns:
+            own.requires_grad = learns
+        if gradient is not None and own.grad is not None and own.grad._is_view() and own.grad.shape == gradient.shape:
+            own.grad.data.copy_(gradient)  # It may lie in a bucket of DistributedDataParallel.
+        else:
+            own.grad = gradient
+        _set_attributes(own, attributes or {})
 
 
 class Dense(Tensor):
@@ -231,7 +242,7 @@ class Sparse(Composite):
         return *super().read(value), value._values(), value._indices(), value.shape, value.is_coalesced()
 
     def build(self, saved: Any) -> torch.Tensor:
-        values, indices, shape, is_coalesced = saved[3:]
+        values, indices, shape, is_coalesced = saved[4:]
         torch._validate_sparse_coo_tensor_args(indices, values, shape)
         return torch.sparse_coo_tensor(indices, values, shape)._coalesced_(is_coalesced)
 
@@ -247,11 +258,11 @@ class Sharded(Composite):
         return *super().read(value), value._local_tensor, value.shape, value.stride()
 
     def build(self, saved: Any) -> Any:
-        local, shape, stride, like = saved[3:]
+        local, shape, stride, like = saved[4:]
         return type(like).from_local(local.detach(), like.device_mesh, like.placements, shape=shape, stride=stride)
 
     def put(self, own: Any, saved: Any) -> None:
-        own._local_tensor.data.copy_(saved[3].data)
+        own._local_tensor.data.copy_(saved[4].data)
         super().put(own, saved)
 
 
@@ -263,7 +274,7 @@ class Holder(Kind):
         for name, held in getattr(value, "__dict__", {}).items():
             places = held.items() if type(held) is dict else _numbered(held if type(held) in (list, tuple) else [held])
             for key, each in places:
-                if isinstance(each, (torch.nn.Module, torch.optim.Optimizer, torch.nn.Parameter)):
+                if isinstance(each, (torch.nn.Module, torch.optim.Optimizer, torch.nn.Parameter, SCHEDULER)):
                     members[name if each is held else f"{name}.{key}"] = each
         return members, (value.state_dict(),)
 
@@ -287,9 +298,7 @@ class Attributes(Holder):
         return _attributes_of(value), (value.get_extra_state(),) if _has_extra_state(value) else None
 
     def put(self, own: Any, saved: Any) -> None:
-        for name in _attributes_of(own).keys() - saved[0].keys():
-            del vars(own)[name]
-        vars(own).update(saved[0])
+        _set_attributes(own, saved[0])
 
     def give_back(self, own: Any, saved: Any) -> None:
         if saved[1]:
@@ -325,12 +334,12 @@ class Fingerprint(pickle.Pickler):
         super().__init__(stream := io.BytesIO())
         self.parts: list[Any] = []  # The tensors, models and generators in it.
         self.is_picklable = True
-        self.digest: bytes | None = None  # Of all the rest. `None` if it has a resource, such as a file or a lock.
+        self.has_hidden_state = False  # Whether it has an iterator whose place cannot be seen.
         try:
             self.dump(value)
-            self.digest = hashlib.sha256(stream.getbuffer()).digest()
-        except Exception:
-            self.parts, self.is_picklable = [], False
+        except Exception as error:
+            raise Refusal(f"it is not plain data, and cannot be looked into: {error}") from None
+        self.digest = hashlib.sha256(stream.getbuffer()).digest()  # Of all but its parts and resources.
 
     def persistent_id(self, value: Any) -> Any:
         if isinstance(value, (type, types.FunctionType)):
@@ -340,6 +349,10 @@ class Fingerprint(pickle.Pickler):
         if isinstance(value, torch.Tensor) or type(value) in _GENERATORS or hasattr(type(value), "load_state_dict"):
             self.parts.append(value)
             return "part"
+        if _defies_pickle(value):
+            self.is_picklable = False
+            self.has_hidden_state |= not _is_resource(value)
+            return type(value).__name__
         return None
 
 
@@ -356,7 +369,21 @@ class Opaque(Kind):
         return None
 
     def mark(self, value: Any, contents: Any) -> Any:
-        return object() if isinstance(value, types.GeneratorType) else contents.digest  # Its place cannot be seen.
+        return object() if contents.has_hidden_state else contents.digest
+
+
+def _defies_pickle(value: Any) -> bool:
+    if type(value) in LEAVES or type(value) in _BY_TYPE or type(value) in copyreg.dispatch_table:
+        return False
+    try:
+        return not isinstance(value, (type, types.FunctionType)) and not value.__reduce_ex__(pickle.DEFAULT_PROTOCOL)
+    except Exception:
+        return True
+
+
+def _is_resource(value: Any) -> bool:
+    """Such as a file, a lock or a process group."""
+    return _defies_pickle(value) and (isinstance(value, io.IOBase) or not isinstance(value, Iterator))
 
 
 def _class(module: str, name: str) -> Any:
@@ -374,14 +401,28 @@ def _attributes_of(value: Any) -> dict[str, Any]:
         return {"_modules": value._modules}
     attributes = {}
     for name, held in vars(value).items():
-        if name.startswith("_") and (name.startswith("__composable") or "_hook" in name):
+        if name in _HOOK_TABLES or name.startswith("__composable_api"):
             continue
-        if type(held) not in LEAVES and not isinstance(held, types.GeneratorType) and kind_of(held) is OPAQUE:
+        if type(held) not in LEAVES and kind_of(held) is OPAQUE:
             is_method = callable(held) and (name == "_compiled_call_impl" or callable(getattr(type(value), name, None)))
-            if is_method or _has_extra_state(value) or Fingerprint(held).digest is None:
+            if is_method or _has_extra_state(value) or _is_resource(held):
                 continue
         attributes[name] = held
     return attributes
+
+
+def _set_attributes(own: Any, attributes: dict[str, Any]) -> None:
+    for name in _attributes_of(own).keys() - attributes.keys():
+        del vars(own)[name]
+    vars(own).update(attributes)
+
+
+def drop_hooks(value: Any, first_handle: int) -> None:
+    """Removes the hooks of a tensor, a module or an optimizer whose handles have this number or a later one."""
+    for name in *_HOOK_TABLES, "_post_accumulate_grad_hooks":
+        if isinstance(hooks := getattr(value, name, None), dict):
+            for handle in [each for each in hooks if each >= first_handle]:
+                del hooks[handle]
 
 
 def _reshard(module: Any) -> None:

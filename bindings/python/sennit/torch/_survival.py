@@ -22,7 +22,7 @@ from ._inventory import Inventory
 from ._state import State
 from ._storages import StorageWriter
 from ._stores import NoStore
-from ._wrappers import Wrappers, drop_reducers
+from ._wrappers import Wrappers
 
 T = TypeVar("T")
 
@@ -100,6 +100,5 @@ def survive(
         if dist.is_initialized():
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.
-        for parameter in inventory.parameters():
-            drop_reducers(parameter)
+        inventory.drop_later_hooks()
         job.recover(wait_for_replacements)

@@ -23,6 +23,7 @@ class Record(NamedTuple):
     buffers: tuple[torch.Tensor, ...]
     will_broadcast: bool  # Whether its next `forward` broadcasts the buffers.
     unreduced: tuple[int, ...]  # The numbers of the parameters that have had a gradient since the last reduction.
+    apart: tuple[int, ...]  # Those whose gradients lie outside the buckets, and so are averaged with other last bits.
 
 
 class Wrappers:
@@ -73,6 +74,8 @@ class Wrappers:
                 self._committed.pop(id(buffer), None)
             wrapper.require_forward_param_sync = record.will_broadcast
             for number, parameter in enumerate(wrapper.parameters()):
+                if number in record.apart and parameter.grad is not None and parameter.grad._is_view():
+                    parameter.grad = parameter.grad.clone()
                 if number in record.unreduced and parameter.requires_grad:
                     gradient, parameter.grad = parameter.grad, None
                     parameter.backward(torch.zeros_like(parameter))  # Only this makes the reducer count it as used.
@@ -80,8 +83,10 @@ class Wrappers:
 
 
 def _record_of(wrapper: Any, unreduced: set[int]) -> Record:
-    buffers = tuple(wrapper.buffers())
-    return Record(next(wrapper.parameters()), buffers, wrapper.require_forward_param_sync, tuple(unreduced))
+    parameters = list(wrapper.parameters())
+    may_be_views = enumerate(parameters if wrapper.gradient_as_bucket_view else ())
+    apart = tuple(number for number, each in may_be_views if each.grad is not None and not each.grad._is_view())
+    return Record(parameters[0], tuple(wrapper.buffers()), wrapper.require_forward_param_sync, tuple(unreduced), apart)
 
 
 def _track_unreduced(wrapper: Any) -> set[int]:
@@ -105,6 +110,6 @@ def drop_reducers(parameter: torch.Tensor) -> None:
     """The old DistributedDataParallel has hooks on the parameter's gradient accumulator for as long as anything keeps
     it alive, as a loss does. torch makes a new accumulator when the dtype changes."""
     data, parameter.grad = parameter.data, None
-    if data.is_floating_point() or data.is_complex():
+    if not data.is_sparse and (data.is_floating_point() or data.is_complex()):
         parameter.data = torch.empty(0, dtype=torch.float32 if data.dtype is torch.float64 else torch.float64)
         parameter.data = data

@@ -23,6 +23,15 @@ static const Scenarios kTable{
       source $here/compare.sh
       ranks=3 weights leftovers in_0+new_group+shrink 2
     )sh"},
+    // Only a number of ranks that is no power of two shows how a gradient was averaged.
+    {.name = "gradients_in_buckets_keep_their_last_bits",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 30,
+     .cores = 2,
+     .script = R"sh(
+      source $here/compare.sh
+      ranks=3 compare leftovers in_1+bucket_views{,+restoring,+no_sync+none}" 1"
+    )sh"},
     {.name = "survive_ignores_resumed_state",
      .cases = {"resuming", "resumed"},
      .versions = {kDebian, kLatestTorch},

@@ -5,6 +5,7 @@ It commits after each batch. The victims are killed in the batch of the second e
 import contextlib
 import copy
 import itertools
+import os
 
 import torch
 import trial
@@ -60,13 +61,13 @@ def train(state: State) -> None:
             if updates:
                 if not (has("skip") and state.step == 3):  # As after an overflow.
                     optimizer.step()
-                model.zero_grad()
+                model.zero_grad(set_to_none=True) if has("none") else model.zero_grad()
             state.commit()
         end_epoch(state)
         state.epoch, state.batch = state.epoch + 1, 0
 
 
-samples = torch.randn(32 if has("no_leftover") else 40, 8)
+samples = torch.randn((16 if has("no_leftover") else 20) * int(os.environ["WORLD_SIZE"]), 8)
 dataset, model = TensorDataset(samples, samples.sum(1, keepdim=True)), Model()
 optimizer = torch.optim.SGD([*model.table.parameters(), *model.heads.parameters()], 0.02, momentum=0.9)
 if not has("new_group"):

@@ -1,7 +1,7 @@
 """random_kills.py ddp|fsdp FOLDER [EPOCHS]: trains for so many epochs, or else until FOLDER/stop exists.
 
 It has dropout, batch normalization, a scheduler, accumulated gradients, leftover batches and three random generators.
-Each process writes its id to FOLDER/pid.RANK as it starts, and to FOLDER/ready.RANK once it holds the state.
+Each process writes its id to FOLDER/pid.RANK as it starts, and to FOLDER/ready.RANK once it has committed.
 """
 
 import contextlib
@@ -61,7 +61,6 @@ def is_finished(state: sennit.torch.State) -> bool:
 def train(state: sennit.torch.State) -> str:
     global returned_commits
     assert state.commits >= returned_commits, "a commit was lost"
-    (folder / f"ready.{rank}").write_text(str(os.getpid()))
     if is_sharded:
         state.restore(**(made := make_trained()))
     model, optimizer, schedule = (made if is_sharded else trained).values()
@@ -81,6 +80,8 @@ def train(state: sennit.torch.State) -> str:
                 state.step += 1
             state.losses, state.batch, state.commits = state.losses + loss.item(), state.batch + 1, state.commits + 1
             state.commit()
+            if returned_commits == 0:
+                (folder / f"ready.{rank}").write_text(str(os.getpid()))
             returned_commits = state.commits
         with torch.no_grad():
             state.losses += model.eval()(torch.ones(1, 8)).sum().item()  # By this rank's own running means.
