@@ -30,7 +30,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A peer with the key sends failure notices for made-up groups. What they make a rank keep must be bounded.
-    {.name = "notices_grow_without_bound", .script = R"sh(
+    {.name = "notices_grow_without_bound", .seconds = 30, .script = R"sh(
       must job 40 -n 2 -- many_notices one >$log; holds "$(largest <$log)" '<' 16
       read -r megabytes _ _ notices _ < <(job 45 -n 2 -- many_notices many)
       control holds "$notices" '>' 200000

@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // None of 40 busy services runs on after its handler of SIGTERM has called sys.exit.
-    {.name = "python_asyncio_swallows_signal", .cases = {"loop", "plain"}, .script = R"sh(
+    {.name = "python_asyncio_swallows_signal", .cases = {"loop", "plain"}, .seconds = 40, .script = R"sh(
       is "$(py 100 asyncio_swallows_signal.py client $1 2>$log)" 0
     )sh"},
 
@@ -24,6 +24,7 @@ static const sennit::test::Scenarios kTable{
     // The collector may free a request at any point of an event loop.
     {.name = "python_collector_deadlocks_loop",
      .cases = {"plain", "cycle"},
+     .seconds = 40,
      .script = "logged py 45 collector_deadlocks_loop.py $1; has + finished"},
 
     // Survivors that call `next_event` after a failure still recover.
@@ -33,18 +34,22 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // `next_write` never goes backwards, although another thread runs an event loop.
-    {.name = "python_next_write_races_loop", .cases = {"alone", "with_loop"}, .script = R"sh(
+    {.name = "python_next_write_races_loop", .cases = {"alone", "with_loop"}, .cores = 4, .script = R"sh(
       is "$(job 40 -n 2 -- "$python" "$here/next_write_races_loop.py" $1)" 0
     )sh"},
 
     // So many threads poll for messages, and each message comes once.
-    {.name = "python_polling_threads_lose_messages", .cases = {"1", "16"}, .script = R"sh(
+    {.name = "python_polling_threads_lose_messages", .cases = {"1", "16"}, .seconds = 40, .script = R"sh(
       job 42 -n 2 -- "$python" "$here/polling_threads_lose_messages.py" $1 >$log
       has 1 '; 0 were never received, and 0 came again$'
     )sh"},
 
     // Threads may post during a recovery. Freed memory is overwritten, so that its use shows sooner.
-    {.name = "python_thread_amid_recover", .cases = {"locked 100", "free 2000"}, .script = R"sh(
+    {.name = "python_thread_amid_recover",
+     .cases = {"locked 100", "free 2000"},
+     .seconds = 20,
+     .cores = 4,
+     .script = R"sh(
       export MALLOC_PERTURB_=165 GLIBC_TUNABLES=glibc.malloc.tcache_count=0
       logged job 120 -n 3 -- "$python" "$here/thread_amid_recover.py" $*; has 3 finished
     )sh"},

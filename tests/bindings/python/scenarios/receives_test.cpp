@@ -33,7 +33,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A message whose send succeeded must reach the receiving program.
-    {.name = "python_put_back_lost", .cases = {"udp", "shm,udp"}, .script = R"sh(
+    {.name = "python_put_back_lost", .cases = {"udp", "shm,udp"}, .seconds = 30, .script = R"sh(
       trial() { must logged py 40 put_back_lost.py $*; has + "sends that succeeded"; }
       trial udp stay dropped; control has + "succeeded \['first', 'second'\], received \['first', 'second'\]"
       each "trial $1" {restart,kill}" "{dropped,cancelled}

@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // Rank 1's machine is cut off, the rank is restarted on another, and rank 0 calls refresh(). Then the cut heals.
-    {.name = "replaced_rank_still_writes", .script = R"sh(
+    {.name = "replaced_rank_still_writes", .seconds = 20, .script = R"sh(
       lab 3
       netlab on 0 two_lives root & root=$!
       netlab on 1 two_lives first &
@@ -19,7 +19,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Rank 1's second life is cut off and replaced by a third before rank 0 has called refresh(). Then the cut heals.
-    {.name = "unannounced_life_still_writes", .script = R"sh(
+    {.name = "unannounced_life_still_writes", .seconds = 20, .script = R"sh(
       lab 3
       netlab on 0 three_lives root & root=$!
       netlab on 1 three_lives first
@@ -36,7 +36,7 @@ static const sennit::test::Scenarios kTable{
 
     // Ranks 1 and 2 of a job with a fixed port crash, and are restarted: first rank 2 on a spare machine, then rank 1
     // on rank 2's.
-    {.name = "restart_takes_anothers_address", .script = R"sh(
+    {.name = "restart_takes_anothers_address", .seconds = 30, .script = R"sh(
       lab 5
       start() { SENNIT_PORT=7000 netlab on $1 moving_rank $2 $3 & ranks+=($!); }
       start 0 0 stays; start 3 3 stays; start 1 1 crashes; start 2 2 crashes
@@ -116,7 +116,7 @@ static const sennit::test::Scenarios kTable{
 
     // Twice, far apart, one rank crashes while its machine's link is down for 2 s. The job restores and saves in
     // between.
-    {.name = "restart_in_link_flap_takes_loopback", .cases = {"switch", "link"}, .script = R"sh(
+    {.name = "restart_in_link_flap_takes_loopback", .cases = {"switch", "link"}, .seconds = 30, .script = R"sh(
       lab 4
       link() { netlab on $1 ip link set eth0 $2; }
       switch() { if [[ $2 == down ]]; then netlab cut $1; else netlab heal; fi; }
