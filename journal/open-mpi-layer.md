@@ -25,3 +25,11 @@ A series whose source nobody has read, from 5.1 on, gets no repair, since its ta
 | The second that `btl/ofi` sleeps as it closes | 5.0 |
 
 The endpoint that only serves windows takes any free port. It used to ask for `SENNIT_PORT` too, and Open MPI crashed when that was refused.
+
+**Starting and ending.** These are the seconds for an empty job on two hosts, as the median and range of five alternating runs. Loading Debian's libfabric takes 0.32 s of version 4's time.
+The 0.1 s by which version 5 trails TCP was not broken down.
+
+| | before | with the layer | `btl tcp` |
+|---|---|---|---|
+| Open MPI 5.0.11 | 1.76 (1.74 to 1.91) | 0.76 (0.74 to 0.82) | 0.65 (0.63 to 0.76) |
+| Open MPI 4.1.4, where `btl/ofi` is now left out | 1.63 (1.62 to 1.69) | 0.68 (0.63 to 0.78) | 0.32 (0.30 to 0.38) |

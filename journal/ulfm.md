@@ -24,3 +24,12 @@ those versions are refused with a message.
   `sennit mpirun` turns them off under ULFM. A daemon that is killed still ends the job, as it does over TCP.
 - A paused rank that woke and exited made `mpirun` fail a job that had finished rightly. The status is now that of the survivors.
 - We took it that Open MPI 5 draws a key for the job, as version 4 does. It does not, so machines without a common home refused each other. `sennit mpirun` now draws one.
+
+**Results.** The example ran on four emulated hosts that lose 1% of their packets, with Open MPI 5.0.11. The victim and the moment varied, and the checksum was compared with that of one rank without Sennit.
+
+| fault | right answers | time until the program went on |
+|---|---|---|
+| A rank is killed. | 20 of 20 | 0.11 to 0.32 s |
+| A machine is cut off. | 20 of 20 | 8.53 to 8.63 s |
+
+One job that ran for 520 s after the cut finished. Its twin with `mpirun`'s keepalives was ended by `mpirun`.
