@@ -114,5 +114,6 @@ if __name__ == "__main__":
     working.add_argument("worker", type=int, choices=range(MOST_WORKERS), metavar="worker")
     working.add_argument("--steps", type=int, default=2000)
     given = parser.parse_args()
-    asyncio.run(serve(given.address, given.path) if given.role == "serve" else
-                work(given.address, given.worker, given.steps))
+    asyncio.run(
+        serve(given.address, given.path) if given.role == "serve" else work(given.address, given.worker, given.steps)
+    )

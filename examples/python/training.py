@@ -19,7 +19,9 @@ FEATURES, CLASSES, BATCH = 16, 10, 32
 
 
 def network(width):
-    return nn.Sequential(nn.Linear(FEATURES, width), nn.ReLU(), nn.Linear(width, width), nn.ReLU(), nn.Linear(width, CLASSES))
+    return nn.Sequential(
+        nn.Linear(FEATURES, width), nn.ReLU(), nn.Linear(width, width), nn.ReLU(), nn.Linear(width, CLASSES)
+    )
 
 
 def initial_state(steps):
@@ -60,7 +62,9 @@ def train(state, steps, report_every):
         state.commit()
         if dist.get_rank() == 0 and state.step % report_every == 0:
             say(f"step {state.step} loss {loss.item():.4f}")
-    return hashlib.sha256(b"".join(weights.detach().numpy().tobytes() for weights in state.model.parameters())).hexdigest()
+    return hashlib.sha256(
+        b"".join(weights.detach().numpy().tobytes() for weights in state.model.parameters())
+    ).hexdigest()
 
 
 def main():

@@ -1,12 +1,12 @@
 """Reliable messages, remote memory and atomics for clusters, on NumPy arrays and other buffers, without copies.
 
-    job = sennit.join()                             # a rank of a parallel job
-    job.send(1, tag, array).wait()                  # or: await job.send(1, tag, array)
-    total = job.world.all_reduce(array)             # see `Group`
+job = sennit.join()                             # a rank of a parallel job
+job.send(1, tag, array).wait()                  # or: await job.send(1, tag, array)
+total = job.world.all_reduce(array)             # see `Group`
 
-    server = sennit.Endpoint("10.0.0.1:7000")       # a service, whose clients come and go
-    done = await server.receive(sennit.ANY_PEER, tag, array)
-    await server.send(done.peer, tag, array)
+server = sennit.Endpoint("10.0.0.1:7000")       # a service, whose clients come and go
+done = await server.receive(sennit.ANY_PEER, tag, array)
+await server.send(done.peer, tag, array)
 """
 
 from ._collective import bfloat16
@@ -15,15 +15,57 @@ from ._core import version as __version__
 from .checkpoint import Checkpoint, Protection, Restored
 from .counter import Counter
 from .endpoint import Endpoint
-from .errors import (Canceled, Closed, DataLost, Error, InvalidArgument, PeerFailed, RemoteAccessError, TimedOut,
-                     Truncated, TryAgain, WrittenOff)
+from .errors import (
+    Canceled,
+    Closed,
+    DataLost,
+    Error,
+    InvalidArgument,
+    PeerFailed,
+    RemoteAccessError,
+    TimedOut,
+    Truncated,
+    TryAgain,
+    WrittenOff,
+)
 from .group import Group
 from .job import Job, ManualLaunch, Recovery, join
 from .memory import OwnedRegion, Region, RemoteAddress
 from .peers import Identity, Peers
 from .request import Request
 
-__all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "Group", "InvalidArgument", "Job",
-           "Op", "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
-           "Truncated", "TryAgain", "WrittenOff", "Recovery", "Checkpoint", "DataLost", "Protection", "Restored",
-           "ManualLaunch", "Identity", "OwnedRegion", "bfloat16", "join", "__version__"]
+__all__ = [
+    "ANY_PEER",
+    "Canceled",
+    "Closed",
+    "Completion",
+    "Counter",
+    "Endpoint",
+    "Error",
+    "Group",
+    "InvalidArgument",
+    "Job",
+    "Op",
+    "PeerEvent",
+    "PeerFailed",
+    "Peers",
+    "Region",
+    "RemoteAccessError",
+    "RemoteAddress",
+    "Request",
+    "TimedOut",
+    "Truncated",
+    "TryAgain",
+    "WrittenOff",
+    "Recovery",
+    "Checkpoint",
+    "DataLost",
+    "Protection",
+    "Restored",
+    "ManualLaunch",
+    "Identity",
+    "OwnedRegion",
+    "bfloat16",
+    "join",
+    "__version__",
+]

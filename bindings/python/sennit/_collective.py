@@ -6,9 +6,11 @@ import asyncio
 import atexit
 import contextlib
 import zlib
-from typing import Any, Callable, Sequence, TypeVar, Union
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import _core
 from ._core import Op
@@ -17,18 +19,32 @@ from .errors import Error, error_for
 from .request import Request
 
 T = TypeVar("T")
-Operation = Union[Op, str, Callable[[np.ndarray, np.ndarray], Any]]
+Operation = Op | str | Callable[[NDArray[Any], NDArray[Any]], Any]
 
 bfloat16 = np.dtype([("bfloat16", np.uint16)])
 """NumPy has no bfloat16. View the bits as this, and collectives take them for it: `bits.view(sennit.bfloat16)`."""
 
 # In the order of `Collective::Kind`, `DataType` and `ReduceOp` in the C++ headers.
-_KINDS = ["barrier", "broadcast", "reduce", "all_reduce", "gather", "scatter", "all_gather", "reduce_scatter", "all_to_all"]
+_KINDS = [
+    "barrier",
+    "broadcast",
+    "reduce",
+    "all_reduce",
+    "gather",
+    "scatter",
+    "all_gather",
+    "reduce_scatter",
+    "all_to_all",
+]
 _TYPES = {np.dtype(name): number for number, name in enumerate("i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16 bool f2".split())}
 _TYPES[bfloat16] = len(_TYPES)
 _OPAQUE = len(_TYPES)
-_OPERATIONS = {name: number for number, name in enumerate(
-    "sum product min max logical_or logical_and logical_xor bit_or bit_and bit_xor average".split())}
+_OPERATIONS = {
+    name: number
+    for number, name in enumerate(
+        "sum product min max logical_or logical_and logical_xor bit_or bit_and bit_xor average".split()
+    )
+}
 
 # An await blocks a thread of the loop's executor for so long at a time, so that it can be cancelled.
 _AWAIT_SLICE_SECONDS = 0.1
@@ -36,7 +52,7 @@ _AWAIT_SLICE_SECONDS = 0.1
 _under_way: set[CollectiveRequest[Any]] = set()
 
 
-def _bytes_of(array: np.ndarray | None) -> Any:
+def _bytes_of(array: NDArray[Any] | None) -> Any:
     if array is None:
         return bytearray()
     if not array.flags.c_contiguous:
@@ -44,8 +60,9 @@ def _bytes_of(array: np.ndarray | None) -> Any:
     return array.reshape(-1).view(np.uint8)
 
 
-def _element_of(dtype: np.dtype, identity: int) -> tuple[int, int, int]:
-    """The type, size and identity of an `ElementType`. Raw bytes have no identity, and so match a struct of C or C++."""
+def _element_of(dtype: np.dtype[Any], identity: int) -> tuple[int, int, int]:
+    """The type, size and identity of an `ElementType`. Raw bytes have no identity, and so match a struct of C or
+    C++."""
     if dtype in _TYPES:
         return _TYPES[dtype], dtype.itemsize, identity
     is_raw = dtype.kind == "V" and dtype.names is None
@@ -55,16 +72,29 @@ def _element_of(dtype: np.dtype, identity: int) -> tuple[int, int, int]:
 def _number_of(op: Op | str) -> int:
     name = op if isinstance(op, str) else op.name
     if name not in _OPERATIONS:
-        raise error_for("invalid_argument", f"collectives have no operation {name!r}: choose from {', '.join(_OPERATIONS)}")
+        raise error_for(
+            "invalid_argument", f"collectives have no operation {name!r}: choose from {', '.join(_OPERATIONS)}"
+        )
     return _OPERATIONS[name]
 
 
 class CollectiveRequest(Request[T]):
     """Its result is the output array. The call goes on, and keeps its arrays alive, even if the request is dropped."""
 
-    def __init__(self, group: _core.Group, kind: str, data: np.ndarray | None, out: np.ndarray | None, *,
-                 op: Operation = "sum", commutative: bool = False, root: int = 0, counts: Sequence[int] = (),
-                 receive_counts: Sequence[int] = (), identity: int = 0):
+    def __init__(
+        self,
+        group: _core.Group,
+        kind: str,
+        data: NDArray[Any] | None,
+        out: NDArray[Any] | None,
+        *,
+        op: Operation = "sum",
+        commutative: bool = False,
+        root: int = 0,
+        counts: Sequence[int] = (),
+        receive_counts: Sequence[int] = (),
+        identity: int = 0,
+    ):
         """`identity` is a further number that the ranks must agree on, for arrays of numbers."""
         self._tasks = {}
         self._group, self._out = group, out
@@ -74,23 +104,37 @@ class CollectiveRequest(Request[T]):
         if out is not None and out.dtype != dtype:
             raise TypeError(f"the input is {dtype}, and the output {out.dtype}")
         core_op: Any = _number_of(op) if isinstance(op, (str, Op)) else self._on_memory(op, dtype, self._raised)
-        self._call = group.start(_KINDS.index(kind), _bytes_of(data), _bytes_of(out), _element_of(dtype, identity),
-                                 core_op, commutative, root, counts, receive_counts)
+        self._call = group.start(
+            _KINDS.index(kind),
+            _bytes_of(data),
+            _bytes_of(out),
+            _element_of(dtype, identity),
+            core_op,
+            commutative,
+            root,
+            counts,
+            receive_counts,
+        )
         _under_way.add(self)
         if len(_under_way) & (len(_under_way) - 1) == 0 and len(_under_way) > 1:  # at each doubling
             for request in list(_under_way):
                 request.done()
 
     @staticmethod
-    def _on_memory(function: Callable[..., Any], dtype: np.dtype, raised: list[BaseException]) -> Callable[..., bool]:
+    def _on_memory(
+        function: Callable[..., Any], dtype: np.dtype[Any], raised: list[BaseException]
+    ) -> Callable[..., bool]:
         def combine(*views: memoryview) -> bool:
             try:
                 result, left, right = (np.frombuffer(view, dtype) for view in views)
                 # Copies, since a traceback may outlive the memory. NumPy refuses to cut fractions off.
                 combined = function(left.copy(), right.copy())
                 if np.size(combined) != result.size:  # NumPy would repeat a single value.
-                    raise error_for("invalid_argument", "an operation gets flat pieces of the arrays, and must combine them "
-                                                        f"element by element: this one made {np.size(combined)} of {result.size}")
+                    raise error_for(
+                        "invalid_argument",
+                        "an operation gets flat pieces of the arrays, and must combine them "
+                        f"element by element: this one made {np.size(combined)} of {result.size}",
+                    )
                 np.copyto(result, combined)
                 return True
             except BaseException as error:
@@ -98,6 +142,7 @@ class CollectiveRequest(Request[T]):
                 return False
             finally:
                 result = left = right = views = None  # type: ignore[assignment]
+
         return combine
 
     def _ended_within(self, timeout: float | None) -> bool:
@@ -113,7 +158,7 @@ class CollectiveRequest(Request[T]):
     def wait(self, timeout: float | None = None) -> T:
         if not self._ended_within(timeout):
             raise error_for("timed_out", f"the collective has not ended after {timeout} s")
-        return self._result()
+        return cast(T, self._result())
 
     def cancel(self) -> bool:
         """A collective cannot be canceled, but its group can be aborted."""

@@ -9,14 +9,16 @@ from __future__ import annotations
 import contextlib
 import functools
 import traceback
-from typing import Callable, Concatenate, ParamSpec, Protocol, TypeVar
+from collections.abc import Callable
+from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
 from .errors import Error
 
 
 class _Member(Protocol):
     def _give_up(self) -> None:
-        """Fails the others' calls: it revokes the epoch if the job survives failures, and otherwise aborts the group."""
+        """Fails the others' calls: it revokes the epoch if the job survives failures, and otherwise aborts the
+        group."""
 
 
 _M = TypeVar("_M", bound=_Member)
@@ -32,7 +34,9 @@ def mark_as_known(error: BaseException) -> None:
 def _is_known(error: BaseException) -> bool:
     """An `Error` that has come through the program's own code, such as a signal's handler, is not this call's."""
     modules = (frame.f_globals.get("__package__") for frame, _ in traceback.walk_tb(error.__traceback__))
-    return "_known_to_all_ranks" in vars(error) or (isinstance(error, Error) and all(each == __package__ for each in modules))
+    return "_known_to_all_ranks" in vars(error) or (
+        isinstance(error, Error) and all(each == __package__ for each in modules)
+    )
 
 
 def guarded(call: Callable[Concatenate[_M, _P], _T]) -> Callable[Concatenate[_M, _P], _T]:
@@ -47,4 +51,5 @@ def guarded(call: Callable[Concatenate[_M, _P], _T]) -> Callable[Concatenate[_M,
                 with contextlib.suppress(Error):  # The job has ended, or a handler has forked and this is the child.
                     self._give_up()
             raise
+
     return run

@@ -7,7 +7,8 @@ that of some other good table, which honest keys pass as well.
 
 from __future__ import annotations
 
-from typing import Any, Sequence
+from collections.abc import Sequence
+from typing import Any
 
 # On average. Keys whose hashes differ only in their top bits share 13 jumps, and a `set` tries 10 slots at each.
 _MOST_PROBES_PER_KEY = 2 * 13 * 10
@@ -15,7 +16,8 @@ _HASH_MASK = (1 << 64) - 1
 
 
 def check_for_dict(keys: Sequence[Any]) -> None:
-    """Raises `ValueError` if the keys collide. A `dict` grows when two thirds are full, by inserting all again in order."""
+    """Raises `ValueError` if the keys collide. A `dict` grows when two thirds are full, by inserting all again in
+    order."""
     if len(keys) > _MOST_PROBES_PER_KEY:
         rehearsal, size = _Rehearsal(keys, neighbours=0), 8
         while size < 6 * len(keys):  # It may skip to a size that is a third full.

@@ -6,7 +6,8 @@ import asyncio
 import contextlib
 import itertools
 import weakref
-from typing import Any, Callable, Iterator
+from collections.abc import Callable, Iterator
+from typing import Any
 
 from . import _core
 
@@ -57,7 +58,8 @@ def watching(descriptor: int, callback: Callable[[], object]) -> Iterator[None]:
 
 
 class _Sleepers:
-    """One loop's tasks that wait for requests. Whichever thread takes a completion rings the alarm, and the loop does the rest."""
+    """One loop's tasks that wait for requests. Whichever thread takes a completion rings the alarm, and the loop does
+    the rest."""
 
     def __init__(self) -> None:
         self.alarm = _core.Alarm()
@@ -92,6 +94,7 @@ def change_in(request: _core.Request) -> Iterator[asyncio.Future[None]]:
 
 async def soon(changed: asyncio.Future[None]) -> None:
     """Returns once the future has ended, and sometimes sooner."""
+
     def wake() -> None:
         if not changed.done():
             changed.set_result(None)

@@ -25,6 +25,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import _keys
 from ._hash_tables import check_for_dict, check_for_set
@@ -259,6 +260,10 @@ class _Writer:
             return ["dtype", _description_of(value)]
         if kind is np.ndarray and value.dtype == object:
             return ["fortran objects" if value.flags.fnc else "objects", value.shape, *map(self.write, value.flat)]
+        if kind is np.str_:  # By way of an array, these two would lose the zeros at their ends.
+            return ["numpy str", str.__str__(value)]
+        if kind is np.bytes_:
+            return ["numpy bytes", self._blob(value)]
         if (kind is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject:
             array = np.asarray(value, order="C")
             return [
@@ -369,6 +374,10 @@ class _Reader:
                 )
             case ["array" | "fortran array", ["dtype", dtype], shape, size]:
                 return array_of(bytearray(self._blob(size)), _dtype_of(dtype), shape, node[0] == "fortran array")
+            case ["numpy str", str(text)]:
+                return np.str_(text)
+            case ["numpy bytes", size]:
+                return np.bytes_(bytes(self._blob(size)))
             case ["scalar", dtype, [], size]:
                 return array_of(bytearray(self._blob(size)), self.read(dtype), ())[()]
             case ["apart", description] if self._from_apart is not None:
@@ -430,7 +439,7 @@ class _Reader:
         return blob
 
 
-def array_of(data: bytearray, dtype: Any, shape: Any, is_fortran: bool = False) -> np.ndarray:
+def array_of(data: bytearray, dtype: Any, shape: Any, is_fortran: bool = False) -> NDArray[Any]:
     """The array with these bytes, which are always in C's order. All is from a peer. NumPy would take the bytes for
     pointers if the dtype said so."""
     is_shape = (
@@ -447,7 +456,6 @@ def array_of(data: bytearray, dtype: Any, shape: Any, is_fortran: bool = False) 
         raise ValueError("an array's bytes do not fit its dtype and shape")
     if not (is_fortran and data):  # Without bytes, it may have any number of elements to copy.
         return np.ndarray(shape, dtype, data)
-    elements: np.ndarray = np.ndarray(
-        shape, f"V{dtype.itemsize}", data
-    )  # Likewise, a dtype may have any number of parts.
+    # Likewise, a dtype may have any number of parts.
+    elements: NDArray[Any] = np.ndarray(shape, f"V{dtype.itemsize}", data)
     return np.ndarray(shape, dtype, elements.T.copy().reshape(-1).view(np.uint8).data, order="F")

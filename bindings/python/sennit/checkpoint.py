@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import contextlib
-from typing import Any, Callable, Dict, Iterator, NamedTuple
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -23,7 +24,7 @@ class Protection(NamedTuple):
     ranks: int
 
 
-class Restored(Dict[str, Any]):
+class Restored(dict[str, Any]):
     """The values that this rank saved, by their names. It is false only if nothing was ever saved."""
 
     version = 0
@@ -52,9 +53,9 @@ class Checkpoint:
                 job.recover()
 
     Saving and restoring are collectives of the whole job, and block. NumPy arrays, `bytes` and `bytearray`s are copied
-    straight from their memory. Any other value must be plain data, unless every rank gives `allow_pickle`, and so lets the
-    others run code in it. A job that uses several checkpoints at once gives each a `name`.
-    See sennit/checkpoint.hpp for the rules.
+    straight from their memory. Any other value must be plain data, unless every rank gives `allow_pickle`, and so lets
+    the others run code in it. A job that uses several checkpoints at once gives each a `name`. See
+    sennit/checkpoint.hpp for the rules.
     """
 
     # `allow_pickle` takes instances of any class, and encodes long lists in C; that gain in speed was not measured. It
@@ -70,7 +71,9 @@ class Checkpoint:
         self.begin_save(**values)
         version = self.end_save()
         if version == 0:
-            raise error_for("peer_restarted", "the save was given up, since another thread's `refresh` has seen a restart")
+            raise error_for(
+                "peer_restarted", "the save was given up, since another thread's `refresh` has seen a restart"
+            )
         return version
 
     @guarded
@@ -121,7 +124,9 @@ class Checkpoint:
 
         def buffer_of(description: Any) -> Any:
             """Gives one object for all references to it. It may have been saved under several names."""
-            if type(description) is not tuple or type(description[0]) is not tuple:  # Only tuples are as long as their bytes.
+            if (
+                type(description) is not tuple or type(description[0]) is not tuple
+            ):  # Only tuples are as long as their bytes.
                 raise ValueError("a buffer has no description")
             names, kind, *details = description
             if not names or any(type(name) is not str for name in names):
@@ -129,10 +134,14 @@ class Checkpoint:
             name = next((name for name in names if name in read), names[0])
             if name not in read:
                 data = self._core.read(part, name)
-                read[name] = _values.array_of(data, *details) if kind == "array" else bytes(data) if kind == "bytes" else data
+                read[name] = (
+                    _values.array_of(data, *details) if kind == "array" else bytes(data) if kind == "bytes" else data
+                )
             return read[name]
 
-        for name, description in _values.loads(self._core.read(part, _CONTENTS), self._allow_pickle, from_apart=buffer_of).items():
+        for name, description in _values.loads(
+            self._core.read(part, _CONTENTS), self._allow_pickle, from_apart=buffer_of
+        ).items():
             if type(name) is not str or type(description) is not tuple:
                 raise ValueError("another rank has sent a checkpoint that cannot be read here")
             kind, *details = description
@@ -187,7 +196,8 @@ def _buffers_to_save(values: dict[str, Any], allow_pickle: bool) -> list[tuple[s
 
 
 def _buffers_of(name: str, value: Any) -> list[tuple[str, Any]]:
-    """An array comes with an empty buffer that is named for its dtype and shape, so that no other kind can take its bytes."""
+    """An array comes with an empty buffer that is named for its dtype and shape, so that no other kind can take its
+    bytes."""
     is_array = isinstance(value, np.ndarray)
     if not (value.flags if is_array else memoryview(value)).c_contiguous:
         raise InvalidArgument(f"the memory of {name!r} must be contiguous")
@@ -195,4 +205,7 @@ def _buffers_of(name: str, value: Any) -> list[tuple[str, Any]]:
     if not is_array:
         _core.start_of(value)  # And likewise a view of Python objects.
         return [(name, value)]
-    return [(name, np.asarray(value).reshape(-1).view(np.uint8)), (f"{name} of {value.dtype} {value.shape}", bytearray())]
+    return [
+        (name, np.asarray(value).reshape(-1).view(np.uint8)),
+        (f"{name} of {value.dtype} {value.shape}", bytearray()),
+    ]

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import os
 import weakref
-from typing import Any, AsyncIterator, TypeVar
+from collections.abc import AsyncIterator
+from typing import Any, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import _core
 from ._core import Completion, Op, PeerEvent
@@ -27,7 +29,7 @@ def setting_texts(settings: dict[str, object]) -> dict[str, str]:
     return {name: str(int(value) if isinstance(value, bool) else value) for name, value in settings.items()}
 
 
-def _as_type(value: Any, dtype: np.dtype) -> np.ndarray:
+def _as_type(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """Refuses to cut off a fraction, an imaginary part or an integer's upper bits. Either sign will do."""
     given, bits = np.asarray(value), 8 * dtype.itemsize
     if given.dtype.kind in "iu" and dtype.kind in "iu" and given.size:
@@ -69,8 +71,16 @@ class Endpoint:
         """The address and the incarnation as one value, for peers to give to `Peers.insert` or `Peers.restarted`."""
         return Identity(*self._core.identity())
 
-    def send(self, to: Peer, tag: int, data: Buffer, *, immediate: int | None = None, counter: Counter | None = None,
-             fence: bool = False) -> Request[Completion]:
+    def send(
+        self,
+        to: Peer,
+        tag: int,
+        data: Buffer,
+        *,
+        immediate: int | None = None,
+        counter: Counter | None = None,
+        fence: bool = False,
+    ) -> Request[Completion]:
         """Ends only once the data is in the matching receive's buffer, so post receives before waiting on sends."""
         return Request(self._core, self._core.send(self._number(to), tag, data, immediate, core_of(counter), fence))
 
@@ -85,16 +95,26 @@ class Endpoint:
     # `keep_posted` lets a send match between two waits; no gain in speed was measured. It is off because a receive that
     # was given up would then swallow a message. Turn it on if you will wait again, and meanwhile do something that the
     # sender's send holds up, such as a barrier. See journal/python.md.
-    def receive(self, source: Peer, tag: int, buffer: Buffer, ignore: int = 0, *, counter: Counter | None = None,
-                keep_posted: bool = False) -> Request[Completion]:
+    def receive(
+        self,
+        source: Peer,
+        tag: int,
+        buffer: Buffer,
+        ignore: int = 0,
+        *,
+        counter: Counter | None = None,
+        keep_posted: bool = False,
+    ) -> Request[Completion]:
         """`source` may be ANY_PEER. Tag bits that are set in `ignore` need not match.
 
         A wait that gives up *withdraws* the receive: by a timeout, by Ctrl-C, or because its task is cancelled, as by
-        `asyncio.wait_for`. No message is lost, and the buffer is yours again. The next wait posts it again, behind those
-        that were posted meanwhile; with `keep_posted` it stays posted and keeps its place instead. Closing or dropping
-        the request withdraws it too, but a dropped one with a `counter` goes on.
+        `asyncio.wait_for`. No message is lost, and the buffer is yours again. The next wait posts it again, behind
+        those that were posted meanwhile; with `keep_posted` it stays posted and keeps its place instead. Closing or
+        dropping the request withdraws it too, but a dropped one with a `counter` goes on.
         """
-        core = self._core.receive(self._number(source), tag, ignore, buffer, core_of(counter), keep_posted, task_number())
+        core = self._core.receive(
+            self._number(source), tag, ignore, buffer, core_of(counter), keep_posted, task_number()
+        )
         return Receive(self._core, core)
 
     def peek(self, source: Peer, tag: int, ignore: int = 0, *, claim: bool = False) -> Request[Completion | None]:
@@ -109,28 +129,61 @@ class Endpoint:
         """Drops a claimed message. Its send succeeds."""
         return Request(self._core, self._core.discard(claimed))
 
-    def allocate(self, shape: int | tuple[int, ...], dtype: Any = np.uint8, *, readable: bool = True,
-                 writable: bool = True, key: int | None = None, counter: Counter | None = None) -> OwnedRegion:
-        """Makes a region that owns its memory, a zeroed `array` of this shape and dtype. The rest is as in `register`."""
+    def allocate(
+        self,
+        shape: int | tuple[int, ...],
+        dtype: Any = np.uint8,
+        *,
+        readable: bool = True,
+        writable: bool = True,
+        key: int | None = None,
+        counter: Counter | None = None,
+    ) -> OwnedRegion:
+        """Makes a region that owns its memory, a zeroed `array` of this shape and dtype. The rest is as in
+        `register`."""
         item = np.zeros((), dtype)
         if item.dtype.hasobject:
             raise TypeError("an array of Python objects holds pointers, which mean nothing to a peer")
         like = np.broadcast_to(item, (*np.broadcast_shapes(shape), *item.shape))  # It takes no memory.
-        return OwnedRegion(_core.Region.allocate(self._core, like.nbytes, readable, writable, key, core_of(counter)), like)
+        return OwnedRegion(
+            _core.Region.allocate(self._core, like.nbytes, readable, writable, key, core_of(counter)), like
+        )
 
-    def register(self, array: Buffer, readable: bool = True, writable: bool = True, *, key: int | None = None,
-                 counter: Counter | None = None) -> Region:
+    def register(
+        self,
+        array: Buffer,
+        readable: bool = True,
+        writable: bool = True,
+        *,
+        key: int | None = None,
+        counter: Counter | None = None,
+    ) -> Region:
         """Opens the array to peers that have the region's `remote`. Its key is random unless you choose one. `counter`
         counts the writes and atomics that land in it."""
         return Region(_core.Region(self._core, array, readable, writable, key, core_of(counter)))
 
-    def read(self, source: Peer, remote: RemoteAddress, buffer: Buffer, *, counter: Counter | None = None,
-             fence: bool = False) -> Request[Completion]:
+    def read(
+        self,
+        source: Peer,
+        remote: RemoteAddress,
+        buffer: Buffer,
+        *,
+        counter: Counter | None = None,
+        fence: bool = False,
+    ) -> Request[Completion]:
         place = remote.key, remote.offset
         return Request(self._core, self._core.read(self._number(source), place, buffer, core_of(counter), fence))
 
-    def write(self, to: Peer, remote: RemoteAddress, data: Buffer, *, immediate: int | None = None,
-              counter: Counter | None = None, fence: bool = False) -> Request[Completion]:
+    def write(
+        self,
+        to: Peer,
+        remote: RemoteAddress,
+        data: Buffer,
+        *,
+        immediate: int | None = None,
+        counter: Counter | None = None,
+        fence: bool = False,
+    ) -> Request[Completion]:
         """With `immediate`, the target learns of the write from `next_write`."""
         place = remote.key, remote.offset
         return Request(self._core, self._core.write(self._number(to), place, data, immediate, core_of(counter), fence))
@@ -139,8 +192,18 @@ class Endpoint:
         """Ends when a peer's write with `immediate` has landed here. Those that nobody has asked for yet are kept."""
         return Receive(self._core, self._core.next_write())
 
-    def atomic(self, to: Peer, remote: RemoteAddress, op: Op, operand: Any, compare: Any = None, fetch: bool = True, *,
-               counter: Counter | None = None, fence: bool = False) -> Request[Any]:
+    def atomic(
+        self,
+        to: Peer,
+        remote: RemoteAddress,
+        op: Op,
+        operand: Any,
+        compare: Any = None,
+        fetch: bool = True,
+        *,
+        counter: Counter | None = None,
+        fence: bool = False,
+    ) -> Request[Any]:
         """On a NumPy scalar or up to 4 KiB of array, whose dtype must be the target's. Gives the old values."""
         operand = np.asarray(operand, order="C")
         element = getattr(_core.Type, f"{operand.dtype.kind}{8 * operand.itemsize}", None)
@@ -148,8 +211,17 @@ class Endpoint:
             raise error_for("unsupported", f"there are no atomics on {operand.dtype}")
         compared = b"" if compare is None else np.full_like(operand, _as_type(compare, operand.dtype))
         fetched = np.empty_like(operand) if fetch else None
-        core = self._core.atomic(self._number(to), (remote.key, remote.offset), op, element, operand, compared,
-                                 fetched if fetch else bytearray(), core_of(counter), fence)
+        core = self._core.atomic(
+            self._number(to),
+            (remote.key, remote.offset),
+            op,
+            element,
+            operand,
+            compared,
+            fetched if fetch else bytearray(),
+            core_of(counter),
+            fence,
+        )
         return Request(self._core, core, fetched)
 
     def fetch_add(self, to: Peer, remote: RemoteAddress, addend: Any, dtype: Any = np.int64) -> Request[Any]:
@@ -168,7 +240,8 @@ class Endpoint:
         return self._core.next_event(seconds(timeout))
 
     async def events(self) -> AsyncIterator[PeerEvent]:
-        """`async for event in endpoint.events()` goes on until the endpoint is closed. A revoked epoch raises `PeerFailed`."""
+        """`async for event in endpoint.events()` goes on until the endpoint is closed. A revoked epoch raises
+        `PeerFailed`."""
         while True:
             try:
                 event = self.next_event()

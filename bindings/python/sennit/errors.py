@@ -22,8 +22,19 @@ class PeerFailed(Error, ConnectionError):
     rank: int | None = None
     """The peer that failed, if it is known and has a number. `Recovery.lost` is what the survivors agree on."""
 
-    codes = ("no_route", "peer_unreachable", "peer_restarted", "peer_closed", "peer_exited", "peer_refused", "session_reset",
-             "path_drops_data", "version_mismatch", "protocol_error", "revoked")
+    codes = (
+        "no_route",
+        "peer_unreachable",
+        "peer_restarted",
+        "peer_closed",
+        "peer_exited",
+        "peer_refused",
+        "session_reset",
+        "path_drops_data",
+        "version_mismatch",
+        "protocol_error",
+        "revoked",
+    )
 
 
 class WrittenOff(Error):
@@ -47,7 +58,15 @@ class RemoteAccessError(Error):
 class InvalidArgument(Error, ValueError):
     """A call or a setting makes no sense."""
 
-    codes = ("invalid_argument", "unknown_peer", "too_large", "unsupported", "bad_setting", "ambiguous_restart", "device_memory")
+    codes = (
+        "invalid_argument",
+        "unknown_peer",
+        "too_large",
+        "unsupported",
+        "bad_setting",
+        "ambiguous_restart",
+        "device_memory",
+    )
 
 
 class Truncated(Error):

@@ -5,10 +5,11 @@ from __future__ import annotations
 import contextlib
 import functools
 import math
-from typing import Any, Callable, Concatenate, Optional, ParamSpec, Sequence, TypeVar
+from collections.abc import Callable, Sequence
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from . import _core
 from ._collective import BytesRequest, CollectiveRequest, Operation
@@ -16,13 +17,14 @@ from ._guard import guarded
 from .errors import Error, PeerFailed, error_for
 from .request import Request
 
-Counts = Optional[Sequence[int]]
+Counts = Sequence[int] | None
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 
 def _starting(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[Concatenate[Group, _P], Request[_T]]:
-    """The other ranks know nothing of a call that cannot even start, so here the library's errors give the group up too."""
+    """The other ranks know nothing of a call that cannot even start, so here the library's errors give the group up
+    too."""
 
     @guarded
     @functools.wraps(start)
@@ -36,6 +38,7 @@ def _starting(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[
                 self._core.check()  # One that has failed already may be of an earlier epoch.
                 self._give_up()
             raise
+
     return run
 
 
@@ -51,15 +54,18 @@ def _blocking(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[
                     self._give_up()
                     request.wait()  # Until then the arrays are the library's.
             raise
+
     run.__name__ = start.__name__.removeprefix("async_")
     return guarded(run)
 
 
-def _view(data: Any) -> np.ndarray | None:
+def _view(data: Any) -> NDArray[Any] | None:
     """The array over the memory of a buffer. Anything else, such as a number or a list, is a value and has none."""
     if isinstance(data, np.ndarray):
         if np.ma.is_masked(data):
-            raise error_for("invalid_argument", "a collective would use the masked elements too: give `array.filled(value)`")
+            raise error_for(
+                "invalid_argument", "a collective would use the masked elements too: give `array.filled(value)`"
+            )
         return np.asarray(data)
     if isinstance(data, np.generic) and not isinstance(data, bytes):
         return None
@@ -71,19 +77,21 @@ def _view(data: Any) -> np.ndarray | None:
     return np.asarray(memory)
 
 
-def _array(data: ArrayLike) -> np.ndarray:
+def _array(data: ArrayLike) -> NDArray[Any]:
     view = _view(data)
     array = np.asarray(data if view is None else view, order="C")
     if view is None and (array.dtype.kind == "S" or (isinstance(data, str) and data.endswith("\0"))):
-        raise error_for("invalid_argument", "NumPy would cut the zeros off the ends of these strings: give one buffer of bytes")
+        raise error_for(
+            "invalid_argument", "NumPy would cut the zeros off the ends of these strings: give one buffer of bytes"
+        )
     return array
 
 
-def _elements(counts: Counts, array: np.ndarray) -> list[int]:
+def _elements(counts: Counts, array: NDArray[Any]) -> list[int]:
     return [] if counts is None else [int(rows) * math.prod(array.shape[1:]) for rows in counts]
 
 
-def _rows_like(array: np.ndarray, rows: int, out: np.ndarray | None) -> np.ndarray:
+def _rows_like(array: NDArray[Any], rows: int, out: NDArray[Any] | None) -> NDArray[Any]:
     return np.empty((rows, *array.shape[1:]), array.dtype) if out is None else out
 
 
@@ -93,13 +101,15 @@ class Group:
     Each call blocks and returns its output, and has an `async_` form that returns a request to `wait()` for or `await`.
     `bytes` and other buffers count as arrays of their items. The output is a new array unless `out` is given.
     Blocks are cut along the first axis: evenly, or with `counts[r]` rows
-    for rank r. `op` is an `Op` from `sum` to `bit_xor`, the name of one, "average", or an associative function of two arrays
-    such as `np.hypot`. That gets flat pieces, so it must work element by element. Unless it is `commutative`, its left operand comes
-    from lower ranks. The result keeps the dtype, as with `np.add`: small integers wrap around, and the sum of booleans is their "or".
+    for rank r. `op` is an `Op` from `sum` to `bit_xor`, the name of one, "average", or an associative function of two
+    arrays such as `np.hypot`. That gets flat pieces, so it must work element by element. Unless it is `commutative`,
+    its left operand comes from lower ranks. The result keeps the dtype, as with `np.add`: small integers wrap around,
+    and the sum of booleans is their "or".
 
     As in MPI, ranks compare the type and the number of their elements, which lie in C's order, and not their shapes.
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
-    Ctrl-C in a blocking call, or a call that cannot start, aborts the group or, if the job survives failures, revokes the epoch.
+    Ctrl-C in a blocking call, or a call that cannot start, aborts the group or, if the job survives failures, revokes
+    the epoch.
     """
 
     def __init__(self, core: _core.Group):
@@ -128,7 +138,8 @@ class Group:
         return Group(self._core.split_by_machine())
 
     def subgroup(self, members: Sequence[int], label: int) -> Group:
-        """A new group of these members, in this order. Only they call it, all with a `label` that is new to this group."""
+        """A new group of these members, in this order. Only they call it, all with a `label` that is new to this
+        group."""
         return Group(self._core.subgroup(members, label))
 
     def abort(self) -> None:
@@ -145,73 +156,111 @@ class Group:
 
     @_starting
     def async_broadcast(self, data: ArrayLike, root: int = 0) -> Request[Any]:
-        """Overwrites each rank's `data`, which may be any writable buffer, with the root's. A value, such as a number, a list
-        or `bytes`, stays as it is, and the result is the root's."""
+        """Overwrites each rank's `data`, which may be any writable buffer, with the root's. A value, such as a number,
+        a list or `bytes`, stays as it is, and the result is the root's."""
         if isinstance(data, bytes):
             return BytesRequest(self._core, "broadcast", None, _array(data).copy(), root=root)
         out = _view(data)
         if out is None or not out.flags.writeable:
             holds_memory = out is not None or (hasattr(data, "__array__") and not isinstance(data, np.generic))
             if holds_memory and self.rank != root:
-                raise error_for("invalid_argument", f"a broadcast cannot overwrite this {type(data).__name__}: give a "
-                                                    "writable NumPy array or another buffer")
+                raise error_for(
+                    "invalid_argument",
+                    f"a broadcast cannot overwrite this {type(data).__name__}: give a "
+                    "writable NumPy array or another buffer",
+                )
             out = _array(data).copy()
         return CollectiveRequest(self._core, "broadcast", None, out, root=root)
 
     @_starting
-    def async_reduce(self, data: ArrayLike, op: Operation = "sum", root: int = 0, *, out: np.ndarray | None = None,
-                     commutative: bool = False) -> Request[Any]:
+    def async_reduce(
+        self,
+        data: ArrayLike,
+        op: Operation = "sum",
+        root: int = 0,
+        *,
+        out: NDArray[Any] | None = None,
+        commutative: bool = False,
+    ) -> Request[Any]:
         """Combines all ranks' `data`, element by element. The root gets the result, and the others `None`."""
         data = _array(data)
         out = None if self.rank != root else np.empty_like(data) if out is None else out
         return CollectiveRequest(self._core, "reduce", data, out, op=op, commutative=commutative, root=root)
 
     @_starting
-    def async_all_reduce(self, data: ArrayLike, op: Operation = "sum", *, out: np.ndarray | None = None,
-                         commutative: bool = False) -> Request[Any]:
+    def async_all_reduce(
+        self, data: ArrayLike, op: Operation = "sum", *, out: NDArray[Any] | None = None, commutative: bool = False
+    ) -> Request[Any]:
         """As `reduce`, but every rank gets the result. `out` may be `data` itself."""
         data = _array(data)
-        return CollectiveRequest(self._core, "all_reduce", data, np.empty_like(data) if out is None else out, op=op,
-                                 commutative=commutative)
+        return CollectiveRequest(
+            self._core, "all_reduce", data, np.empty_like(data) if out is None else out, op=op, commutative=commutative
+        )
 
     @_starting
-    def async_gather(self, data: ArrayLike, root: int = 0, *, counts: Counts = None,
-                     out: np.ndarray | None = None) -> Request[Any]:
+    def async_gather(
+        self, data: ArrayLike, root: int = 0, *, counts: Counts = None, out: NDArray[Any] | None = None
+    ) -> Request[Any]:
         """The root gets all ranks' `data` stacked, or with `counts` concatenated. The others get `None`."""
         data = _array(data)
         out = self._gathered(data, counts, out) if self.rank == root else None
         return CollectiveRequest(self._core, "gather", data, out, root=root, counts=_elements(counts, data))
 
     @_starting
-    def async_all_gather(self, data: ArrayLike, *, counts: Counts = None, out: np.ndarray | None = None) -> Request[Any]:
+    def async_all_gather(
+        self, data: ArrayLike, *, counts: Counts = None, out: NDArray[Any] | None = None
+    ) -> Request[Any]:
         """As `gather`, but every rank gets the result."""
         data = _array(data)
-        return CollectiveRequest(self._core, "all_gather", data, self._gathered(data, counts, out),
-                                 counts=_elements(counts, data))
+        return CollectiveRequest(
+            self._core, "all_gather", data, self._gathered(data, counts, out), counts=_elements(counts, data)
+        )
 
     @_starting
-    def async_scatter(self, data: ArrayLike | None, out: np.ndarray, root: int = 0, *, counts: Counts = None) -> Request[Any]:
+    def async_scatter(
+        self, data: ArrayLike | None, out: NDArray[Any], root: int = 0, *, counts: Counts = None
+    ) -> Request[Any]:
         """Fills each rank's `out` with its block of the root's `data`. The others' `data` is not looked at."""
         whole = self._divisible(data, counts) if self.rank == root else None  # type: ignore[arg-type]
         return CollectiveRequest(self._core, "scatter", whole, out, root=root, counts=_elements(counts, out))
 
     @_starting
-    def async_reduce_scatter(self, data: ArrayLike, op: Operation = "sum", *, counts: Counts = None,
-                             out: np.ndarray | None = None, commutative: bool = False) -> Request[Any]:
+    def async_reduce_scatter(
+        self,
+        data: ArrayLike,
+        op: Operation = "sum",
+        *,
+        counts: Counts = None,
+        out: NDArray[Any] | None = None,
+        commutative: bool = False,
+    ) -> Request[Any]:
         """Combines all ranks' `data`, and gives block r of the result to rank r."""
         data = _array(data)
         out = _rows_like(data, len(data) // self.size if counts is None else counts[self.rank], out)
-        return CollectiveRequest(self._core, "reduce_scatter", data, out, op=op, commutative=commutative,
-                                 counts=_elements(counts, data))
+        return CollectiveRequest(
+            self._core, "reduce_scatter", data, out, op=op, commutative=commutative, counts=_elements(counts, data)
+        )
 
     @_starting
-    def async_all_to_all(self, data: ArrayLike, *, send_counts: Counts = None, receive_counts: Counts = None,
-                         out: np.ndarray | None = None) -> Request[Any]:
+    def async_all_to_all(
+        self,
+        data: ArrayLike,
+        *,
+        send_counts: Counts = None,
+        receive_counts: Counts = None,
+        out: NDArray[Any] | None = None,
+    ) -> Request[Any]:
         """Block j of rank i's `data` becomes block i of rank j's result."""
         data = self._divisible(data, send_counts)
         out = _rows_like(data, len(data) if receive_counts is None else sum(receive_counts), out)
-        return CollectiveRequest(self._core, "all_to_all", data, out, counts=_elements(send_counts, data),
-                                 receive_counts=_elements(receive_counts, data))
+        return CollectiveRequest(
+            self._core,
+            "all_to_all",
+            data,
+            out,
+            counts=_elements(send_counts, data),
+            receive_counts=_elements(receive_counts, data),
+        )
 
     barrier = _blocking(async_barrier)
     broadcast = _blocking(async_broadcast)
@@ -223,12 +272,14 @@ class Group:
     reduce_scatter = _blocking(async_reduce_scatter)
     all_to_all = _blocking(async_all_to_all)
 
-    def _divisible(self, data: ArrayLike, counts: Counts) -> np.ndarray:
+    def _divisible(self, data: ArrayLike, counts: Counts) -> NDArray[Any]:
         """The library counts elements, and would cut through a row."""
         array = _array(data)
         if counts is None and array.ndim > 1 and len(array) % self.size:
-            raise error_for("invalid_argument", f"{len(array)} rows cannot be cut evenly among {self.size} ranks: give counts")
+            raise error_for(
+                "invalid_argument", f"{len(array)} rows cannot be cut evenly among {self.size} ranks: give counts"
+            )
         return array
 
-    def _gathered(self, data: np.ndarray, counts: Counts, out: np.ndarray | None) -> np.ndarray:
+    def _gathered(self, data: NDArray[Any], counts: Counts, out: NDArray[Any] | None) -> NDArray[Any]:
         return _rows_like(data[np.newaxis], self.size, out) if counts is None else _rows_like(data, sum(counts), out)

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import weakref
-from typing import Callable, NamedTuple, TypeVar
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -32,10 +33,12 @@ class ManualLaunch(NamedTuple):
     """Mixed into the key, to keep jobs apart. Every rank gives the same, and it need not be secret."""
 
 
-def join(timeout: float | None = 120.0, *, survive: bool = False, manual: ManualLaunch | None = None,
-         **settings: object) -> Job:
+def join(
+    timeout: float | None = 120.0, *, survive: bool = False, manual: ManualLaunch | None = None, **settings: object
+) -> Job:
     """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
-    With `survive`, the job can go on when ranks fail: see `Job.recover`. End such a job with `finish`, or use `with`."""
+    With `survive`, the job can go on when ranks fail: see `Job.recover`. End such a job with `finish`, or use
+    `with`."""
     return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive, manual), survive)
 
 
@@ -61,7 +64,8 @@ class Job(Endpoint):
             self._close = weakref.finalize(self, core.revoke)
 
     def close(self) -> None:
-        """Closes the endpoint and, unless the job survives failures, its groups. Then the process may exit in any way."""
+        """Closes the endpoint and, unless the job survives failures, its groups. Then the process may exit in any
+        way."""
         was_open = self._close.alive
         super().close()
         if was_open and not self._survives:
@@ -91,16 +95,16 @@ class Job(Endpoint):
     # runs whatever its sender chose. Turn it on only if every holder of the job's key may run code in this process. See
     # journal/bugs/suspected-torch.md.
     def all_gather(self, value: T, *, allow_pickle: bool = False) -> list[T]:
-        """Every rank's value, in rank order. For set-up: it blocks. The values must be plain data, unless every rank gives
-        `allow_pickle`, and so lets the others run code in it."""
+        """Every rank's value, in rank order. For set-up: it blocks. The values must be plain data, unless every rank
+        gives `allow_pickle`, and so lets the others run code in it."""
         mine = _values.dumps(value, allow_pickle)
         lengths = np.frombuffer(self._core.all_gather(np.array([len(mine)], np.int64)), np.int64).tolist()
         longest, gathered = max(lengths), [bytearray() for _ in lengths]
         for first in range(0, longest, _PIECE_BYTES):  # So a length that a peer merely claims takes no memory.
             size = min(_PIECE_BYTES, longest - first)
-            pieces = memoryview(self._core.all_gather(mine[first:first + size].ljust(size)))
+            pieces = memoryview(self._core.all_gather(mine[first : first + size].ljust(size)))
             for rank, data in enumerate(gathered):
-                data += pieces[rank * size:][:min(size, max(lengths[rank] - first, 0))]
+                data += pieces[rank * size :][: min(size, max(lengths[rank] - first, 0))]
         return [_values.loads(data, allow_pickle) for data in gathered]
 
     def _give_up(self) -> None:

@@ -41,8 +41,10 @@ class Identity:
         core = _core.Endpoint
         parts = core.identity_from_text(value) if isinstance(value, str) else core.identity_from_bytes(bytes(value))
         if parts is None:
-            raise error_for("invalid_argument", f"{value!r} is no identity: give its 32 bytes, or a string such as "
-                                                "'192.0.2.7:4000@5f0c9a31d2e47b68'")
+            raise error_for(
+                "invalid_argument",
+                f"{value!r} is no identity: give its 32 bytes, or a string such as '192.0.2.7:4000@5f0c9a31d2e47b68'",
+            )
         return cls(*parts)
 
     def __str__(self) -> str:
@@ -75,8 +77,11 @@ class Peers:
         that is refused if it still runs. It may block for the peer timeout: see sennit/address_vector.hpp."""
         address, incarnation = _parts_of(successor)
         if not incarnation:
-            raise error_for("ambiguous_restart", f"'{successor}' names no incarnation: write `restarted(peer, identity)` "
-                                                 "with the new endpoint's `identity`")
+            raise error_for(
+                "ambiguous_restart",
+                f"'{successor}' names no incarnation: write `restarted(peer, identity)` "
+                "with the new endpoint's `identity`",
+            )
         self._core.restarted(peer, address, incarnation)
 
     def replace(self, peer: int, address: str) -> None:

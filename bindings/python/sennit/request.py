@@ -6,7 +6,8 @@ import asyncio
 import contextlib
 import time
 import weakref
-from typing import Any, Callable, Coroutine, Generator, TypeVar
+from collections.abc import Callable, Coroutine, Generator
+from typing import Any, TypeVar, cast
 
 from . import _core
 from ._loop import change_in, running_task, seconds, soon, watching
@@ -33,7 +34,7 @@ class Request(Coroutine[Any, Any, T]):
     def wait(self, timeout: float | None = None) -> T:
         """Blocks without the GIL. After `TimedOut` or Ctrl-C it can be waited for again."""
         if self._core.wait(seconds(timeout)):
-            return self._result()
+            return cast(T, self._result())
         raise error_for("timed_out", f"the operation has not ended after {timeout} s")
 
     def cancel(self) -> bool:
@@ -49,7 +50,7 @@ class Request(Coroutine[Any, Any, T]):
     def send(self, value: Any) -> Any:
         return self._step(None)
 
-    def throw(self, error: Any, *_: Any) -> Any:  # type: ignore[override]
+    def throw(self, error: Any, *_: Any) -> Any:
         return self._step(error)
 
     def close(self) -> None:
@@ -68,7 +69,7 @@ class Request(Coroutine[Any, Any, T]):
         if thrown is not None:
             raise thrown
         await self._end()
-        return self._result()
+        return cast(T, self._result())
 
     async def _end(self) -> None:
         self._core.resume()
@@ -94,11 +95,14 @@ class Request(Coroutine[Any, Any, T]):
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
 
 
-_posted: weakref.WeakKeyDictionary[asyncio.Task[Any], dict[int, weakref.ref[_core.Request]]] = weakref.WeakKeyDictionary()
+_posted: weakref.WeakKeyDictionary[asyncio.Task[Any], dict[int, weakref.ref[_core.Request]]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 def _expect_wait(task: asyncio.Task[Any], request: _core.Request) -> None:
     """Times `stop_expecting_wait`, once for all that a task posts in one step. That may never end, as in a notebook."""
+
     def stop() -> None:
         for each in filter(None, (reference() for reference in list(requests.values()))):
             each.stop_expecting_wait()
@@ -162,7 +166,9 @@ class Receive(Request[T]):
         except asyncio.CancelledError:
             core.end_wait()
             while core.is_landing():
-                with contextlib.suppress(asyncio.CancelledError):  # The caller will take the buffer to be its own again.
+                with contextlib.suppress(
+                    asyncio.CancelledError
+                ):  # The caller will take the buffer to be its own again.
                     await self._until(lambda: not core.is_landing())
             # Were this task to post again at once, it would follow the one that has its message now, which may be about
             # to be cancelled too. Tasks with short timeouts would hand a message round for ever, and none see it.

@@ -34,12 +34,19 @@ def repeat(call):
         time.sleep(0.0005)
 
 
-calls = [lambda: job.inject(other, 1, b"x"), lambda: job.flush(0.01), lambda: job.receive(other, 1, bytearray(1)).wait(0.01),
-         lambda: job.receive(other, 1, bytearray(1)).done(), lambda: job.peek(other, 1, claim=True),
-         lambda: job.fetch_add(other, sennit.RemoteAddress(1), 1).wait(), lambda: job.next_write().wait(0.01),
-         lambda: job.next_event(0.01), lambda: asyncio.run(asyncio.wait_for(events(), 0.2)),
-         lambda: (job.statistics(), job.address, job.route(other), len(job.peers), job.peers.address_of(other)),
-         lambda: (job.world.rank, job.world.size, job.world.job_rank(0), job.rank, job.size, job.epoch)]
+calls = [
+    lambda: job.inject(other, 1, b"x"),
+    lambda: job.flush(0.01),
+    lambda: job.receive(other, 1, bytearray(1)).wait(0.01),
+    lambda: job.receive(other, 1, bytearray(1)).done(),
+    lambda: job.peek(other, 1, claim=True),
+    lambda: job.fetch_add(other, sennit.RemoteAddress(1), 1).wait(),
+    lambda: job.next_write().wait(0.01),
+    lambda: job.next_event(0.01),
+    lambda: asyncio.run(asyncio.wait_for(events(), 0.2)),
+    lambda: (job.statistics(), job.address, job.route(other), len(job.peers), job.peers.address_of(other)),
+    lambda: (job.world.rank, job.world.size, job.world.job_rank(0), job.rank, job.size, job.epoch),
+]
 threads = [threading.Thread(target=repeat, args=(call,)) for call in calls]
 for thread in threads:
     thread.start()

@@ -29,7 +29,7 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
 
     async def next_message(self, source=ANY_PEER):
         buffer = bytearray(9)
-        return bytes(buffer[:(await asyncio.wait_for(self.receiver.receive(source, 1, buffer), 30)).size])
+        return bytes(buffer[: (await asyncio.wait_for(self.receiver.receive(source, 1, buffer), 30)).size])
 
     async def cancel_after_matching(self, request, data):
         task = asyncio.ensure_future(request)
@@ -62,7 +62,9 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         self.send(b"second")
         self.assertIsNone(await self.receiver.peek(ANY_PEER, 2))
         self.assertEqual((await self.receiver.peek(ANY_PEER, 1)).message_size, 5)
-        self.assertEqual([await self.next_message(self.sender.address), await self.next_message()], [b"first", b"second"])
+        self.assertEqual(
+            [await self.next_message(self.sender.address), await self.next_message()], [b"first", b"second"]
+        )
 
     async def test_a_matched_message_goes_to_a_receive_that_is_already_posted(self):
         first, buffer = self.receiver.receive(ANY_PEER, 1, bytearray(9)), bytearray(5)
@@ -100,7 +102,7 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
                 task.cancel()
                 with contextlib.suppress(asyncio.CancelledError):
                     done = await task
-            self.assertTrue((buffer[:done.size // 4] == expected).all())
+            self.assertTrue((buffer[: done.size // 4] == expected).all())
         await sending
 
     def test_a_polling_loop_gets_every_message_once_and_in_order(self):
@@ -153,7 +155,9 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
 
         def send_all():
             for first in range(0, count, 3):
-                for send in [self.send(np.full(random.choice((1, 1000, len(shared))), first + i, np.int32)) for i in range(3)]:
+                for send in [
+                    self.send(np.full(random.choice((1, 1000, len(shared))), first + i, np.int32)) for i in range(3)
+                ]:
                     send.wait()
 
         sending = threading.Thread(target=send_all, daemon=True)
@@ -168,7 +172,7 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
                 time.sleep(random.choice((0, 1e-4)))
                 if random.random() < 0.3:
                     del request
-            self.assertTrue((buffer[:done.size // 4] == expected).all())
+            self.assertTrue((buffer[: done.size // 4] == expected).all())
         sending.join()
 
     def test_a_receive_that_is_kept_posted_after_a_timeout_keeps_its_place(self):
@@ -236,7 +240,10 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
     def test_a_counted_receive_stays_behind_one_that_moves_up(self):
         for is_dropped, has_matched in itertools.product((False, True), repeat=2):
             counter, buffers = self.receiver.counter(), (bytearray(1), bytearray(1))
-            first, second = self.receiver.receive(ANY_PEER, 1, bytearray(1)), self.receiver.receive(ANY_PEER, 1, buffers[0])
+            first, second = (
+                self.receiver.receive(ANY_PEER, 1, bytearray(1)),
+                self.receiver.receive(ANY_PEER, 1, buffers[0]),
+            )
             counted = self.receiver.receive(ANY_PEER, 1, buffers[1], counter=counter)
             if is_dropped:
                 del counted
@@ -294,7 +301,10 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
 
     async def test_a_counter_takes_no_message_from_another_threads_poll(self):
         counter = self.receiver.counter()
-        with ThreadPoolExecutor(1) as thread, contextlib.closing(self.receiver.receive(ANY_PEER, 1, bytearray(1), counter=counter)) as polled:
+        with (
+            ThreadPoolExecutor(1) as thread,
+            contextlib.closing(self.receiver.receive(ANY_PEER, 1, bytearray(1), counter=counter)) as polled,
+        ):
             self.assertFalse(polled.done())
             self.send(b"1").wait(30)
             self.assertEqual(thread.submit(lambda: counter.value).result(), 0)
@@ -504,7 +514,10 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             for first_comes_early in (False, True):
                 buffer, behind = np.zeros(size, np.uint8), np.zeros(1, np.uint8)
                 first, later = self.receiver.receive(ANY_PEER, 1, buffer), self.receiver.receive(ANY_PEER, 1, behind)
-                second, marker = self.receiver.receive(ANY_PEER, 2, buffer), self.receiver.receive(ANY_PEER, 3, bytearray())
+                second, marker = (
+                    self.receiver.receive(ANY_PEER, 2, buffer),
+                    self.receiver.receive(ANY_PEER, 3, bytearray()),
+                )
                 self.send(np.full(size, 2, np.uint8), tag=2).wait(30), self.send(b"", tag=3), marker.wait(30)
                 if first_comes_early:
                     self.send(np.full(size, 1, np.uint8)).wait(30)
@@ -798,7 +811,7 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(sennit.Truncated) as raised:
             self.receiver.receive(ANY_PEER, 1, buffer).wait(30)
         completion = raised.exception.completion
-        self.assertEqual((buffer[:completion.size], completion.message_size), (b"fi", 5))
+        self.assertEqual((buffer[: completion.size], completion.message_size), (b"fi", 5))
         self.assertEqual(await self.next_message(), b"second")
 
     def test_a_truncated_receive_moves_up_like_any_other(self):
@@ -812,7 +825,9 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
 
     async def test_and_gives_the_whole_message_back_if_it_is_cancelled_too(self):
         def receive_all(buffers):
-            return asyncio.gather(*(self.receiver.receive(ANY_PEER, 1, buffer) for buffer in buffers), return_exceptions=True)
+            return asyncio.gather(
+                *(self.receiver.receive(ANY_PEER, 1, buffer) for buffer in buffers), return_exceptions=True
+            )
 
         messages = [b"the longest", b"shorter", b"end"]
         for sent in (1, 2, 3):
@@ -828,7 +843,10 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(buffers, messages[:sent])
 
     def test_a_claim_that_moves_up_gives_back_what_is_left_of_a_truncated_message(self):
-        first, short = self.receiver.receive(ANY_PEER, 1, bytearray(1)), self.receiver.receive(ANY_PEER, 1, bytearray(1))
+        first, short = (
+            self.receiver.receive(ANY_PEER, 1, bytearray(1)),
+            self.receiver.receive(ANY_PEER, 1, bytearray(1)),
+        )
         self.send(b"1").wait(30)
         self.assertRaises(sennit.Truncated, self.send(b"second").wait, 30)
         short.close()
@@ -841,7 +859,10 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         for awaited in (False, True):
             short = self.receiver.receive(ANY_PEER, 1, bytearray(1))
             self.assertRaises(sennit.Truncated, self.send(b"long").wait, 30)
-            with unittest.mock.patch.object(short, "_result", side_effect=KeyboardInterrupt), self.assertRaises(KeyboardInterrupt):
+            with (
+                unittest.mock.patch.object(short, "_result", side_effect=KeyboardInterrupt),
+                self.assertRaises(KeyboardInterrupt),
+            ):
                 await short if awaited else short.wait(30)
             again = self.receiver.receive(ANY_PEER, 1, bytearray(9))
             with self.assertRaises(sennit.Truncated):
@@ -888,7 +909,11 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
                 else:
                     self.sender.write(self.receiver.address, region.remote, b"x", immediate=number).wait(30)
             first, other = post(), []
-            with ThreadPoolExecutor(1) as thread, unittest.mock.patch.object(first, "_result", interrupt), self.assertRaises(KeyboardInterrupt):
+            with (
+                ThreadPoolExecutor(1) as thread,
+                unittest.mock.patch.object(first, "_result", interrupt),
+                self.assertRaises(KeyboardInterrupt),
+            ):
                 await first if awaited else first.wait(30)
             self.assertEqual([other[0].result().immediate, post().wait(30).immediate], [1, 2])
 

@@ -5,13 +5,21 @@ import signal
 import sys
 
 import numpy as np
+
 import sennit
 
 
 def values_of(rank, step):
-    return dict(step=step, field=np.arange(12.0 * (step + rank)).reshape(-1, 4)[:, ::2], scalar=np.array(rank),
-                days=np.array(["2001-02-03"], "datetime64[D]"), empty=np.zeros((0, 3), np.int8), raw=b"ab" * rank,
-                objects=np.array([{"rank": rank}]), weights=np.full(1 << 20, rank + step, np.float32))
+    return dict(
+        step=step,
+        field=np.arange(12.0 * (step + rank)).reshape(-1, 4)[:, ::2],
+        scalar=np.array(rank),
+        days=np.array(["2001-02-03"], "datetime64[D]"),
+        empty=np.zeros((0, 3), np.int8),
+        raw=b"ab" * rank,
+        objects=np.array([{"rank": rank}]),
+        weights=np.full(1 << 20, rank + step, np.float32),
+    )
 
 
 def check(values, rank):
@@ -62,8 +70,10 @@ with sennit.join(survive=True) as job:
     assert raises(TypeError if job.rank == 0 else sennit.InvalidArgument, lambda: checkpoint.save(value=unpicklable))
     for unusable in {"\udce9": np.ones(1)}, {"weights": memoryview(np.array([None]))}:
         for call in checkpoint.save, checkpoint.restore:
-            assert raises((UnicodeError, TypeError) if job.rank == 0 else sennit.InvalidArgument,
-                          lambda: call(**(unusable if job.rank == 0 else {})))
+            assert raises(
+                (UnicodeError, TypeError) if job.rank == 0 else sennit.InvalidArgument,
+                lambda: call(**(unusable if job.rank == 0 else {})),
+            )
     weights = np.empty(1 << 20, np.float32)
     restored = checkpoint.restore(weights=weights)
     assert (restored.version, restored.parts, restored.part) == (2, 3, job.rank * 2 if shrinks else job.rank)

@@ -35,7 +35,9 @@ class Results(unittest.TestCase):
 
     def test_bytes_keep_their_zeros(self):
         self.assertEqual(world.broadcast(bytes([rank, 0]), root=2), b"\2\0")
-        self.assertEqual(list(map(bytes, world.all_gather(bytes([rank, 0])))), [bytes([member, 0]) for member in range(size)])
+        self.assertEqual(
+            list(map(bytes, world.all_gather(bytes([rank, 0])))), [bytes([member, 0]) for member in range(size)]
+        )
 
     def test_a_wait_that_runs_out_does_not_hide_the_end_that_another_has_seen(self):
         request = world.async_all_reduce(1)
@@ -62,19 +64,30 @@ class Results(unittest.TestCase):
             assert_array_equal(world.all_to_all(mine), np.concatenate(everyone[:, own]))
 
     def test_operations_mean_what_numpys_do_in_groups_of_any_size(self):
-        names = dict(sum="add", product="multiply", min="minimum", max="maximum", logical_or="logical_or",
-                     logical_and="logical_and", logical_xor="logical_xor", bit_or="bitwise_or", bit_and="bitwise_and",
-                     bit_xor="bitwise_xor")
+        names = dict(
+            sum="add",
+            product="multiply",
+            min="minimum",
+            max="maximum",
+            logical_or="logical_or",
+            logical_and="logical_and",
+            logical_xor="logical_xor",
+            bit_or="bitwise_or",
+            bit_and="bitwise_and",
+            bit_xor="bitwise_xor",
+        )
         for group in (world, world.split(rank)):
             for dtype in map(np.dtype, "? i1 u1 i2 u2 i4 u4 i8 u8 f2 f4 f8 c8 c16".split()):
-                choices = {"b": [0, 1], "f": [0, 1, -2, np.inf, np.nan], "c": [0, 1j, 2 - 1j]}.get(dtype.kind, [0, 1, -1, 127, 2**62])
+                choices = {"b": [0, 1], "f": [0, 1, -2, np.inf, np.nan], "c": [0, 1j, 2 - 1j]}.get(
+                    dtype.kind, [0, 1, -1, 127, 2**62]
+                )
                 everyone = np.random.default_rng(0).choice(choices, (group.size, 500)).astype(dtype)
-                for name in list(names)[:{"f": 4, "c": 2}.get(dtype.kind)]:
+                for name in list(names)[: {"f": 4, "c": 2}.get(dtype.kind)]:
                     with np.errstate(all="ignore"):
                         expected = getattr(np, names[name]).reduce(everyone).astype(dtype)
                     got = group.all_reduce(everyone[group.rank], getattr(sennit.Op, name))
                     assert_array_equal(got, expected, f"{name} of {dtype}")
-                    if dtype == bool:  # A true that is not 1 would wrap around in a larger group.
+                    if np.dtype(dtype).kind == "b":  # A true that is not 1 would wrap around in a larger group.
                         assert_array_equal(got.view("u1"), expected.view("u1"), name)
 
     def test_an_average_is_the_sum_divided_once(self):
@@ -189,7 +202,9 @@ class Failures(unittest.TestCase):
             raise KeyError("no")
 
         self.assertRaises(KeyError if rank == 0 else sennit.PeerFailed, world.split(0).all_reduce, 1, fussy)
-        self.assertRaises(TypeError if rank == 1 else sennit.PeerFailed, world.split(0).all_gather, None if rank == 1 else 1)
+        self.assertRaises(
+            TypeError if rank == 1 else sennit.PeerFailed, world.split(0).all_gather, None if rank == 1 else 1
+        )
 
     def test_a_split_that_one_rank_cannot_begin_is_not_paired_with_its_next(self):
         group = world.split(0)
@@ -213,7 +228,9 @@ class WorldFails(unittest.TestCase):
     """Its name makes it the last to run."""
 
     def test_a_value_that_one_rank_cannot_pickle_is_not_replaced_by_its_next(self):
-        self.assertRaises(TypeError if rank == 1 else sennit.PeerFailed, job.all_gather, memoryview(b"") if rank == 1 else 0)
+        self.assertRaises(
+            TypeError if rank == 1 else sennit.PeerFailed, job.all_gather, memoryview(b"") if rank == 1 else 0
+        )
         self.assertRaises(sennit.Canceled if rank == 1 else sennit.PeerFailed, job.all_gather, 1)
 
 

@@ -1,6 +1,8 @@
-"""Threads of rank 0 wait for, poll, count and drop receives, while rank 1 sends, and revokes one epoch after another. The arguments are a seed and the number of epochs.
+"""Threads of rank 0 wait for, poll, count and drop receives, while rank 1 sends, and revokes one epoch after another.
+The arguments are a seed and the number of epochs.
 
-No message may come twice, out of order, or to a receive of a later epoch. A counter must never fall, and must count just what was had.
+No message may come twice, out of order, or to a receive of a later epoch. A counter must never fall, and must count
+just what was had.
 """
 
 import asyncio
@@ -53,7 +55,9 @@ def work():
     while not stop.is_set():
         epoch = job.epoch
         with contextlib.suppress(TimeoutError, sennit.PeerFailed):
-            draw.choice((by_wait, by_wait_for, by_counter))(lambda: job.receive(1, MESSAGES, buffer, counter=counter), counter, successes)
+            draw.choice((by_wait, by_wait_for, by_counter))(
+                lambda: job.receive(1, MESSAGES, buffer, counter=counter), counter, successes
+            )
             sent_in, number = map(int, buffer[:2])
             assert sent_in >= epoch and number > last and number not in had, (epoch, sent_in, last, number)
             had.add(last := number)

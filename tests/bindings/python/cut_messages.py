@@ -1,5 +1,5 @@
-"""A sender dies while its large message lands, and the receive is given up. The program must hear of the loss before it is given a later
-message of that sender. If there is none, it is as if the receive had never been posted."""
+"""A sender dies while its large message lands, and the receive is given up. The program must hear of the loss before it
+is given a later message of that sender. If there is none, it is as if the receive had never been posted."""
 
 import asyncio
 import contextlib
@@ -30,7 +30,11 @@ def send(receiver, *sizes):
 class CutMessages(unittest.IsolatedAsyncioTestCase):
     def start(self, *sizes, closes=False):
         self.receiver = self.enterContext(sennit.Endpoint(providers="udp", log="off"))
-        self.sender = self.enterContext(subprocess.Popen([sys.executable, __file__, "send", self.receiver.address, *map(str, sizes)], stdin=subprocess.PIPE))
+        self.sender = self.enterContext(
+            subprocess.Popen(
+                [sys.executable, __file__, "send", self.receiver.address, *map(str, sizes)], stdin=subprocess.PIPE
+            )
+        )
         self.addCleanup(self.sender.kill)
         address = self.receiver.receive(ANY_PEER, READY, bytearray()).wait(30).address
         if closes:

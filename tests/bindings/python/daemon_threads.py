@@ -21,7 +21,13 @@ async def receive():
     await job.receive(sennit.ANY_PEER, 2, bytearray(8))
 
 
-for each in (lambda: job.receive(sennit.ANY_PEER, 1, bytearray(8)).wait(), lambda: job.send(0, 1, b"x").wait(),
-             lambda: counter.wait(1, 0.001), lambda: job.next_event(0.001), job.flush, lambda: asyncio.run(receive())):
+for each in (
+    lambda: job.receive(sennit.ANY_PEER, 1, bytearray(8)).wait(),
+    lambda: job.send(0, 1, b"x").wait(),
+    lambda: counter.wait(1, 0.001),
+    lambda: job.next_event(0.001),
+    job.flush,
+    lambda: asyncio.run(receive()),
+):
     threading.Thread(target=repeat, args=(each,), daemon=True).start()
 time.sleep(0.2)

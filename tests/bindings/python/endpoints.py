@@ -72,7 +72,9 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         region.array += 1
         self.client.write(self.server.address, remote + 4004, np.float32([7])).wait()
         del region
-        self.assertRaises(sennit.RemoteAccessError, self.client.write(self.server.address, remote + 4000, bytes(4)).wait)
+        self.assertRaises(
+            sennit.RemoteAccessError, self.client.write(self.server.address, remote + 4000, bytes(4)).wait
+        )
         self.server.close()
         view += 1
         self.assertEqual(list(view), [2, 8, 2])
@@ -92,7 +94,9 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
             for call in self.client.send, self.client.inject, self.client.receive:
                 self.assertRaisesRegex(sennit.InvalidArgument, "GPU", call, self.server.address, 1, array)
             self.assertRaisesRegex(sennit.InvalidArgument, "GPU", self.client.register, array)
-        self.assertRaises(TypeError, self.client.register, type("HostArray", (), {"__dlpack_device__": lambda _: (1, 0)})())
+        self.assertRaises(
+            TypeError, self.client.register, type("HostArray", (), {"__dlpack_device__": lambda _: (1, 0)})()
+        )
 
     async def test_peek_claims_a_message_of_unknown_size(self):
         self.assertIsNone(await self.server.peek(ANY_PEER, 1))
@@ -138,7 +142,10 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
 class Flushing(unittest.TestCase):
     def test_a_flush_hears_of_a_failure_that_another_reports_meanwhile(self):
         """The signal's handler stands for a second thread, which runs while the first is between two of its waits."""
-        with sennit.Endpoint(providers="udp", peer_timeout="3s") as endpoint, socket.socket(type=socket.SOCK_DGRAM) as silent:
+        with (
+            sennit.Endpoint(providers="udp", peer_timeout="3s") as endpoint,
+            socket.socket(type=socket.SOCK_DGRAM) as silent,
+        ):
             silent.bind(("127.0.0.1", 0))
             signal.signal(signal.SIGALRM, lambda *_: self.assertRaises(sennit.PeerFailed, endpoint.flush))
             endpoint.inject(f"127.0.0.1:{silent.getsockname()[1]}", 1, b"lost")

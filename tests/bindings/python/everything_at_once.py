@@ -1,8 +1,10 @@
-"""Threads and tasks compete for the messages of processes that close or are killed. The arguments are a seed and the number of senders' lives.
+"""Threads and tasks compete for the messages of processes that close or are killed. The arguments are a seed and the
+number of senders' lives.
 
-They wait, poll, claim, gather and count, and give up by timeouts, cancellations, a signal's handler and the collector. Some buffers are too small.
-Each confirmed message must be had once, and whole unless the buffer that shows it is too small. None may come after a later message, or its
-sender's end, that a receive which could have matched it has shown. Each counter must count just what was had.
+They wait, poll, claim, gather and count, and give up by timeouts, cancellations, a signal's handler and the collector.
+Some buffers are too small. Each confirmed message must be had once, and whole unless the buffer that shows it is too
+small. None may come after a later message, or its sender's end, that a receive which could have matched it has shown.
+Each counter must count just what was had.
 """
 
 import asyncio
@@ -10,7 +12,6 @@ import collections
 import contextlib
 import gc
 import math
-import os
 import random
 import signal
 import subprocess
@@ -89,9 +90,13 @@ class Worker:
 
 
 class Attempt:
-    def __init__(self, worker, tags=((1, 0), (2, 0), (0, EITHER_TAG), (0, EITHER_TAG), (CARELESS, 0)), shares_buffer=True):
+    def __init__(
+        self, worker, tags=((1, 0), (2, 0), (0, EITHER_TAG), (0, EITHER_TAG), (CARELESS, 0)), shares_buffer=True
+    ):
         self.worker, self.counted = worker, draw.random() < 0.4
-        self.buffer = (worker.buffer if shares_buffer else np.zeros(LARGE, np.int64))[:draw.choice((LARGE,) * 12 + (1, 500))]
+        self.buffer = (worker.buffer if shares_buffer else np.zeros(LARGE, np.int64))[
+            : draw.choice((LARGE,) * 12 + (1, 500))
+        ]
         self.life, self.source = draw.choice([*list(addresses.items())[-3:], (None, ANY_PEER), (None, ANY_PEER)])
         self.tag, self.ignore = draw.choice(tags)
         self.has_claimed = False
@@ -99,7 +104,14 @@ class Attempt:
             self.floors = floors.copy()
 
     def receive(self, **options):
-        return endpoint.receive(self.source, self.tag, self.buffer, self.ignore, counter=self.worker.counter if self.counted else None, **options)
+        return endpoint.receive(
+            self.source,
+            self.tag,
+            self.buffer,
+            self.ignore,
+            counter=self.worker.counter if self.counted else None,
+            **options,
+        )
 
     def claim(self):
         self.counted = False
@@ -119,7 +131,7 @@ class Attempt:
         """`at_once` says that no other task of this thread has run since the message was shown."""
         number = int(self.buffer[0])
         life = number // PER_LIFE
-        assert (self.buffer[:done.size // 8] == number).all(), "a message is corrupt"
+        assert (self.buffer[: done.size // 8] == number).all(), "a message is corrupt"
         floor = max(self.floors[life, done.tag], this_thread.floors[life, done.tag] if at_once else 0)
         assert done.tag == CARELESS or number >= floor, f"message {number} came after {floor}"
         if done.size < min(done.message_size, self.buffer.nbytes):
@@ -140,7 +152,8 @@ class Attempt:
         except sennit.Truncated as error:
             self.take(error.completion)
         except sennit.PeerFailed as error:
-            # A receive that has matched fails in its own message's place. Where senders restart, an address names no one life.
+            # A receive that has matched fails in its own message's place. Where senders restart, an address names no
+            # one life.
             if self.life is not None and not (self.has_claimed or error.completion.message_size or restarts):
                 self.raise_floors(self.life, self.tag, math.inf)
         except TimeoutError as error:
@@ -180,7 +193,11 @@ def by_counter(attempt):
             with contextlib.suppress(sennit.Truncated, sennit.PeerFailed):
                 if draw.random() < 0.5:
                     counter.wait(attempt.worker.successes + 1, short_time())
-                elif (time.sleep(short_time()), counter.value, counter.errors) == (None, attempt.worker.successes, errors):
+                elif (time.sleep(short_time()), counter.value, counter.errors) == (
+                    None,
+                    attempt.worker.successes,
+                    errors,
+                ):
                     return
         attempt.take(request.wait(0), at_once=True)
 
@@ -188,7 +205,9 @@ def by_counter(attempt):
 def carelessly(attempt):
     attempt = Attempt(attempt.worker, [(CARELESS, 0)], shares_buffer=draw.random() < 0.5)
     attempt.counted = False
-    cycle = [attempt.receive(keep_posted=draw.random() < 0.5)] if attempt.buffer.base is not attempt.worker.buffer else []
+    cycle = (
+        [attempt.receive(keep_posted=draw.random() < 0.5)] if attempt.buffer.base is not attempt.worker.buffer else []
+    )
     cycle.append(cycle)
 
 
@@ -252,7 +271,9 @@ async def task(*choices):
 def event_loop():
     async def tasks():
         choices = blocking, by_wait_for, by_timeout, by_awaited_claim, by_several
-        ended, _ = await asyncio.wait([asyncio.create_task(task(*choices)) for _ in range(3)], return_when=asyncio.FIRST_EXCEPTION)
+        ended, _ = await asyncio.wait(
+            [asyncio.create_task(task(*choices)) for _ in range(3)], return_when=asyncio.FIRST_EXCEPTION
+        )
         stop.set()  # The other tasks would ignore their cancellation.
         for each in ended:
             each.result()
@@ -278,10 +299,15 @@ def dropping_thread():
         while not stop.is_set():
             try:
                 worker.counter.wait(worker.successes + 1, 0.1) if draw.random() < 0.8 else asyncio.run(
-                    asyncio.wait_for(worker.counter.reached(worker.successes + 1), 0.1))
+                    asyncio.wait_for(worker.counter.reached(worker.successes + 1), 0.1)
+                )
                 number = int(worker.buffer[0])
                 attempt.note(number, True)
-                assert attempt.ignore or attempt.tag == CARELESS or number >= attempt.floors[number // PER_LIFE, attempt.tag], number
+                assert (
+                    attempt.ignore
+                    or attempt.tag == CARELESS
+                    or number >= attempt.floors[number // PER_LIFE, attempt.tag]
+                ), number
             except sennit.Truncated:
                 attempt.note(int(worker.buffer[0]), False)
             except sennit.PeerFailed:
@@ -294,7 +320,7 @@ def dropping_thread():
 def monitor():
     while not stop.wait(0.002):
         for counter in counters:
-            counter.value
+            _ = counter.value
         gc.collect(draw.choice((0,) * 10 + (1,) * 10 + (2,)))
 
 
@@ -306,7 +332,7 @@ def run_senders(first):
             addresses[life] = address = sender.stdout.readline().strip()
             killed_at = life * PER_LIFE + draw.randrange(2 * PER_LIFE)
             while sender.poll() is None and not stop.wait(0.01):
-                if outcomes[killed_at:(life + 1) * PER_LIFE].any():
+                if outcomes[killed_at : (life + 1) * PER_LIFE].any():
                     break
             assert not sender.returncode, "a sender has failed"
             sender.kill()
@@ -345,5 +371,7 @@ with ThreadPoolExecutor(7) as threads:
         signal.setitimer(signal.ITIMER_REAL, 0)
 for result in results:
     result.result()
-assert not (lost := [number for number in cut_unseen if outcomes[number] == CONFIRMED]), f"the ends of messages {lost} were lost"
+assert not (lost := [number for number in cut_unseen if outcomes[number] == CONFIRMED]), (
+    f"the ends of messages {lost} were lost"
+)
 print(f"OK, {len(had)} messages")

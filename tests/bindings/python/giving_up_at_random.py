@@ -1,6 +1,8 @@
-"""Two ranks send numbered messages. Rank 0 asks with random patterns and buffers, and gives up in every way that there is.
+"""Two ranks send numbered messages. Rank 0 asks with random patterns and buffers, and gives up in every way that there
+is.
 
-The argument is a seed. With an odd one the senders are told to hold messages, and with 2 or 3 of every four a second thread polls too.
+The argument is a seed. With an odd one the senders are told to hold messages, and with 2 or 3 of every four a second
+thread polls too.
 """
 
 import asyncio
@@ -42,7 +44,7 @@ class Attempt:
 
     def take(self, done):
         number = int(self.buffer[0])
-        assert (self.buffer[:done.size // 8] == number).all(), "a message is corrupt"
+        assert (self.buffer[: done.size // 8] == number).all(), "a message is corrupt"
         assert number >= floors[done.peer, done.tag] and (done.peer, number) not in got, "a message is out of order"
         got.add((done.peer, number))
         for tag in (1, 2) if self.ignore else (done.tag,):

@@ -1,7 +1,7 @@
 """The shortest poll gets a message that its sender has been told to hold, although asking for it takes a round trip.
 
-Rank 1 is stopped for the first 10 ms of each poll, which stands for the network's delay. The arguments are the way to poll,
-and the tag bits to ignore.
+Rank 1 is stopped for the first 10 ms of each poll, which stands for the network's delay. The arguments are the way to
+poll, and the tag bits to ignore.
 """
 
 import asyncio

@@ -1,5 +1,5 @@
-"""Rank 0 is interrupted at each line of each blocking call in turn, and repeats the call. In a job that survives failures
-both ranks must then get `PeerFailed`: never `Canceled`, and never an answer that mixes two calls."""
+"""Rank 0 is interrupted at each line of each blocking call in turn, and repeats the call. In a job that survives
+failures both ranks must then get `PeerFailed`: never `Canceled`, and never an answer that mixes two calls."""
 
 import itertools
 import os
@@ -17,7 +17,8 @@ def interruption(line):
 
 
 def interrupted_at(line, call):
-    """Whether the call had so many lines. The guard's own are left out: Python runs no handler between a `try` and its call."""
+    """Whether the call had so many lines. The guard's own are left out: Python runs no handler between a `try` and its
+    call."""
     lines = itertools.count()
 
     def trace(frame, event, _):
@@ -35,8 +36,15 @@ def interrupted_at(line, call):
         sys.settrace(None)
 
 
-calls = [job.barrier, lambda: job.world.all_reduce(1), lambda: job.all_gather(1), lambda: job.world.split(0),
-         lambda: job.world.async_barrier(), lambda: checkpoint.save(), lambda: checkpoint.restore()]
+calls = [
+    job.barrier,
+    lambda: job.world.all_reduce(1),
+    lambda: job.all_gather(1),
+    lambda: job.world.split(0),
+    lambda: job.world.async_barrier(),
+    lambda: checkpoint.save(),
+    lambda: checkpoint.restore(),
+]
 
 
 def comes_through(line, call):
@@ -53,7 +61,9 @@ def comes_through(line, call):
     except sennit.PeerFailed:
         job.recover()
         return False
-    except sennit.InvalidArgument as error:  # An `Exception` amid a checkpoint's values fails that call on both, and no more.
+    except (
+        sennit.InvalidArgument
+    ) as error:  # An `Exception` amid a checkpoint's values fails that call on both, and no more.
         assert job.rank == 1 and "cannot be used" in str(error)
         job.recover()
         return False

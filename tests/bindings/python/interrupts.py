@@ -1,4 +1,5 @@
-"""Rank 0 takes Ctrl-C in the call that the first argument names, which rank 1 never makes. A second makes the job survive."""
+"""Rank 0 takes Ctrl-C in the call that the first argument names, which rank 1 never makes. A second makes the job
+survive."""
 
 import asyncio
 import faulthandler
@@ -112,6 +113,7 @@ def inject_in_flush():
     """A flush that also waited for later messages would never end beside a steady stream with a slow receiver."""
     pids = job.all_gather(os.getpid())
     if job.rank == 0:
+
         def handle(*_):
             stop(pids[2])
             job.inject(2, 2, b"later")
@@ -137,6 +139,7 @@ def recover_in_flush():
     """The flush would go on in the next epoch, where nothing has been injected, and succeed."""
     pids = job.all_gather(os.getpid())
     if job.rank == 0:
+
         def handle(*_):
             job.revoke()
             os.kill(pids[1], signal.SIGCONT)
@@ -177,6 +180,7 @@ def revoke_in_flush():
 
 def fork_in_close():
     """The child does not have the thread that lingers."""
+
     def handle(*_):
         if child := os.fork():
             assert os.waitpid(child, 0)[1] == 0
@@ -197,6 +201,7 @@ def fork_in_close():
 
 def exit_of_a_child():
     """What a handler raises in the child that it has forked must not turn into `Closed`."""
+
     def handle(*_):
         if child := os.fork():
             assert os.waitpid(child, 0)[1] == 0
@@ -215,6 +220,7 @@ def exit_of_a_child():
 
 def return_of_a_child():
     """A child that returns from the handler into the call has none of the threads that the call waits for."""
+
     def handle(*_):
         if child := os.fork():
             assert os.waitpid(child, 0)[1] == 0
@@ -254,6 +260,7 @@ def return_of_a_child():
 
 def refused_amid_recover():
     """Another thread's `recover` refuses a collective, and returns before that refusal has reached the program."""
+
     def let_recover_return(frame, event, _):
         if event == "exception":
             os.kill(pids[1], signal.SIGUSR1)
@@ -298,19 +305,28 @@ def counter_seen_by_another():
     expect_raises(sennit.TimedOut, counter.wait, 1, 0)
 
 
-collectives = {"barrier": job.barrier, "all_gather": lambda: job.all_gather(0), "split": lambda: job.world.split(0),
-               "split_by_machine": job.world.split_by_machine, "all_reduce": lambda: job.world.all_reduce(1)}
+collectives = {
+    "barrier": job.barrier,
+    "all_gather": lambda: job.all_gather(0),
+    "split": lambda: job.world.split(0),
+    "split_by_machine": job.world.split_by_machine,
+    "all_reduce": lambda: job.world.all_reduce(1),
+}
 if name in collectives:
     collective(collectives[name])
 else:
-    {"close": close, "refresh": refresh, "refresh_in_handler": refresh_in_handler,
-     "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush,
-     "inject_in_flush": inject_in_flush,
-     "revoke_in_flush": revoke_in_flush,
-     "fork_in_close": fork_in_close,
-     "exit_of_a_child": exit_of_a_child,
-     "return_of_a_child": return_of_a_child,
-     "refused_amid_recover": refused_amid_recover,
-     "counter_seen_by_another": counter_seen_by_another,
-     }[name]()
+    {
+        "close": close,
+        "refresh": refresh,
+        "refresh_in_handler": refresh_in_handler,
+        "recover_in_handler": recover_in_handler,
+        "recover_in_flush": recover_in_flush,
+        "inject_in_flush": inject_in_flush,
+        "revoke_in_flush": revoke_in_flush,
+        "fork_in_close": fork_in_close,
+        "exit_of_a_child": exit_of_a_child,
+        "return_of_a_child": return_of_a_child,
+        "refused_amid_recover": refused_amid_recover,
+        "counter_seen_by_another": counter_seen_by_another,
+    }[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

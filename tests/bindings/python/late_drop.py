@@ -1,4 +1,5 @@
-"""A receive fails unseen, and is dropped only after its peer has restarted and answered. Nobody is told of that failure."""
+"""A receive fails unseen, and is dropped only after its peer has restarted and answered. Nobody is told of that
+failure."""
 
 import sennit
 

@@ -1,7 +1,9 @@
-"""Drives many waits for receives, claims and peeks by hand, step by step at random, as the tasks of two event loops would.
+"""Drives many waits for receives, claims and peeks by hand, step by step at random, as the tasks of two event loops
+would.
 
-A wait looks only when it has been woken. A message may be shown only after every older one of its sender that the receive could have
-matched, and a sender's end only after all of those that were confirmed. No wait may be left asleep. The arguments are a range of seeds.
+A wait looks only when it has been woken. A message may be shown only after every older one of its sender that the
+receive could have matched, and a sender's end only after all of those that were confirmed. No wait may be left asleep.
+The arguments are a range of seeds.
 """
 
 import random
@@ -30,7 +32,9 @@ class Wait:
         self.token, self.loop, self.kind = token, draw.choice((1, 2)), draw.choice(KINDS)
         self.source = draw.choice([ANY_PEER, *(sender.number for sender in trial.senders)])
         self.tag, self.ignore = draw.choice(trial.patterns)
-        self.buffer = draw.choice((trial.shared, np.zeros(LARGE, np.int64), np.zeros(draw.choice(trial.sizes), np.int64)))
+        self.buffer = draw.choice(
+            (trial.shared, np.zeros(LARGE, np.int64), np.zeros(draw.choice(trial.sizes), np.int64))
+        )
         if self.kind != "receive":
             self.request = trial.receiver.peek(self.source, self.tag, self.ignore, claim=self.kind == "claim")
         else:
@@ -58,7 +62,10 @@ class Trial:
     def send(self, sender):
         tag, size = self.draw.choice(self.patterns[:2])[0], self.draw.choice(self.sizes)
         self.log.append(("send", sender.number, sender.sent, tag, size))
-        sender.unseen[sender.sent] = tag, sender.endpoint.send(self.receiver.address, tag, np.full(size, sender.sent, np.int64))
+        sender.unseen[sender.sent] = (
+            tag,
+            sender.endpoint.send(self.receiver.address, tag, np.full(size, sender.sent, np.int64)),
+        )
         sender.sent += 1
 
     def end(self, sender):
@@ -107,7 +114,7 @@ class Trial:
             except sennit.Truncated as error:
                 done = error.completion
         number = int(wait.buffer[0])
-        assert (wait.buffer[:done.size // 8] == number).all(), "a message is corrupt"
+        assert (wait.buffer[: done.size // 8] == number).all(), "a message is corrupt"
         assert [number] == due[:1], f"message {number} came, and {due[:1]} was due"
         del sender.unseen[number]
 
@@ -139,9 +146,13 @@ class Trial:
 
     def settle(self):
         """Lets the waits run, until none that could have a message is left."""
+
         def is_due(wait):
-            return any(wait.source in (ANY_PEER, sender.number) and wait.matches(tag)
-                       for sender in self.senders for tag, _ in sender.unseen.values())
+            return any(
+                wait.source in (ANY_PEER, sender.number) and wait.matches(tag)
+                for sender in self.senders
+                for tag, _ in sender.unseen.values()
+            )
 
         deadline = time.monotonic() + 20
         while stuck := [wait.token for wait in self.waits.values() if is_due(wait)]:

@@ -1,4 +1,5 @@
-"""`recover` with a short timeout, called until it returns, is one recovery: it begins no second, and it shrinks in time."""
+"""`recover` with a short timeout, called until it returns, is one recovery: it begins no second, and it shrinks in
+time."""
 
 import contextlib
 import os

@@ -4,6 +4,7 @@ import os
 import sys
 
 import numpy as np
+
 import sennit
 
 with sennit.join(survive=True) as job:

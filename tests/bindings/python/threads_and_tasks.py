@@ -1,7 +1,9 @@
-"""Two ranks send numbered messages. In rank 0, threads and the tasks of two event loops compete for them with random patterns.
+"""Two ranks send numbered messages. In rank 0, threads and the tasks of two event loops compete for them with random
+patterns.
 
-Their waits time out or are cancelled, and their polls are closed, at random. Each message must be had once, and none may be older than one that the
-program already had from a receive which could have matched both. The argument is a seed; with an odd one senders hold messages.
+Their waits time out or are cancelled, and their polls are closed, at random. Each message must be had once, and none
+may be older than one that the program already had from a receive which could have matched both. The argument is a seed;
+with an odd one senders hold messages.
 """
 
 import asyncio
@@ -63,7 +65,7 @@ class Attempt:
 
     def take(self, done):
         number = int(self.buffer[0])
-        assert (self.buffer[:done.size // 8] == number).all(), "a message is corrupt"
+        assert (self.buffer[: done.size // 8] == number).all(), "a message is corrupt"
         assert number >= self.floors[done.peer, done.tag], "a message is out of order"
         with lock:
             assert (done.peer, number) not in got, "a message came twice"

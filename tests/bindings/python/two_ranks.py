@@ -139,7 +139,9 @@ class RemoteMemory(InStep):
             self.assertRaises(sennit.InvalidArgument, job.atomic, other, theirs, sennit.Op.sum, 1j)
             self.assertRaises(sennit.InvalidArgument, job.fetch_add, other, theirs, np.float32(1.5))
             self.assertRaises(sennit.InvalidArgument, job.fetch_add, other, theirs, 2**32, np.int32)
-            self.assertRaises(sennit.InvalidArgument, job.atomic, other, theirs, sennit.Op.compare_swap, np.int32(7), 2**32 + 5)
+            self.assertRaises(
+                sennit.InvalidArgument, job.atomic, other, theirs, sennit.Op.compare_swap, np.int32(7), 2**32 + 5
+            )
             job.barrier()
         self.assertEqual([list(copy), list(array)], [[5, 12, 8, 4]] * 2)
         job.barrier()

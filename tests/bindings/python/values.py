@@ -153,6 +153,11 @@ class Values(unittest.TestCase):
         got = self.job.all_gather([record, {"a": record}])[0]
         self.assertTrue(got[0] is got[1]["a"] is got[0].right[0])
 
+    def test_numpys_strings_keep_the_zeros_at_their_ends(self):
+        keys = [key for text in ("", "\0", "a", "a\0") for key in (np.str_(text), np.bytes_(text.encode()))]
+        got = self.job.all_gather(dict.fromkeys(keys))[0]
+        self.assertEqual([(type(key), len(key), key) for key in got], [(type(key), len(key), key) for key in keys])
+
     def test_slots_nans_and_alignment_are_kept(self):
         record, aligned = WithSlot(1), np.dtype("u1,f8", align=True)
         record.added = 2

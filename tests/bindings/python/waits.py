@@ -7,6 +7,7 @@ survives. With "survived" it is killed in such a job.
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import os
 import signal
 import sys
@@ -30,17 +31,20 @@ groups = [job.world.split(0) for _ in range(5)]
 
 def poll(attempt):
     """Nothing is posted during the other work, which takes nearly all of the time."""
+
     def loop():
         while True:
             with contextlib.suppress(TimeoutError):
                 attempt()
             time.sleep(0.05)
+
     return loop
 
 
 def in_loop(make):
     async def wait():
         await make()
+
     return lambda: asyncio.run(wait())
 
 
@@ -49,6 +53,7 @@ def by_done(request):
         while not request.done():
             time.sleep(0.01)
         request.wait()
+
     return loop
 
 
@@ -115,7 +120,7 @@ def ways():
         "next_event": poll(lambda: failing_event(job.next_event(None))),
         "barrier": job.barrier,
         "collective, blocking": lambda: groups[0].all_reduce(1),
-        "collective, wait in slices": poll(lambda request=groups[1].async_barrier(): request.wait(0)),
+        "collective, wait in slices": poll(functools.partial(groups[1].async_barrier().wait, 0)),
         "collective, await": in_loop(groups[2].async_barrier),
         "collective, done": by_done(groups[3].async_barrier()),
         "checkpoint": lambda: checkpoint.save(step=2),
@@ -167,8 +172,10 @@ else:
             job.inject(1, 9, b"")
         else:
             os.kill(pid, signal.SIGSTOP if fate == "silent" else signal.SIGKILL)
-            while fate == "silent" and any(open(f"/proc/{pid}/task/{task}/stat").read().rsplit(") ")[-1][0] != "T"
-                                           for task in os.listdir(f"/proc/{pid}/task")):
+            while fate == "silent" and any(
+                open(f"/proc/{pid}/task/{task}/stat").read().rsplit(") ")[-1][0] != "T"
+                for task in os.listdir(f"/proc/{pid}/task")
+            ):
                 time.sleep(0.01)
             if fate == "killed":
                 codes["receive, wait"].result()
@@ -176,8 +183,12 @@ else:
         concurrent.futures.wait(codes.values(), 40)
         if fate == "silent":
             os.kill(pid, signal.SIGKILL)
-        expected = {"killed": ["peer_exited"], "silent": ["peer_unreachable"], "revoked": ["revoked"],
-                    "survived": ["peer_exited", "revoked"]}[fate]
+        expected = {
+            "killed": ["peer_exited"],
+            "silent": ["peer_unreachable"],
+            "revoked": ["revoked"],
+            "survived": ["peer_exited", "revoked"],
+        }[fate]
         ends = {name: code.result() if code.done() else "no end" for name, code in codes.items()}
         if wrong := {name: end for name, end in ends.items() if end not in expected}:
             print(f"expected {expected}, but: {wrong}", flush=True)

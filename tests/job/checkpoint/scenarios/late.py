@@ -1,4 +1,5 @@
-"""Both ranks are replaced, one after the other. Only then does the job make a checkpoint, and a rank crashes before any save."""
+"""Both ranks are replaced, one after the other. Only then does the job make a checkpoint, and a rank crashes before any
+save."""
 
 import os
 import signal

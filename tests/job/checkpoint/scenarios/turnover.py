@@ -1,4 +1,5 @@
-"""Both ranks are replaced in turn, by `recover` or by `refresh`. Then they restore a checkpoint that they have just made.
+"""Both ranks are replaced in turn, by `recover` or by `refresh`. Then they restore a checkpoint that they have just
+made.
 
 What the original ranks did before is the second argument:
   nothing   they made no checkpoint
