@@ -22,7 +22,8 @@ those versions are refused with a message.
   So ranks announce their start, their verdicts and their exit on standard error, and `sennit mpirun` ends the launcher once the job is over.
 - Every trial ended within a minute of the cut, which hid that `mpirun` (PRRTE 3.0.14) ends any job once its TCP connection to a daemon fails. Its keepalives find that after 480 s, so
   `sennit mpirun` turns them off under ULFM. A daemon that is killed still ends the job, as it does over TCP.
-- A paused rank that woke and exited made `mpirun` fail a job that had finished rightly. The status is now that of the survivors.
+- A paused rank that woke and exited made `mpirun` fail a job that had finished rightly. Taking the survivors' status was not enough: 11 of 24 runs still failed,
+  because after an exit with status 1 `mpirun` ends before it has heard the last survivors. Such a rank now kills itself, and 27 of 27 runs succeeded.
 - We took it that Open MPI 5 draws a key for the job, as version 4 does. It does not, so machines without a common home refused each other. `sennit mpirun` now draws one.
 
 **Results.** The example ran on four emulated hosts that lose 1% of their packets, with Open MPI 5.0.11. The victim and the moment varied, and the checksum was compared with that of one rank without Sennit.

@@ -53,7 +53,7 @@ void FailureDetector::note_failure(Peer peer, Errc cause) {
   if (index >= members_.size() || members_[index].state != State::alive) return;
   Member& member = members_[index];
   if (cause == Errc::written_off)
-    end_rank("the other ranks have gone on without this one, which was paused or cut off");
+    leave_job(endpoint_.address(), "the other ranks have gone on without this one, which was paused or cut off");
   member.cause = cause;
   member.state = State::suspected;
   has_suspects_ = true;
@@ -113,8 +113,9 @@ void FailureDetector::call_roll() {
     answered[index] = member.state == State::self || (answered[index] && may_answer[index] && member.roll_call);
   }
   if (!is_majority(may_answer)) {
-    end_rank(fmt::format("only {} of {} ranks can still be reached. {} The others may go on without them",
-                         std::ranges::count(may_answer, true), members_.size(), kRemedyForOutage));
+    leave_job(endpoint_.address(),
+              fmt::format("only {} of {} ranks can still be reached. {} The others may go on without them",
+                          std::ranges::count(may_answer, true), members_.size(), kRemedyForOutage));
   }
   if (!is_majority(answered)) return;
   end_roll_call();

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -56,6 +57,12 @@ std::string host_of(const Address& address) try {
   return host_text(address);
 }
 
+void explain_exit(std::string_view why) {
+  const std::optional<int> rank = own_rank();
+  fmt::print(stderr, "{}: {}, so {} exits.\n", kName, why, rank ? fmt::format("rank {}", *rank) : "this rank");
+  std::fflush(stdout);
+}
+
 }  // namespace
 
 std::optional<int> own_rank() {
@@ -94,11 +101,16 @@ std::string explain_to_mpi_user(std::string_view failure, Errc cause, const Addr
 
 // No exit handler runs: one would close the endpoints in good order, and peers must not take this for that.
 void end_rank(std::string_view why) {
-  const std::optional<int> rank = own_rank();
-  fmt::print(stderr, "{}: {}, so {} exits.\n", kName, why, rank ? fmt::format("rank {}", *rank) : "this rank");
-  std::fflush(stdout);
+  explain_exit(why);
   announce_exit(1);
   std::_Exit(1);
+}
+
+void leave_job(const Address& own, std::string_view why) {
+  explain_exit(why);
+  announce_failure(own, fmt::format("{} has left the job.", name_rank_at(own)));
+  std::raise(SIGKILL);
+  std::_Exit(1);  // The first process of a container outlives its own signal.
 }
 
 void end_mpi_job(std::string_view failure, Errc cause, const Address& peer) {

@@ -34,6 +34,10 @@ std::string explain_to_mpi_user(std::string_view failure, Errc cause, const Addr
 /// Prints the text and ends the process with status 1, as a crash would.
 [[noreturn]] void end_rank(std::string_view why);
 
+/// Prints the text and kills the process, under ULFM. After a mere exit with status 1, Open MPI's launcher ends the job
+/// without waiting for the last survivors.
+[[noreturn]] void leave_job(const Address& own, std::string_view why);
+
 /// Ends the process, and so the job, under an MPI that would go on past a lost message: it ignores the failure of a
 /// send that it has called complete, and whatever `fi_close` returns.
 [[noreturn]] void end_mpi_job(std::string_view failure, Errc cause, const Address& peer);
