@@ -20,7 +20,7 @@ To compare the inputs would fail for any random augmentation. And if the failure
   The noting loop was still wrong if the failure came before its `forward`.
 - All that a loop had done was kept once it ran past its count of the step. That brought back [survive_mistakes_batches_for_steps](survive_mistakes_batches_for_steps.md), whose case `accumulate` failed.
 
-**To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/pytorch.md#a-loop-over-epochs) does.
+**To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/training.md#a-loop-over-epochs) does.
 
 **Test.** The scenario `survive_takes_back_late_position`.
 

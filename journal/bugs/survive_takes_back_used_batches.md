@@ -11,7 +11,7 @@ Such a loop was [already wrong](survive_takes_back_late_position.md) for a failu
 **Attempts that failed.** Any round's gradients counted as used once a parameter had changed. That mended this loop, but [the documented loop then lost its gradients](survive_takes_changed_weights_for_step.md) beside an average of the weights.
 Leaving out averages and tables with `max_norm` mended those, but by reading not a loop that clips or prunes at an epoch's end. Nothing tells that from an update, so both were dropped in favour of the documented loop.
 
-**To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/pytorch.md#a-loop-over-epochs) does.
+**To avoid it,** keep the epoch and the batch in `State`, as [the documented loop](../../docs/training.md#a-loop-over-epochs) does.
 
 **Test.** The scenario `survive_takes_back_used_batches`, an expected failure.
 
