@@ -78,8 +78,14 @@ class Results(unittest.TestCase):
     def test_operations(self):
         everyone = torch.stack([of(member, 30_000, torch.int32) for member in range(size)])
         a, b, c = everyone
-        for op, expected in ((Op.PRODUCT, a * b * c), (Op.MIN, everyone.amin(0)), (Op.MAX, everyone.amax(0)),
-                             (Op.BAND, a & b & c), (Op.BOR, a | b | c), (Op.BXOR, a ^ b ^ c)):
+        for op, expected in (
+            (Op.PRODUCT, a * b * c),
+            (Op.MIN, everyone.amin(0)),
+            (Op.MAX, everyone.amax(0)),
+            (Op.BAND, a & b & c),
+            (Op.BOR, a | b | c),
+            (Op.BXOR, a ^ b ^ c),
+        ):
             dist.all_reduce(tensor := everyone[rank].clone(), op)
             equal(tensor, expected)
         for dtype in (torch.float16, torch.bfloat16, torch.float32):
@@ -96,21 +102,29 @@ class Results(unittest.TestCase):
     def test_uneven_blocks_and_outputs_that_overlap_their_inputs(self):
         dist.all_gather(tensors := [torch.empty(member, 3) for member in range(size)], of(rank, rank))
         equal(tensors, [of(member, member) for member in range(size)])
-        dist.all_to_all_single(tensor := torch.empty(rank * size), torch.full((3,), 1.0 * rank), [rank] * size, [0, 1, 2])
+        dist.all_to_all_single(
+            tensor := torch.empty(rank * size), torch.full((3,), 1.0 * rank), [rank] * size, [0, 1, 2]
+        )
         equal(tensor, torch.arange(3.0).repeat_interleave(rank))
         whole = of(rank)
         dist.reduce_scatter_tensor(whole[:2], whole)
-        equal(whole[:2], sum(map(of, range(size)))[2 * rank:][:2])
+        equal(whole[:2], sum(map(of, range(size)))[2 * rank :][:2])
 
     def test_flat_and_stacked_buffers_may_stand_for_shaped_ones(self):
         everyone = torch.stack([of(member) for member in range(size)])
-        for given, shape in (((6, 3), (54,)), ((6, 3), (3, 6, 3)), ((6, 3), (3, 18)), ((18,), (2, 27)), ((2, 3, 3), (18, 3))):
+        for given, shape in (
+            ((6, 3), (54,)),
+            ((6, 3), (3, 6, 3)),
+            ((6, 3), (3, 18)),
+            ((18,), (2, 27)),
+            ((2, 3, 3), (18, 3)),
+        ):
             dist.all_gather_into_tensor(whole := torch.empty(shape), of(rank).view(given))
             equal(whole, everyone.view(shape))
             dist.reduce_scatter_tensor(part := torch.empty(given), whole, Op.MAX)
             equal(part, of(rank).view(given))
         dist.all_to_all_single(tensor := torch.empty(6, 3), of(rank).view(3, 6))
-        equal(tensor, everyone[:, 2 * rank:2 * rank + 2].reshape(6, 3))
+        equal(tensor, everyone[:, 2 * rank : 2 * rank + 2].reshape(6, 3))
         dist.all_reduce(tensor := of(rank).view([(6, 3), (1, 6, 3), (6, 1, 3)][rank]))
         equal(tensor.view(6, 3), everyone.sum(0))
         shape = [(2, 3, 3), (18,), (6, 3)][rank]
@@ -164,8 +178,10 @@ class Results(unittest.TestCase):
                 self.assertEqual(tensor.item(), 4)
 
     def test_a_barrier_ends_the_earlier_collectives(self):
-        works = [dist.all_gather(tensors := [torch.zeros(1) for _ in range(size)], torch.ones(1), async_op=True),
-                 dist.all_reduce(large := torch.ones(1 << 22), async_op=True)]
+        works = [
+            dist.all_gather(tensors := [torch.zeros(1) for _ in range(size)], torch.ones(1), async_op=True),
+            dist.all_reduce(large := torch.ones(1 << 22), async_op=True),
+        ]
         dist.barrier()
         self.assertEqual((sum(tensors), large.min()), (size, size))
         del works
@@ -234,11 +250,17 @@ class Errors(unittest.TestCase):
                 dist.all_reduce(odd if rank == 1 else torch.eye(2).to_sparse(), group=dist.new_group())
 
     def test_ranks_that_disagree_are_named(self):
-        for call, text in ((lambda g: dist.all_reduce(torch.ones(2 if rank == 2 else 1), group=g), "numbers of bytes"),
-                           (lambda g: dist.barrier(g) if rank == 2 else dist.broadcast(torch.ones(1), 0, g), "collectives"),
-                           (lambda g: dist.all_reduce(torch.ones(1), Op.MAX if rank == 2 else Op.SUM, g, True).get_future().wait(),
-                            "operations")):
-            self.assertRaisesRegex(RuntimeError, rf"ranks (2 and \d|\d and 2) \w+ different {text}", call, dist.new_group())
+        for call, text in (
+            (lambda g: dist.all_reduce(torch.ones(2 if rank == 2 else 1), group=g), "numbers of bytes"),
+            (lambda g: dist.barrier(g) if rank == 2 else dist.broadcast(torch.ones(1), 0, g), "collectives"),
+            (
+                lambda g: dist.all_reduce(torch.ones(1), Op.MAX if rank == 2 else Op.SUM, g, True).get_future().wait(),
+                "operations",
+            ),
+        ):
+            self.assertRaisesRegex(
+                RuntimeError, rf"ranks (2 and \d|\d and 2) \w+ different {text}", call, dist.new_group()
+            )
 
     def test_a_message_of_another_size_is_an_error(self):
         if rank == 0:
@@ -249,9 +271,11 @@ class Errors(unittest.TestCase):
             self.assertRaisesRegex(RuntimeError, "recv from rank 0", dist.recv, torch.ones(2), 0)
 
     def test_a_message_of_another_dtype_or_shape_is_an_error(self):
-        for sent, into, text in ((torch.ones(2, dtype=torch.int32), torch.ones(2), "sent torch.int32, and .* torch.float32"),
-                                 (torch.ones(2).half(), torch.ones(2).bfloat16(), "sent torch.float16"),
-                                 (torch.ones(2, 4), torch.ones(4, 2), r"do not fit the shape \[4, 2\]")):
+        for sent, into, text in (
+            (torch.ones(2, dtype=torch.int32), torch.ones(2), "sent torch.int32, and .* torch.float32"),
+            (torch.ones(2).half(), torch.ones(2).bfloat16(), "sent torch.float16"),
+            (torch.ones(2, 4), torch.ones(4, 2), r"do not fit the shape \[4, 2\]"),
+        ):
             if rank == 0:
                 dist.send(sent, 1)
             if rank == 1:
@@ -259,24 +283,31 @@ class Errors(unittest.TestCase):
 
     def test_ranks_that_reduce_different_shapes_are_named(self):
         tensor = torch.ones((2, 3) if rank == 2 else (3, 2))
-        for call in (lambda g: dist.all_reduce(tensor, group=g), lambda g: (dist.reduce(tensor, 0, group=g), dist.barrier(g)),
-                     lambda g: dist.all_reduce_coalesced([torch.ones(length) for length in tensor.shape], group=g)):
-            self.assertRaisesRegex(RuntimeError, r"ranks (2 and \d|\d and 2) gave different shapes", call, dist.new_group())
+        for call in (
+            lambda g: dist.all_reduce(tensor, group=g),
+            lambda g: (dist.reduce(tensor, 0, group=g), dist.barrier(g)),
+            lambda g: dist.all_reduce_coalesced([torch.ones(length) for length in tensor.shape], group=g),
+        ):
+            self.assertRaisesRegex(
+                RuntimeError, r"ranks (2 and \d|\d and 2) gave different shapes", call, dist.new_group()
+            )
 
     def test_an_output_that_would_cut_rows_apart_fails_all(self):
         def shaped(rows, columns):
             return torch.ones((columns, rows) if rank == 1 else (rows, columns))
 
         block, blocks = torch.ones(2, 4), [torch.ones(2, 4) for _ in range(size)]
-        for call in (lambda g: dist.all_gather(blocks, shaped(2, 4), g),
-                     lambda g: dist.all_gather_into_tensor(shaped(6, 4), block, g),
-                     lambda g: dist.all_gather_coalesced([[each] for each in blocks], [shaped(2, 4)], g),
-                     lambda g: dist.gather(shaped(2, 4), blocks if rank == 1 else None, 1, g),
-                     lambda g: dist.scatter(shaped(2, 4), blocks if rank == 1 else None, 1, g),
-                     lambda g: dist.reduce_scatter(shaped(2, 4), blocks, group=g),
-                     lambda g: dist.reduce_scatter_tensor(block, shaped(6, 4), group=g),
-                     lambda g: dist.all_to_all([shaped(2, 4) for _ in blocks], blocks, g),
-                     lambda g: dist.all_to_all_single(shaped(6, 9), torch.ones(6, 9), group=g)):
+        for call in (
+            lambda g: dist.all_gather(blocks, shaped(2, 4), g),
+            lambda g: dist.all_gather_into_tensor(shaped(6, 4), block, g),
+            lambda g: dist.all_gather_coalesced([[each] for each in blocks], [shaped(2, 4)], g),
+            lambda g: dist.gather(shaped(2, 4), blocks if rank == 1 else None, 1, g),
+            lambda g: dist.scatter(shaped(2, 4), blocks if rank == 1 else None, 1, g),
+            lambda g: dist.reduce_scatter(shaped(2, 4), blocks, group=g),
+            lambda g: dist.reduce_scatter_tensor(block, shaped(6, 4), group=g),
+            lambda g: dist.all_to_all([shaped(2, 4) for _ in blocks], blocks, g),
+            lambda g: dist.all_to_all_single(shaped(6, 9), torch.ones(6, 9), group=g),
+        ):
             group = dist.new_group()
             with self.assertRaisesRegex(RuntimeError, "do not fit" if rank == 1 else "rank 1 aborted"):
                 call(group)
@@ -330,7 +361,9 @@ class Errors(unittest.TestCase):
 
     def test_a_receive_has_its_groups_timeout(self):
         group = dist.new_group()
-        calls_of(group)._channel.timeout = 0.1  # Given to `new_group`, it would also limit the wait for a slow rank there.
+        calls_of(
+            group
+        )._channel.timeout = 0.1  # Given to `new_group`, it would also limit the wait for a slow rank there.
         self.assertRaisesRegex(sennit.TimedOut, "timeout of 0.1 s", dist.recv, torch.ones(1), None, group)
 
 

@@ -1,4 +1,5 @@
-"""DistributedDataParallel gives gloo's weights. With two ranks the order of a sum cannot differ, so they match exactly."""
+"""DistributedDataParallel gives gloo's weights. With two ranks the order of a sum cannot differ, so they match
+exactly."""
 
 import contextlib
 import faulthandler
@@ -22,8 +23,9 @@ rank, gloo = dist.get_rank(), dist.new_group(backend="gloo")
 class Model(nn.Module):
     def __init__(self, spare):
         super().__init__()
-        self.layers = nn.Sequential(nn.Linear(16, 200), nn.BatchNorm1d(200), nn.ReLU(), nn.Linear(200, 200), nn.ReLU(),
-                                    nn.Linear(200, 4))
+        self.layers = nn.Sequential(
+            nn.Linear(16, 200), nn.BatchNorm1d(200), nn.ReLU(), nn.Linear(200, 200), nn.ReLU(), nn.Linear(200, 4)
+        )
         self.spare = nn.Linear(2, 2) if spare else None
 
     def forward(self, inputs):

@@ -1,4 +1,5 @@
-"""A loop over epochs with a forked data loader, written as such loops usually are. It must end as a run in one piece does."""
+"""A loop over epochs with a forked data loader, written as such loops usually are. It must end as a run in one piece
+does."""
 
 import itertools
 import os

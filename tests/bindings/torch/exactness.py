@@ -1,4 +1,5 @@
-"""Ranks are killed amid the first `backward`, and just after a later one. The weights must have the bits of a run in one piece."""
+"""Ranks are killed amid the first `backward`, and just after a later one. The weights must have the bits of a run in
+one piece."""
 
 import os
 import signal
@@ -51,8 +52,9 @@ def run_steps(trainer, state, fatal_step=None):
 
     if fatal_step == 0:
         trainer.model.trunk.weight.register_hook(die)
-    ddp = nn.parallel.DistributedDataParallel(trainer.model, find_unused_parameters=heads > 1,
-                                              gradient_as_bucket_view="bucket-views" in loop)
+    ddp = nn.parallel.DistributedDataParallel(
+        trainer.model, find_unused_parameters=heads > 1, gradient_as_bucket_view="bucket-views" in loop
+    )
     while state.step < 12:
         inputs = torch.randn(4, 8, generator=torch.Generator().manual_seed(10 * state.step + dist.get_rank()))
         if not clears_last:

@@ -32,7 +32,9 @@ if rank in loaders:
     state.weight += 42
     state.step = int(step)
 try:
-    outcome = sennit.torch.survive(lambda state: (dist.barrier(), state.weight.item())[1], state, wait_for_replacements=0)
+    outcome = sennit.torch.survive(
+        lambda state: (dist.barrier(), state.weight.item())[1], state, wait_for_replacements=0
+    )
 except sennit.Error as error:
     outcome = error
 sys.stdout.write(f"outcome: {outcome}\n")

@@ -1,4 +1,5 @@
-"""A state whose optimizer refers to a bare parameter, and to models in containers. Every rank must train all of them."""
+"""A state whose optimizer refers to a bare parameter, and to models in containers. Every rank must train all of
+them."""
 
 import os
 import signal
@@ -18,8 +19,13 @@ def parameters_of(state):
 
 def fresh_state():
     torch.manual_seed(0)
-    state = sennit.torch.State(scale=torch.nn.Parameter(torch.ones(3)), layers=[torch.nn.Linear(3, 1)],
-                               heads={"first": (torch.nn.Linear(3, 1), 0)}, losses=[], seen=torch.zeros(0))
+    state = sennit.torch.State(
+        scale=torch.nn.Parameter(torch.ones(3)),
+        layers=[torch.nn.Linear(3, 1)],
+        heads={"first": (torch.nn.Linear(3, 1), 0)},
+        losses=[],
+        seen=torch.zeros(0),
+    )
     state.optimizer = torch.optim.SGD(parameters_of(state), lr=0.01, momentum=0.9)
     return state
 

@@ -1,4 +1,5 @@
-"""A signal's handler raises at any moment of a training step, or of a loop of collectives. Its exception must come out."""
+"""A signal's handler raises at any moment of a training step, or of a loop of collectives. Its exception must come
+out."""
 
 import random
 import signal
@@ -23,8 +24,9 @@ def steps_with(group, trial):
     if trial % 3 == 0:
         return lambda: dist.all_reduce(torch.ones(1), group=group)
     layers = torch.nn.Sequential(*(torch.nn.Linear(32, 32) for _ in range(4)))
-    model = torch.nn.parallel.DistributedDataParallel(layers, process_group=group, bucket_cap_mb=0.004,
-                                                      find_unused_parameters=trial % 3 == 1)
+    model = torch.nn.parallel.DistributedDataParallel(
+        layers, process_group=group, bucket_cap_mb=0.004, find_unused_parameters=trial % 3 == 1
+    )
     return lambda: model(torch.ones(32)).sum().backward()
 
 
@@ -37,7 +39,9 @@ class Nesting(torch.autograd.Function):
 
     @staticmethod
     def backward(context, gradient):
-        (inner := torch.ones((), requires_grad=True)).register_hook(lambda _: handlers.append(signal.getsignal(signal.SIGALRM)))
+        (inner := torch.ones((), requires_grad=True)).register_hook(
+            lambda _: handlers.append(signal.getsignal(signal.SIGALRM))
+        )
         handlers.append(signal.getsignal(signal.SIGALRM))
         inner.backward()
         return gradient
@@ -54,7 +58,9 @@ dist.init_process_group("sennit")
 handlers = []
 Nesting.apply(torch.ones((), requires_grad=True)).backward()
 assert handlers[0] is handlers[1]
-steps = [steps_with(dist.new_group(), trial) for trial in range(300)]  # All are kept: Python ignores what a finalizer raises.
+steps = [
+    steps_with(dist.new_group(), trial) for trial in range(300)
+]  # All are kept: Python ignores what a finalizer raises.
 for trial, step in enumerate(steps):
     try:
         signal.setitimer(signal.ITIMER_REAL, random.uniform(0.001, 0.005))

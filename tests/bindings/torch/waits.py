@@ -42,12 +42,22 @@ def poll_future(work):
     future.value()
 
 
-WAYS = {"wait": lambda work: work.wait(), "result": lambda work: work.result(), "slices": wait_in_slices, "poll": poll,
-        "future": lambda work: work.get_future().wait(), "polled future": poll_future,
-        "callback": lambda work: work.get_future().then(lambda future: future.value()).wait()}
-CALLS = {"all_reduce": lambda: dist.all_reduce(torch.ones(1), async_op=True), "barrier": lambda: dist.barrier(async_op=True),
-         "send": lambda: dist.isend(torch.ones(1), 2, tag=1), "recv": lambda: dist.irecv(torch.ones(1), 2, tag=1),
-         "recv from any": lambda: dist.irecv(torch.ones(1), tag=1)}
+WAYS = {
+    "wait": lambda work: work.wait(),
+    "result": lambda work: work.result(),
+    "slices": wait_in_slices,
+    "poll": poll,
+    "future": lambda work: work.get_future().wait(),
+    "polled future": poll_future,
+    "callback": lambda work: work.get_future().then(lambda future: future.value()).wait(),
+}
+CALLS = {
+    "all_reduce": lambda: dist.all_reduce(torch.ones(1), async_op=True),
+    "barrier": lambda: dist.barrier(async_op=True),
+    "send": lambda: dist.isend(torch.ones(1), 2, tag=1),
+    "recv": lambda: dist.irecv(torch.ones(1), 2, tag=1),
+    "recv from any": lambda: dist.irecv(torch.ones(1), tag=1),
+}
 
 
 def wait_in_every_way():
@@ -68,7 +78,10 @@ def wait_in_every_way():
         threads.submit(dist.send, torch.ones(1), 2)
     for name, wait in waits.items():
         error = wait.exception()
-        assert isinstance(error, RuntimeError) and re.search("(rank|peer) 2" if dies else "revoked", str(error)), (name, error)
+        assert isinstance(error, RuntimeError) and re.search("(rank|peer) 2" if dies else "revoked", str(error)), (
+            name,
+            error,
+        )
 
 
 def train(_):
