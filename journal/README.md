@@ -94,6 +94,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [python.md](python.md): one queue under many threads and event loops.
 - [pytorch.md](pytorch.md): a back end in Python, training that needs no checkpoint, and where gloo is faster.
 - [pytorch-backend.md](pytorch-backend.md): an adapter for PyTorch 2's dispatcher that is compiled on first use, and the wheel and the conda package.
+- [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
+- [trying-the-new-interfaces.md](trying-the-new-interfaces.md): a user's attempts on commits, identities, owned regions and plain keys.
 - [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.
 - [observing.md](observing.md): looking into a running process.
 - [explaining.md](explaining.md): finding the critical path of a large job.

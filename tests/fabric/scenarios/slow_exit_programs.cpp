@@ -150,7 +150,7 @@ SENNIT_PROGRAM(slow_exit) {
   Request writing = endpoint.async_write(Peer(1), remote, small);
   const bool received = endpoint.async_receive(Peer(1), kFromExiting, incoming).wait().status.ok();
   const bool read = reading.wait().status.ok(), written = writing.wait().status.ok();
-  const bool sent = sends[0].wait().status.ok() | sends[1].wait().status.ok();
+  const bool sent_first = sends[0].wait().status.ok(), sent = sends[1].wait().status.ok() || sent_first;
   RemoteAddress last;
   const bool injected = endpoint.async_receive(Peer(1), kLastWords, bytes_of(last)).wait().status.ok();
   const bool right = was_alive && (injected || caller == "signal") && !sent && (!received || holds(incoming, 42)) &&

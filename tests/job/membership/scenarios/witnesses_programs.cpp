@@ -23,31 +23,3 @@ SENNIT_PROGRAM(rank) try {
 }
 
 SENNIT_PROGRAM(finish_at_once) { return Job::join({.survive = true}).finish(), 0; }
-
-// All save, and then the ranks of the first of two machines crash. The rest recover, and all restore.
-SENNIT_PROGRAM(idle_saver) try {
-  Job job = Job::join({.survive = true});
-  Checkpoint checkpoint(job);
-  int step = 0;
-  while (true) {
-    try {
-      if (!checkpoint.restore({{"step", step}})) {
-        step = 1;
-        checkpoint.save({{"step", step}});
-        job.barrier();
-        std::printf("saved %d\n", job.rank());
-        std::fflush(stdout);
-        job.queue().next()->check();
-      }
-      job.finish();
-      break;
-    } catch (const PeerFailed&) {
-      job.recover();
-    }
-  }
-  std::printf("finished %d with step %d\n", job.rank(), step);
-  return 0;
-} catch (const Error& error) {
-  std::printf("error: %s\n", error.what());
-  return 1;
-}

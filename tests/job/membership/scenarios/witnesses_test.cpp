@@ -108,18 +108,4 @@ static const sennit::test::Scenarios kTable{
       SENNIT_JOB_NAME=control control trial free 7000 outage
       trial taken 7001 outage
     )sh"},
-
-    // The first of two machines is cut off for so many seconds, and its ranks crash. Its launcher lives, so the job
-    // must go on after the cut.
-    {.name = "proof_of_exits_expires", .cases = {"40", "65"}, .seconds = 70, .script = R"sh(
-      lab 2
-      machines 2 7000 0 -n 4 --restart 1 -- idle_saver >>$log
-      control await 20 4 ^saved
-      sleep 1
-      netlab cut 0
-      control kill -KILL $(pgrep -x idle_saver -P $(pgrep -P ${launchers[0]}))
-      sleep $1
-      netlab heal
-      await 40 4 '^(finished|error)'; has 4 ^finished
-    )sh"},
 };

@@ -21,10 +21,12 @@ SENNIT_PROGRAM(counter_sleeper) {
   MUST(fi_ep_bind(side.endpoint, counter, FI_RECV));
   MUST(fi_control(counter, FI_GETWAIT, &readable.fd));
   side.meet(line.ends[child == 0]);
-  while (child == 0) {  // Echoes.
-    side.post(fi_trecv, &value, sizeof value, nullptr, FI_ADDR_UNSPEC, 0, 0, nullptr);
-    while (fi_cq_read(side.queue, entries, 1) != 1) continue;
-    side.post(fi_tinject, &value, sizeof value, side.peer, 0);
+  if (child == 0) {  // Echoes.
+    while (true) {
+      side.post(fi_trecv, &value, sizeof value, nullptr, FI_ADDR_UNSPEC, 0, 0, nullptr);
+      while (fi_cq_read(side.queue, entries, 1) != 1) continue;
+      side.post(fi_tinject, &value, sizeof value, side.peer, 0);
+    }
   }
   const auto end = Clock::now() + 20s;
   for (unsigned round = 1; round <= 20000 && Clock::now() < end; round++) {
@@ -69,11 +71,13 @@ SENNIT_PROGRAM(seqlock) {
   fid_mr* region;
   MUST(fi_mr_reg(side.domain, &shared, sizeof shared, FI_REMOTE_READ, 0, kKey, 0, &region, nullptr));
   side.meet(line.ends[owner == 0]);
-  while (owner == 0) {
-    const std::uint64_t next = ++shared.version + 1;
-    for (auto& word : shared.record) word = next;
-    ++shared.version;
-    usleep(100);
+  if (owner == 0) {
+    while (true) {
+      const std::uint64_t next = ++shared.version + 1;
+      for (auto& word : shared.record) word = next;
+      ++shared.version;
+      usleep(100);
+    }
   }
   long accepted = 0, wrong = 0;
   for (const auto end = Clock::now() + 5s; Clock::now() < end;) {
