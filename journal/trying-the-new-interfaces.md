@@ -36,4 +36,4 @@ Empty shapes and unusual dtypes worked, and impossible ones were refused.
 
 166 tables and sets went through `all_gather`. Keys with their own hash were refused, also within tuples and frozen sets, and large honest tables with regular keys were not. If one rank refused, the other got `PeerFailed`.
 
-**One wrong answer was found.** NumPy's string scalars lost their trailing zero bytes, so `{np.bytes_(b"a\0"): 1, np.bytes_(b"a"): 2}` arrived with one entry.
+**One wrong answer was found.** NumPy's string scalars lost their trailing zero bytes, so `{np.bytes_(b"a\0"): 1, np.bytes_(b"a"): 2}` arrived with one entry. That is fixed, and the trial now finds no wrong value.
