@@ -39,7 +39,10 @@ void cancel_two(sennit_job* job) {
   std::array<sennit_completion, 3> done{};
   for (int& buffer : buffers) REQUIRE(sennit_receive(job, 1, kNeverSent, 0, &buffer, sizeof buffer, &buffer) == 0);
   REQUIRE(sennit_wait(job, done.data(), done.size(), 0) == 0);
-  for (int& buffer : buffers) REQUIRE(sennit_cancel(job, &buffer) == 1 && sennit_cancel(job, &buffer) == 0);
+  for (int& buffer : buffers) {
+    REQUIRE(sennit_cancel(job, &buffer) == 1);
+    REQUIRE(sennit_cancel(job, &buffer) == 0);
+  }
   for (int& buffer : buffers) {
     REQUIRE(sennit_wait(job, done.data(), 1, kPatience) == 1);
     REQUIRE(done[0].context == &buffer && done[0].error == SENNIT_CANCELED && done[0].operation == SENNIT_RECEIVE);
