@@ -99,7 +99,8 @@ class PathChecker {
     const bool old_key = wait.code == Errc::bad_key && wait.target != 0 &&
                          history_.incarnation(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;
-    if (old_key || (blames_peer(wait.code) && path_.excused_by_death(pending))) {
+    const bool may_be_true = !says_gone(wait.code) || path_.may_seem_gone(pending);
+    if (old_key || (blames_peer(wait.code) && may_be_true && path_.excused_by_death(pending))) {
       figures_.failed_by_death += wait.count;
     } else if (blames_peer(wait.code) && !says_gone(wait.code) && path_.excuses(pending)) {
       figures_.failed_by_silence += wait.count;

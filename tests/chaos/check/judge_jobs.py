@@ -60,7 +60,7 @@ def judge(record, verdict):
         collectives(events, verdict)
     for job in record.jobs:
         verdict.totals["short jobs"] += 1
-        exits(job, record.truth, verdict)
+        (stranger if job.story == "stranger" else exits)(job, record.truth, verdict)
     for runs in grouped([job for job in record.jobs if job.story == "repeat"], "seed").values():
         calls = grouped([call for job in runs for call in only(job.events, "called") if call.bits], "index")
         each(
@@ -75,8 +75,28 @@ def judge(record, verdict):
         verdict, 8, only(record.events, "read"), lambda read: read.right, "a read got other bytes than its region held"
     )
     if record.events:
-        for rule in ending, recovery, causes, checkpoints, training:
+        for rule in overtaken if "overtaken" in record.truth else ending, recovery, causes, training:
             rule(record.events, record.truth, verdict)
+        for name in {event.name for event in record.events if hasattr(event, "name")} or {""}:
+            checkpoints([event for event in record.events if getattr(event, "name", name) == name], verdict)
+
+
+def stranger(job, _, verdict):
+    each(verdict, 58, job.events, lambda event: event.what != "entered", "it joined a job of another name")
+
+
+def overtaken(events, truth, verdict):
+    """The minority must never go on. It is told why if the disks are intact, and else it waits."""
+    logs = grouped(events, "process")
+    verdict.check(45, not truth["stuck"], lambda _: "the majority did not go on")
+    for name in truth["overtaken"]:
+        each(verdict, 59, only(logs[name], "entered"), lambda entry: entry.epoch == 0, "both sides went on")
+        was_told = any(failure.code == "written_off" for failure in only(logs[name], "failed"))
+        verdict.check(
+            59,
+            was_told if truth["has_proof"] else name in truth["left"],
+            lambda _: f"with{'' if truth['has_proof'] else 'out'} proof, its last events are {logs[name][-2:]}",
+        )
 
 
 def collectives(events, verdict):
@@ -282,6 +302,9 @@ def causes(events, truth, verdict):
 
     outages = [fault for fault in truth["faults"] if fault["kind"] != "kill" and not fault.get("harmless")]
     failures = grouped(only(events, "failed"), "epoch")
+    if truth.get("plain"):  # Each restart then enters an epoch of its own, in which its first call fails.
+        for entries in grouped(only(events, "entered"), "process").values():
+            failures.pop(entries[0].epoch or None, None)
     leavings = {leaving.process: leaving for leaving in only(events, "leaves")}
 
     def ends_epoch(fault, victim, first):
@@ -338,7 +361,7 @@ def causes(events, truth, verdict):
     )
 
 
-def checkpoints(events, truth, verdict):
+def checkpoints(events, verdict):
     """A stamp names a step and its epoch, and grows with both."""
     digests = {(save.stamp, save.part): save.digest for save in only(events, "saves")}
     entries, saved = grouped(only(events, "entered"), "epoch"), only(events, "saved")

@@ -83,6 +83,11 @@ bool Path::explains_event(Span raised, Errc reason) const {
   return after_exits_.overlap(raised) != 0 || (!says_gone(reason) && after_silences_.overlap(raised) != 0);
 }
 
+bool Path::may_seem_gone(Span pending) const {
+  return after_exits_.overlap({pending.begin, pending.end + 1}) != 0 ||
+         vacant_.overlap({pending.begin - kSettling, pending.end}) != 0;
+}
+
 bool Path::excuses(Span pending) const { return excused_by_death(pending) || excused_by_silence(pending); }
 
 }  // namespace sennit::chaos

@@ -22,6 +22,8 @@ class Path {
   bool excused_by_death(Span pending) const { return after_deaths_.overlap({pending.begin, pending.end + 1}) != 0; }
   bool excused_by_silence(Span pending) const { return after_silences_.overlap({pending.begin, pending.end + 1}) != 0; }
   bool explains_event(Span raised, Errc reason) const;
+  /// Whether the peer may be reported as exited or closed. A silence that follows its first start is no such cause.
+  bool may_seem_gone(Span pending) const;
 
   std::vector<Outage> outages;
   Spans troubled;        ///< When anything, however brief, may have been in the way.

@@ -414,7 +414,33 @@ LEAVERS = [
     (19, "a survivor gives up", edit("finished", what="failed", code="bad_key")),
     (44, "an epoch ends before its leaver has gone", leave_later),
 ]
+
+
+def swap_names(record):
+    restores = [restore for restore in only(record.events, "restored") if restore.stamp]
+    restores[-1].name = next(other.name for other in restores if other.name != restores[-1].name)
+
+
+def go_on_alone(record):
+    [event for event in record.events if event.process in record.truth["overtaken"]][-1].__dict__.update(
+        what="entered", epoch=9, size=2, change=None
+    )
+
+
+KEEPERS = [
+    (47, "a restore gives another checkpoint's data", swap_names),
+    (46, "a name that was never saved is lost", edit("restored", what="data_lost", name="new")),
+    (58, "a stranger is let in", edit("started", "stranger", what="entered", size=10)),
+]
+OVERTAKEN = [
+    (59, "the minority goes on", go_on_alone),
+    (59, "it gives up without proof", lambda record: record.truth.update(has_proof=False)),
+]
 PLANTS = dict(
+    keepers=KEEPERS,
+    overtaken=OVERTAKEN,
+    rollbacks=[(59, "it waits in spite of proof", lambda record: record.truth.update(has_proof=True))],
+    plain=[(46, "a restore goes back", edit("restored", stamp=-1))],
     python=[(1, "a message that was handed back is lost", lose_handed_back)],
     sleepers=SLEEPERS,
     leavers=LEAVERS,

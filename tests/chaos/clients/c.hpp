@@ -34,7 +34,8 @@ class Wire {
   }
   bool restarted(u64 node, const Board::Entry& peer) {
     const sennit_identity successor{address_of(peer), {}, peer.incarnation};
-    int error = sennit_restarted(endpoint_, node, &successor.address);
+    int error = getenv("IDENTITIES") ? sennit_restarted_as(endpoint_, node, &successor)
+                                     : sennit_restarted(endpoint_, node, &successor.address);
     if (error == SENNIT_AMBIGUOUS_RESTART) {
       if (peer.incarnation == 0) return false;
       error = sennit_restarted_as(endpoint_, node, &successor);

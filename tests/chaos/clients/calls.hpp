@@ -49,6 +49,12 @@ struct Result {
   bool right;
 };
 
+/// A request has only the code of its failure. The group also knows whom to blame.
+inline void await(sennit::Group& group, sennit::Request request) {
+  const sennit::Status status = request.wait().status;
+  if (!status.ok()) group.check(), status.check();
+}
+
 /// Makes the collective that `seed` and `index` choose. One in 40 moves up to $LARGEST bytes, if that is set.
 inline Result collective(sennit::Group& group, u64 seed, u64 index) {
   std::mt19937_64 random(seed * 1'000'003 + index);
@@ -87,7 +93,7 @@ inline Result collective(sennit::Group& group, u64 seed, u64 index) {
       group.gather(in, out, root), expected = [&](u64 i) { return given(i / count, i % count); };
       break;
     case 4:
-      salt % 2 ? group.all_gather(in, out) : void(group.async_all_gather(in, out).wait().check());
+      salt % 2 ? group.all_gather(in, out) : await(group, group.async_all_gather(in, out));
       expected = [&](u64 i) { return given(i / count, i % count); };
       break;
     case 5:

@@ -13,6 +13,8 @@ import time
 import torch
 import torch.distributed as dist
 
+import sennit.torch  # noqa: F401 (It registers the back end.)
+
 story, dice = sys.argv[1], random.Random(sys.argv[2])
 log = open(f"{os.environ['FOLDER']}/rank-{socket.gethostname()[1:]}-{os.getpid()}", "a", buffering=1)
 

@@ -54,7 +54,7 @@ class Round {
         from_(Peer((job.rank() + job.size() - 1 - seed % (job.size() - 1)) % job.size())) {}
 
   void run() {
-    fences(), closing(), trespasses(), multi_receive(), counters(), requests();
+    fences(), closing(), owning(), trespasses(), multi_receive(), counters(), requests();
     atomics<std::int8_t, std::uint8_t, std::int16_t, std::uint16_t, std::int32_t, std::uint32_t, std::int64_t, u64,
             float, double>();
   }
@@ -96,6 +96,35 @@ class Round {
     }
     job_.barrier();
     expect(23, memory == Words(memory.size(), kMarker), "a write landed in a region after its closing");
+  }
+
+  /// A region that owns its memory closes under a peer's accesses. The next one may get the same pages.
+  void owning() {
+    const auto is_all = [](std::span<const u64> words, u64 value) {
+      return std::ranges::count(words, value) == std::ssize(words);
+    };
+    Words data(kBytes / 8, 2), back(kBytes / 8);
+    std::optional<MemoryRegion> region = job_.domain().allocate(kBytes), next;
+    std::span<u64> memory = region->as<u64>();
+    const std::shared_ptr<std::byte> kept = seed_ % 2 ? region->keep_memory() : nullptr;
+    const RemoteAddress remote = trade(*region);
+    const u64 closes_at = now() + random_() % 30'000'000;
+    for (bool refused = false; region || !refused;) {
+      Request write = endpoint_.async_write(to_, remote, data), read = endpoint_.async_read(to_, remote, back);
+      usleep(random_() % 2000);
+      if (region && now() > closes_at) {
+        region.reset(), next = job_.domain().allocate(kBytes);
+        expect(60, is_all(next->as<u64>(), 0), "a new region was not zeroed");
+        if (!kept) memory = next->as<u64>();
+        std::ranges::fill(memory, kMarker);
+      }
+      const Status wrote = write.wait().status, got = read.wait().status;
+      if (got.ok()) expect(60, wrote.ok() && back == data && !refused, "a read of an owned region");
+      refused |= got == Errc::bad_key;
+      if (got != Errc::bad_key) got.check();
+    }
+    job_.barrier();
+    expect(60, is_all(memory, kMarker), "a write reached the memory of an owned region after its closing");
   }
 
   void trespasses() {

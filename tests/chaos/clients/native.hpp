@@ -24,7 +24,8 @@ class Wire {
   /// Returns false if the library asks which incarnation is meant, and the peer has not published its own.
   bool restarted(u64 node, const Board::Entry& peer) {
     const sennit::Identity successor(*sennit::Address::parse(peer.name), peer.incarnation);
-    sennit::Status status = peers_.restarted(sennit::Peer(node), successor.address);
+    sennit::Status status = getenv("IDENTITIES") ? peers_.restarted(sennit::Peer(node), successor)
+                                                 : peers_.restarted(sennit::Peer(node), successor.address);
     if (status == sennit::Errc::ambiguous_restart) {
       if (peer.incarnation == 0) return false;
       status = peers_.restarted(sennit::Peer(node), successor);

@@ -177,7 +177,7 @@ TEST_P(NamedTrial, KeepsEveryPromiseAndItsJudgeFindsPlantedErrors) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-INSTANTIATE_TEST_SUITE_P(, NamedTrial, testing::Values("storm", "python", "replace", "launches"),
+INSTANTIATE_TEST_SUITE_P(, NamedTrial, testing::Values("storm", "python", "replace", "plain", "launches"),
                          [](const auto& info) { return info.param; });
 #endif
 
@@ -246,21 +246,23 @@ std::vector<Mutant> further_mutants() {
   }
   const std::string job = "--workload job --operations 50 ", crowd = "--workload crowd --operations 133 ";
   const std::string kill = "--script 1:kill:3:11";
-  const std::vector<Mutant> others = {{"miscounts", "one-completion", kNoFaults + " --bindings c"},
-                                      {"invents-events", "true-events", kNoFaults + " --bindings cpp"},
-                                      {"hides-events", "true-events", kOneRestart + " --bindings cpp"},
-                                      {"closes-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
-                                      {"winds-down-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
-                                      {"completes-long-after-close", "P4-bounded", kNoFaults + " --bindings cpp"},
-                                      {"blames-the-old-incarnation", "P5-fresh", kOneRestart + " --bindings cpp"},
-                                      {"calls-silence-death", "no-needless-failure", "--script 0:cut:4:11 --rate 2000"},
-                                      {"corrupts", "promise 32", job + kBriefly, "", "job"},
-                                      {"disagrees", "promise 41", job + kBriefly, "", "job"},
-                                      {"revokes", "promise 44", job + kBriefly, "", "job"},
-                                      {"reports-death-late", "promise 40", job + kill, "", "job"},
-                                      {"adds-twice", "P3-once", crowd + kBriefly, "", "crowd"},
-                                      {"fetches-zero", "P3-once", crowd + kBriefly, "", "crowd"},
-                                      {"hides-a-death", "P4-bounded", crowd + kill, "", "crowd"}};
+  const std::vector<Mutant> others = {
+      {"miscounts", "one-completion", kNoFaults + " --bindings c"},
+      {"invents-events", "true-events", kNoFaults + " --bindings cpp"},
+      {"hides-events", "true-events", kOneRestart + " --bindings cpp"},
+      {"closes-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
+      {"winds-down-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
+      {"completes-long-after-close", "P4-bounded", kNoFaults + " --bindings cpp"},
+      {"blames-the-old-incarnation", "P5-fresh", kOneRestart + " --bindings cpp"},
+      {"calls-silence-death", "no-needless-failure", "--script 0:cut:4:11 --rate 2000"},
+      {"calls-silence-death", "no-needless-failure", "--script 0:cut:2:11 --rate 2000", "", "early-cut"},
+      {"corrupts", "promise 32", job + kBriefly, "", "job"},
+      {"disagrees", "promise 41", job + kBriefly, "", "job"},
+      {"revokes", "promise 44", job + kBriefly, "", "job"},
+      {"reports-death-late", "promise 40", job + kill, "", "job"},
+      {"adds-twice", "P3-once", crowd + kBriefly, "", "crowd"},
+      {"fetches-zero", "P3-once", crowd + kBriefly, "", "crowd"},
+      {"hides-a-death", "P4-bounded", crowd + kill, "", "crowd"}};
   mutants.insert(mutants.end(), others.begin(), others.end());
   return mutants;
 }

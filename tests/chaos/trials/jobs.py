@@ -4,6 +4,7 @@ import glob
 import os
 import random
 import re
+import shutil
 import signal
 import time
 
@@ -18,6 +19,7 @@ from lab.hosts import (
     now,
     send_signal,
     until,
+    wait_for,
 )
 
 
@@ -32,7 +34,15 @@ class Job(Lab):
         elif seed % 4 == 3:
             self.echo()
         for host in range(hosts):
+            self.add_disk(host)
             self.launch(host)
+
+    def add_disk(self, host):
+        """Gives the host a folder of its own for the records of views."""
+        disk, records = f"{self.folder}/disk-{host}", "/var/tmp/sennit-0"
+        for path in disk, records:
+            os.makedirs(path, 0o700, exist_ok=True)
+        self.netlab("on", host, "mount", "--bind", disk, records)
 
     def launch(self, host):
         self.launchers[host] = self.start(host, f"launcher-{host}", SENNIT, "run", "--node-rank", host, *self.command)
@@ -50,7 +60,7 @@ class Job(Lab):
         return found
 
     def kill(self, victims, also=()):
-        self.fault(
+        return self.fault(
             0,
             lambda: send_signal([*victims, *also], signal.SIGKILL),
             lambda: None,
@@ -70,9 +80,41 @@ class Job(Lab):
 
         self.fault(0, leave, lambda: None, kind="kill", lives=list(victims.values()))
 
-    def lose_machine(self, host, seconds):
-        self.kill(self.ranks(host), [self.launchers[host].pid])
+    def interrupt(self, victims):
+        """The ranks give up their work and live on, which the judge takes for a kill of nobody."""
+        self.fault(0, lambda: send_signal(victims, signal.SIGUSR1), lambda: None, kind="kill", lives=[])
+
+    def kill_machines(self, hosts, mute=False):
+        """Launchers that are to be `mute` are stopped first. Others may yet prove an exit, or restart a rank."""
+
+        def logs():
+            return {name for host in hosts for name in glob.glob(f"rank-{host}-*", root_dir=self.folder)}
+
+        victims = {pid: name for host in hosts for pid, name in self.ranks(host).items()}
+        launchers, earlier = [self.launchers[host].pid for host in hosts], logs()
+        send_signal(launchers if mute else [], signal.SIGSTOP)
+        fault = self.kill(victims, launchers)
+        for host in hosts:
+            self.launchers[host].wait()
+        fault["lives"] += logs() - earlier
+
+    def lose_machines(self, hosts, seconds, mute=False):
+        self.kill_machines(hosts, mute)
         time.sleep(seconds)
+        for host in hosts:
+            self.launch(host)
+
+    def lend_machine(self, host, seconds):
+        """The host is lost, and meanwhile runs a job that differs from this one only in its name."""
+        self.kill_machines([host])
+        jobs = self.truth.setdefault("jobs", [])
+        jobs.append(job := dict(name=f"job-0-{len(jobs)}", story="stranger"))
+        os.mkdir(logs := f"{self.folder}/{job['name']}")
+        command = SENNIT, "run", "--name", self.job_name(job["name"]), "--node-rank", host, *self.command
+        launcher = self.start(host, f"{job['name']}/all", *command, FOLDER=logs)
+        time.sleep(seconds)
+        send_signal([launcher.pid, *descendants(launcher.pid)], signal.SIGKILL)
+        launcher.wait()
         self.launch(host)
 
     def goes_on(self):
@@ -101,7 +143,11 @@ class Job(Lab):
             "kill all": lambda: self.kill(everyone),
             "leave": lambda: self.dismiss(some),
             "flap": lambda: self.flap(host, seconds, lambda: self.kill(some)),
-            "machine": lambda: self.lose_machine(host, pick([0, 1, seconds])),
+            "interrupt": lambda: self.interrupt(some),
+            "machine": lambda: self.lose_machines([host], pick([0, 1, seconds])),
+            "later machine": lambda: self.lose_machines([host or 1], pick([0, 1, seconds])),
+            "majority": lambda: self.lose_machines(sorted(set(hosts) - {host}), pick([0, 1, seconds]), mute=True),
+            "stranger": lambda: self.lend_machine(host, seconds),
             "pause": lambda: self.pause(list(some), seconds, lives=list(some.values())),
             "cut": lambda: self.cut(side, seconds, way, pick([0, 0, 0, 300])),
             "part": lambda: self.part(
@@ -240,6 +286,68 @@ def torch(folder, seed):
     """A training on four hosts, with replacements."""
     with Job(folder, seed, 4, 1, ["--restart", 100], [PYTHON, f"{ROOT}/clients/train.py"], loss=seed % 2) as job:
         job.suffer(60, ALL + ["kill"] * 4 + ["machine"], MILD[1:])
+
+
+def keepers(folder, seed):
+    """Ranks keep several named checkpoints. A lost machine runs a job of another name before it comes back."""
+    command = [PYTHON, f"{ROOT}/clients/keeper.py", "surviving", 1 + seed % 2]
+    with Job(folder, seed, 5, 2, ["--restart", 100], command, loss=[0, 1, 5][seed % 3]) as job:
+        job.goes_on()
+        job.strike(["stranger"])
+        job.suffer(80, MILD + ["kill all", "pause", "cut", "interrupt", "machine", "stranger"], ["kill", "kill all"])
+
+
+def plain(folder, seed):
+    """The same ranks recover without `survive`, after kills and outages, and after calls that one of them gave up."""
+    command = [PYTHON, f"{ROOT}/clients/keeper.py", "plain", 1 + seed % 2]
+    with Job(folder, seed, 4, 2, ["--restart", 100], command, loss=[0, 1, 5][seed % 3]) as job:
+        job.truth["plain"] = True
+        job.suffer(80, MILD + ["kill all", "pause", "cut", "later machine"] + ["interrupt"] * 3, MILD + ["interrupt"])
+
+
+def proofs(folder, seed):
+    """Two machines of three lose every process at once. Only their disks can tell the third that it may go on."""
+    with Job(folder, seed, 3, 2, ["--restart", 100], [f"{CLIENTS}/rank", 2, -1], loss=[0, 1, 10][seed % 3]) as job:
+        job.suffer(60, ["majority"] * 3 + ["kill all"], [])
+
+
+def overtake(folder, seed, change_disk=None):
+    """Two machines go on without the third, lose every process, and are launched again as the third comes back."""
+    with Job(folder, seed, 3, 2, ["--keep-going"], [f"{CLIENTS}/rank", 2, 0], loss=[0, 1, 10][seed % 3]) as job:
+        minority, *majority = job.random.sample(range(3), 3)
+        job.goes_on()
+        for host in majority:
+            shutil.copytree(f"{folder}/disk-{host}", f"{folder}/disk-{host}.old")
+        job.truth.update(overtaken=list(job.ranks(minority).values()), has_proof=not change_disk)
+        job.later(job.cut, [minority], 25)
+        time.sleep(5)
+        job.goes_on()
+        job.kill_machines(majority, mute=True)
+        for host in majority if change_disk else []:
+            change_disk(f"{folder}/disk-{host}")
+        time.sleep(job.random.choice([1, 20]))
+        for host in majority:
+            job.launch(host)
+        job.settle()
+        wait_for(lambda: not job.ranks(minority), 30)
+        job.truth["left"] = [name for host in job.launchers for name in job.ranks(host).values()]
+
+
+def overtaken(folder, seed):
+    """A minority learns from the disks of a dead majority that this had gone on without it."""
+    overtake(folder, seed)
+
+
+def rollbacks(folder, seed):
+    """The same, but those disks come back empty, or from a backup that is older than the partition."""
+
+    def roll_back(disk):
+        for records in glob.glob(f"{disk}/*"):
+            shutil.rmtree(records)
+        if seed % 4:
+            shutil.copytree(f"{disk}.old", disk, dirs_exist_ok=True)
+
+    overtake(folder, seed, roll_back)
 
 
 def short_jobs(lab, lane, seed):
@@ -458,3 +566,4 @@ def distributed(folder, seed):
 
 
 TRIALS = [replace, shrink, sick, sealed, adapters, joins, leavers, flaps, torch, distributed, exits, sequels, repeats]
+TRIALS += [keepers, plain, proofs, overtaken, rollbacks]

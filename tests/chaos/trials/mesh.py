@@ -264,6 +264,16 @@ def c(folder, seed):
         mesh.storm(50, 2)
 
 
+def identities(folder, seed):
+    """Nodes in C and C++ give `restarted` an identity. Replaced nodes come back, and then all faults overlap."""
+    with Mesh(folder, seed, ["c", "node"] * 4, loss=[0, 1, 10][seed % 3], IDENTITIES="1") as mesh:
+        for node in mesh.random.sample(range(8), 2):
+            mesh.supplant(node, mesh.random.choice([0, 1, 4, 9]))
+            time.sleep(2)
+            mesh.settle()
+        mesh.storm(40, 2)
+
+
 def tapped(folder, seed):
     """The same with encryption, while each host's traffic is read and a stranger sends parts of it again."""
     with Mesh(folder, seed, loss=[1, 10, 0][seed % 3], SENNIT_ENCRYPT="1") as mesh:
@@ -574,6 +584,7 @@ TRIALS = [
     python,
     plugin,
     c,
+    identities,
     tapped,
     turns,
     extras,

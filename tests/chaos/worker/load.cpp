@@ -79,11 +79,15 @@ void Load::note_events(Instant now) {
   last_look_for_events_ = now;
 }
 
-void Load::close() {
+bool Load::close() {
   shop_.library.wind_down();
   shop_.record.facts().close_called = wall_clock();
   const bool delivered = shop_.library.close();
   shop_.record.facts().close_returned = wall_clock();
+  return delivered;
+}
+
+void Load::take_last_completions(bool delivered) {
   while (take_completions(Duration::zero()) > 0) continue;
   for (Entry* entry : injected_) {
     if (delivered && entry->ended == 0) shop_.end(*entry, Errc::ok);

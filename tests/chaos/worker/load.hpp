@@ -22,8 +22,9 @@ class Load {
   void post(Instant now);
   /// Returns how many there were.
   std::size_t take_completions(Duration timeout);
-  /// Closes the library, and takes what it completes.
-  void close();
+  /// Closes the library, and returns whether it says that every inject was delivered.
+  bool close();
+  void take_last_completions(bool delivered);
 
  private:
   struct Partner {

@@ -56,6 +56,8 @@ void VitalSigns::keep_watch(const std::stop_token& stop) {
   }
 }
 
+void VitalSigns::forget_waits() { waited_for_processor_ = time_on_run_queue(); }
+
 void VitalSigns::turn(Instant now) {
   if (now - last_reading_ >= kShortestStall) {
     const Instant waited = time_on_run_queue();

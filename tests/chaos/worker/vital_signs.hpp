@@ -14,6 +14,8 @@ class VitalSigns {
 
   /// Called by the main thread on each turn of its loop.
   void turn(Instant now);
+  /// The main thread's waits for a processor since its last turn are not to be noted.
+  void forget_waits();
 
  private:
   void keep_watch(const std::stop_token& stop);

@@ -130,8 +130,12 @@ void live_under_load(const Life& life, const Options& options, const OpenLibrary
   }
   if (teller.valid()) teller.get();
   facts.closing = wall_clock();
-  load.close();
-  record.add(Note{facts.closing, wall_clock(), Note::Topic::computing});
+  const bool delivered = load.close();
+  life.signs.forget_waits();  // The library's `close` is timed by the clock, however busy the machine is.
+  load.take_last_completions(delivered);
+  const Instant closed = wall_clock();
+  life.signs.turn(closed);
+  record.add(Note{facts.closing, closed, Note::Topic::computing});
   facts.closed = true;
 }
 
