@@ -24,7 +24,9 @@ int main() try {
   }
   Job job = Job::join({.timeout = kForever, .survive = survive});
   if (doomed) fmt::print(stderr, "joined\n");
-  while (doomed) pause();
+  if (doomed) {
+    for (;;) pause();
+  }
   while (true) {
     try {
       job.barrier();

@@ -189,7 +189,7 @@ class Node {
     for (u64 left = flood ? 40 : sparse ? 1 : 1 + draw(16), n = draw(board_.nodes); left > 0; --left) {
       if (draw(2)) n = draw(board_.nodes);
       if (flood) n = 0;
-      if (n == node_ || peers_[n].pending >= (flood ? 30'000 : 64) || held_ > (flood ? 160 : 24) << 20) continue;
+      if (n == node_ || peers_[n].pending >= (flood ? 30'000 : 64) || held_ > (flood ? 160U : 24U) << 20) continue;
       Row row = draw_operation(n, flood);
       if (row.kind == kWrite) look_again(peers_[n]);
       void* data = std::malloc(row.size);
