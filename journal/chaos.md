@@ -191,7 +191,7 @@ finding is told from the schedule of faults, which is that of finding 6.
 
 ## A fourth reading: large jobs
 
-This reading checked 88afee6, after the changes for [crowds](../docs/internals/protocol.md#the-rate-contract). Six campaigns (seeds 9301 to 9306, 2,800
+This reading checked 88afee6, after the changes for [crowds](../docs/internals/protocol.md#keepalives-and-probes). Six campaigns (seeds 9301 to 9306, 2,800
 faults; the commands are in `docs/promises.md` at f35330e) were clean, and 200,000 simulated runs from seed 9300001 gave finding 8 twice.
 No real process had been in a crowd under faults, so `--bystanders` now fills the address vector; a hello
 caught on loopback has the flag 0x40 with it, and not without. A loss within 1,024 packets switches most of the crowd's rules off, and

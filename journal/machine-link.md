@@ -2,12 +2,12 @@
 
 ## The problem
 
-Each process works out alone whether a silent peer is dead or overloaded, so the cost follows the number of ranks. A simulated process for which 32,000 others
-wait handles 28,000 packets a second while idle. The plan is one detector for each machine. The open choice was who speaks for the machine.
+Each process worked out alone whether a silent peer is dead or overloaded, so the cost followed the number of ranks. A simulated process for which 32,000 others
+wait handled 28,000 packets a second while idle. The plan was one detector for each machine. The open choice was who speaks for the machine.
 
 ## The trial in the simulator
 
-`sennit sim machine-link` ran a model of the link alone, on the simulator's network. Every machine watches the first one, which watches them all.
+`sennit sim machine-link` (commit 431d9f36) ran a model of the link alone, on the simulator's network. Every machine watches the first one, which watches them all.
 Each remote process has one deadline, which only the echo of our own clock advances. A heartbeat lists for how long each local process has been stopped.
 The model has no data, no authentication, and no forwarding for a blocked port. Two speakers were tried:
 
@@ -52,3 +52,36 @@ makes a whole machine look dead. The trial leaves three things for the real one 
 2. The guess that quickening heartbeats are always better was wrong. They save a lossy path and swamp a slow machine. The rate must follow the measured loss, or
    what the other machine says it can take.
 3. A second thread should watch the holder's `pidfd` and repeat the news at once, or its death takes more than 0.1 s to report under loss.
+
+## What was built
+
+[liveness.md](../docs/internals/liveness.md) describes it. It departs from the trial in three ways.
+
+**No thread and no socket.** With ports of its own, the link would need its own place in a port range, its own TCP connections, adapters and detours, and a way to be found.
+So heartbeats travel between the endpoints' own ports, and the lease is only the order in which they find the next one due. The price is that a heartbeat can stand in a slow
+root's socket. Its retry then goes to a neighbour, which answers for the root. For the same reason nobody reads the kernel's state of a process: one that gets no core for 8.5 s counts as paused.
+
+**Sessions are still checked.** Two live machines say nothing about one pair of ports, or about a peer that has given us up and whose reset was lost. A receive would then wait for ever.
+So keepalives stay, within a budget for each machine, and no deadline depends on when one is sent: it counts from the question. A small job never exceeds the budget, and so never starts the link.
+
+**Ports are checked against a third machine.** To report a blocked port in 10 s and yet outlast 5 s takes an exchange for each port every 3.4 s. At one machine that would be 38,000 packets a second for 65,536 ranks.
+Spread over partners it is about 240 for every machine of 64 ranks.
+
+The witness stayed. A machine whose ranks have all died can answer only at their vacant ports, and last words must outlive them. Each witness now holds a `pidfd` for two processes.
+
+Of the trial's three points, the first is mended by *reminders*: a rank whose machine is no longer asked speaks up. For the second, the retries in a third of the timeout
+are as many as leave a chance of 10⁻⁹ that all are lost, at the loss that the link has measured. Only the last eighth of the timeout is always quick, and only the few that loss has held back get that far.
+
+### Wrong guesses
+
+Each row is one simulated run before the change, and the same run after it had no failure. `gather` is `sim incast` with 7,999 strangers and 150 µs a packet.
+
+| guess | what happened | now |
+|---|---|---|
+| A port that seems blocked should ask the peer itself too, and every retry may start a path search. | At 30% loss half of all ports seem blocked at any time. The hub of 7,999 handled 18,700 packets a second, and a cut failed 486 waiters. | Both wait for a longer silence: 5,500 packets a second. |
+| With the link, a machine's processes need no common back-off for their probes. | A slow root got 8,400 probes in its first second in place of 2,100, and 2,997 operations failed. | `ProbePacer` kept it. |
+| A session whose questions stay lost while heartbeats pass is broken. | Overloaded all-to-alls failed 245 to 15,495 operations. | The time counts only while questions are sent, and not while heartbeats stand in a queue. |
+| A new link should presume 20% loss, to be safe. | `gather` drew 4,700 heartbeats a second into a queue of 1.5 s, and 29,524 operations failed. | It presumes none, and its first answers weigh more. |
+| Only the machine that is asked need wake its idle ranks. | One side's questions do for both, so the other never asked, and 6 of 4,000 fault seeds failed. | Both wake theirs. |
+| A heartbeat for which the provider has no room may be dropped. | With a send queue of one, the wakes and pings crowded out every answer. | They wait in a queue. |
+| Every question deserves an answer. | A root that sends 170 packets a second spent 8 s on questions that its neighbours had long answered. | It skips those. |

@@ -317,7 +317,7 @@ cut one way while the answer is held would then be found up to 4 s too late.
 **Silence cannot tell a swamped peer from a cut.** To outlast a cut of 5 s at 30% loss, a sender must ask several times a
 second before and after it. 8,000 that do so ask more than such a machine can read. The simulator's fault runs now
 put one process in 30 in a crowd, and they refuted each rule that went by silence alone. What is left goes by evidence
-([protocol.md](../docs/internals/protocol.md#the-rate-contract)). The price, simulated with `sennit sim incast --senders 7999 --size 4K
+([protocol.md](../docs/internals/protocol.md#keepalives-and-probes)). The price, simulated with `sennit sim incast --senders 7999 --size 4K
 --first-contact --per-host 32 --core-wait-ms 20 --round-trip-us 1000 --queue 64M --socket 8M --tunnel-us T`:
 
 | the root survives up to | µs a packet |

@@ -127,8 +127,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | fixed |
 | [finish_fails_late](finish_fails_late.md) | **open** |
 | [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
-| [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | **open** |
-| [hub_trusts_any_answer](hub_trusts_any_answer.md) | **open** |
+| [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | fixed |
+| [hub_trusts_any_answer](hub_trusts_any_answer.md) | fixed |
 | [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md) | fixed |
 | [lossy_sender_slows_the_others](lossy_sender_slows_the_others.md) | **open** |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | fixed |
@@ -167,7 +167,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |
 | [restarted_takes_only_known_life_for_old](restarted_takes_only_known_life_for_old.md) | fixed |
 | [slowest_links_give_up_live_peers](slowest_links_give_up_live_peers.md) | **open** |
-| [starved_root_is_given_up](starved_root_is_given_up.md) | **open** |
+| [starved_root_is_given_up](starved_root_is_given_up.md) | fixed |
 | [strangers_overload_slow_root](strangers_overload_slow_root.md) | **open** |
 | [python_lookup_pays_for_whole_table](python_lookup_pays_for_whole_table.md) | fixed |
 | [python_numpy_hides_rehearsal_failure](python_numpy_hides_rehearsal_failure.md) | fixed |

@@ -1,6 +1,6 @@
 # At a hub, a fault of one port that meets other trouble is reported after more than 10 s
 
-**Open.** This is what [the fix for a blocked port](hub_error_is_late.md) leaves. If the hub or the process's machine is overloaded, or answers are late, or the neighbours' proofs stop for 2.8 s, those proofs count for two gaps as before.
+**Fixed** by [the machine link](../machine-link.md). The rest of this page is from before that. This is what [the fix for a blocked port](hub_error_is_late.md) leaves. If the hub or the process's machine is overloaded, or answers are late, or the neighbours' proofs stop for 2.8 s, those proofs count for two gaps as before.
 The error then comes at that time, or 9.75 s into the next calm. A hub of 8,000 that also waits for its peers is never calm from about 100 µs a packet.
 
 Smaller jobs have had it since [a slow root is spared](slow_root_is_given_up.md), because a process that is far behind becomes a hub: `sennit sim hub --waiters 200 --core-wait-ms 400 --fault ports --fault-ms 60000` reports neither of its two blocked ports in time.
@@ -13,4 +13,4 @@ And a process whose one question is lost just before its whole machine is cut of
 Where the simulator's fault runs with hubs were changed to cut single pairs, the error was late in 200 of 10,000 seeds before the fix, and in 130 with it.
 Ignoring the machine's overload gave 79, but nearly doubled the waiters that a hub at 200 µs loses in a pause. Ignoring a silence for which nobody had vouched gave 117, but a first gather at 150 µs then lost 637 messages and not 8.
 
-**Test.** The scenario `hub_error_is_late_amid_trouble`, an expected failure.
+**Test.** The scenario `hub_error_is_late_amid_trouble`.

@@ -4,10 +4,11 @@
 
 **Cause.** That fix and the one of [rare_probes_delay_error](rare_probes_delay_error.md) leave hubs out, and a peer of a large job counts as one until it has advertised its gap.
 
-**It is open,** and cannot be fixed without giving up slow hubs. A hub may take 7 s for an answer. One that takes 6 s answers at 6 s what was asked at 0, and at 10 s what was asked at 4. So does a network that holds all answers
+**Fixed** by [the machine link](../machine-link.md): both rules now hold for every session, and overload is reported. A heartbeat that the network holds for seconds still counts as of its question,
+at which time the peer was indeed within reach. That much cannot be changed without giving up slow machines. A hub may take 7 s for an answer. One that takes 6 s answers at 6 s what was asked at 0, and at 10 s what was asked at 4. So does a network that holds all answers
 for 6 s, and from 4 s on drops all questions. The two look the same up to 10 s, when one must fail and the other must not. Likewise an overloaded hub may lose a sender's data for seconds and answer its probes.
 
-**Test.** The scenario `hub_trusts_any_answer`, an expected failure.
+**Test.** The scenario `hub_trusts_any_answer`.
 
 **Attempts that failed.** Ending a session whose data was stuck for a deadline, hub or not, failed 15 to 85 operations of an overloaded all-to-all that has no fault: see [the table](rare_probes_delay_error.md).
 

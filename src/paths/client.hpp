@@ -27,7 +27,7 @@ class Client {
   virtual Duration time_against(const Address& peer, Time now) = 0;
   /// Whether this process is behind and still owes the peer a packet, so that its silence is no fault of the path.
   virtual bool keeps_waiting(const Address& peer, Time now) = 0;
-  /// Whether the peer has lately said that it is behind, and asked this machine to spare it.
+  /// Whether the peer's machine says that it is behind, so that it has no time for trials.
   virtual bool spares(const Address& peer, Time now) = 0;
   /// Whether this machine's link counts as overloaded, so that answers are late although their senders run.
   virtual bool overloaded(Time now) const = 0;

@@ -24,6 +24,14 @@ class Directory {
   virtual bool contains(const Address& address) const = 0;
   /// Calls `visit` for every address. It takes time in proportion to the job, so it is for rare occasions.
   virtual void for_each(const std::function<void(const Address&)>& visit) const = 0;
+  /// The address that `for_each` visits after so many others, if there is one.
+  virtual std::optional<Address> at(std::size_t index) const {
+    std::optional<Address> found;
+    for_each([&](const Address& address) {
+      if (index-- == 0) found = address;
+    });
+    return found;
+  }
   /// Null if there are none. They are never chosen as relays.
   virtual const Guests* guests() const { return nullptr; }
 };

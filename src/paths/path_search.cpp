@@ -261,7 +261,7 @@ void PathSearch::race(const Address& peer, Search& search, Time now) {
 void PathSearch::guess(const Address& peer, Search& search, Time now) {
   // One lost probe says little about a path, however long ago it left.
   if (search.probed_at == search.since && !search.hurried && !paths_are_breaking(now)) return;
-  // A hub that is behind has no time to read guesses, and has told us why it is silent. But while neighbours vouch for
+  // A peer that is behind has no time to read guesses, and we know why it is silent. But while its machine vouches for
   // it, a search for our own path is not at risk, however long it has lasted.
   if (!search.at_risk && now - search.since <= options_.deadline && client_.spares(peer, now)) return;
   const Time direct_from = search.hurried ? now : search.since + patience(now);

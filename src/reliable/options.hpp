@@ -13,7 +13,6 @@
 #include "sennit/peer_path.hpp"
 #include "sennit/settings.hpp"
 #include "transport/observer.hpp"
-#include "transport/shared_liveness.hpp"
 
 namespace sennit::reliable {
 
@@ -45,14 +44,14 @@ struct Options {
   /// The most senders that may be queued here for a grant. A quarter as many sessions may be active for sending. It
   /// bounds memory whatever the number of peers.
   std::size_t most_waiters = 8192;
-  /// The number of processes in the job, for the rate contract. Needed only if this endpoint knows fewer addresses.
+  /// The number of processes in the job, for pacing. Needed only if this endpoint knows fewer addresses.
   std::uint32_t job_size = 0;
-  /// A number of imaginary peers that the rate contract adds to the real ones, so the simulator can have a hub in a
-  /// small run.
+  /// Imaginary peers, each on a machine of its own, that count in the pacing as real ones do. With them a small run of
+  /// the simulator is a sample of a large job.
   std::uint32_t phantom_peers = 0;
-  /// Opens the memory in which this machine's processes share proofs that peers are alive. It is called at most once,
-  /// and may return null.
-  std::function<SharedLiveness*()> open_shared_liveness{};
+  /// The memory of the `link::MachineState`, which must outlive the transport. If it is empty, the endpoint is a
+  /// machine of its own.
+  std::span<std::uint64_t> machine_memory{};
   /// Opens the memory in which this machine's processes share what they know of paths: `MachineNotes::kSharedWords`
   /// words, or none.
   std::function<std::span<std::uint64_t>()> open_path_notes{};

@@ -19,14 +19,14 @@ Duration PathClient::time_against(const Address& peer, Time now) {
 }
 
 bool PathClient::keeps_waiting(const Address& peer, Time now) {
-  const std::optional<PeerIndex> index = liveness_.contract().behind(now) ? sessions_.peer_at(peer) : std::nullopt;
+  const std::optional<PeerIndex> index = read_lag_.at(now) != Duration::zero() ? sessions_.peer_at(peer) : std::nullopt;
   const Session* session = index ? sessions_.find(*index) : nullptr;
   return session != nullptr && session->active != nullptr && ReadyList::lists(*session->active);
 }
 
 bool PathClient::spares(const Address& peer, Time now) {
   const std::optional<PeerIndex> index = sessions_.peer_at(peer);
-  return index && liveness_.contract().spares(*index, now);
+  return index && liveness_.is_behind(*index, now);
 }
 
 void PathClient::probe(const Address& peer) {

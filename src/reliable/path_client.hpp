@@ -5,6 +5,8 @@
 
 #include "paths/client.hpp"
 #include "paths/paths.hpp"
+#include "reliable/congestion/read_lag.hpp"
+#include "reliable/loss/probe_pacer.hpp"
 #include "reliable/send/ready_list.hpp"
 #include "reliable/tracer.hpp"
 #include "sennit/peer_path.hpp"
@@ -17,10 +19,12 @@ class PathClient final : public paths::Client {
  public:
   using OnReroute = std::function<void(PeerIndex, const PeerPath&)>;
 
-  PathClient(const Sessions& sessions, Liveness& liveness, PacketBuilder& packet_builder, ReadyList& ready_list,
-             Tracer tracer, const OnReroute& on_reroute)
+  PathClient(const Sessions& sessions, Liveness& liveness, ProbePacer& pacer, const ReadLag& read_lag,
+             PacketBuilder& packet_builder, ReadyList& ready_list, Tracer tracer, const OnReroute& on_reroute)
       : sessions_(sessions),
         liveness_(liveness),
+        pacer_(pacer),
+        read_lag_(read_lag),
         packet_builder_(packet_builder),
         ready_list_(ready_list),
         tracer_(tracer),
@@ -32,10 +36,8 @@ class PathClient final : public paths::Client {
   void probe(const Address& peer) override;
   bool keeps_waiting(const Address& peer, Time now) override;
   bool spares(const Address& peer, Time now) override;
-  bool overloaded(Time now) const override { return liveness_.contract().overloaded(now); }
-  Duration queueing_delay(const Address& peer, Time now) const override {
-    return liveness_.contract().queues().wait(peer.ip, now);
-  }
+  bool overloaded(Time now) const override { return pacer_.overloaded(now); }
+  Duration queueing_delay(const Address& peer, Time now) const override { return pacer_.queues().wait(peer.ip, now); }
   std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;
 
@@ -46,6 +48,8 @@ class PathClient final : public paths::Client {
  private:
   const Sessions& sessions_;
   Liveness& liveness_;
+  ProbePacer& pacer_;
+  const ReadLag& read_lag_;
   PacketBuilder& packet_builder_;
   ReadyList& ready_list_;
   Tracer tracer_;

@@ -69,7 +69,7 @@ class ReliableTransport final : public Transport {
       read_on(count, now);
     } else {
       liveness_.set_unread({});
-      if (count == 0 && ready_list_.empty()) liveness_.contract().note_caught_up();
+      if (count == 0 && ready_list_.empty()) read_lag_.caught_up();
       // All that came before this packet has been read, so no earlier timer has an answer among what is left.
       if (count != 0) timer_slack_ = std::min(waited(arrivals_[0], now), kTimerSlack);
     }
@@ -81,15 +81,14 @@ class ReliableTransport final : public Transport {
     // While posting, the caller has not looked at what has arrived, so no answer can be called late.
     const Duration slack = std::exchange(timer_slack_, {});
     if (moment != Moment::posting && now - slack >= next_timer()) run_timers(now);
-    if (sessions_.has_aborted() || starter_.has_wanted() || starter_.has_deferred() || hellos_.has_unsent())
-      start_and_end(now);
-    return tx_scheduler_.run(now, moment, arrivals_flowing) || starter_.has_wanted() || can_send_hellos();
+    if (sessions_.has_aborted() || starter_.has_wanted() || starter_.has_deferred() || has_unsent()) start_and_end(now);
+    return tx_scheduler_.run(now, moment, arrivals_flowing) || starter_.has_wanted() || can_send_unsent();
   }
 
   void caller_left(Time now) override { tx_scheduler_.caller_left(now); }
 
   [[gnu::flatten]] Time next_deadline() const override {
-    if (starter_.has_wanted() || can_send_hellos()) return Time{};
+    if (starter_.has_wanted() || can_send_unsent()) return Time{};
     return std::min(next_timer(), tx_scheduler_.next_deadline());
   }
 
@@ -155,20 +154,13 @@ class ReliableTransport final : public Transport {
   }
 
  private:
-  bool can_send_hellos() const { return hellos_.has_unsent() && !tx_scheduler_.jammed(); }
+  bool has_unsent() const { return hellos_.has_unsent() || link_client_.has_unsent(); }
+  bool can_send_unsent() const { return has_unsent() && !tx_scheduler_.jammed(); }
 
-  RateContract::Setting contract_setting() {
-    const auto incarnation_of = [this](PeerIndex peer) {
-      const Session& session = sessions_[peer];
-      return session.state == Session::State::open ? session.peer_incarnation : SharedLiveness::kAnyIncarnation;
-    };
-    return {.peers = &peers_,
-            .job_size = options_.job_size,
-            .phantom_peers = options_.phantom_peers,
-            .own_port = provider_.address().port,
-            .own_incarnation = options_.incarnation,
-            .incarnation_of = incarnation_of,
-            .open_shared = options_.open_shared_liveness};
+  std::optional<Liveness::Word> word_of(PeerIndex peer, Time now) const {
+    const auto report = link_.report_on(sessions_.address_of(peer), sessions_.present_incarnation(peer), now);
+    if (!report) return std::nullopt;
+    return Liveness::Word{report->alive_at, link_.blocked_towards(sessions_.address_of(peer)), report->behind};
   }
 
   std::uint64_t seed() const { return options_.incarnation ^ PeerTable::hash_of(provider_.address()); }
@@ -190,15 +182,17 @@ class ReliableTransport final : public Transport {
 
   Time next_timer() const {
     if (path_client_.wants_probes() || sessions_.has_aborted()) return Time{};
-    return earliest(active_sessions_.next_deadline(), liveness_.next_deadline(), close_.next_deadline(),
-                    paths_.next_deadline());
+    return earliest(active_sessions_.next_deadline(), liveness_.next_deadline(), link_.next_deadline(),
+                    close_.next_deadline(), paths_.next_deadline());
   }
 
   [[gnu::noinline]] void run_timers(Time now) {
-    liveness_.contract().set_conditions(network_.ack_allowance(), network_.lossy());
-    if (congestion_.take_overload()) liveness_.contract().note_overload(now);
-    grants_.set_overloaded(liveness_.contract().overloaded(now));
+    if (ready_list_.small() + hellos_.unsent() > kPeersInSlice) link_client_.note_behind();
+    pacer_.set_crowd({sessions_.live() + options_.phantom_peers, link_.machines()});
+    if (congestion_.take_overload()) pacer_.note_overload(now);
+    grants_.set_overloaded(pacer_.overloaded(now));
     liveness_.run(now, keepalive_);
+    link_.run(now);
     session_timers_.run(now);
     close_.run(now);
     for (const PeerIndex peer : path_client_.take_probes()) {
@@ -241,6 +235,7 @@ class ReliableTransport final : public Transport {
   /// Ends the sessions that were aborted, and starts those that are wanted.
   [[gnu::noinline]] void start_and_end(Time now) {
     teardown_.reap_aborted(now);
+    link_client_.send_unsent(now);
     starter_.run(kArrivalsInSlice, now);
     if (hellos_.has_unsent()) hellos_.send_unsent(kArrivalsInSlice, now);
   }
@@ -259,13 +254,18 @@ class ReliableTransport final : public Transport {
   PacketBuilder packet_builder_{provider_, statistics_};
   SentRecords records_{provider_, packet_builder_, client_};
   Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};
-  Liveness liveness_{options_.settings.peer_timeout, jitter_.next(), contract_setting()};
+  Liveness liveness_{options_.settings.peer_timeout, jitter_.next(),
+                     [this](PeerIndex peer, Time now) { return word_of(peer, now); }};
+  const link::MachineState::Pointer machine_ = link::MachineState::open(options_.machine_memory);
+  ProbePacer pacer_{peers_, network_, *machine_, options_.job_size, options_.settings.peer_timeout};
+  ReadLag read_lag_{options_.settings.peer_timeout};
   CongestionControl congestion_{packet_builder_.limits().packet_bytes, most_in_flight(packet_builder_.limits())};
   GrantScheduler grants_{congestion_.cwnd(), packet_builder_.limits().packet_bytes - protection_.overhead_bytes()};
   ReadyList ready_list_;
   PagePool pages_{options_.settings.reorder_bytes};
 
-  PathClient path_client_{sessions_, liveness_, packet_builder_, ready_list_, tracer_, options_.on_reroute};
+  PathClient path_client_{sessions_,       liveness_,   pacer_,  read_lag_,
+                          packet_builder_, ready_list_, tracer_, options_.on_reroute};
   paths::Paths paths_{path_client_, statistics_, options_.job_key, path_options()};
   MtuCache mtu_cache_{provider_, paths_.notes(), packet_builder_.limits().packet_bytes};
   ActiveSessions active_sessions_{sessions_,
@@ -279,40 +279,44 @@ class ReliableTransport final : public Transport {
                                   mtu_cache_,
                                   options_.most_waiters,
                                   options_.fixed_policy ? &*options_.fixed_policy : nullptr};
-  ProofOfLife proof_of_life_{liveness_, paths_, sessions_, jitter_};
+  LinkClient link_client_{options_, provider_, packet_builder_, paths_, pacer_, network_, statistics_};
+  link::MachineLink link_{*machine_, link_client_, link_client_.link_options()};
+  ProofOfLife proof_of_life_{liveness_, paths_, link_, pacer_};
 
   // Sending.
-  HelloSender hellos_{sessions_, proof_of_life_, liveness_.contract(), packet_builder_, paths_, options_.job_key};
+  HelloSender hellos_{sessions_, proof_of_life_, pacer_, packet_builder_, paths_, options_.job_key};
   Transmitter transmitter_{client_, sessions_,      records_, packet_builder_, protection_,
                            paths_,  proof_of_life_, grants_,  statistics_,     tracer_};
-  ShortPath short_path_{client_.record_handler(), sessions_, active_sessions_, network_,    liveness_,  records_,
-                        packet_builder_,          paths_,    grants_,          ready_list_, statistics_};
+  ShortPath short_path_{
+      client_.record_handler(), sessions_, active_sessions_, network_,    liveness_,  pacer_, records_,
+      packet_builder_,          paths_,    grants_,          ready_list_, statistics_};
   TxScheduler tx_scheduler_{client_,     ready_list_, active_sessions_, transmitter_,
                             short_path_, grants_,     packet_builder_,  records_.device_buffers(),
                             network_,    statistics_, tracer_};
 
   // The life of a session.
-  Teardown teardown_{client_, sessions_,  active_sessions_, transmitter_, hellos_, records_, liveness_.contract(),
-                     paths_,  statistics_};
-  Handshake handshake_{options_,  client_,  peers_,  sessions_, active_sessions_, hellos_,    teardown_,
-                       liveness_, network_, jitter_, paths_,    ready_list_,      statistics_};
-  ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, packet_builder_, statistics_};
-  Keepalive keepalive_{client_, sessions_,    active_sessions_, proof_of_life_, paths_,
-                       hellos_, exit_proofs_, ready_list_,      statistics_};
+  Teardown teardown_{client_,  sessions_, active_sessions_, transmitter_, hellos_,
+                     records_, pacer_,    paths_,           statistics_};
+  Handshake handshake_{options_,  client_,        peers_,   sessions_, active_sessions_, hellos_,     teardown_,
+                       liveness_, proof_of_life_, network_, jitter_,   paths_,           ready_list_, statistics_};
+  ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, link_, packet_builder_, statistics_};
+  Keepalive keepalive_{client_,        sessions_, active_sessions_, liveness_,    link_,       pacer_,     network_,
+                       proof_of_life_, paths_,    hellos_,          exit_proofs_, ready_list_, statistics_};
   GracefulClose close_{client_, sessions_, active_sessions_, keepalive_, transmitter_, packet_builder_, jitter_};
   SessionStarter starter_{client_, sessions_, active_sessions_, handshake_,
                           close_,  liveness_, ready_list_,      statistics_};
   BlackHoles black_holes_{mtu_cache_, sessions_, liveness_, statistics_, tracer_};
-  SessionTimers session_timers_{active_sessions_, handshake_, close_,  black_holes_, liveness_,   proof_of_life_,
-                                network_,         jitter_,    grants_, ready_list_,  statistics_, tracer_};
+  SessionTimers session_timers_{active_sessions_, handshake_,     close_,   black_holes_, liveness_,
+                                pacer_,           proof_of_life_, network_, jitter_,      grants_,
+                                ready_list_,      statistics_,    tracer_};
 
   // Receiving.
-  CongestionMonitor congestion_monitor_{congestion_, network_, liveness_.contract(), statistics_, tracer_};
+  CongestionMonitor congestion_monitor_{congestion_, network_, read_lag_, pacer_.queues(), statistics_, tracer_};
   PacketInput packet_input_{client_,  sessions_,      active_sessions_, protection_, pages_,
                             records_, proof_of_life_, hellos_,          paths_,      congestion_monitor_,
                             grants_,  network_,       ready_list_,      statistics_, tracer_};
-  Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_,        handshake_,  exit_proofs_,
-                               paths_,    network_,         liveness_.contract(), statistics_, tracer_};
+  Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_, handshake_,   exit_proofs_, paths_,
+                               network_,  read_lag_,        link_,         link_client_, statistics_,  tracer_};
 
   std::array<Arrival, kArrivalsInSlice> arrivals_;
   bool more_may_have_arrived_ = false;

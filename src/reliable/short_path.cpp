@@ -82,8 +82,7 @@ bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
   wire::WholeTurn turn{.offset = range.begin, .timestamp = out.sent_whole_turn(now)};
   active.in.describe(turn, grants_, now);
   std::byte* to = packet_builder_.extend(wire::WholeTurn::kBytes + range.size());
-  wire::write_whole_turn(to, active.ids.outgoing, turn, range.size(), active.session->packet_bytes,
-                         liveness_.contract().advertised_gap());
+  wire::write_whole_turn(to, active.ids.outgoing, turn, range.size(), active.session->packet_bytes, pacer_.crowd());
   out.stream.copy_last(range.size(), to + wire::WholeTurn::kBytes);
   packet_builder_.end_packet();
   packet_builder_.bind_to_envelope();

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "paths/paths.hpp"
+#include "reliable/loss/probe_pacer.hpp"
 #include "reliable/send/sent_records.hpp"
 #include "reliable/session/active_sessions.hpp"
 
@@ -20,13 +21,15 @@ class ShortPath {
  public:
   /// `client` is the record handler of the transport's client.
   ShortPath(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
-            const NetworkEstimates& network, Liveness& liveness, SentRecords& records, PacketBuilder& packet_builder,
-            paths::Paths& paths, const GrantScheduler& grants, ReadyList& ready_list, Statistics& statistics)
+            const NetworkEstimates& network, Liveness& liveness, const ProbePacer& pacer, SentRecords& records,
+            PacketBuilder& packet_builder, paths::Paths& paths, const GrantScheduler& grants, ReadyList& ready_list,
+            Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
         network_(network),
         liveness_(liveness),
+        pacer_(pacer),
         records_(records),
         packet_builder_(packet_builder),
         paths_(paths),
@@ -61,6 +64,7 @@ class ShortPath {
   ActiveSessions& active_sessions_;
   const NetworkEstimates& network_;
   Liveness& liveness_;
+  const ProbePacer& pacer_;
   SentRecords& records_;
   PacketBuilder& packet_builder_;
   paths::Paths& paths_;

@@ -39,10 +39,10 @@ Time time_of(std::uint32_t then, Time now) {
 
 }  // namespace
 
-Liveness::Liveness(Duration deadline, std::uint64_t seed, RateContract::Setting setting)
+Liveness::Liveness(Duration deadline, std::uint64_t seed, WordOf word_of)
     : deadline_(deadline),
       short_silence_(scaled(kLatestError) - deadline),
-      contract_(deadline, std::move(setting)),
+      word_of_(std::move(word_of)),
       random_(seed) {}
 
 void Liveness::watch(PeerIndex peer, Time now) {
@@ -50,42 +50,49 @@ void Liveness::watch(PeerIndex peer, Time now) {
   now_ = now;
   if (watched_ == 0) clock_.running(now);
   proofs_[peer] = ticks(now);
-  checks_.schedule(jittered(now + contract_.shortest_interval(), now), peer);
+  checks_.schedule(jittered(now + interval(), now), peer);
   ++watched_;
 }
 
 void Liveness::unwatch(PeerIndex peer) {
   SENNIT_ASSERT(watching(peer) && watched_ != 0);
   proofs_[peer] = kUnwatched;
-  if (std::uint32_t* vouched = vouched_.find(peer)) *vouched = 0;
+  if (Hearsay* hearsay = hearsay_.find(peer)) *hearsay = {};
   unconfirmed_.erase(peer);
   opened_late_.erase(peer);
-  if (--watched_ == 0) contract_.forget_machines();
+  --watched_;
 }
 
 void Liveness::alive_at(PeerIndex peer, Time then) {
-  if (const Unconfirmed* lone = unconfirmed(peer); lone != nullptr && then + kResolution >= lone->answered)
-    unconfirmed_.erase(peer);
+  const Unconfirmed* lone = unconfirmed(peer);
+  if (lone != nullptr ? then + kResolution >= lone->answered : is_news(peer, then)) close_question(peer);
   advance(peer, then);
 }
 
-bool Liveness::answered(PeerIndex peer, Time then, bool padded, Time now, Streams streams) {
-  // One that brings no news is a copy, or was overtaken.
-  contract_.answered(peer, then, padded && (is_news(peer, then) || !watching(peer)), now);
+void Liveness::close_question(PeerIndex peer) {
+  unconfirmed_.erase(peer);
+  if (Hearsay* hearsay = hearsay_.find(peer)) hearsay->limit = 0;
+}
+
+Time Liveness::unanswered_since(PeerIndex peer, Time now) const {
+  const Hearsay* hearsay = hearsay_.find(peer);
+  return hearsay != nullptr && hearsay->limit != 0 ? std::max(own_proof(peer, now), time_of(hearsay->limit, now)) : now;
+}
+
+bool Liveness::answered(PeerIndex peer, Time then, Time now, Streams streams) {
   const bool lacks_data = streams.stuck_since <= then, was_only_queued = streams.moving_since <= then && !lacks_data;
-  // Where one answer may take most of the deadline, and data may be lost for as long, any answer must do.
-  if (was_only_queued || contract_.may_be_overloaded(peer)) {
-    unconfirmed_.erase(peer);
-    advance(peer, then);
-    return false;
-  }
   const Unconfirmed* lone = unconfirmed(peer);
-  const Time silent_since = lone != nullptr ? lone->answered : now - silence(peer, now);
+  const Time silent_since = lone != nullptr ? lone->answered : unanswered_since(peer, now);
   const bool is_new_exchange = lone != nullptr ? then + kResolution >= lone->answered : is_news(peer, then);
-  lacks_data ? advance(peer, streams.stuck_since) : alive_at(peer, then);
-  if (!is_new_exchange || now - silent_since <= short_silence_) return false;
-  unconfirmed_.try_emplace(peer, Unconfirmed{.since = silent_since}).first->second.answered = now;
-  return true;
+  const bool is_lone = !was_only_queued && is_new_exchange && now - silent_since > short_silence_;
+  if (is_lone) {
+    if (!lacks_data) unconfirmed_.erase(peer);
+    unconfirmed_.try_emplace(peer, Unconfirmed{.since = silent_since}).first->second.answered = now;
+  } else if (was_only_queued || (is_new_exchange && !lacks_data)) {
+    close_question(peer);
+  }
+  advance(peer, lacks_data ? streams.stuck_since : then);
+  return is_lone;
 }
 
 void Liveness::opened(PeerIndex peer, Time now) {
@@ -111,21 +118,22 @@ bool Liveness::is_news(PeerIndex peer, Time then) const {
   return watching(peer) && then >= now_ - kOldestProof && between(*proofs_.find(peer), ticks(then)) > Duration::zero();
 }
 
-void Liveness::vouch(PeerIndex peer, Time then, Time now) {
-  if (!watching(peer)) return;
-  then = std::min(then, contract_.vouching_ends(peer, time_of(proofs_[peer], now), now));
-  if (between(proofs_[peer], ticks(then)) <= Duration::zero()) return;
-  std::uint32_t& vouched = vouched_[peer];
-  if (vouched == 0 || between(vouched, ticks(then)) > Duration::zero()) vouched = ticks(then);
-}
+Time Liveness::own_proof(PeerIndex peer, Time now) const { return time_of(*proofs_.find(peer), now); }
 
-Time Liveness::best_proof(PeerIndex peer, Time own_proof, Time now) {
-  if (const Time shared = contract_.neighbours_proof(peer, now); shared > own_proof) vouch(peer, shared, now);
-  std::uint32_t* vouched = vouched_.find(peer);
-  if (vouched == nullptr || *vouched == 0) return own_proof;
-  const Time then = time_of(*vouched, now);
-  if (then <= own_proof) *vouched = 0;  // Before it wraps.
-  return std::max(own_proof, then);
+Liveness::Evidence Liveness::evidence_of(PeerIndex peer, Time now) {
+  const Time own = own_proof(peer, now);
+  if (!word_of_ || now - own < interval()) return {own};
+  Hearsay& hearsay = hearsay_[peer];
+  const std::optional<Word> word = word_of_(peer, now);
+  // A word is kept, since its machine stops speaking of a peer once that has a successor.
+  Time alive_at = hearsay.alive_at != 0 ? time_of(hearsay.alive_at, now) : own;
+  if (word) alive_at = std::min(word->alive_at, word->counts_until);
+  hearsay.alive_at = alive_at > own ? ticks(alive_at) : 0;
+  const Time proof = std::max(own, hearsay.limit != 0 ? std::min(alive_at, time_of(hearsay.limit, now)) : alive_at);
+  if (!word || now - word->alive_at > deadline_ / 3) return {proof};
+  // A port seems blocked for a moment whenever a ping is lost.
+  const Time since = hearsay.limit != 0 ? time_of(hearsay.opened_at, now) : proof + deadline_ / 4;
+  return {proof, word->alive_at > since};
 }
 
 Duration Liveness::silence(PeerIndex peer, Time now) const {
@@ -134,19 +142,16 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
 
 Duration Liveness::time_against(PeerIndex peer, Time now) {
   if (!watching(peer)) return Duration::zero();
-  const Time own_proof = time_of(proofs_[peer], now);
-  return deadline_ -
-         std::min(time_left(peer, best_proof(peer, own_proof, now), now), time_left_for_port(peer, own_proof, now));
+  return deadline_ - time_left(peer, evidence_of(peer, now).proof, now);
 }
 
 bool Liveness::is_overdue(PeerIndex peer, Time now) {
-  return silence(peer, now) >= deadline_ && now - best_proof(peer, time_of(proofs_[peer], now), now) >= deadline_;
+  return silence(peer, now) >= deadline_ && now - evidence_of(peer, now).proof >= deadline_;
 }
 
-// A proof is due within the longest interval, and a second such interval allows for loss.
+// A proof is due within a sixth of the deadline, and as much again allows for loss.
 bool Liveness::missing_since_pause(PeerIndex peer, Time now) {
-  return clock_.woke_since(now - silence(peer, now), Duration::zero()) &&
-         time_against(peer, now) > 2 * contract_.longest_interval();
+  return clock_.woke_since(now - silence(peer, now), Duration::zero()) && time_against(peer, now) > deadline_ / 3;
 }
 
 Duration Liveness::scaled(Duration span) const {
@@ -161,16 +166,10 @@ Duration Liveness::time_left_at_most(Time then, Time now) const {
 }
 
 // A lone answer puts the error off only as far as the promised bound allows.
-Duration Liveness::time_left(PeerIndex peer, Time proof, Time now) const {
-  const Duration left = time_left(proof, now);
+Duration Liveness::time_left(PeerIndex peer, Time best, Time now) const {
+  const Duration left = time_left(best, now);
   const Unconfirmed* lone = unconfirmed(peer);
-  return lone != nullptr ? std::min(left, time_left_at_most(lone->since, now)) : left;
-}
-
-// So do neighbours' proofs, of a peer that answers them and not us.
-Duration Liveness::time_left_for_port(PeerIndex peer, Time own_proof, Time now) const {
-  const Time since = contract_.singled_out_since(peer);
-  return since != kNever && since >= own_proof ? time_left_at_most(since, now) : Duration::max();
+  return lone != nullptr && best <= own_proof(peer, now) ? std::min(left, time_left_at_most(lone->since, now)) : left;
 }
 
 // Our own pauses put the error off only as far as the promised bound allows, but a process that has just woken listens
@@ -190,10 +189,8 @@ Duration Liveness::time_left(Time then, Time now) const {
 }
 
 void Liveness::run(Time now, Subject& subject) {
-  contract_.mark_awake(now);
   if (now < checks_.next_deadline()) return clock_.running(now);
   now_ = now;
-  contract_.note_activity(now);
   clock_.timers_ran(checks_.next_deadline(), now);
   for (int i = 0; i < kPeersInSlice; ++i) {
     const auto due = checks_.pop_due(now);
@@ -205,36 +202,49 @@ void Liveness::run(Time now, Subject& subject) {
 void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   SENNIT_ASSERT(watching(peer));
   if (!subject.needs(peer)) return unwatch(peer);
-  contract_.heed_neighbours(peer, now);
-  const Time own_proof = time_of(proofs_[peer], now);
-  const Time proof = best_proof(peer, own_proof, now);
-  Duration left = time_left(peer, proof, now);
-  RateContract::Evidence evidence{own_proof, proof, deadline_ - left, unread_};
-  // The retries go on until a lone answer is confirmed.
-  if (const Unconfirmed* lone = unconfirmed(peer)) {
-    evidence.own_proof = evidence.proof = lone->since;
-    evidence.just_answered = now - lone->answered < deadline_ / 8;
-  }
-  contract_.check_port(peer, evidence, now);
-  left = std::min(left, time_left_for_port(peer, own_proof, now));
+  const Evidence evidence = evidence_of(peer, now);
+  const Unconfirmed* lone = unconfirmed(peer);
+  Duration left = time_left(peer, evidence.proof, now);
   // A response to a search, or a small hello, says nothing of data, so it too puts the error off only as far as the
-  // bound allows. So does a queue, in which an answer may be standing.
+  // bound allows.
   if (left <= Duration::zero()) {
-    const Time since = std::max(last_sign(peer, subject), evidence.proof + contract_.queueing_delay(peer, now));
-    left = std::min(
-        {time_left(since, now), time_left_at_most(evidence.proof, now), time_left_for_port(peer, own_proof, now)});
+    const Time proof = lone != nullptr ? lone->since : evidence.proof, sign = last_sign(peer, subject);
+    if (sign > proof) left = std::min(time_left(sign, now), time_left_at_most(proof, now));
   }
   if (left <= Duration::zero()) {
     unwatch(peer);
     return subject.give_up(peer, now);
   }
-  contract_.join_roll_call(peer, now);
-  Time due = contract_.keepalive_due(peer, evidence, now);
-  const bool probes = due <= now && contract_.admit_keepalive(peer, evidence, now);
-  if (due <= now) due = contract_.keepalive_due(peer, evidence, now);
-  due = std::min(due, contract_.port_review_due(peer, now));
-  checks_.schedule(std::min(jittered(std::max(due, now + milliseconds(1)), now), now + left), peer);
-  if (probes) subject.probe(peer, now);
+  // The questions go on until a lone answer is confirmed.
+  const Time silent_from = own_proof(peer, now) + interval();
+  const bool is_due = now >= silent_from || lone != nullptr;
+  const Time next = is_due ? ask(peer, evidence, left, now, subject) : jittered(silent_from, now);
+  checks_.schedule(std::min(std::max(next, now + milliseconds(1)), now + left), peer);
+}
+
+Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time now, Subject& subject) {
+  const bool urgent = left < deadline_ / 8;
+  // After so long a silence the peer may have given us up, which only it can say.
+  const bool may_have_lapsed = urgent || clock_.woke_since(own_proof(peer, now), deadline_ * 3 / 4);
+  Hearsay& hearsay = hearsay_[peer];
+  const bool has_question = hearsay.limit != 0 || may_have_lapsed || subject.awaits_answer(peer);
+  const bool in_doubt = has_question || now - evidence.proof > deadline_ / 4;
+  const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent}, now);
+  const Time next = std::min(jittered(std::max(asked.again, now), now), std::max(asked.at_latest, now));
+  if (hearsay.limit == 0 ? has_question || asked.sent : asked.excused) {
+    hearsay.limit = ticks(now - interval() * 5 / 4);  // It may have been asked just after the last check.
+    hearsay.opened_at = hearsay.asked_at = ticks(now);
+    if (asked.excused) unconfirmed_.erase(peer);
+  } else if (hearsay.limit != 0 && asked.at_latest != kNever) {
+    const Duration unasked = now - time_of(hearsay.asked_at, now) - asked.longest_gap;
+    if (unasked > Duration::zero()) {
+      hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);
+      hearsay.asked_at = ticks(now - asked.longest_gap);
+      unconfirmed_.erase(peer);  // No second answer can be demanded.
+    }
+  }
+  if (asked.sent) hearsay.asked_at = ticks(now);
+  return next;
 }
 
 }  // namespace sennit

@@ -1,5 +1,8 @@
 #include "wire/session_packet.hpp"
 
+#include <bit>
+#include <cmath>
+
 #include <algorithm>
 
 #include "wire/cursor.hpp"
@@ -20,12 +23,9 @@ constexpr unsigned kHasEcho = 0x08;
 constexpr unsigned kMoreSackBlocks = 0x10;
 constexpr unsigned kPaddedProbe = 0x20;
 constexpr unsigned kPaddedAnswer = 0x40;
-constexpr unsigned kRetry = 0x80;
-constexpr unsigned kBehind = 0x80;  // In the count of SACK blocks.
 
 constexpr std::size_t kBytesFromSentOn = 9;  // In the fixed part of an ACK frame.
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
-constexpr Duration kLongestProbeGap = std::chrono::minutes(1);
 
 bool parse_sack_blocks(Reader& reader, std::size_t count, Offset received, std::vector<Range>& ranges) {
   ranges.clear();
@@ -42,7 +42,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   if (out.data.size() < AckFrame::kFixedBytes) return false;
   Reader reader(out.data.data());
   const std::uint64_t flags = reader.get<1>();
-  const std::size_t count_and_flag = reader.get<1>(), range_count = count_and_flag % kBehind;
+  const std::size_t range_count = reader.get<1>();
   if (AckRequest(flags & kAckRequestMask) > AckRequest::reset) return false;
   if (out.data.size() < AckFrame::kFixedBytes + range_count * AckFrame::kBytesPerSackBlock) return false;
 
@@ -50,8 +50,6 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.ack_request = AckRequest(flags & kAckRequestMask);
   ack.padded_probe = (flags & kPaddedProbe) != 0;
   ack.padded_answer = (flags & kPaddedAnswer) != 0;
-  ack.retry = (flags & kRetry) != 0;
-  ack.behind = count_and_flag >= kBehind;
   ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
   ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   ack.limit = ack.cumulative_ack + reader.get<3>();
@@ -63,7 +61,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
   ack.sent = out.header.offset + reader.get<3>();
   ack.backlog = reader.get<4>();
-  ack.probe_gap = std::min<Duration>(std::chrono::milliseconds(reader.get<2>()), kLongestProbeGap);
+  ack.crowd = std::bit_cast<Crowd>(static_cast<std::uint16_t>(reader.get<2>()));
   if (!parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage)) return false;
   ack.sack_blocks = storage;
   out.data = out.data.subspan(ack.size_bytes());
@@ -72,12 +70,15 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   const std::size_t padding = reader.get<AckFrame::kPaddingSizeBytes>();
   out.data = out.data.subspan(AckFrame::kPaddingSizeBytes);
   if (out.data.size() < padding) return false;
-  ack.padding = out.data.first(padding);
   out.data = out.data.subspan(padding);
   return true;
 }
 
 }  // namespace
+
+std::uint8_t Crowd::root_of(std::size_t count) {
+  return static_cast<std::uint8_t>(std::min(std::ceil(std::sqrt(static_cast<double>(count))), double{kMostIn<1>}));
+}
 
 void write_header(std::byte* to, const Header& header) {
   Writer(to + kChecksumBytes)
@@ -92,9 +93,8 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
   writer
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
-              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) |
-              (ack.retry ? kRetry : 0))
-      .put<1>(ack.sack_blocks.size() | (ack.behind ? kBehind : 0))
+              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0))
+      .put<1>(ack.sack_blocks.size())
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
       .put<kTimestampBytes>(ack.echo.value_or(0))
@@ -103,7 +103,7 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
       .put<2>(ack.packet_bytes)
       .put_clamped<3>(ack.sent - offset)
       .put_clamped<4>(ack.backlog)
-      .put_clamped<2>(ack.probe_gap / std::chrono::milliseconds(1));
+      .put<2>(std::bit_cast<std::uint16_t>(ack.crowd));
   for (const Range& range : ack.sack_blocks) writer.put<3>(range.begin - ack.cumulative_ack).put<3>(range.size());
 }
 
@@ -128,10 +128,10 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
 }
 
 [[gnu::flatten]] void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& turn,
-                                       std::size_t data_bytes, std::uint16_t packet_bytes, Duration probe_gap) {
+                                       std::size_t data_bytes, std::uint16_t packet_bytes, Crowd crowd) {
   write_header(to, {.session_id = session_id, .offset = turn.offset, .timestamp = turn.timestamp, .has_ack = true});
   AckFrame ack;
-  ack.probe_gap = probe_gap;
+  ack.crowd = crowd;
   ack.cumulative_ack = turn.cumulative_ack;
   ack.limit = turn.limit;
   ack.echo = turn.echo;

@@ -51,6 +51,22 @@ enum class AckRequest : std::uint8_t {
 inline constexpr Duration kMaxAckDelay = std::chrono::milliseconds(2);
 inline constexpr Duration kShortAckDelay = std::chrono::microseconds(100);  // journal/ack-policy.md
 
+/// How many peers an endpoint has, and how many machines its own has met. Those who ask it anything pace themselves by
+/// these. Each travels as its square root, rounded up.
+class Crowd {
+ public:
+  Crowd() = default;
+  Crowd(std::size_t peers, std::size_t machines) : roots_{root_of(peers), root_of(machines)} {}
+
+  std::uint32_t peers() const { return roots_[0] * roots_[0]; }
+  std::uint32_t machines() const { return roots_[1] * roots_[1]; }
+
+ private:
+  static std::uint8_t root_of(std::size_t count);
+
+  std::array<std::uint8_t, 2> roots_{};
+};
+
 struct AckFrame {
   static constexpr std::size_t kFixedBytes = 32;
   static constexpr std::size_t kBytesPerSackBlock = 6;
@@ -61,15 +77,7 @@ struct AckFrame {
   // travel. The size of the padding comes before it.
   bool padded_probe = false;   ///< Whether the frame is a keepalive that asks for a padded answer.
   bool padded_answer = false;  ///< Whether the frame answers a padded probe.
-  /// Whether the writer's earlier padded probes have gone unanswered, so that this one's answer may be sent in copies.
-  bool retry = false;
-  /// The padding of a frame that has been read, which may hold a roll call of the writer's machine. It is not used for
-  /// writing.
-  ConstBytes padding;
-  /// The time that the writer asks each peer to leave between probes of it. It travels in whole milliseconds, up to a
-  /// minute.
-  Duration probe_gap{};
-  bool behind = false;  ///< Whether the writer gets its packets late, so that its answers may take seconds.
+  Crowd crowd;
 
   // About the reader's stream.
   Offset cumulative_ack = 0;           ///< The offset before which all of the reader's stream has arrived.
@@ -129,7 +137,7 @@ struct WholeTurn {
 bool is_whole_turn(ConstBytes packet);
 WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected);
 void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& turn, std::size_t data_bytes,
-                      std::uint16_t packet_bytes, Duration probe_gap);
+                      std::uint16_t packet_bytes, Crowd crowd);
 
 /// Cuts the hello that follows a session packet off it, and returns that. Neither has been verified.
 ConstBytes detach_hello(Bytes& packet);

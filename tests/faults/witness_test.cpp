@@ -95,6 +95,39 @@ TEST_P(TwoMachines, ANeighbourProvesACrashUnderEncryptionAndLossAndWithoutIcmp) 
   survivor.join();
 }
 
+// Sweeps alone would take over 0.1 s in half of the rounds.
+TEST_P(TwoMachines, AKillIsReportedWithinATenthOfASecondWithoutALauncherThoughANeighbourIsPaused) {
+  Process paused(bystander()), neighbour(bystander());
+  paused.channel().get<Address>(), neighbour.channel().get<Address>();
+  paused.pause();
+  constexpr int kRounds = 9;
+  Process survivor([&](const Channel& test) {
+    lab_->enter(0);
+    Node node(settings_);
+    for (int round = 0; round < kRounds; ++round) {
+      const Peer victim = node.peers.insert(test.get<Address>());
+      node.finish(node.endpoint.send(victim, 1, {}));
+      node.endpoint.receive(victim, 2, {}).check();
+      test.put();
+      EXPECT_EQ(node.next().status, Errc::peer_exited);
+      test.put();
+    }
+  });
+  int prompt = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    Process victim(bystander());
+    survivor.channel().put(victim.channel().get<Address>());
+    survivor.channel().get();
+    std::this_thread::sleep_for(400ms + round * 23ms);
+    const auto killed = std::chrono::steady_clock::now();
+    victim.kill();
+    survivor.channel().get();
+    prompt += std::chrono::steady_clock::now() - killed < 100ms ? 1 : 0;
+  }
+  EXPECT_GE(prompt, kRounds - 1);  // The test itself may wait for a core.
+  survivor.join();
+}
+
 TEST_P(TwoMachines, APausedWitnessKeepsNoReplacementFromItsAddress) {
   Process victim(bystander()), neighbour(bystander());
   const auto address = victim.channel().get<Address>();

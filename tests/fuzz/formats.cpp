@@ -18,7 +18,8 @@ void read_as_packet(Input& input) {
   wire::write_ack(&written[wire::Header::kBytes], parsed.ack, parsed.header.offset);
   if (parsed.ack.padded_probe || parsed.ack.padded_answer)
     store(&written[wire::Header::kBytes + parsed.ack.size_bytes()],
-          static_cast<std::uint16_t>(parsed.ack.padding.size()));
+          static_cast<std::uint16_t>(packet.size() - wire::Header::kBytes - parsed.ack.size_bytes() -
+                                     wire::AckFrame::kPaddingSizeBytes - parsed.data.size()));
   require(wire::parse(written, expected, ranges_again, again) && ranges_again == ranges &&
               again.header.offset == parsed.header.offset && again.ack.cumulative_ack == parsed.ack.cumulative_ack &&
               again.data.size() == parsed.data.size(),

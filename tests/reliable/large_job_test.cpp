@@ -1,5 +1,7 @@
-// In a large job, a peer is spared probes until it has advertised its own gap. Outages under 5 s must fail nothing.
+// In a large job, a peer is spared probes until it has said how many peers it has. Outages under 5 s must fail nothing.
+#include "base/random.hpp"
 #include "reliable/pair.hpp"
+#include "wire/heartbeat.hpp"
 
 namespace sennit::reliable::testing {
 namespace {
@@ -57,6 +59,61 @@ TEST(LargeJob, TwoShortCutsFailNothingAt100msRtt) {
 }
 
 TEST(LargeJob, TwoShortCutsFailNothingAt300msRtt) { EXPECT_EQ(failures(300ms, {1s, 10s}), 0); }
+
+/// One that waits for a peer on whose machine 8,000 others call, so that only heartbeats keep it in touch.
+struct CrowdedPeer : ::testing::Test {
+  CrowdedPeer() {
+    wire.state = [this](const Side& from, Packet&) {
+      asked += &from == &a ? 1 : 0;
+      return random.chance(loss) ? std::nullopt : std::optional(20us);
+    };
+    a.waiting = true;
+    a.send_to(b, 100);
+    run(1min, 0);
+  }
+  void run(Duration span, double chance_of_loss) {
+    loss = chance_of_loss;
+    wire.run(a, b, span);
+  }
+
+  Side a{1, "a"}, b{2, "b", "key", false, ProviderLimits{}.packet_bytes, Settings{}.reorder_bytes, 8000};
+  Wire wire;
+  Random random{1};
+  double loss = 0;
+  int asked = 0;
+};
+
+TEST_F(CrowdedPeer, IsAskedOnlyAsOftenAsTheDeadlineNeeds) {
+  const std::uint64_t before = a.statistics.keepalives;
+  wire.run(a, b, 2s, [&] { return a.statistics.keepalives != before; });
+  run(1ms, 0);
+  asked = 0;
+  run(7s, 1);
+  EXPECT_LE(asked, 12);
+  EXPECT_TRUE(a.endings.empty());
+  run(1600ms, 1);
+  EXPECT_GT(asked, 20);
+  EXPECT_EQ(a.endings, std::vector{Errc::peer_unreachable});
+}
+
+TEST_F(CrowdedPeer, SurvivesACutOfFiveSecondsAtAnyMoment) {
+  for (int i = 0; i < 200; ++i) run(4s + i * 13ms, 0), run(5s, 1);
+  EXPECT_TRUE(a.endings.empty());
+}
+
+TEST_F(CrowdedPeer, SurvivesHeavyLossThatBeginsAfterACut) {
+  for (int i = 0; i < 200; ++i) run(30s + i * 13ms, 0), run(5s, 1), run(4s, 0.3);
+  EXPECT_TRUE(a.endings.empty());
+}
+
+TEST_F(CrowdedPeer, IsGivenUpInTimeIfOnlyHeartbeatsPass) {
+  wire.state = [](const Side&, Packet& packet) {
+    return wire::is_heartbeat(packet) ? std::optional(20us) : std::nullopt;
+  };
+  a.send_to(b, 100);
+  EXPECT_FALSE(wire.run(a, b, 7s, [&] { return !a.endings.empty(); }));
+  EXPECT_TRUE(wire.run(a, b, 3s, [&] { return !a.endings.empty(); }));
+}
 
 }  // namespace
 }  // namespace sennit::reliable::testing

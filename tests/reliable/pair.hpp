@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 
@@ -25,7 +26,7 @@ class Side final : public test::Mailbox, public TransportClient {
   Side(std::uint16_t port, std::string_view incarnation, std::string_view key = "key", bool encrypt = false,
        std::size_t packet_bytes = ProviderLimits{}.packet_bytes, std::size_t reorder_bytes = Settings{}.reorder_bytes,
        std::uint32_t phantom_peers = 0)
-      : Mailbox({Address::ipv4(0x7f000001, port)},
+      : Mailbox({Address::ipv4(phantom_peers == 0 ? 0x7f000001 : 0x7f000002, port)},
                 {.packet_bytes = packet_bytes, .burst_packets = 44, .receive_bytes = 1 << 20},
                 [this](const Burst&, Packet packet) { outgoing.push_back(std::move(packet)); }),
         incarnation(Secret::from_text(incarnation).derive("")) {

@@ -25,20 +25,26 @@ class Watch : public testing::Test, Liveness::Subject {
 
   void run_once_after(Duration span) { liveness.run(now += span, *this); }
 
-  Liveness liveness{kDeadline, 1};
+  Liveness liveness{kDeadline, 1, [this](PeerIndex, Time when) {
+                      return machine_vouches ? std::optional(Liveness::Word{when - 500ms, port_blocked_since, false})
+                                             : std::nullopt;
+                    }};
   const Time start{1h};
   Time now = start;
   bool needed = true, answers = false;
-  double loss = 0;
-  Random random{1};
+  bool machine_vouches = false, has_spare_packets = true, has_data_in_flight = false;
+  Time port_blocked_since = kNever;
   int probes = 0;
   std::optional<Time> given_up, found;
 
  private:
   bool needs(PeerIndex) const override { return needed; }
-  void probe(PeerIndex peer, Time when) override {
+  bool awaits_answer(PeerIndex) const override { return has_data_in_flight; }
+  Liveness::Asked ask(PeerIndex peer, const Liveness::Standing&, Time when) override {
+    if (!has_spare_packets) return {.longest_gap = 1s, .again = when + 1s, .at_latest = when + 500ms};
     ++probes;
-    if (answers && !random.chance(loss)) liveness.alive_at(peer, when);
+    if (answers) liveness.alive_at(peer, when);
+    return {.sent = true, .again = when + liveness.interval() / 8};
   }
   std::optional<Time> found_at(PeerIndex) const override { return found; }
   void give_up(PeerIndex, Time when) override { given_up = when; }
@@ -51,39 +57,39 @@ TEST_F(Watch, ASilentPeerIsProbedOftenAndGivenUpAtTheDeadline) {
   EXPECT_FALSE(liveness.watching(kPeer));
 }
 
-TEST_F(Watch, APeerThatAdvertisesALongGapIsProbedOnlyAsOftenAsTheDeadlineNeeds) {
-  liveness.contract().take_advertised(kPeer, 20s);
+TEST_F(Watch, ItsMachinesWordKeepsAPeerThatIsNeverAskedItself) {
+  machine_vouches = true, has_spare_packets = false;
+  run_for(1h);
+  EXPECT_FALSE(given_up);
+  machine_vouches = false;
   run_for(7s);
-  EXPECT_LE(probes, 12);  // One after 1.4 s, and then one every half second.
+  EXPECT_FALSE(given_up);
+  run_for(1500ms);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, ItsMachinesWordDoesNotKeepAPeerThatLeavesItsOwnQuestionsUnanswered) {
+  machine_vouches = true;
   run_for(1min);
-  EXPECT_GT(probes, 20);
   EXPECT_NEAR((given_up.value() - start) / 1ms, kDeadline / 1ms, 100);
 }
 
-TEST_F(Watch, AnOverloadedPeerSurvivesACutOfFiveSecondsAtAnyMoment) {
-  liveness.contract().take_advertised(kPeer, 20s);
-  for (int i = 0; i < 200; ++i) {
-    answers = true;
-    run_for(4s + i * 13ms);
-    answers = false;
-    run_for(5s);
-  }
+TEST_F(Watch, OnlyTheTimeInWhichAQuestionIsRepeatedCountsAgainstAPeerThatItsMachineVouchesFor) {
+  machine_vouches = has_data_in_flight = true, has_spare_packets = false;
+  run_for(1min);
+  has_spare_packets = true;
+  run_for(6s);
   EXPECT_FALSE(given_up);
+  run_for(2500ms);
+  EXPECT_TRUE(given_up);
 }
 
-TEST_F(Watch, APeerThatAdvertisesALongGapSurvivesHeavyLossThatBeginsAfterACut) {
-  liveness.contract().take_advertised(kPeer, 20s);
-  for (int i = 0; i < 200; ++i) {
-    answers = true;
-    loss = 0;
-    run_for(30s + i * 13ms);
-    answers = false;
-    run_for(5s);
-    answers = true;
-    loss = 0.5;  // Of round trips, so 30% each way.
-    run_for(4s);
-  }
-  EXPECT_FALSE(given_up);
+TEST_F(Watch, NoMachinesWordCountsOnceOurOwnPortIsBlocked) {
+  machine_vouches = true, has_spare_packets = false;
+  run_for(1min);
+  port_blocked_since = now - 2s;
+  run_for(1min);
+  EXPECT_NEAR((given_up.value() - port_blocked_since) / 1ms, kDeadline / 1ms, 100);
 }
 
 TEST_F(Watch, APeerThatAnswersIsSeldomProbedAndNeverGivenUp) {
@@ -91,16 +97,6 @@ TEST_F(Watch, APeerThatAnswersIsSeldomProbedAndNeverGivenUp) {
   run_for(1min);
   EXPECT_FALSE(given_up);
   EXPECT_LT(probes, 120);
-}
-
-TEST_F(Watch, APeerWhoseAnswersComeSecondsLateIsNeitherGivenUpNorProbedHarder) {
-  for (int second = 0; second < 60; ++second) {
-    run_for(1s);
-    liveness.answered(kPeer, now - 4s, true, now);
-    if (second == 5) probes = 0;
-  }
-  EXPECT_FALSE(given_up);
-  EXPECT_LT(probes, 110);
 }
 
 TEST_F(Watch, TimeWithUnreadPacketsInOurQueueDoesNotCountAgainstAPeer) {
@@ -156,12 +152,12 @@ TEST_F(Watch, TwoPausesOfFourAndAHalfSecondsInTurnFailNothing) {
   EXPECT_FALSE(given_up);
 }
 
-TEST_F(Watch, TwoPausesOfFourSecondsInTurnFailNothingWithAPeerThatAdvertisesALongGap) {
-  liveness.contract().take_advertised(kPeer, 20s);
+TEST_F(Watch, TwoPausesOfFourSecondsInTurnFailNothingWithAPeerThatOnlyItsMachineVouchesFor) {
+  has_spare_packets = false;
   for (int i = 0; i < 200; ++i) {
-    answers = true;
+    machine_vouches = true;
     run_for(4s + i * 13ms);
-    answers = false;
+    machine_vouches = false;
     if (i % 2 == 0) run_for(4s);
     now += 4s;
     if (i % 2 != 0) run_for(4s);
@@ -218,7 +214,7 @@ TEST_F(Watch, AfterALongPauseOfOursWeListenAsLongHoweverLongThePeerWasSilentBefo
 TEST_F(Watch, AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyondTenSeconds) {
   run_for(8s);
   for (const Duration asked : {1s, 2s, 3s, 7s}) {
-    liveness.answered(kPeer, start + asked, true, now);
+    liveness.answered(kPeer, start + asked, now);
     run_for(400ms);
   }
   EXPECT_FALSE(given_up);
@@ -228,16 +224,16 @@ TEST_F(Watch, AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyond
 
 TEST_F(Watch, ASecondAnswerAfterALongSilenceRenewsTheWholeDeadline) {
   run_for(8s);
-  EXPECT_TRUE(liveness.answered(kPeer, now - 1ms, true, now));
+  EXPECT_TRUE(liveness.answered(kPeer, now - 1ms, now));
   run_for(5ms);
-  EXPECT_FALSE(liveness.answered(kPeer, now - 5ms, true, now));
+  EXPECT_FALSE(liveness.answered(kPeer, now - 5ms, now));
   run_for(8s);
   EXPECT_FALSE(given_up);
 }
 
 TEST_F(Watch, OneLateAnswerRenewsTheWholeDeadlineIfDataHasMovedEverSinceItsQuestion) {
   run_for(8s);
-  EXPECT_FALSE(liveness.answered(kPeer, start + 4s, true, now, {.stuck_since = now, .moving_since = start + 1s}));
+  EXPECT_FALSE(liveness.answered(kPeer, start + 4s, now, {.stuck_since = now, .moving_since = start + 1s}));
   run_for(4400ms);
   EXPECT_FALSE(given_up);
   run_for(200ms);
@@ -246,8 +242,8 @@ TEST_F(Watch, OneLateAnswerRenewsTheWholeDeadlineIfDataHasMovedEverSinceItsQuest
 
 TEST_F(Watch, DataThatBeganToMoveAfterTheQuestionOrIsStuckOneWayConfirmsNoAnswer) {
   run_for(8s);
-  liveness.answered(kPeer, start + 4s, true, now, {.stuck_since = kNever, .moving_since = start + 5s});
-  liveness.answered(kPeer, start + 7s, true, now, {.stuck_since = start + 6s, .moving_since = start + 5s});
+  liveness.answered(kPeer, start + 4s, now, {.stuck_since = kNever, .moving_since = start + 5s});
+  liveness.answered(kPeer, start + 7s, now, {.stuck_since = start + 6s, .moving_since = start + 5s});
   run_for(1900ms);
   EXPECT_TRUE(given_up);
 }
@@ -258,14 +254,6 @@ TEST_F(Watch, AResponseToASearchPutsTheErrorOffButNotBeyondTenSeconds) {
   EXPECT_FALSE(given_up);
   run_for(300ms);
   EXPECT_TRUE(given_up);
-}
-
-TEST_F(Watch, OneAnswerOfAHubRenewsTheWholeDeadline) {
-  liveness.contract().take_advertised(kPeer, 20s);
-  run_for(8s);
-  liveness.answered(kPeer, now - 1s, true, now);
-  run_for(7s);
-  EXPECT_FALSE(given_up);
 }
 
 TEST_F(Watch, AProcessThatIsBehindWithItsChecksStillGivesUpInTime) {

@@ -56,14 +56,14 @@ TEST(SessionPacket, RefusesTruncationAndRangesOutOfOrder) {
 TEST(SessionPacket, PaddingComesBetweenTheAckFrameAndTheStreamBytes) {
   std::vector<Range> storage;
   SessionPacket parsed;
-  auto packet = packet_with({.padded_probe = true, .retry = true, .behind = true, .sent = kNearWrap + 200});
+  auto packet = packet_with({.padded_probe = true, .crowd = {8000, 1000}, .sent = kNearWrap + 200});
   const std::size_t size_at = packet.size() - 3;
   packet.resize(size_at + AckFrame::kPaddingSizeBytes + 10);
   packet[size_at] = std::byte{7};
   ASSERT_TRUE(parse(packet, {}, storage, parsed));
-  EXPECT_TRUE(parsed.ack.retry);
-  EXPECT_TRUE(parsed.ack.behind);
-  EXPECT_EQ(parsed.ack.padding.size(), 7U);
+  EXPECT_EQ(parsed.ack.crowd.peers(), 90U * 90);
+  EXPECT_EQ(parsed.ack.crowd.machines(), 32U * 32);
+  EXPECT_EQ(parsed.data.data(), &packet[size_at + AckFrame::kPaddingSizeBytes + 7]);
   EXPECT_EQ(parsed.data.size(), 3U);
   packet[size_at] = std::byte{11};
   EXPECT_FALSE(parse(packet, {}, storage, parsed));

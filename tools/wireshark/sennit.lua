@@ -6,11 +6,11 @@ local sennit = Proto("sennit", "Sennit")
 local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 32, 105, 24
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
-local SESSION, HELLO, DISMISSAL, EXIT_NOTICE, EXIT_QUERY, ENVELOPE = 0, 1, 4, 6, 7, 8
+local SESSION, HELLO, DISMISSAL, EXIT_NOTICE, EXIT_QUERY, ENVELOPE, HEARTBEAT = 0, 1, 4, 6, 7, 8, 9
 local EXIT_BYTES = 61
 
 local KINDS = { [0] = "session", "hello", "no-session", "refusal", "dismissal", "translated", [EXIT_NOTICE] = "exit notice",
-  [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope" }
+  [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope", [HEARTBEAT] = "heartbeat" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }
@@ -20,11 +20,13 @@ local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 f
   .. "packet_bytes:2 epoch:4"
 local HELLO_SIZE_AT = 83 -- of packet_bytes, whose lowest bit is a flag
 local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
+local HEARTBEAT_LAYOUT = "from:16 from_port:2 stamp:5 echo:5 held_ms:4 machines:2 age_unit_ms:3 processes:1"
+local HEARTBEAT_PURPOSES = { [0] = "question", "reminder", "answer", "ping", "pong", "wake" }
 local PADDED_STEPS = { [1] = true, [2] = true, [6] = true } -- challenge, response and search
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 packet_bytes:2 ahead:3 backlog:4 "
-  .. "probe_gap_ms:2"
+  .. "peers_root:1 machines_root:1"
 local RECORDS = {
   [0] = { "notices", "" },
   { "message", "id:4 tag:8 data:8?" },
@@ -111,12 +113,12 @@ compile_kinds("record.", RECORDS, 0x0f)
 compile_kinds("notice.", NOTICES)
 local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", HEADER_LAYOUT)
 local exit_steps = compile("exit.", EXIT_LAYOUT)
+local heartbeat_steps = compile("heartbeat.", HEARTBEAT_LAYOUT)
 local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "nothing_taken", "padded", "introduction" })
 local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission", "has_hello", "filler" })
-local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer",
-  "retry" })
+local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
 sennit.fields = fields
 
@@ -241,8 +243,7 @@ local function add_control(tree, packet, summary)
   add_flags(item, control_flags, first)
   local at, values = add_fields(item, control_steps, packet, HEADER_BYTES + 1)
   local ranges = values.ranges:tonumber()
-  if has(ranges, 0x80) then summary[#summary + 1] = "behind" end
-  for _ = 1, bit.band(ranges, 0x7f) do at = at and add_fields(item, range_steps, packet, at) end
+  for _ = 1, ranges do at = at and add_fields(item, range_steps, packet, at) end
   if at and has(first:uint(), 0x60) then -- Padding follows, after its size.
     at = at + 2 <= packet:len() and at + 2 + packet(at, 2):le_uint()
     if at and at > packet:len() then at = nil end
@@ -305,6 +306,10 @@ local function add_packet(root, packet, pinfo, state)
   if kind == EXIT_QUERY then sound = packet:len() == EXIT_BYTES end
   if kind == EXIT_NOTICE then sound = packet:len() == EXIT_BYTES and add_fields(tree, exit_steps, packet, PREFIX_BYTES) end
   if kind == ENVELOPE then sound = add_envelope(tree, packet, summary) end
+  if kind == HEARTBEAT then
+    summary[2] = HEARTBEAT_PURPOSES[purpose_of(packet)]
+    sound = summary[2] and add_fields(tree, heartbeat_steps, packet, PREFIX_BYTES)
+  end
   if not sound then tree:add_proto_expert_info(malformed) end
   return table.concat(summary, ", ")
 end

@@ -42,6 +42,14 @@ Neighbourhood& FabricState::neighbourhood() {
   return neighbourhood_ ? *neighbourhood_ : neighbourhood_.emplace(key_, settings_.port_range);
 }
 
+std::shared_ptr<const MachineMemory> FabricState::machine_memory(std::uint64_t topic, std::size_t words) {
+  const auto locked = lock();
+  std::erase_if(machine_memories_, [](const auto& each) { return each.second.expired(); });
+  std::shared_ptr<const MachineMemory> memory = machine_memories_[topic].lock();
+  if (!memory) machine_memories_[topic] = memory = std::make_shared<const MachineMemory>(topic, words);
+  return memory;
+}
+
 std::scoped_lock<std::mutex> FabricState::lock() const {
   owner_.check();
   return std::scoped_lock(mutex_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -38,6 +40,8 @@ class FabricState {
 
   /// The table of this machine's endpoints, and its witness. It is made on first use, which may throw `Error`.
   Neighbourhood& neighbourhood();
+  /// A `MachineMemory` that is attached only once, however many endpoints of this fabric use it.
+  std::shared_ptr<const MachineMemory> machine_memory(std::uint64_t topic, std::size_t words);
 
   void add_provider(NamedFactory factory);
   /// Chooses the providers for an endpoint. Throws `Error` if the settings name an unknown one, or only ones that
@@ -59,6 +63,7 @@ class FabricState {
   mutable std::mutex mutex_;
   std::vector<NamedFactory> factories_;
   std::optional<Neighbourhood> neighbourhood_;
+  std::map<std::uint64_t, std::weak_ptr<const MachineMemory>> machine_memories_;  ///< By topic.
 };
 
 }  // namespace sennit::fabric

@@ -16,7 +16,6 @@
 namespace sennit::fabric {
 namespace {
 
-constexpr std::size_t kWords = 32768;
 constexpr int kOnlyOwner = 0600;
 /// A bit in a segment's name that marks it as a proposal, which may yet lose to another that was made at the same
 /// moment.
@@ -111,8 +110,9 @@ Segment find_or_make(std::uint64_t name, std::size_t size) {
 
 }  // namespace
 
-MachineMemory::MachineMemory(const Secret& job_key, const Address& own_address)
-    : MachineMemory(job_key.derive("machine memory 1", {bytes_of(own_address.ip)}), kWords) {}
+std::uint64_t MachineMemory::topic_of(const Secret& key, const Address& own_address, Duration peer_timeout) {
+  return key.derive("machine state 1", {bytes_of(own_address.ip), bytes_of(peer_timeout)});
+}
 
 MachineMemory::MachineMemory(std::uint64_t topic, std::size_t words) : words_(words) {
   const std::uint64_t network = namespace_of("/proc/thread-self/ns/net"), clock = namespace_of("/proc/self/ns/time");

@@ -12,13 +12,15 @@
 
 #include "base/secret.hpp"
 #include "sennit/address.hpp"
+#include "sennit/time.hpp"
 
 namespace sennit::fabric {
 
 class MachineMemory {
  public:
-  /// Attaches to the memory of the endpoints that have the same key, IP address, network namespace and clock.
-  MachineMemory(const Secret& job_key, const Address& own_address);
+  /// The topic of the endpoints that have the same key, IP address and peer timeout.
+  static std::uint64_t topic_of(const Secret& key, const Address& own_address, Duration peer_timeout);
+
   /// Attaches to so many words, shared with the processes that give the same secret topic and have the same namespace
   /// and clock.
   MachineMemory(std::uint64_t topic, std::size_t words);

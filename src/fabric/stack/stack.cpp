@@ -10,6 +10,7 @@
 #include "base/replaced_incarnations.hpp"
 #include "base/try_allocating.hpp"
 #include "base/uncancelable.hpp"
+#include "link/machine_state.hpp"
 #include "paths/machine_notes.hpp"
 #include "reliable/reliable_transport.hpp"
 
@@ -130,7 +131,7 @@ void Stack::open_datagrams() {
       .draws_keys = port_.options().draws_keys,
       .peers_have_started = port_.peers_have_started(),
       .epoch = port_.epoch(),
-      .open_shared_liveness = [this] { return open_shared_liveness(); },
+      .machine_memory = open_machine_state(),
       .open_path_notes = [this] { return open_path_notes(); },
       .observer = &observer_,
       .directory = peers_.get(),
@@ -209,9 +210,10 @@ std::span<std::uint64_t> Stack::open_path_notes() {
   return path_notes_.emplace(topic, paths::MachineNotes::kSharedWords).words();
 }
 
-SharedLiveness* Stack::open_shared_liveness() {
-  const std::span words = machine_memory_.emplace(peers_->domain().fabric->key(), port_.address()).words();
-  return words.empty() ? nullptr : &shared_liveness_.emplace(words);
+std::span<std::uint64_t> Stack::open_machine_state() {
+  const std::uint64_t topic = MachineMemory::topic_of(port_.key(), port_.address(), port_.settings().peer_timeout);
+  machine_state_ = peers_->domain().fabric->machine_memory(topic, link::MachineState::words());
+  return machine_state_->words();
 }
 
 void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost) {

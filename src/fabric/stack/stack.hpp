@@ -13,7 +13,6 @@
 #include "fabric/stack/router.hpp"
 #include "messaging/messenger.hpp"
 #include "observe/endpoint_observer.hpp"
-#include "transport/shared_liveness.hpp"
 
 namespace sennit::fabric {
 
@@ -116,7 +115,7 @@ class Stack {
   void met_obstacle(const Address& peer, Obstacle obstacle);
   void register_with_witnesses();
   std::span<std::uint64_t> open_path_notes();
-  SharedLiveness* open_shared_liveness();
+  std::span<std::uint64_t> open_machine_state();
   void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
   std::size_t lingering_peers() const;
   void count_drops();
@@ -139,8 +138,8 @@ class Stack {
   std::map<PeerIndex, KnownRestart> known_restarts_;  ///< As of when this endpoint was enabled.
   std::map<PeerIndex, std::uint64_t> successors_;     ///< `Restart::successor` of the last restart at each address.
   std::optional<Registration> registration_;
-  std::optional<MachineMemory> machine_memory_, path_notes_;
-  std::optional<SharedLiveness> shared_liveness_;
+  std::shared_ptr<const MachineMemory> machine_state_;
+  std::optional<MachineMemory> path_notes_;
   std::unique_ptr<shm::LocalTransport> shm_;
   std::unique_ptr<Transport> datagrams_;
   std::optional<PolledTransport> polled_shm_, polled_datagrams_;

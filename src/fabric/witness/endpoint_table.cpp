@@ -37,6 +37,7 @@ Time time_of(std::uint64_t word) { return Time(Duration(word)); }
 struct EndpointTable::Place {
   Word ticket, incarnation, last_words, closed, gone, tended_at, peers_added;
   Word process;  ///< The name of the process that has left last words, or 0.
+  Word maker;    ///< The name of the process that made the entry.
   Word announcements;
   Word retired, gone_since;
   SharedAddress address;
@@ -49,7 +50,7 @@ struct EndpointTable::Layout {
 };
 
 EndpointTable::EndpointTable(const Secret& job_key)
-    : memory_(job_key.derive("endpoint table 4"), sizeof(Layout) / sizeof(Word)),
+    : memory_(job_key.derive("endpoint table 5"), sizeof(Layout) / sizeof(Word)),
       layout_(reinterpret_cast<Layout*>(memory_.words().data())) {}
 
 std::uint64_t EndpointTable::identity() {
@@ -91,6 +92,7 @@ std::optional<EndpointTable::Entry> EndpointTable::add_in_free_place(const Addre
     place.incarnation = incarnation;
     place.last_words = last_words;
     place.process = 0;
+    place.maker = own_process_name();
     place.announcements = 0;
     place.tended_at = 0;
     place.peers_added = 0;
@@ -123,6 +125,14 @@ std::vector<EndpointTable::Entry> EndpointTable::entries() const {
     if (const auto entry = read(place)) all.push_back(*entry);
   }
   return all;
+}
+
+std::set<std::uint64_t> EndpointTable::processes() const {
+  std::set<std::uint64_t> names;
+  for (const Entry& entry : entries()) {
+    if (const Place& place = layout_->places[entry.place]; place.gone != entry.ticket) names.insert(place.maker);
+  }
+  return names;
 }
 
 std::optional<EndpointTable::Entry> EndpointTable::find(const Address& address) const {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "fabric/stack/machine_memory.hpp"
@@ -40,6 +41,8 @@ class EndpointTable {
   void remove(const Entry& entry);
   bool holds(const Entry& entry) const;
   std::vector<Entry> entries() const;
+  /// The names of the processes that made the entries which are not marked as gone.
+  std::set<std::uint64_t> processes() const;
   std::optional<Entry> find(const Address& address) const;
   bool has_last_words(const Entry& entry) const;
 

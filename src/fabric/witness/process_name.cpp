@@ -6,7 +6,6 @@
 
 #include <cerrno>
 
-#include "base/file_descriptor.hpp"
 #include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
@@ -22,10 +21,18 @@ std::uint64_t own_process_name() {
   return std::uint64_t{space.st_ino} << kIdBits | static_cast<std::uint32_t>(getpid());
 }
 
+FileDescriptor open_process(std::uint64_t process_name) {
+  if (process_name == 0 || process_name >> kIdBits != own_process_name() >> kIdBits) {
+    errno = EINVAL;
+    return {};
+  }
+  return FileDescriptor::not_inherited(
+      [&] { return static_cast<int>(syscall(SYS_pidfd_open, static_cast<pid_t>(process_name), 0)); });
+}
+
 bool has_ended(std::uint64_t process_name) {
-  if (process_name == 0 || process_name >> kIdBits != own_process_name() >> kIdBits) return false;
   const Uncancelable uncancelable;
-  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, static_cast<pid_t>(process_name), 0)));
+  const FileDescriptor process = open_process(process_name);
   if (!process) return errno == ESRCH;
   pollfd ended{process.get(), POLLIN, 0};  // It may still wait for its parent.
   return poll(&ended, 1, 0) == 1 && (ended.revents & POLLIN) != 0;

@@ -3,10 +3,15 @@
 
 #include <cstdint>
 
+#include "base/file_descriptor.hpp"
+
 namespace sennit::fabric {
 
 /// This process's id and the namespace in which that holds, or 0 if there is no /proc to tell.
 std::uint64_t own_process_name();
+
+/// A pidfd, which becomes readable once that process has ended. Empty if there is none to be had, with `errno` set.
+FileDescriptor open_process(std::uint64_t process_name);
 
 /// Whether all threads of that process have ended. False if that is unknown: it is in another namespace, the kernel is
 /// older than 5.3, or its id has been given out again.

@@ -52,6 +52,7 @@ void Witness::run() {
       if (due) next_turn = time + kPeriod;
       if (wanted || due) tend_stand_ins(time);
       if (wanted || (due && table_.claim_sweep(kPeriod / 2, time))) sweep(time);
+      if (wanted || due) exits_.follow(table_.processes());
       serve_until(last ? time : next_turn);
     } catch (const std::exception&) {
       if (!last) std::this_thread::sleep_for(kPeriod);  // Without memory, the notices wait.
@@ -110,12 +111,14 @@ void Witness::tend_stand_ins(Time now) {
 void Witness::serve_until(Time deadline) {
   std::vector<pollfd> watched;
   for (const StandIn& stand_in : stand_ins_) watched.push_back({stand_in.port.descriptor(), POLLIN, 0});
+  exits_.add_to(watched);
   watched.push_back({wake_.get(), POLLIN, 0});
   const timespec timeout = to_timespec(std::max(deadline - now(), Duration::zero()));
   if (::ppoll(watched.data(), watched.size(), &timeout, nullptr) <= 0) return;
   for (std::size_t i = 0; i < stand_ins_.size(); ++i) {
     if (watched[i].revents != 0) serve(stand_ins_[i]);
   }
+  if (exits_.take(watched)) sweep_wanted_ = true;
   eventfd_t count = 0;
   if (watched.back().revents != 0) eventfd_read(wake_.get(), &count);
 }

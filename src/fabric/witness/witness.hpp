@@ -1,9 +1,9 @@
 // Speaks for the endpoints of this machine that are gone. Only a process's own machine can know that it has exited.
 //
-// Endpoints enter themselves in the machine's `EndpointTable`. A witness sweeps the table a few times a second, and
-// takes over each port that it finds vacant. It sends a signed notice to the endpoint's latest peers, and from then on
-// answers any packet that arrives there with the same. So nobody needs to know where a witness is, and none is sent a
-// packet while all is well.
+// Endpoints enter themselves in the machine's `EndpointTable`. A witness sweeps the table when a process ends, and a
+// few times a second. It takes over each port that it finds vacant. It sends a signed notice to the endpoint's latest
+// peers, and from then on answers any packet that arrives there with the same. So nobody needs to know where a witness
+// is, and none is sent a packet while all is well.
 //
 // Last words have no term, since nobody can know how long those who need them are cut off. They stay until their room
 // is needed, in the table or among the witness's descriptors.
@@ -28,6 +28,7 @@
 #include "base/random.hpp"
 #include "base/rate_limit.hpp"
 #include "fabric/witness/endpoint_table.hpp"
+#include "fabric/witness/exit_watch.hpp"
 #include "providers/udp/vacant_port.hpp"
 #include "wire/exit_notice.hpp"
 
@@ -91,6 +92,7 @@ class Witness {
   /// second.
   RateLimit answers_{std::chrono::microseconds(20), 1024};
 
+  ExitWatch exits_;
   FileDescriptor wake_;
   std::atomic<bool> sweep_wanted_ = false, stopping_ = false;
   std::jthread thread_;

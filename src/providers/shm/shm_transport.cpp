@@ -60,7 +60,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
             doorbell_.bitmap_file(), bounce_pool_.file(), listener.user()},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
-        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation), {.lossless = true}) {}
+        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
 
   ~ShmTransport() override {
     connections_.end_offered(farewell_ == Ending::closed ? Ending::reset : farewell_);
@@ -515,7 +515,13 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
                    : connections_.connecting(peer);
   }
 
-  void probe(PeerIndex peer, Time now) override {
+  // No keepalive is lost here, so none needs a quick retry.
+  Liveness::Asked ask(PeerIndex peer, const Liveness::Standing& /*standing*/, Time now) override {
+    probe(peer, now);
+    return {.sent = true, .again = now + liveness_.interval()};
+  }
+
+  void probe(PeerIndex peer, Time now) {
     Record& record = records_[peer];
     if (!record.session) return;
     poll_set_.activate(*record.session);  // In case the peer's flag was wiped.

@@ -8,17 +8,14 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
   const auto rtt = active.out.take_sample();
   if (rtt && incast) queueing_delay.presume_min_rtt(network_.min_rtt());
   const Duration delay = queueing_delay.measure(sent, arrived, rtt);
-  if (queueing_delay.has_rtt() && !sample.local) {
-    contract_.note_queued(delay, arrived);
-    if (active.in.age_behind_newest(sent) == Duration::zero())
-      contract_.queues().saw(active.address->ip, std::max(delay, sample.burst_delay), now);
-  }
+  if (queueing_delay.has_rtt() && !sample.local && active.in.age_behind_newest(sent) == Duration::zero())
+    queues_.saw(active.address->ip, std::max(delay, sample.burst_delay), now);
   // A process that is behind needs a window that covers its own wait for a core, and a queue that is short beside that
   // wait is no bottleneck. But its socket is one, once data there holds the keepalives up.
-  if (contract_.socket_is_bottleneck(arrived, now)) {
+  if (read_lag_.is_bottleneck(arrived, now)) {
     sample.queueing_delay = now - arrived;
   } else if (queueing_delay.has_rtt()) {
-    sample.queueing_delay = std::max(delay - contract_.behind_by(now) / kQueuesInLag, Duration::zero());
+    sample.queueing_delay = std::max(delay - read_lag_.at(now) / kQueuesInLag, Duration::zero());
   }
   sample.lag = network_.wait_for_cores();
   sample.min_rtt = network_.min_rtt();

@@ -16,8 +16,10 @@ void BlackHoles::check(ActiveSession& active, Time now) {
     if (!running_out) cache_.note_black_hole(*active.address, active.mtu.packet_bytes(), now);
     ++statistics_.mtu_reductions;
     tracer_.trace(TraceEvent::mtu_reductions, active.peer, active.mtu.packet_bytes());
-  } else if (verdict == PathMtu::Verdict::hopeless && liveness_.time_left(now - stuck, now) <= Duration::zero()) {
-    // Keepalives of the same size get through, so something on the path objects to these very bytes.
+  } else if (verdict == PathMtu::Verdict::hopeless && liveness_.time_left(now - stuck, now) <= Duration::zero() &&
+             liveness_.time_against(active.peer, now) > liveness_.deadline() / 2) {
+    // Keepalives of the same size get through, and no overload excuses it, so something on the path objects to these
+    // very bytes.
     sessions_.abort(active.peer, Errc::path_drops_data);
   }
 }

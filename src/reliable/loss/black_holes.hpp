@@ -10,7 +10,7 @@ namespace sennit::reliable {
 /// Acts on the verdicts of each session's `PathMtu`: shrinks its packets, and in the end aborts it.
 class BlackHoles {
  public:
-  BlackHoles(MtuCache& cache, Sessions& sessions, const Liveness& liveness, Statistics& statistics, Tracer tracer)
+  BlackHoles(MtuCache& cache, Sessions& sessions, Liveness& liveness, Statistics& statistics, Tracer tracer)
       : cache_(cache), sessions_(sessions), liveness_(liveness), statistics_(statistics), tracer_(tracer) {}
 
   /// Call whenever one of the session's timers is due.
@@ -19,7 +19,7 @@ class BlackHoles {
  private:
   MtuCache& cache_;
   Sessions& sessions_;
-  const Liveness& liveness_;
+  Liveness& liveness_;
   Statistics& statistics_;
   Tracer tracer_;
 };

@@ -3,7 +3,7 @@
 //
 // It departs from the RFC in backing off by a factor of 1.41 and only up to 50 ms. At 30% loss half of all tries fail,
 // so doubling would make the mean wait grow without bound. Protecting a busy peer is not this timer's task: every probe
-// needs the consent of the `RateContract`, and one that is refused is postponed. The jitter keeps a thousand senders
+// needs the consent of the `ProbePacer`, and one that is refused is postponed. The jitter keeps a thousand senders
 // that lost a packet in the same instant from trying again in the same instant.
 #pragma once
 

@@ -12,7 +12,8 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
   const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
   statistics_.bytes_received += arrival.bytes.size();
   network_.suspect_lateness(now - arrived);
-  contract_.note_read(arrived, now);
+  read_lag_.read(arrived, now);
+  if (now - arrived > link_.interval() && read_lag_.at(now) != Duration::zero()) link_client_.note_behind();
   std::optional<PacketInput::Run> input;
   std::uint64_t input_id = 0;
   for (Bytes rest = arrival.bytes; !rest.empty();) {
@@ -23,7 +24,7 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
     const std::size_t arrived_bytes = packet.size();
     if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
       // A path trial is answered at once. Answering those that are seconds old would keep us from ever catching up.
-      if (now - arrived > contract_.longest_interval() && wire::is_path_trial(packet)) continue;
+      if (now - arrived > 2 * link_.interval() && wire::is_path_trial(packet)) continue;
       // The packets before it must not count as having come by the path that it may confirm.
       if (input && !paths_.repeats_last_envelope(packet)) {
         input->finish();
@@ -67,6 +68,8 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
       input->take(packet);
     } else if (wire::is_about_exit(packet)) {
       exit_proofs_.take(packet);
+    } else if (wire::is_heartbeat(packet)) {
+      if (const auto heartbeat = link_client_.verify(packet)) link_.take(*heartbeat, arrived, now);
     } else {
       handshake_.take(*from, packet, arrived_bytes, now);
     }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "reliable/link_client.hpp"
 #include "reliable/receive/packet_input.hpp"
 #include "reliable/session/exit_proofs.hpp"
 #include "reliable/session/handshake.hpp"
@@ -13,12 +14,13 @@ namespace sennit::reliable {
 inline constexpr Duration kFarBehind = std::chrono::milliseconds(2);
 
 /// Cuts an arrival into packets, has the paths layer unwrap those in envelopes, and hands each to its session, to the
-/// handshake or to the proofs of exit.
+/// handshake, to the machine link or to the proofs of exit.
 class Demultiplexer {
  public:
   Demultiplexer(const Sessions& sessions, ActiveSessions& active_sessions, PacketInput& packet_input,
                 Handshake& handshake, ExitProofs& exit_proofs, paths::Paths& paths, NetworkEstimates& network,
-                RateContract& contract, Statistics& statistics, Tracer tracer)
+                ReadLag& read_lag, link::MachineLink& link, LinkClient& link_client, Statistics& statistics,
+                Tracer tracer)
       : sessions_(sessions),
         active_sessions_(active_sessions),
         packet_input_(packet_input),
@@ -26,7 +28,9 @@ class Demultiplexer {
         exit_proofs_(exit_proofs),
         paths_(paths),
         network_(network),
-        contract_(contract),
+        read_lag_(read_lag),
+        link_(link),
+        link_client_(link_client),
         statistics_(statistics),
         tracer_(tracer) {}
 
@@ -40,7 +44,9 @@ class Demultiplexer {
   ExitProofs& exit_proofs_;
   paths::Paths& paths_;
   NetworkEstimates& network_;
-  RateContract& contract_;
+  ReadLag& read_lag_;
+  link::MachineLink& link_;
+  LinkClient& link_client_;
   Statistics& statistics_;
   Tracer tracer_;
   std::optional<paths::Unwrapped> unwrapped_;  ///< The source and contents of the envelope that was opened last.

@@ -138,20 +138,12 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
   if (new_echo) learnt_all_ = proves_life;
   const bool nothing_waits =
       !proves_life && active_.out.idle() && !active_.in.expects_bytes() && !rx_.client_.waiting_on(active_.peer);
-  rx_.proof_of_life_.take(active_, ack,
-                          {.proves_life = proves_life,
-                           .newest = newest,
-                           .new_echo = new_echo,
-                           .alone = alone,
-                           .nothing_waits = nothing_waits},
-                          now_);
+  rx_.proof_of_life_.take(
+      active_, ack,
+      {.proves_life = proves_life, .newest = newest, .new_echo = new_echo, .nothing_waits = nothing_waits}, now_);
   if (ack.padded_probe) {
     schedule_ack(AckUrgency::soon);
-    if (ack.retry && rx_.proof_of_life_.takes_machines_turn(active_.peer, now_)) {
-      rx_.ready_list_.mark_overdue(active_);
-    } else if (ack.retry) {
-      rx_.ready_list_.mark_first(active_);
-    }
+    if (alone && sample_.new_bytes == 0) rx_.ready_list_.mark_first(active_);
   }
   if (newest) {
     active_.in.take(ack);

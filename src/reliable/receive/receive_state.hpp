@@ -93,6 +93,8 @@ class ReceiveState {
   bool idle() const;
   /// Whether the peer has said that it has more to send than has arrived.
   bool has_backlog() const { return credit.demand > credit.arrived; }
+  /// Whether the peer has been granted bytes that it has yet to send.
+  bool awaits_granted() const { return grant_timer_.running(); }
   /// Whether bytes are missing from the stream that the peer needs no further grant to send.
   bool expects_bytes() const {
     return !reassembly.ranges().empty() || !position.between_records() || credit.expected() != 0;

@@ -16,20 +16,11 @@ class ReadyList {
     quick_.push_back(active);
     ++small_;
   }
-  /// Queues the session ahead of all but the overdue. It is for keepalives and their answers, which must not wait
+  /// Queues the session ahead of all others. It is for keepalives and their answers, which must not wait
   /// behind thousands.
   void mark_first(ActiveSession& active) {
-    if (active.overdue_) return;
     drop_quick(active);
     quick_.push_front(active);
-    ++small_;
-  }
-  /// Queues the session ahead even of those. The overdue are served in the order in which they came, so none starves.
-  void mark_overdue(ActiveSession& active) {
-    if (active.overdue_) return;
-    drop_quick(active);
-    active.overdue_ = true;
-    overdue_.push_back(active);
     ++small_;
   }
   void hold(ActiveSession& active) {
@@ -52,7 +43,7 @@ class ReadyList {
   }
 
   ActiveSession* next_quick() {
-    ActiveSession* active = (overdue_.empty() ? quick_ : overdue_).front();
+    ActiveSession* active = quick_.front();
     if (active) drop_quick(*active);
     return active;
   }
@@ -67,7 +58,7 @@ class ReadyList {
   /// How many sessions are queued for a quick turn or are holding an ACK. `large` counts those queued for bulk.
   std::size_t small() const { return small_; }
   std::size_t large() const { return large_; }
-  bool has_quick() const { return !quick_.empty() || !overdue_.empty(); }
+  bool has_quick() const { return !quick_.empty(); }
   bool has_bulk() const { return !bulk_.empty(); }
   bool empty() const { return small_ + large_ == 0; }
   static bool lists(const ActiveSession& active) { return active.quick_hook_.linked() || active.bulk_hook_.linked(); }
@@ -76,8 +67,8 @@ class ReadyList {
   void drop_quick(ActiveSession& active) {
     if (!active.quick_hook_.linked()) return;
     SENNIT_ASSERT(small_ != 0);
-    (active.held_ ? held_ : active.overdue_ ? overdue_ : quick_).remove(active);
-    active.held_ = active.overdue_ = false;
+    (active.held_ ? held_ : quick_).remove(active);
+    active.held_ = false;
     --small_;
   }
   void drop_bulk(ActiveSession& active) {
@@ -88,7 +79,6 @@ class ReadyList {
 
   IntrusiveList<ActiveSession, &ActiveSession::quick_hook_> quick_;
   IntrusiveList<ActiveSession, &ActiveSession::quick_hook_> held_;
-  IntrusiveList<ActiveSession, &ActiveSession::quick_hook_> overdue_;
   IntrusiveList<ActiveSession, &ActiveSession::bulk_hook_> bulk_;
   std::size_t small_ = 0, large_ = 0;
 };

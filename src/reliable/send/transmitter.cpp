@@ -39,7 +39,7 @@ class Transmitter::Turn {
   bool pads() const { return active_.padding.pads(); }
   /// Whether the range ends the turn's data, and leaves room for the ACK frame in its packet.
   bool ack_fits_after(wire::Range range) const;
-  void send_lone_ack(Carries carries = Carries::new_data);
+  void send_lone_ack();
   /// Builds one packet with this range of the stream. Returns false if the packet builder has no room.
   bool send_packet(wire::Range range, Carries carries, bool with_ack, bool is_filler = false);
   void add_ack(wire::Range range, Carries carries);
@@ -87,7 +87,6 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
       (sent_new_data_ || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
   }
-  while (active_.padding.owes_answer() && !jammed_) send_lone_ack(Carries::copy);
 
   if (packets_ != 0) active_.note_packet(now_);
   // The next ACK must put the session on the ready list, and the short path sends only whole records.
@@ -184,10 +183,10 @@ bool Transmitter::Turn::ack_fits_after(wire::Range range) const {
   return range.end == out_.stream.end() && bytes <= payload_;
 }
 
-void Transmitter::Turn::send_lone_ack(Carries carries) {
+void Transmitter::Turn::send_lone_ack() {
   // Under a later timestamp than the data before it, so that its echo shows whether that was lost.
   timestamp_ = 0;
-  send_packet({out_.sent(), out_.sent()}, carries, true);
+  send_packet({out_.sent(), out_.sent()}, Carries::new_data, true);
 }
 
 bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool with_ack, bool is_filler) {
@@ -230,7 +229,7 @@ void Transmitter::Turn::add_ack(wire::Range range, Carries carries) {
   tx_.proof_of_life_.describe(active_, ack, now_);
   end_.has_data = packets_ > 1 || range.begin != out_.sent();
   end_.lone_packet = packets_ == 1 && carries == Carries::new_data;
-  // In an incast the senders' timers are held back by the rate contract.
+  // In an incast the senders' timers are held back by their pacers.
   end_.peer_times_it = active_.in.acks.peer_times_next_packet(now_) && !tx_.grants_.incast();
   active_.in.describe(ack, tx_.grants_, active_.confirmation.pending(), now_);
   out_.describe(ack, backlog_, can_go_on() ? std::nullopt : std::optional(end_));
@@ -246,7 +245,7 @@ void Transmitter::Turn::add_padding(std::size_t stream_bytes) {
   const std::size_t used = departure_.envelope.size() + ack_bytes_ + kSizeBytes + stream_bytes + hello_.size();
   const std::size_t size = least - std::min(least, used);
   wire::Writer(tx_.packet_builder_.extend(kSizeBytes)).put<kSizeBytes>(size);
-  tx_.proof_of_life_.fill_padding(active_.peer, {tx_.packet_builder_.extend(size), size}, now_);
+  std::fill_n(tx_.packet_builder_.extend(size), size, std::byte{0});
 }
 
 bool Transmitter::run(ActiveSession& active, std::size_t most_packets, Time now) {

@@ -68,8 +68,7 @@ class ActiveSession {
   std::optional<Time> heard_at_;
 
   friend class ReadyList;
-  bool held_ = false;     ///< Whether `quick_hook_` is in the list of held ACKs, and not in that of quick turns.
-  bool overdue_ = false;  ///< Likewise for the list of overdue turns.
+  bool held_ = false;  ///< Whether `quick_hook_` is in the list of held ACKs, and not in that of quick turns.
   ListHook<ActiveSession> quick_hook_;
   ListHook<ActiveSession> bulk_hook_;
 };

@@ -45,7 +45,6 @@ ActiveSession& ActiveSessions::open(PeerIndex peer, const wire::Hello& hello, Ti
   sessions_.open(peer, hello);
   ActiveSession* lent = sessions_[peer].active;
   protection_.restart(peer, lent != nullptr ? &lent->packet_numbers : nullptr);
-  liveness_.contract().meet(peer);
   return of(peer, now);
 }
 

@@ -24,6 +24,7 @@ void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNo
   const bool is_fresh = notice.echo == challenge_for(peer, session);
   const bool answers_attempt = connecting && is_fresh;
   const bool proves_exit = names_session && (is_fresh || options_.epoch == 0 || options_.epoch == kLibraryEpoch);
+  if (proves_exit) link_.on_exit(notice.address, notice.incarnation);
   if (proves_exit || answers_attempt) testimonies_[peer] = {notice.last_words, session.peer_incarnation};
 
   if (answers_attempt || (proves_exit && session.usable())) {

@@ -13,6 +13,7 @@
 
 #include <map>
 
+#include "link/machine_link.hpp"
 #include "reliable/session/active_session.hpp"
 #include "transport/liveness.hpp"
 #include "wire/exit_notice.hpp"
@@ -22,11 +23,12 @@ namespace sennit::reliable {
 class ExitProofs {
  public:
   ExitProofs(const Options& options, const TransportClient& client, Sessions& sessions, const Liveness& liveness,
-             PacketBuilder& packet_builder, Statistics& statistics)
+             link::MachineLink& link, PacketBuilder& packet_builder, Statistics& statistics)
       : options_(options),
         client_(client),
         sessions_(sessions),
         liveness_(liveness),
+        link_(link),
         packet_builder_(packet_builder),
         statistics_(statistics) {}
 
@@ -65,6 +67,7 @@ class ExitProofs {
   const TransportClient& client_;
   Sessions& sessions_;
   const Liveness& liveness_;
+  link::MachineLink& link_;
   PacketBuilder& packet_builder_;
   Statistics& statistics_;
 

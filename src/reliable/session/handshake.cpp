@@ -12,10 +12,14 @@ using wire::Kind;
 
 void Handshake::begin_attempt(PeerIndex peer, Time now) {
   sessions_.start_connecting(peer);
-  liveness_.contract().meet(peer);  // So a process that waits for thousands of strangers asks their machines.
+  count_in_crowd(peer, now);
   // The attempt gets a whole deadline, whatever is left of the last session's.
   liveness_.watch(peer, now);
   liveness_.alive_at(peer, now);
+}
+
+void Handshake::count_in_crowd(PeerIndex peer, Time now) {
+  proof_of_life_.meet(sessions_.address_of(peer), sessions_.live() + options_.phantom_peers, now);
 }
 
 void Handshake::initiate(PeerIndex peer, bool has_backlog, Time now) {
@@ -126,24 +130,19 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (closing_ && session.state == Session::State::closed) return;
   if (hello.introduction && (client_.has_met(peer) || is_running_out(peer, now))) sessions_.require_challenge(peer);
 
-  liveness_.contract().meet(peer);
   switch (sessions_.judge(peer, hello, now)) {
     case Sessions::Verdict::ignore:
       ++statistics_.dropped_stale_hello;
       break;
-    case Sessions::Verdict::answer: {
-      // The first hello that we answer may be one of thousands that its sender has sent at once, and is no retry.
-      const bool retry = hello.padded && session.needs_challenge;
-      for (int copies = retry ? liveness_.contract().copies_of_answer(peer, now) : 1; copies != 0; --copies)
-        hellos_.send(peer, sessions_.answer_to(peer, hello, now), hello.padded, now);
+    case Sessions::Verdict::answer:
+      hellos_.send(peer, sessions_.answer_to(peer, hello, now), hello.padded, now);
       break;
-    }
     case Sessions::Verdict::open:
       if (!needs_padding(peer, hello, now)) {
         open(peer, hello, now);
       } else if (!session.asked_for_padding) {
-        // Only once, since asking draws another small hello. Keepalives ask again, at the rate that the contract
-        // allows.
+        // Only once, since asking draws another small hello. Keepalives ask again, as far as there are packets to
+        // spare.
         sessions_[peer].asked_for_padding = true;
         hellos_.send_first(peer, now);
       }
@@ -154,14 +153,13 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       if (active.confirmation.introduces()) active.out.declare_tail_lost(active.mtu.lone_payload(), now);
       active.confirmation.answer(hello);
       // The peer may be waiting for a padded hello, and the one that rides on our packets is small.
-      const bool may_be_running_out = active.confirmation.pending() && !liveness_.contract().may_be_overloaded(peer);
-      if (hello.padded && hello.echo == 0 && (!hello.nothing_taken || may_be_running_out))
+      if (hello.padded && hello.echo == 0 && (!hello.nothing_taken || active.confirmation.pending()))
         hellos_.send(peer, sessions_.hello_to(peer, hello.timestamp, now), true, now);
       // A second answer to our first hellos shows only that the peer is behind with its reading.
       if (hello.echo != session.nonce || !active.confirmation.pending()) {
         confirm(active);
       } else if (hellos_.padded_both_ways(peer, hello, now)) {
-        liveness_.answered(peer, std::min(sessions_.challenged_at(hello, now), now), true, now);
+        proof_of_life_.answered(active, std::min(sessions_.challenged_at(hello, now), now), true, now);
       }
       break;
     }
@@ -179,7 +177,7 @@ bool Handshake::needs_padding(PeerIndex peer, const wire::Hello& hello, Time now
 }
 
 bool Handshake::is_running_out(PeerIndex peer, Time now) const {
-  return sessions_[peer].state == Session::State::connecting && !liveness_.contract().may_be_overloaded(peer) &&
+  return sessions_[peer].state == Session::State::connecting &&
          liveness_.time_against(peer, now) > liveness_.deadline() * 7 / 8;
 }
 
@@ -222,6 +220,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
 
 ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time now) {
   ActiveSession& active = active_sessions_.open(peer, hello, now);
+  count_in_crowd(peer, now);
   active.note_peer_heard(now);
   active.confirmation.answer(hello);
   active.handshake_timer = {};
@@ -235,9 +234,8 @@ void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, boo
   const bool padded = hellos_.padded_both_ways(active.peer, hello, now);
   // Operations that have long waited keep their deadline until data is shown to pass, as they would in the old session.
   const bool in_doubt = inherits_operations && hellos_.long_silent(active.peer, now);
-  if (!in_doubt) liveness_.answered(active.peer, challenged, padded, now);
-  // If this was a keepalive, the answer to our confirmation will bring the roll call that a hello has no place for.
-  if (padded || in_doubt) active.padding.owe_probe();
+  if (!in_doubt) proof_of_life_.answered(active, challenged, padded, now);
+  if (in_doubt) active.padding.owe_probe();
   const Duration rtt = now - challenged;
   // When thousands make contact at once, only hellos may ever meet an empty queue.
   network_.lower_min_rtt(rtt);

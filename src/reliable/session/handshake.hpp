@@ -12,8 +12,8 @@ class Handshake {
  public:
   Handshake(const Options& options, TransportClient& client, PeerTable& peers, Sessions& sessions,
             ActiveSessions& active_sessions, HelloSender& hellos, Teardown& teardown, Liveness& liveness,
-            NetworkEstimates& network, Random& jitter, paths::Paths& paths, ReadyList& ready_list,
-            Statistics& statistics)
+            ProofOfLife& proof_of_life, NetworkEstimates& network, Random& jitter, paths::Paths& paths,
+            ReadyList& ready_list, Statistics& statistics)
       : options_(options),
         client_(client),
         peers_(peers),
@@ -22,6 +22,7 @@ class Handshake {
         hellos_(hellos),
         teardown_(teardown),
         liveness_(liveness),
+        proof_of_life_(proof_of_life),
         network_(network),
         jitter_(jitter),
         paths_(paths),
@@ -44,6 +45,7 @@ class Handshake {
   void turn_away_newcomers() { closing_ = true; }
 
  private:
+  void count_in_crowd(PeerIndex peer, Time now);
   void take_hello(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now);
   void take_hello(PeerIndex peer, const wire::Hello& hello, Time now);
   /// The peer at this address, if our session with it, or our attempt at one, has this nonce.
@@ -53,7 +55,7 @@ class Handshake {
   /// Whether a hello that could open a session must first come again, at a size which shows that data can pass.
   bool needs_padding(PeerIndex peer, const wire::Hello& hello, Time now) const;
   /// Whether an attempt is in the last eighth of its deadline, and so may end before a new session could prove its peer
-  /// alive. It never holds where either is a hub, which could not bear the extra hellos.
+  /// alive.
   bool is_running_out(PeerIndex peer, Time now) const;
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void introduce(PeerIndex peer, const wire::Hello& foreseen, Time now);
@@ -73,6 +75,7 @@ class Handshake {
   HelloSender& hellos_;
   Teardown& teardown_;
   Liveness& liveness_;
+  ProofOfLife& proof_of_life_;
   NetworkEstimates& network_;
   Random& jitter_;
   paths::Paths& paths_;

@@ -18,7 +18,7 @@ void HelloSender::send_first(PeerIndex peer, Time now) {
 void HelloSender::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn) {
   hello.padded = echoes_padded || proof_of_life_.long_silent(peer, now);
   if (unsent_.size() >= kMostUnsent) return;
-  if (hello.padded && hello.echo == 0) contract_.sent_probe(peer, true, now);
+  if (hello.padded && hello.echo == 0) pacer_.sent_probe(peer, now);
   // Answering thousands of first hellos as they are read would leave all that came after them unread for seconds. So
   // answers wait for a turn of sending, and those that are proofs of liveness go first.
   is_answer(hello) && !hello.padded ? unsent_.emplace_back(hello, turn) : unsent_.emplace_front(hello, turn);

@@ -11,11 +11,11 @@ namespace sennit::reliable {
 /// bounds.
 class HelloSender {
  public:
-  HelloSender(Sessions& sessions, const ProofOfLife& proof_of_life, RateContract& contract,
-              PacketBuilder& packet_builder, paths::Paths& paths, const Secret& job_key)
+  HelloSender(Sessions& sessions, const ProofOfLife& proof_of_life, ProbePacer& pacer, PacketBuilder& packet_builder,
+              paths::Paths& paths, const Secret& job_key)
       : sessions_(sessions),
         proof_of_life_(proof_of_life),
-        contract_(contract),
+        pacer_(pacer),
         packet_builder_(packet_builder),
         paths_(paths),
         job_key_(job_key) {}
@@ -29,6 +29,7 @@ class HelloSender {
   void dismiss(PeerIndex peer, std::uint64_t peer_nonce, Time now);
   /// Whether any hello is queued: an answer, or one for which the provider had no room.
   bool has_unsent() const { return !unsent_.empty(); }
+  std::size_t unsent() const { return unsent_.size(); }
   [[gnu::noinline]] void send_unsent(std::size_t most, Time now);
 
   /// Tells the sender of the packet with this `id` that it was not accepted, unless too many have been told so lately.
@@ -47,7 +48,7 @@ class HelloSender {
  private:
   Sessions& sessions_;
   const ProofOfLife& proof_of_life_;
-  RateContract& contract_;
+  ProbePacer& pacer_;
   PacketBuilder& packet_builder_;
   paths::Paths& paths_;
   const Secret& job_key_;

@@ -8,6 +8,58 @@ bool Keepalive::needs(PeerIndex peer) const {
   return (session.active != nullptr && session.active->waits_for_peer()) || client_.waiting_on(peer);
 }
 
+bool Keepalive::awaits_answer(PeerIndex peer) const {
+  const ActiveSession* active = sessions_.find(peer)->active;
+  return active != nullptr &&
+         (active->out.next_deadline() != kNever || active->handshake_timer.running() || active->in.awaits_granted());
+}
+
+Time Keepalive::due(PeerIndex peer, Time now) {
+  const Duration lag = std::max(network_.ack_allowance(), pacer_.queues().wait(sessions_.address_of(peer).ip, now));
+  const Duration gap = std::clamp(lag, liveness_.interval() / 8, liveness_.interval());
+  return std::max(pacer_.last_probed(peer, now) + gap, pacer_.patient_until(peer, now));
+}
+
+Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standing, Time now) {
+  const Address& address = sessions_.address_of(peer);
+  const auto report = link_.report_on(address, sessions_.present_incarnation(peer), now);
+  const bool is_behind = report && (report->behind || report->overloaded) && !report->exited;
+  const Duration interval = liveness_.interval(), since_probe = now - pacer_.last_probed(peer, now);
+  Liveness::Asked asked{
+      .excused = is_behind || (report && link_.is_behind()), .longest_gap = interval, .again = due(peer, now)};
+  bool needs_link = is_behind || (report && standing.in_doubt);
+  if (is_behind) {
+    asked.again = now + interval;
+  } else if (asked.again > now) {
+    asked.sent = since_probe < interval / 4;  // The session's own timers are asking.
+  } else {
+    const link::MachineLink::Admission admission = admit(peer, standing, now);
+    // A witness answers for one that has exited, and has time for all.
+    asked.sent = admission.admitted || (report && report->exited && since_probe >= interval);
+    if (asked.sent) {
+      pacer_.sent_probe(peer, now);
+      probe(peer, now);
+    }
+    asked.longest_gap = admission.longest_gap;
+    asked.again = asked.sent ? due(peer, now) : now + admission.retry_after;
+    needs_link |= !asked.sent;
+  }
+  if (needs_link) asked.at_latest = link_.watch(address, standing.urgent, now);
+  return asked;
+}
+
+link::MachineLink::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing& standing, Time now) {
+  using enum link::MachineLink::Need;
+  const Address& address = sessions_.address_of(peer);
+  link_.take_machines(address, pacer_.crowd_of(peer).machines(), now);
+  // A keepalive repeats a request for a grant, which the peer may have had no room for.
+  const bool waits_to_send = client_.backlog(peer).bytes != 0;
+  const auto need = standing.overtaken ? loss : standing.in_doubt || waits_to_send ? doubt : spot_check;
+  auto admission = link_.admit_keepalive(address, need, standing.urgent, pacer_.queues().wait(address.ip, now), now);
+  admission.admitted = admission.admitted && (need != doubt || pacer_.pay_for_probe(peer, now));
+  return admission;
+}
+
 void Keepalive::probe(PeerIndex peer, Time now) {
   const Session& session = sessions_[peer];
   if (session.close_reason != Errc::ok) return;

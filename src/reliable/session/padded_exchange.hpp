@@ -1,34 +1,30 @@
 #pragma once
 
-#include <cstdint>
+#include <utility>
 
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 
-/// The padded probe and the padded answers that one session has yet to send. proof_of_life.hpp says what they are for.
+/// The padded probe and the padded answer that one session has yet to send. proof_of_life.hpp says what they are for.
 class PaddedExchange {
  public:
   void owe_probe() { owes_probe_ = true; }
-  /// Call when a padded probe has come, whose answer is to be sent in so many copies.
-  void owe_answers(int copies) { answers_owed_ = static_cast<std::uint8_t>(copies); }
+  void owe_answer() { owes_answer_ = true; }
 
   bool owes_probe() const { return owes_probe_; }
-  bool owes_answer() const { return answers_owed_ != 0; }
   /// Whether the session's next ACK frame must be padded.
-  bool pads() const { return owes_probe() || owes_answer(); }
+  bool pads() const { return owes_probe_ || owes_answer_; }
 
-  /// Marks an ACK frame as the probe or answer that is owed, and counts it as sent. A probe rides on every copy.
+  /// Marks an ACK frame as the probe or answer that is owed, and counts it as sent.
   void describe(wire::AckFrame& ack) {
-    ack.padded_probe = owes_probe();
-    ack.padded_answer = owes_answer();
-    answers_owed_ -= ack.padded_answer ? 1 : 0;
-    owes_probe_ &= owes_answer();
+    ack.padded_probe = std::exchange(owes_probe_, false);
+    ack.padded_answer = std::exchange(owes_answer_, false);
   }
 
  private:
   bool owes_probe_ = false;
-  std::uint8_t answers_owed_ = 0;
+  bool owes_answer_ = false;
 };
 
 }  // namespace sennit::reliable

@@ -11,9 +11,11 @@
 // any sequence of them.
 #pragma once
 
+#include "link/machine_link.hpp"
 #include "paths/paths.hpp"
+#include "reliable/loss/probe_pacer.hpp"
 #include "reliable/session/active_session.hpp"
-#include "reliable/session/roll_call.hpp"
+#include "transport/liveness.hpp"
 
 namespace sennit::reliable {
 
@@ -25,13 +27,12 @@ class ProofOfLife {
     bool proves_life = false;
     bool newest = false;    ///< Whether the frame was sent later than every other that has come from the peer.
     bool new_echo = false;  ///< Whether the frame echoes a timestamp of ours that had not been echoed before.
-    bool alone = false;     ///< Whether the frame's packet holds no stream bytes.
     /// Whether, with this frame taken, the client waits for nothing of the peer's.
     bool nothing_waits = false;
   };
 
-  ProofOfLife(Liveness& liveness, paths::Paths& paths, const Sessions& sessions, Random& random)
-      : liveness_(liveness), paths_(paths), roll_call_(liveness, sessions, random) {}
+  ProofOfLife(Liveness& liveness, paths::Paths& paths, link::MachineLink& link, ProbePacer& pacer)
+      : liveness_(liveness), paths_(paths), link_(link), pacer_(pacer) {}
 
   /// Whether the peer has been silent for nearly as long as the first keepalive waits. So every keepalive is padded.
   bool long_silent(PeerIndex peer, Time now) const { return liveness_.silence(peer, now) > liveness_.deadline() / 20; }
@@ -44,12 +45,18 @@ class ProofOfLife {
   /// How many more copies to send when the oldest missing bytes are retransmitted. Data that stays stuck ends the
   /// session, and a long round trip leaves time for only a few tries.
   int spare_copies(const ActiveSession& active, Time now);
+  /// Call when a session with the peer is attempted or opened, which makes so many `sessions`.
+  void meet(const Address& peer, std::size_t sessions, Time now) {
+    link_.meet(peer, now);
+    pacer_.set_crowd({sessions, link_.machines()});
+  }
   /// Fills in the fields of an outgoing ACK frame that concern liveness.
   void describe(ActiveSession& active, wire::AckFrame& ack, Time now);
-  void fill_padding(PeerIndex peer, Bytes padding, Time now) { roll_call_.write(peer, padding, now); }
 
-  bool takes_machines_turn(PeerIndex peer, Time now) { return liveness_.contract().takes_machines_turn(peer, now); }
-
+  /// Call when the peer has proved alive by answering a packet that left at `then`. Returns whether it should be asked
+  /// again at once.
+  bool answered(const ActiveSession& active, Time then, bool padded, Time now,
+                Liveness::Streams streams = {kNever, kNever});
   /// Call when either of the session's streams advances.
   void note_progress(ActiveSession& active, Time now) { active.progress.advanced(now, liveness_.short_silence()); }
   /// Passes what an arriving ACK frame shows to the failure detector and the paths layer, and notes a probe in it.
@@ -61,7 +68,8 @@ class ProofOfLife {
 
   Liveness& liveness_;
   paths::Paths& paths_;
-  RollCall roll_call_;
+  link::MachineLink& link_;
+  ProbePacer& pacer_;
 };
 
 }  // namespace sennit::reliable

@@ -12,7 +12,7 @@ void SessionTimers::run(Time now) {
 void SessionTimers::on_timeout(ActiveSession& active, Time now) {
   SENNIT_ASSERT(active.session->active == &active);
   if (active.session->close_reason != Errc::ok) return;
-  if (!active.fins.begun()) obey_contract(active.handshake_timer, active.peer, now);
+  if (!active.fins.begun()) obey_pacer(active.handshake_timer, active.peer, now);
   if (active.handshake_timer.expire(now)) {
     if (active.fins.begun()) {
       close_.send_fin(active, now);
@@ -32,9 +32,9 @@ void SessionTimers::on_timeout(ActiveSession& active, Time now) {
 
 void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
   if (!active.out.has_fixed_policy()) {
-    obey_contract(active.out.probe_timeout(), active.peer, now);
+    obey_pacer(active.out.probe_timeout(), active.peer, now);
     take_back_after_pause(active, now);
-    obey_contract(active.in.grant_timeout(), active.peer, now);
+    obey_pacer(active.in.grant_timeout(), active.peer, now);
   }
   if (active.out.run_timers(now, active.mtu.lone_payload())) {
     tracer_.trace(TraceEvent::probe, active.peer);
@@ -54,12 +54,13 @@ void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
   if (must_send) ready_list_.mark_ready(active);
 }
 
-// Our own pause has used up the time in which the grant would have been repeated and taken back. Now the contract's
+// Our own pause has used up the time in which the grant would have been repeated and taken back. Now the pacer's
 // back-off is longer than the keepalives leave room for. But taking a grant back sends nothing.
 void SessionTimers::take_back_after_pause(ActiveSession& active, Time now) {
   if (!active.in.has_backlog() || !liveness_.missing_since_pause(active.peer, now)) return;
-  // A sender that still waits for its grant is passed over until it answers. But a hub may not ask it for a long time.
-  if (liveness_.contract().may_be_overloaded(active.peer) && now < active.in.grant_timeout().deadline()) return;
+  // A sender that still waits for its grant is passed over until it answers. But among many it may not be asked for
+  // long.
+  if (active_sessions_.many() && now < active.in.grant_timeout().deadline()) return;
   if (active.in.take_grant_back(grants_)) ++statistics_.grants_taken_back;
 }
 
@@ -69,11 +70,10 @@ void SessionTimers::repeating_hello(const ProbeTimeout& timer, Time now) {
   if (timer.level() == 1) network_.suspect_lateness(now - timer.since());
 }
 
-void SessionTimers::obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now) {
+void SessionTimers::obey_pacer(ProbeTimeout& timer, PeerIndex peer, Time now) {
   if (now >= timer.deadline()) timer.allow(network_.ack_allowance());
   if (now < timer.deadline()) return;
-  RateContract& contract = liveness_.contract();
-  if (contract.admit_probe(peer, timer.since(), now)) return;
+  if (pacer_.admit_probe(peer, timer.since(), now)) return;
   timer.postpone(now, jitter_);
 }
 

@@ -95,6 +95,11 @@ class Sessions {
   /// The peer's record, without allocating one. It may be null if no session with the peer has been attempted.
   const Session* find(PeerIndex peer) const { return sessions_.find(peer); }
   const PerPeer<Session>& all() const { return sessions_; }
+  /// The peer's incarnation in its open session, or 0 if none is open.
+  std::uint64_t present_incarnation(PeerIndex peer) const {
+    const Session* session = find(peer);
+    return session != nullptr && session->state == Session::State::open ? session->peer_incarnation : 0;
+  }
   const Address& own_address() const { return own_address_; }
   const Address& address_of(PeerIndex peer) const { return peers_.address_of(peer); }
   std::optional<PeerIndex> peer_at(const Address& address) const { return peers_.find(address); }

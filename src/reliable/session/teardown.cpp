@@ -33,7 +33,7 @@ SendStream Teardown::forget_session(PeerIndex peer, Time now) {
     active_sessions_.give_back(*active);
   }
   sessions_.close(peer);
-  contract_.forget(peer);
+  pacer_.forget(peer);
   paths_.session_ended(sessions_.address_of(peer), now);
   return stream;
 }

@@ -12,15 +12,14 @@ namespace sennit::reliable {
 class Teardown {
  public:
   Teardown(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions, Transmitter& transmitter,
-           HelloSender& hellos, SentRecords& records, RateContract& contract, paths::Paths& paths,
-           Statistics& statistics)
+           HelloSender& hellos, SentRecords& records, ProbePacer& pacer, paths::Paths& paths, Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
         transmitter_(transmitter),
         hellos_(hellos),
         records_(records),
-        contract_(contract),
+        pacer_(pacer),
         paths_(paths),
         statistics_(statistics) {}
 
@@ -42,7 +41,7 @@ class Teardown {
   Transmitter& transmitter_;
   HelloSender& hellos_;
   SentRecords& records_;
-  RateContract& contract_;
+  ProbePacer& pacer_;
   paths::Paths& paths_;
   Statistics& statistics_;
 };

@@ -26,11 +26,8 @@ static const sennit::test::Scenarios kTable{
     // Two outages in a row, with no moment at which packets pass both ways, must give an error within 10 s.
     {.name = "held_answer_joins_two_outages", .script = "py 40 held_answer.py"},
 
-    // As held_answer_joins_two_outages, but the sender knows of so many processes that it takes its peer for a hub.
-    {.name = "hub_trusts_any_answer",
-     .open = "Where either side is a hub, an answer that is held up across two outages, or a rare probe on a path that "
-             "drops all data, puts the error off",
-     .script = "py 40 held_answer.py 600"},
+    // As held_answer_joins_two_outages, but the sender knows of hundreds of processes.
+    {.name = "hub_trusts_any_answer", .script = "py 40 held_answer.py 600"},
 
     // With encryption, whoever drops packets can only cause an error within 10 s.
     {.name = "rare_probes_delay_error", .script = kEncrypted + "py 600 rare_probes.py 10/minute 1"},

@@ -9,7 +9,6 @@
 #include "command.hpp"
 #include "night/process/arguments.hpp"
 #include "sim/command/faults.hpp"
-#include "sim/machine_link/trial.hpp"
 #include "sim/scenarios/all_to_all.hpp"
 #include "sim/scenarios/collectives.hpp"
 #include "sim/scenarios/flood.hpp"
@@ -232,33 +231,6 @@ void define_hub(CLI::App& command) {
   define_scenario(command, 8, [options](const auto& scenario) { return sim::run_hub(scenario, *options); });
 }
 
-void define_machine_link(CLI::App& command) {
-  namespace link = sim::machine_link;
-  using enum link::TrialOptions::Fault;
-  const auto options = std::make_shared<link::TrialOptions>();
-  const std::map<std::string, link::Speaker> speakers{{"agent", link::Speaker::agent}, {"lease", link::Speaker::lease}};
-  const std::map<std::string, link::TrialOptions::Fault> faults{{"none", none},
-                                                                {"pause", pause},
-                                                                {"kill", kill},
-                                                                {"freeze", freeze},
-                                                                {"cut", cut},
-                                                                {"cut-in", cut_in},
-                                                                {"cut-out", cut_out},
-                                                                {"narrow", narrow},
-                                                                {"neighbours", neighbours},
-                                                                {"pause-speaker", pause_speaker},
-                                                                {"kill-speaker", kill_speaker},
-                                                                {"speaker-in", speaker_in},
-                                                                {"speaker-out", speaker_out}};
-  add_count(command, "--machines", options->machines, "How many", 2);
-  command.add_option("--speaker", options->speaker, "Who speaks for a machine")
-      ->transform(CLI::CheckedTransformer(speakers));
-  command.add_flag("--fixed-interval", options->fixed_interval, "Send heartbeats no more often as the deadline nears");
-  command.add_option("--fault", options->fault, "What happens")->transform(CLI::CheckedTransformer(faults));
-  add_duration<std::milli>(command, "--fault-ms", options->length, "For how long; 4900 by default");
-  define_scenario(command, 64, [options](const auto& scenario) { return link::run_trial(scenario, *options); });
-}
-
 void define_gather(CLI::App& command) {
   const auto options = std::make_shared<sim::GatherOptions>();
   add_count(command, "--ranks", options->ranks, "How many processes", 2);
@@ -307,7 +279,6 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_collectives(*sim.add_subcommand("collectives", "Every collective, with every byte checked"));
   define_incast(*sim.add_subcommand("incast", "Many senders hit one machine in the same instant"));
   define_hub(*sim.add_subcommand("hub", "Thousands wait for one process, which is paused, cut off or killed"));
-  define_machine_link(*sim.add_subcommand("machine-link", "A trial of one failure detector for each machine"));
   define_gather(*sim.add_subcommand("gather", "All ranks add to one counter, and send much to one root"));
   define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
   define_recovery(*sim.add_subcommand("recovery", "What one recovery of a large job costs"));

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kBetweenArrivals = 2ms;
+constexpr Duration kBetweenArrivals = 2ms, kLongestArriving = 16s;
 constexpr Duration kSettling = 10s, kMeasuring = 5s, kAftermath = 15s, kPromisedBound = 10s;
 constexpr Duration kEarlierPause = 1500ms, kBetweenPauses = 500ms;
 
@@ -46,6 +46,16 @@ void strike(Cluster& cluster, const HubOptions& options) {
   }
 }
 
+/// The packets that the hub's whole machine has sent and been sent since the last call.
+std::uint64_t take_load(Cluster& cluster) {
+  std::uint64_t packets = 0;
+  for (Node node = 0; node < cluster.size(); ++node) {
+    const bool begins_shard = node == 0 || &cluster.world_of(node) != &cluster.world_of(node - 1);
+    if (begins_shard) packets += cluster.world_of(node).network.take_loads()[0];
+  }
+  return packets;
+}
+
 std::uint64_t unexpected_messages(Member& member) {
   Gauges gauges;
   member.messenger().measure(gauges);
@@ -57,23 +67,22 @@ std::uint64_t unexpected_messages(Member& member) {
 Figures run_hub(const ScenarioOptions& scenario, const HubOptions& options) {
   const Node first_waiter = scenario.topology.nodes_per_host;
   Cluster cluster(scenario, first_waiter + options.waiters);
+  const Duration stagger = std::min(kBetweenArrivals, kLongestArriving / options.waiters);
   std::uint64_t ended = 0, spared = 0;
   for (Node waiter = 0; waiter < options.waiters; ++waiter) {
     Member& member = cluster[first_waiter + waiter];
-    member.start(cluster.now() + kBetweenArrivals * waiter,
+    member.start(cluster.now() + stagger * waiter,
                  [&] { return options.sending ? member.send(0, 0, {}) : member.receive(0, 0, {}); });
     member.on_completion = [&](const Completion&, Node) { ++ended; };
     spared += is_spared(cluster, first_waiter + waiter) ? 1 : 0;
   }
-  cluster.run_for(kBetweenArrivals * options.waiters + kSettling);
-  const Statistics& hub = cluster[0].process().statistics();
-  const std::uint64_t before = hub.packets_sent + hub.packets_received;
+  cluster.run_for(stagger * options.waiters + kSettling);
+  take_load(cluster);
   cluster.run_for(kMeasuring);
 
   Figures figures;
   figures.add("waiters", options.waiters);
-  figures.add("undisturbed_packets_per_second",
-              (hub.packets_sent + hub.packets_received - before) / to_seconds(kMeasuring));
+  figures.add("undisturbed_packets_per_second", take_load(cluster) / to_seconds(kMeasuring));
   cluster.take_traffic();
   for (int i = 0; i < options.earlier_pauses; ++i) {
     cluster[0].process().pause_until(cluster.now() + kEarlierPause);

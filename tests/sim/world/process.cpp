@@ -27,9 +27,7 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
                                       const PeerTable& peers, World& world, Node node) {
   reliable::Options options = process.library;
   if (process.shares_liveness) {
-    options.open_shared_liveness = [&world, node] {
-      return world.host_memories[world.topology().host_of(node)].open();
-    };
+    options.machine_memory = world.host_memories[world.topology().host_of(node)].machine_state(process.epoch);
     options.open_path_notes = [&world, node] {
       return world.host_memories[world.topology().host_of(node)].open_path_notes();
     };

@@ -62,7 +62,7 @@ void Socket::emit(const Burst& burst) {
 }
 
 bool Socket::offer(Packet& packet) {
-  if (waiting_bytes_ + charge(packet) > options_.limits.receive_bytes) return false;
+  if (waiting_bytes_ + charge(packet) > options_.limits.receive_bytes) return ++drops_.by_kernel, false;
   waiting_bytes_ += charge(packet);
   packets_.push_back(&packet);
   owner_->packet_waiting();

@@ -36,6 +36,7 @@ class Socket : public DatagramProvider, private Listener {
   Address address() const override { return world_.topology().address_of(node_); }
   std::vector<Address> adapters() const override;
   ProviderLimits limits() const override { return options_.limits; }
+  ProviderDrops drops() const override { return drops_; }
   std::size_t send(std::span<const Burst> bursts) override;
   std::size_t receive(std::span<Arrival> arrivals) override;
   int wait_descriptor() const override { return -1; }
@@ -69,6 +70,7 @@ class Socket : public DatagramProvider, private Listener {
   std::vector<std::vector<std::byte>> merged_;  ///< Lent too.
   std::size_t taken_ = 0;
   std::size_t waiting_bytes_ = 0;
+  ProviderDrops drops_;
   double work_ = 0;
 };
 

@@ -61,9 +61,7 @@ static const sennit::test::Scenarios kTable{
      .script = kFigure + "nothing_fails $gather --tunnel-us 170"},
 
     // Simulated, at 1% loss and with no fault: 999 processes send to a root that needs 6 ms to send a packet.
-    {.name = "starved_root_is_given_up",
-     .open = "The root of a gather that gets under a hundredth of a core is given up",
-     .script = kFigure + R"sh(
+    {.name = "starved_root_is_given_up", .script = kFigure + R"sh(
       nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000
     )sh"},
 
@@ -78,10 +76,7 @@ static const sennit::test::Scenarios kTable{
 
     // Simulated: 7,999 processes wait in sends to a slow hub, and 79 of them are cut off. Each must get its error
     // within 10 s.
-    {.name = "hub_error_is_late_amid_trouble",
-     .open = "At an overloaded process with many peers, a fault that strikes one port alone is reported after more "
-             "than 10 s",
-     .script = kFigure + R"sh(
+    {.name = "hub_error_is_late_amid_trouble", .script = kFigure + R"sh(
       is "$(figure waiters_failed_in_time $hub --fault ports --fault-ms 60000)" 79
     )sh"},
 

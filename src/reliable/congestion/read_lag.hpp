@@ -1,5 +1,4 @@
-// How long packets wait in this process's socket because it is short of processor time, or in the queue before its
-// link.
+// How long packets wait in this process's socket because it is short of processor time.
 //
 // One long wait shows only a pause, and so do several if the process keeps up in between. It is *behind* if a packet
 // that arrived just after one late read is read late too. The shorter of the two waits is then the lag. As in CoDel
@@ -17,13 +16,13 @@ class ReadLag {
   /// A shorter wait is put down to the scheduler of a busy machine, and ignored.
   static constexpr Duration kLate = std::chrono::milliseconds(50);
 
-  /// The longest lag is remembered for `memory`.
+  /// The longest lag is remembered for `memory`, which is the peer timeout.
   explicit ReadLag(Duration memory) : memory_(memory) {}
 
-  /// Call when a packet that `arrived` is read. Returns whether it shows that the process is behind.
-  bool read(Time arrived, Time now) {
+  /// Call when a packet that `arrived` is read.
+  void read(Time arrived, Time now) {
     const Duration wait = now - arrived;
-    if (wait <= kLate || arrived < last_late_read_) return false;
+    if (wait <= kLate || arrived < last_late_read_) return;
     const bool stands = arrived - last_late_read_ < kLate;
     const Duration lag = std::min(wait, last_wait_);
     backlog_ = stands && !caught_up_ ? lag : Duration::zero();
@@ -34,15 +33,16 @@ class ReadLag {
       lag_ = lag;
       until_ = now + memory_;
     }
-    return stands;
   }
   /// The longest recent lag, or zero if the process keeps up.
   Duration at(Time now) const { return now < until_ ? lag_ : Duration::zero(); }
   /// Call when nothing is left to read or to send.
   void caught_up() { caught_up_ = true; }
-  /// How much of the wait of a packet that has just been read is due to a backlog. One long wait for a core is not, nor
-  /// are any number of them if the process gets through its work in each turn.
-  Duration backlog(Time arrived, Time now) const { return std::min(now - arrived, backlog_); }
+  /// Whether a packet that has just been read stood in a backlog that is long enough to hold the keepalives up. One
+  /// long wait for a core is none, nor are any number of them if the process gets through its work in each turn.
+  bool is_bottleneck(Time arrived, Time now) const {
+    return at(now) != Duration::zero() && std::min(now - arrived, backlog_) > memory_ / 16;
+  }
 
  private:
   Duration memory_;

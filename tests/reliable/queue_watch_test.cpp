@@ -1,4 +1,4 @@
-#include "transport/queue_watch.hpp"
+#include "reliable/loss/queue_watch.hpp"
 
 #include <gtest/gtest.h>
 

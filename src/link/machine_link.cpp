@@ -1,0 +1,405 @@
+#include "link/machine_link.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "wire/cursor.hpp"
+
+namespace sennit::link {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using Listed = wire::Heartbeat::Process;
+
+// journal/machine-link.md derives these.
+// A machine takes part in at most 1,800 exchanges of heartbeats a second, as far as the timeout allows.
+constexpr Duration kHeartbeatGapPerMachine = microseconds(550);
+constexpr Duration kKeepaliveGapPerMachine = microseconds(2500);
+constexpr int kMachinesThatHalveSpotChecks = 128;  // Their heartbeats need the room.
+// Where heartbeats wait in a queue, the gap between two is so many times that wait.
+constexpr int kQueuesInGap = 8;
+// The chance that all retries are lost in the time that the longest harmless outage leaves.
+constexpr double kRiskOfFalseAlarm = 1e-9;
+constexpr std::uint32_t kAnswersInAverage = 16;
+
+constexpr Duration kRounding = milliseconds(1);
+constexpr std::uint64_t kStampMask = wire::kMostIn<wire::Heartbeat::kStampBytes>;
+constexpr int kArrivalBits = 64 - 8 * wire::Heartbeat::kStampBytes;
+constexpr std::uint64_t kArrivalMask = (1U << kArrivalBits) - 1;
+constexpr std::uint64_t kMostLeadMs = 1000;  // A neighbour may have read the clock after we did.
+
+// In `RemoteProcess::report`.
+constexpr std::uint64_t kBehind = 1 << 16, kExited = 1 << 17;
+constexpr int kTimeShift = 18;
+
+std::uint64_t ms_of(Time time) { return std::chrono::floor<milliseconds>(time.time_since_epoch()).count(); }
+std::uint16_t low_bits(std::uint64_t number) { return static_cast<std::uint16_t>(number); }
+
+bool is_unanswered(const RemoteMachine& machine, Time asked) { return machine.echoed_at.get() + kRounding <= asked; }
+
+milliseconds since_heard(std::uint64_t heard, Time now) {
+  const std::uint64_t held = (ms_of(now) - heard) & kArrivalMask;
+  return milliseconds(held < kArrivalMask - kMostLeadMs ? held : 0);
+}
+
+}  // namespace
+
+MachineLink::MachineLink(MachineState& state, Client& client, const Options& options)
+    : state_(state), client_(client), options_(options), random_(options.incarnation + options.own.port) {
+  std::uint64_t none = 0;
+  state_.identity.compare_exchange_strong(none, random_.next() | 1);
+  state_.roster.put(own_mark(Roster::State::asleep, {}));
+}
+
+MachineLink::~MachineLink() { state_.roster.remove(options_.own.port, low_bits(options_.incarnation)); }
+
+// The pace.
+
+std::uint32_t MachineLink::crowd_of(const RemoteMachine& machine) const {
+  const std::uint32_t theirs = machine.machines;
+  const std::size_t presumed = client_.job_size() / std::max<std::size_t>(state_.roster.size(), 1);
+  return std::max(machines(), theirs != 0 ? theirs : static_cast<std::uint32_t>(presumed));
+}
+
+void MachineLink::take_machines(const Address& peer, std::uint32_t machines, Time now) {
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  if (machines > machine.machines) machine.machines = machines;
+}
+
+Duration MachineLink::paced(Duration gap, const RemoteMachine& machine) const {
+  return std::max(gap, std::min(kQueuesInGap * Duration(machine.queueing_delay), longest_interval()));
+}
+
+Duration MachineLink::gap_for_loss(const RemoteMachine& machine) const {
+  const double tries = std::log(kRiskOfFalseAlarm) / std::log(std::clamp(machine.loss.load(), 0.01F, 0.9F));
+  // Few machines can afford to be ready for loss that has yet to be seen.
+  const Duration longest = std::clamp(kKeepaliveGapPerMachine * crowd_of(machine), interval() / 3, interval());
+  return std::clamp(std::chrono::duration_cast<Duration>(options_.timeout / 3 / tries), fastest(), longest);
+}
+
+// After an outage, only those that loss has held back get as far as being urgent, so they are few.
+Duration MachineLink::retry_gap(const RemoteMachine& machine, bool urgent) const {
+  return urgent ? fastest() : paced(gap_for_loss(machine), machine);
+}
+
+MachineLink::Admission MachineLink::admit_keepalive(const Address& peer, Need need, bool urgent,
+                                                    Duration queueing_delay, Time now) {
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  const bool is_spot_check = need == Need::spot_check;
+  const std::uint32_t crowd = peer.ip != options_.own.ip ? crowd_of(machine) : 1;
+  const Duration for_queue = std::min(kQueuesInGap * queueing_delay, interval());
+  Duration gap = paced(std::max(kKeepaliveGapPerMachine * crowd, for_queue), machine);
+  if (is_spot_check) gap += gap * crowd / kMachinesThatHalveSpotChecks;
+  if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
+  const bool admitted = is_spot_check ? machine.spot_turn.take_turn(gap, now, interval()) &&
+                                            state_.spot_turn.take_turn(kKeepaliveGapPerMachine, now, interval())
+                                      : machine.doubt_turn.take_turn(gap, now, interval());
+  return {admitted, is_spot_check ? interval() : std::clamp(gap, fastest(), interval()), 2 * gap_for_loss(machine)};
+}
+
+// The holder of the lease goes first while it is answered, and last when it is not: its own port may be blocked.
+Time MachineLink::next_question(const RemoteMachine& machine, Time asked, bool urgent) {
+  const bool unanswered = is_unanswered(machine, asked), holds_lease = machine.asker == options_.own.port;
+  const Duration gap =
+      unanswered
+          ? retry_gap(machine, urgent)
+          : paced(std::clamp(kHeartbeatGapPerMachine * crowd_of(machine), interval(), longest_interval()), machine);
+  // Their questions do for both machines, as long as they echo our answers.
+  const Time last =
+      unanswered ? asked : std::max(asked, std::min(machine.questioned_at.get(), machine.echoed_at.get() + gap));
+  return last + gap + (holds_lease == unanswered ? gap / 8 : Duration::zero());
+}
+
+// Asking.
+
+Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
+  state_.watched_at.raise(now);
+  stay_awake(now);
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  const Time asked = machine.asked_at.get();
+  if (next_question(machine, asked, urgent) <= now && machine.asked_at.replace(asked, now)) {
+    const bool is_retry = is_unanswered(machine, asked) && now - asked < options_.timeout;
+    const Address to = choose_receiver(machine, peer, is_retry);
+    machine.asker = options_.own.port;
+    machine.retried = is_retry;
+    unanswered_ = {to, now};
+    const bool searches = is_retry && to == peer && now - machine.echoed_at.get() > 2 * interval() &&
+                          machine.search_turn.take_turn(2 * interval(), now);
+    ask(machine, to, Purpose::question, searches, now);
+    wake_neighbours(to, now);  // Our questions do for theirs.
+  }
+  const Time next = next_question(machine, machine.asked_at.get(), urgent) + random_.between({}, fastest() / 4);
+  return std::min(next, ask_if_unlisted(machine, peer, urgent, now));
+}
+
+// The speaker and the deputy may have stopped, and only the peer is sure to have a path.
+Address MachineLink::choose_receiver(const RemoteMachine& machine, const Address& peer, bool is_retry) {
+  const std::array<std::uint16_t, 4> ports{machine.speaker, machine.deputy, peer.port, peer.port};
+  if (const std::uint16_t port = ports[is_retry ? random_.below(ports.size()) : 0]) return {peer.ip, port};
+  Address chosen = peer;
+  if (!is_retry || machine.speaker != 0 || options_.directory == nullptr) return chosen;
+  std::uint64_t found = 0;
+  options_.directory->for_each([&](const Address& address) {
+    if (address.ip == peer.ip && random_.below(++found) == 0) chosen = address;
+  });
+  return chosen;
+}
+
+// Processes that share an address but no memory, as containers may, are machines of their own.
+Time MachineLink::ask_if_unlisted(const RemoteMachine& machine, const Address& peer, bool urgent, Time now) {
+  if (now - machine.echoed_at.get() > 3 * interval()) return kNever;
+  RemoteProcess& process = state_.process_at(peer, now);
+  if (process.listed_by == machine.identity) return kNever;
+  const bool is_retry = process.report >> kTimeShift < ms_of(process.asked_at.get());
+  const Duration gap = retry_gap(machine, urgent);
+  if (process.asked_at.take_turn(is_retry ? gap : interval(), now))
+    ask(machine, peer, Purpose::question, is_retry, now);
+  return now + gap;
+}
+
+void MachineLink::ask(const RemoteMachine& machine, const Address& to, Purpose purpose, bool is_overdue, Time now) {
+  wire::Heartbeat heartbeat = compose(purpose, now);
+  const std::uint64_t heard = machine.heard;
+  heartbeat.echo = heard >> kArrivalBits;
+  heartbeat.held_ms = static_cast<std::uint32_t>(since_heard(heard, now).count());
+  send_with_roster(std::move(heartbeat), to, is_overdue, now);
+}
+
+// The identity keeps the stamps of two machines with one address apart.
+wire::Heartbeat MachineLink::compose(Purpose purpose, Time now) const {
+  return {.purpose = purpose,
+          .machine = state_.identity,
+          .from = options_.own,
+          .stamp = (ms_of(now) + state_.identity) & kStampMask,
+          .machines = low_bits(std::min<std::uint64_t>(machines(), wire::kMostIn<2>)),
+          .age_unit_ms = static_cast<std::uint32_t>(std::chrono::ceil<milliseconds>(options_.timeout / 100).count())};
+}
+
+std::optional<Time> MachineLink::time_of(std::uint64_t stamp, Time now) const {
+  const milliseconds age((ms_of(now) + state_.identity - stamp) & kStampMask);
+  if (age >= options_.timeout) return std::nullopt;
+  return std::chrono::floor<milliseconds>(now) - age;
+}
+
+void MachineLink::send_with_roster(wire::Heartbeat heartbeat, const Address& to, bool is_overdue, Time now) {
+  std::vector<Roster::Mark> marks = state_.roster.list(2 * options_.timeout, now);
+  std::erase_if(marks, [&](const Roster::Mark& mark) { return mark.port == options_.own.port; });
+  marks.insert(marks.begin(), own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
+  const milliseconds unit(heartbeat.age_unit_ms);
+  for (const Roster::Mark& mark : marks) {
+    const Duration age = std::max(now - mark.at, Duration::zero());
+    const bool has_run = mark.state == Roster::State::awake || mark.state == Roster::State::behind;
+    const auto units = std::min<Duration::rep>((age + unit - Duration(1)) / unit, Listed::kUnknownAge);
+    heartbeat.processes.push_back({mark.port, mark.incarnation,
+                                   has_run ? static_cast<std::uint8_t>(units) : Listed::kUnknownAge,
+                                   mark.state == Roster::State::behind && age < options_.timeout / 2});
+    if (heartbeat.processes.size() < options_.processes_in_packet && &mark != &marks.back()) continue;
+    client_.send(heartbeat, to, is_overdue, now);
+    heartbeat.processes.clear();
+  }
+}
+
+// Listening.
+
+void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now) {
+  const Purpose purpose = heartbeat.purpose;
+  const Address& from = heartbeat.from;
+  if (purpose == Purpose::wake) {
+    own_port_.on_contact(from);
+    return stay_awake(now);
+  }
+  wire::Heartbeat answer = compose(purpose == Purpose::ping ? Purpose::pong : Purpose::answer, now);
+  answer.echo = heartbeat.stamp;
+  answer.held_ms = static_cast<std::uint32_t>((now - arrived) / milliseconds(1));
+  // A process that is far behind would never catch up if it answered what has been asked again since.
+  const bool is_stale = now - arrived > interval();
+  if (purpose == Purpose::ping) {
+    if (!is_stale || !behind_) client_.send(answer, from, false, now);
+    return;
+  }
+
+  RemoteMachine& machine = state_.machine_at(from, now);
+  const std::optional<Time> echo = time_of(heartbeat.echo, now);
+  if (purpose == Purpose::pong) {
+    if (!echo) return;
+    take_machines(from, heartbeat.machines, now);
+    if (machine.ponged_at.raise(*echo)) {
+      machine.ponged_port = from.port;
+      measure_queue(machine, heartbeat, *echo, arrived);
+    }
+    return own_port_.on_echo(from, *echo);
+  }
+
+  own_port_.on_contact(from);
+  machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
+  if (echo && purpose == Purpose::answer) take_answer(machine, heartbeat, *echo, arrived);
+  if (echo) take_list(machine, heartbeat, *echo, now);
+  // A long list takes several packets. The first begins with its sender.
+  if (purpose == Purpose::answer || heartbeat.processes.empty() || heartbeat.processes.front().port != from.port)
+    return;
+  if (purpose == Purpose::question) {
+    machine.questioned_at.raise(arrived);
+    state_.watched_at.raise(now);
+    stay_awake(now);
+    run(now);
+    wake_neighbours(from, now);
+  }
+  if (!is_stale || machine.questioned_at.get() <= arrived) send_with_roster(std::move(answer), from, false, now);
+}
+
+// It falls at once and rises slowly, since only a queue that stands shows overload.
+void MachineLink::measure_queue(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived) {
+  const Duration round_trip = arrived - echo - milliseconds(answer.held_ms) - 2 * kRounding;
+  const Duration waited = round_trip - std::min(client_.min_round_trip(), round_trip), last(machine.queueing_delay);
+  machine.queueing_delay = std::min(waited, last + (waited - last) / 4).count();
+}
+
+void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived) {
+  own_port_.on_echo(answer.from, echo);
+  if (unanswered_ && unanswered_->to.ip == answer.from.ip) unanswered_.reset();
+  if (echo <= machine.echoed_at.get()) return;
+  measure_queue(machine, answer, echo, arrived);
+  // The answer to an earlier try shows that that was late, and not lost.
+  const bool was_lost = machine.retried && echo + kRounding > machine.asked_at.get();
+  machine.retried = false;
+  if (machine.answers < kAnswersInAverage) ++machine.answers;
+  machine.loss = std::lerp(machine.loss.load(), was_lost ? 1.0F : 0.0F, 1 / static_cast<float>(machine.answers + 1));
+}
+
+void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now) {
+  const bool is_newest = machine.echoed_at.raise(echo);
+  if (is_newest) {
+    machine.identity = heartbeat.machine;
+    machine.speaker = heartbeat.from.port;
+    take_machines(heartbeat.from, heartbeat.machines, now);
+  }
+  std::uint64_t deputies = 0;
+  for (const Listed& listed : heartbeat.processes) {
+    RemoteProcess& process = state_.process_at({heartbeat.from.ip, listed.port}, now);
+    process.listed_by = heartbeat.machine;
+    if (listed.age == Listed::kUnknownAge) continue;
+    const Duration age = milliseconds(heartbeat.age_unit_ms) * listed.age;
+    const bool could_answer = age < 2 * interval() && !listed.behind && listed.port != heartbeat.from.port;
+    if (is_newest && could_answer && random_.below(++deputies) == 0) machine.deputy = listed.port;
+
+    const Time alive_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
+    const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) | listed.incarnation;
+    std::uint64_t seen = process.report;
+    if ((seen & kExited) != 0 && low_bits(seen) == listed.incarnation) continue;
+    // The newest word may take an earlier one back, since a process takes a while to find its port blocked.
+    if (report > seen || machine.echoed_at.get() == echo) process.report.compare_exchange_strong(seen, report);
+  }
+}
+
+std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, std::uint64_t incarnation,
+                                                          Time now) const {
+  const RemoteProcess* process = state_.watched_at.get() != Time{} ? state_.find_process(peer) : nullptr;
+  const std::uint64_t report = process != nullptr ? process->report.load() : 0;
+  if (report == 0 || (incarnation != 0 && low_bits(report) != low_bits(incarnation))) return std::nullopt;
+  const Time alive_at = std::min(Time(milliseconds(report >> kTimeShift)), now);
+  const RemoteMachine& machine = state_.machine_at(peer, now);
+  const bool is_heard = since_heard(machine.heard, now) < options_.timeout / 4;
+  return Report{.alive_at = alive_at,
+                .behind = is_heard && (report & kBehind) != 0,
+                .overloaded = is_heard && paced({}, machine) > interval() / 2,
+                .exited = (report & kExited) != 0};
+}
+
+void MachineLink::on_echo(const Address& peer, Time then) {
+  own_port_.on_contact(peer);
+  own_port_.on_echo(peer, then);
+  if (!unanswered_ || then <= unanswered_->at || unanswered_->to.ip != peer.ip) return;
+  unanswered_.reset();
+  ask_again_ = peer;
+  next_run_ = then;
+}
+
+void MachineLink::on_exit(const Address& peer, std::uint64_t incarnation) {
+  RemoteProcess* process = state_.find_process(peer);
+  std::uint64_t seen = process != nullptr ? process->report.load() : 0;
+  if (seen != 0 && low_bits(seen) == low_bits(incarnation))
+    process->report.compare_exchange_strong(seen, seen | kExited);
+}
+
+// This endpoint's own part in the roster.
+
+void MachineLink::wake_neighbours(const Address& contact, Time now) {
+  if (!state_.wake_turn.take_turn(fastest(), now)) return;
+  wire::Heartbeat wake = compose(Purpose::wake, now);
+  wake.from = contact;
+  for (const std::uint16_t port : state_.roster.wake_all(now)) {
+    if (port != options_.own.port) client_.send(wake, {options_.own.ip, port}, false, now);
+  }
+}
+
+void MachineLink::stay_awake(Time now) {
+  if (next_run_ == kNever) next_run_ = now;
+}
+
+Roster::Mark MachineLink::own_mark(Roster::State state, Time now) const {
+  return {options_.own.port, low_bits(options_.incarnation), state, std::min(now, blocked_since())};
+}
+
+void MachineLink::run(Time now) {
+  if (now < next_run_) return;
+  const std::optional<Address> reachable = std::exchange(ask_again_, std::nullopt);
+  if (now - state_.watched_at.get() > options_.timeout) {
+    next_run_ = kNever;
+    behind_ = false;
+    own_port_.forget();
+    return state_.roster.put(own_mark(Roster::State::asleep, now));
+  }
+  next_run_ = check_own_port(now);
+  behind_ = client_.has_been_behind();
+  state_.roster.put(own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
+  if (const std::optional<Address>& contact = own_port_.contact()) remind(*contact, now);
+  if (!reachable) return;
+  if (RemoteMachine& machine = state_.machine_at(*reachable, now); is_unanswered(machine, machine.asked_at.get())) {
+    machine.asked_at.raise(now);
+    machine.asker = options_.own.port;
+    ask(machine, *reachable, Purpose::question, false, now);
+  }
+}
+
+Time MachineLink::check_own_port(Time now) {
+  if (const std::optional<Address> awaited = own_port_.awaited()) {
+    const RemoteMachine& machine = state_.machine_at(*awaited, now);
+    const Time ponged_at = machine.ponged_port == awaited->port ? machine.ponged_at.get() : Time{};
+    const auto report = report_on(*awaited, 0, now);
+    own_port_.judge(std::max(ponged_at, report && !report->behind ? report->alive_at : Time{}), now);
+  }
+  const bool is_blocked = blocked_since() != kNever, needs_echo = !own_port_.has_recent_echo(now);
+  const std::optional<Address> partner = own_port_.partner(now), contact = own_port_.contact();
+  const std::optional<Address> target = partner ? partner : contact;
+  if (!target) return now + interval();
+  RemoteMachine& machine = state_.machine_at(*target, now);
+  // A neighbour whose ping is unanswered needs to see whether ours is.
+  const bool neighbour_doubts = machine.ponged_at.get() + kRounding <= machine.pinged_at.get();
+  const auto contact_has_time = [&] {
+    return contact && admit_keepalive(*contact, Need::doubt, false, {}, now).admitted;
+  };
+  if (is_blocked || (partner ? needs_echo || neighbour_doubts : needs_echo && contact_has_time())) {
+    machine.pinged_at.raise(now);
+    own_port_.on_ping(*target, now);
+    client_.send(compose(Purpose::ping, now), *target, false, now);
+  }
+  // Only the flow to the partner may be broken, or all who could be partners may have died since.
+  if (partner && is_blocked && now - blocked_since() > options_.timeout / 4) {
+    if (const std::optional<Address> other = contact_has_time() ? contact : own_port_.draw(random_))
+      client_.send(compose(Purpose::ping, now), *other, false, now);
+  }
+  const bool retries = is_blocked && now - blocked_since() < options_.timeout;
+  const Duration gap = !retries ? interval() : partner ? paced(interval() / 4, machine) : retry_gap(machine, false);
+  return now + random_.between(gap * 3 / 4, gap);
+}
+
+// Their questions may be going to ports whose processes have stopped, and among hundreds chance would not find ours.
+void MachineLink::remind(const Address& peer, Time now) {
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  const Duration silence = now - machine.questioned_at.get();
+  if (silence > 3 * interval() && silence < options_.timeout && machine.asked_at.take_turn(2 * interval(), now))
+    ask(machine, peer, Purpose::reminder, false, now);
+}
+
+}  // namespace sennit::link

@@ -1,0 +1,159 @@
+// The machine link: two machines tell each other which of their processes run, at a cost that does not depend on how
+// many they have. docs/internals/liveness.md describes the whole, and journal/machine-link.md has the measurements.
+//
+// It has no thread and no socket. Every endpoint has one of these objects, over the `MachineState` that they share, and
+// heartbeats travel between the endpoints' own ports, by their paths. Whoever is asked answers for its whole machine.
+// The endpoint whose question was answered last holds a *lease*, which only means that it is the first to find the next
+// one due. If it is late, or is not answered, any other that waits for that machine asks in its place, and other ports
+// are tried. So no one process or port can make a machine look dead.
+//
+// Invariant: a process is reported alive as of a time only if it ran at that time or later, and a padded packet that
+// left this machine no earlier has been echoed in a padded packet.
+#pragma once
+
+#include <optional>
+
+#include "base/random.hpp"
+#include "link/own_port.hpp"
+#include "wire/heartbeat.hpp"
+
+namespace sennit::link {
+
+class MachineLink {
+ public:
+  struct Options {
+    Address own;
+    std::uint64_t incarnation = 0;
+    Duration timeout{};                           ///< The silence after which a peer is given up.
+    std::size_t processes_in_packet = 0;          ///< How many one heartbeat can list.
+    const paths::Directory* directory = nullptr;  ///< See `OwnPort`.
+    std::uint32_t phantom_machines = 0;           ///< As in `reliable::Options`.
+  };
+
+  class Client {
+   public:
+    virtual ~Client() = default;
+    /// `is_overdue`: the receiver should have answered by now, so that its path may be in question.
+    virtual void send(const wire::Heartbeat& heartbeat, const Address& to, bool is_overdue, Time now) = 0;
+    /// Whether, since the last call, this endpoint has left packets unread or unanswered for want of time.
+    virtual bool has_been_behind() = 0;
+    /// The shortest that has been seen to any peer, or `kForever`.
+    virtual Duration min_round_trip() const = 0;
+    /// How many processes the job seems to have.
+    virtual std::size_t job_size() const = 0;
+  };
+
+  /// What a peer's machine has said of it.
+  struct Report {
+    Time alive_at;
+    bool behind = false;      ///< Whether it is now, so that its own silence shows nothing.
+    bool overloaded = false;  ///< Whether heartbeats stand in a long queue, which makes that so too.
+    bool exited = false;      ///< Whether a neighbour of ours has had proof of that.
+  };
+
+  /// Why a session wants to send a keepalive.
+  enum class Need : std::uint8_t {
+    spot_check,  ///< Nothing is known to be wrong.
+    doubt,       ///< The peer has not answered, or its machine has not vouched for it lately.
+    loss,        ///< It has not answered, although it has been reading on.
+  };
+
+  struct Admission {
+    bool admitted;
+    Duration retry_after;  ///< If it is not.
+    /// Questions that are further apart than this are too few to show, at the link's loss, that a peer is out of reach.
+    Duration longest_gap;
+  };
+
+  MachineLink(MachineState& state, Client& client, const Options& options);
+  ~MachineLink();
+  MachineLink(const MachineLink&) = delete;
+  MachineLink& operator=(const MachineLink&) = delete;
+
+  /// Asks the peer's machine about it, if that is due. Returns when to call again, for as long as the peer is waited
+  /// for. It is `urgent` if the peer is about to be given up.
+  Time watch(const Address& peer, bool urgent, Time now);
+  /// An `incarnation` of 0 stands for any.
+  std::optional<Report> report_on(const Address& peer, std::uint64_t incarnation, Time now) const;
+  /// Whether this endpoint was behind at its last mark.
+  bool is_behind() const { return behind_; }
+  /// Since when no report shows the peer to be within reach, because our own port is blocked; or `kNever`.
+  Time blocked_towards(const Address& peer) const { return own_port_.is_outside(peer) ? blocked_since() : kNever; }
+
+  /// Whether the two machines have a packet to spare for one session's keepalive. Each gives about 400 a second to
+  /// either of the first two needs, and shares them among the machines that it has met. A loss may be retried as often
+  /// as a heartbeat is. `queueing_delay` is what the sessions have seen, perhaps before any heartbeat has.
+  Admission admit_keepalive(const Address& peer, Need need, bool urgent, Duration queueing_delay, Time now);
+
+  /// Call with each heartbeat that has been verified.
+  [[gnu::noinline]] void take(const wire::Heartbeat& heartbeat, Time arrived, Time now);
+  /// Call when a session with the peer is opened or attempted.
+  void meet(const Address& peer, Time now) { state_.machine_at(peer, now); }
+  /// How many machines ours has met, and so may be asked by.
+  std::uint32_t machines() const { return state_.machines_met + options_.phantom_machines; }
+  /// Call with what the peer has given for `machines`.
+  void take_machines(const Address& peer, std::uint32_t machines, Time now);
+  /// Call when the peer has answered, in a session, a packet that left at `then`, and so shown that data can pass.
+  void on_echo(const Address& peer, Time then);
+  /// Call with proof that this incarnation has exited, so that the neighbours may fetch their own at once.
+  void on_exit(const Address& peer, std::uint64_t incarnation);
+
+  void run(Time now);
+  Time next_deadline() const { return next_run_; }
+
+  /// The time between two heartbeats while all is well, and between two marks.
+  Duration interval() const { return options_.timeout / 14; }
+
+ private:
+  using Purpose = wire::Heartbeat::Purpose;
+
+  struct Question {
+    Address to;
+    Time at;
+  };
+
+  Time blocked_since() const { return own_port_.blocked_since(); }
+  Duration fastest() const { return options_.timeout / 128; }
+  Duration longest_interval() const { return options_.timeout / 6; }
+  std::uint32_t crowd_of(const RemoteMachine& machine) const;
+  Duration gap_for_loss(const RemoteMachine& machine) const;
+  /// Lengthens a gap if the heartbeats wait in a queue, which shows that one of the machines is sent too much.
+  Duration paced(Duration gap, const RemoteMachine& machine) const;
+  Duration retry_gap(const RemoteMachine& machine, bool urgent) const;
+  Time next_question(const RemoteMachine& machine, Time asked, bool urgent);
+  Address choose_receiver(const RemoteMachine& machine, const Address& peer, bool is_retry);
+  Time ask_if_unlisted(const RemoteMachine& machine, const Address& peer, bool urgent, Time now);
+  void ask(const RemoteMachine& machine, const Address& to, Purpose purpose, bool is_overdue, Time now);
+
+  wire::Heartbeat compose(Purpose purpose, Time now) const;
+  void send_with_roster(wire::Heartbeat heartbeat, const Address& to, bool is_overdue, Time now);
+  /// The time that one of our stamps stands for, unless it is too old to prove anything.
+  std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
+  void take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now);
+  void measure_queue(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived);
+  void take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived);
+  /// `contact` is a process that waits for this machine.
+  void wake_neighbours(const Address& contact, Time now);
+
+  /// Makes sure that this endpoint makes marks and checks its port.
+  void stay_awake(Time now);
+  Roster::Mark own_mark(Roster::State state, Time now) const;
+  /// Returns when to call it again.
+  Time check_own_port(Time now);
+  void remind(const Address& peer, Time now);
+
+  MachineState& state_;
+  Client& client_;
+  const Options options_;
+  Random random_;
+  OwnPort own_port_{state_, options_.own, options_.directory, interval()};
+
+  Time next_run_ = kNever;
+  bool behind_ = false;
+  /// Our own latest question, while it is unanswered.
+  std::optional<Question> unanswered_;
+  /// A peer on that machine that has answered a later packet, and to which a path therefore works.
+  std::optional<Address> ask_again_;
+};
+
+}  // namespace sennit::link

@@ -1,0 +1,252 @@
+// The link alone, between endpoints that have no sessions. The simulator runs it with all the rest, and at scale.
+#include "link/machine_link.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+namespace sennit::link {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Heartbeat;
+
+constexpr Duration kTimeout = 8500ms, kStep = 5ms;
+// With the longest harmless outage, a report of this age would use up the timeout.
+constexpr Duration kHarmlessAge = 3500ms;
+
+Address address_of(std::uint32_t host, std::uint32_t rank) {
+  return Address::ipv4(0x0a000000 + host, static_cast<std::uint16_t>(7000 + rank));
+}
+
+class Machines : public testing::Test, paths::Directory {
+ protected:
+  struct Rank final : MachineLink::Client {
+    Rank(Machines& world, MachineState& state, const Address& own, std::uint64_t incarnation)
+        : world(world),
+          own(own),
+          link(state, *this, {own, incarnation, kTimeout, 214, &world, world.phantom_machines}) {}
+
+    void send(const Heartbeat& heartbeat, const Address& to, bool /*is_overdue*/, Time now) override {
+      const bool is_local = to.ip == own.ip;
+      if (!is_local) ++world.packets[own.ip], ++world.packets[to.ip];
+      if (is_local || world.passes(own, to)) world.ranks.at(to).socket.emplace_back(now + world.delay, heartbeat);
+    }
+    bool has_been_behind() override { return behind; }
+    Duration min_round_trip() const override { return 2 * kStep; }
+    std::size_t job_size() const override { return world.ranks.size(); }
+
+    void run(Time now) {
+      for (; !socket.empty() && socket.front().first <= now; socket.pop_front())
+        link.take(socket.front().second, socket.front().first, now);
+      for (auto& [peer, due] : watched) {
+        if (now >= due) due = link.watch(peer, false, now);
+      }
+      link.run(now);
+    }
+
+    Machines& world;
+    Address own;
+    MachineLink link;
+    std::map<Address, Time> watched;
+    std::deque<std::pair<Time, Heartbeat>> socket;
+    bool stopped = false, behind = false;
+  };
+
+  void add_machine(std::uint32_t host, std::uint32_t count, std::uint32_t first = 0) {
+    MachineState& state = *states.emplace_back(MachineState::open({}));
+    for (std::uint32_t rank = first; rank < first + count; ++rank) start(address_of(host, rank), state);
+  }
+  std::uint64_t start(const Address& address, MachineState& state) {
+    ranks.try_emplace(address, *this, state, address, ++incarnations);
+    return incarnations;
+  }
+  Rank& at(std::uint32_t host, std::uint32_t rank) { return ranks.at(address_of(host, rank)); }
+
+  /// Every rank of one machine watches every rank of the other.
+  void watch_all(std::uint32_t host, std::uint32_t other) {
+    for (auto& [own, rank] : ranks) {
+      for_each([&](const Address& peer) {
+        if (rank.own.ip == address_of(host, 0).ip && peer.ip == address_of(other, 0).ip) rank.watched[peer] = now;
+      });
+    }
+  }
+  Duration age(const Rank& watcher, const Rank& watched) const {
+    const auto report = watcher.link.report_on(watched.own, 0, now);
+    return report ? now - std::min(report->alive_at, watcher.link.blocked_towards(watched.own)) : kForever;
+  }
+  /// Runs for so long, and returns the greatest age of what one rank could count on about another.
+  Duration oldest(Duration span, const Rank& watcher, const Rank& watched) {
+    Duration most{};
+    for (const Time end = now + span; now < end; run_for(kStep)) most = std::max(most, age(watcher, watched));
+    return most;
+  }
+  void run_for(Duration span) {
+    for (const Time end = now + span; now < end; now += kStep) {
+      for (auto& [own, rank] : ranks) {
+        if (!rank.stopped) rank.run(now);
+      }
+    }
+  }
+  double packets_a_second(std::uint32_t host) {
+    packets.clear();
+    run_for(10s);
+    return packets[address_of(host, 0).ip] / 10.0;
+  }
+
+  Time now{100h};
+  Duration delay = kStep;
+  std::uint32_t phantom_machines = 0;
+  std::function<bool(const Address& from, const Address& to)> passes = [](auto&, auto&) { return true; };
+  std::vector<MachineState::Pointer> states;
+  std::map<Address, Rank> ranks;
+
+ private:
+  std::size_t count() const override { return ranks.size(); }
+  bool contains(const Address& address) const override { return ranks.contains(address); }
+  void for_each(const std::function<void(const Address&)>& visit) const override {
+    for (const auto& [own, rank] : ranks) visit(own);
+  }
+
+  std::uint64_t incarnations = 0;
+  std::map<decltype(Address::ip), int> packets;
+};
+
+TEST_F(Machines, TwoOf192RanksThatAllWatchEachOtherExchangeUnderFourHeartbeatsASecond) {
+  phantom_machines = 1000;
+  add_machine(0, 192), add_machine(1, 192);
+  for (std::uint32_t rank = 0; rank < 192; ++rank)
+    at(0, rank).watched[address_of(1, rank)] = at(1, rank).watched[address_of(0, 191 - rank)] = now;
+  run_for(5s);
+  EXPECT_LT(packets_a_second(0), 4 + 2);  // And a few pings.
+  EXPECT_LT(oldest(10s, at(0, 100), at(1, 100)), 1750ms);
+  EXPECT_LT(oldest(10s, at(1, 100), at(0, 91)), 1750ms);
+}
+
+TEST_F(Machines, StoppingAnyOneProcessMakesNoOtherLookDead) {
+  add_machine(0, 4), add_machine(1, 4);
+  watch_all(0, 1);
+  for (auto& [own, victim] : ranks) {
+    run_for(3s);
+    const std::uint32_t other = (own.port + 1) % 4;
+    victim.stopped = true;
+    EXPECT_LT(oldest(20s, at(0, other), at(1, other)), kHarmlessAge) << own.to_string();
+    EXPECT_TRUE(own.ip == address_of(0, 0).ip || age(at(0, other), victim) >= 20s);
+    victim.stopped = false;
+  }
+}
+
+TEST_F(Machines, TheOneRankOf192ThatStillRunsIsFoundThoughItWaitsForNobody) {
+  phantom_machines = 1000;
+  add_machine(0, 1), add_machine(1, 192);
+  watch_all(0, 1);
+  run_for(5s);
+  for (std::uint32_t rank = 0; rank < 192; ++rank) at(1, rank).stopped = rank != 150;
+  EXPECT_LT(oldest(30s, at(0, 0), at(1, 150)), 5s);
+}
+
+TEST_F(Machines, ABlockedPortIsFoundOnBothSidesAndItsNeighboursAreNotBlamed) {
+  add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
+  watch_all(0, 1), watch_all(1, 0);
+  for (std::uint32_t rank = 0; rank < 4; ++rank) {
+    for (const bool inwards : {true, false}) {
+      passes = [](auto&, auto&) { return true; };
+      run_for(5s);
+      passes = [&](auto& from, auto& to) { return (inwards ? to : from) != address_of(0, rank); };
+      EXPECT_LT(oldest(4s, at(0, (rank + 1) % 4), at(1, 0)), kHarmlessAge);
+      EXPECT_LT(oldest(6s, at(1, 0), at(0, (rank + 1) % 4)), kHarmlessAge);
+      EXPECT_GE(age(at(0, rank), at(1, 0)), kTimeout);
+      EXPECT_GE(age(at(1, 0), at(0, rank)), kTimeout);
+    }
+  }
+}
+
+TEST_F(Machines, ACutInOneDirectionEndsAllProofsAndBlocksNoPort) {
+  add_machine(0, 4), add_machine(1, 4);
+  watch_all(0, 1), watch_all(1, 0);
+  run_for(5s);
+  passes = [](auto& from, auto&) { return from.ip == address_of(0, 0).ip; };
+  run_for(5s);
+  for (std::uint32_t host = 0; host < 2; ++host) {
+    EXPECT_GE(age(at(host, 1), at(1 - host, 1)), 5s);
+    EXPECT_EQ(at(host, 1).link.blocked_towards(address_of(1 - host, 1)), kNever);
+  }
+}
+
+TEST_F(Machines, ASilentMachineIsAskedSeldomWhereNothingHasBeenLostAndOftenWhereMuchHas) {
+  phantom_machines = 1000;
+  add_machine(0, 8), add_machine(1, 1);
+  watch_all(0, 1);
+  Random random(1);
+  const auto questions_after = [&](double loss) {
+    passes = [&](auto&, auto&) { return !random.chance(loss); };
+    run_for(1min);
+    passes = [](auto&, auto&) { return false; };
+    return packets_a_second(1);
+  };
+  EXPECT_LT(questions_after(0), 3);
+  EXPECT_GT(questions_after(0.3), 6);
+}
+
+TEST_F(Machines, AMachineWhoseAnswersComeSecondsLateIsNeitherGivenUpNorAskedHarder) {
+  phantom_machines = 1000;
+  add_machine(0, 8), add_machine(1, 1);
+  watch_all(0, 1);
+  delay = 2s;
+  run_for(10s);
+  EXPECT_LT(packets_a_second(1), 3.6);
+  EXPECT_LT(oldest(1min, at(0, 3), at(1, 0)), 7s);
+}
+
+TEST_F(Machines, ASuccessorAtThePortProvesNothingAboutItsPredecessor) {
+  add_machine(0, 1), add_machine(1, 1);
+  const Address peer = address_of(1, 1);
+  const std::uint64_t first = start(peer, *states[1]);
+  watch_all(0, 1);
+  run_for(3s);
+  EXPECT_TRUE(at(0, 0).link.report_on(peer, first, now));
+  ranks.erase(peer);
+  const std::uint64_t second = start(peer, *states[1]);
+  run_for(3s);
+  EXPECT_FALSE(at(0, 0).link.report_on(peer, first, now));
+  EXPECT_TRUE(at(0, 0).link.report_on(peer, second, now));
+}
+
+TEST_F(Machines, ProcessesThatShareAnAddressButNoMemoryAreEachAsked) {
+  add_machine(0, 2);
+  for (std::uint32_t rank = 0; rank < 16; ++rank) add_machine(1, 1, rank);
+  watch_all(0, 1);
+  run_for(3s);
+  for (std::uint32_t rank = 0; rank < 16; ++rank) EXPECT_LT(oldest(3s, at(0, 1), at(1, rank)), 1750ms);
+}
+
+TEST_F(Machines, AllOfAMachineLearnThatAPeerIsBehindOrHasExited) {
+  add_machine(0, 2), add_machine(1, 1);
+  const Address peer = address_of(1, 1);
+  const std::uint64_t incarnation = start(peer, *states[1]);
+  watch_all(0, 1);
+  for (const bool behind : {true, false}) {
+    at(1, 1).behind = behind;
+    run_for(3s);
+    EXPECT_EQ(at(0, 1).link.report_on(peer, 0, now).value().behind, behind);
+    EXPECT_FALSE(at(0, 1).link.report_on(address_of(1, 0), 0, now).value().behind);
+  }
+  at(1, 1).stopped = true;
+  at(0, 0).link.on_exit(peer, incarnation);
+  run_for(1s);
+  EXPECT_TRUE(at(0, 1).link.report_on(peer, incarnation, now).value().exited);
+}
+
+TEST_F(Machines, AllGoBackToSleepOnceNobodyWaits) {
+  add_machine(0, 4), add_machine(1, 4);
+  at(0, 0).watched[address_of(1, 0)] = now;
+  run_for(5s);
+  at(0, 0).watched.clear();
+  run_for(10s);
+  EXPECT_EQ(packets_a_second(0), 0);
+  for (const auto& [own, rank] : ranks) EXPECT_EQ(rank.link.next_deadline(), kNever);
+}
+
+}  // namespace
+}  // namespace sennit::link
