@@ -43,7 +43,7 @@ TEST(Install, PkgConfigBuildsCppAndC) {
 
 TEST(Install, FindPackageRefusesTheSeriesBefore) {
   const ShellResult result = with_installation(R"(
-    sed -i 's/Sennit 0.5/Sennit 0.3/' CMakeLists.txt; cmake -S . -B out -G Ninja -DCMAKE_PREFIX_PATH=$dir/usr)");
+    sed -i 's/Sennit 0.5/Sennit 0.4/' CMakeLists.txt; cmake -S . -B out -G Ninja -DCMAKE_PREFIX_PATH=$dir/usr)");
   EXPECT_NE(result.status, 0);
   EXPECT_THAT(result.output, HasSubstr("version: 0.5")) << result;
 }

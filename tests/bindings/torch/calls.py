@@ -243,6 +243,10 @@ class Errors(unittest.TestCase):
             calls = calls_of(dist.new_group())  # torch 2 would not pass all of these on.
             with self.assertRaisesRegex(RuntimeError, text if rank == 1 else "rank 1 aborted"):
                 calls.allreduce_coalesced([wrong if rank == 1 else torch.ones(4)]).wait()
+        for wrong, text in cases[1:] if torch.__version__.startswith("1.") else cases[1:2]:
+            group = dist.new_group()
+            with self.assertRaisesRegex(RuntimeError, text if rank == 1 else "rank 1 aborted"):
+                dist.all_reduce(wrong if rank == 1 else torch.ones(4), group=group)
 
     def test_ranks_that_disagree_about_a_sparse_sum_all_fail(self):
         for odd in torch.ones(2, 2), torch.eye(3).to_sparse(), torch.eye(2).double().to_sparse():

@@ -155,7 +155,7 @@ class Node {
       const u64 life = std::atomic_ref(board_.current[n]), old = peers_[n].life;
       if (life == old || n == node_) continue;
       const bool moved = board_.lives[life].port != board_.lives[old].port;
-      const bool report = (moved || draw(2)) && wire_.restarted(n, board_.lives[life]);
+      const bool report = (moved || draw(2)) && wire_.restarted(n, board_.lives[life], !moved);
       while (take(0ms)) {
       }
       add({.kind = kTold,

@@ -45,10 +45,10 @@ class Wire {
     me.key = fi_mr_key(region);
   }
 
-  void insert(const Board::Entry& peer, bool) { peers_.emplace_back(), restarted(peers_.size() - 1, peer); }
-  bool restarted(u64 node, const Board::Entry& peer) {
+  void insert(const Board::Entry& peer, bool) { peers_.emplace_back(), restarted(peers_.size() - 1, peer, false); }
+  bool restarted(u64 node, const Board::Entry& peer, bool in_place) {
     const int inserted = fi_av_insert(vector_, peer.name, 1, &peers_[node], 0, nullptr);
-    if (inserted == -FI_EINVAL) return false;  // The name holds no incarnation, and the library cannot tell.
+    if (in_place && inserted == -FI_EINVAL) return false;  // The name holds no incarnation.
     MUST(inserted);
     return true;
   }

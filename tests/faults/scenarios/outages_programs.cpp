@@ -48,3 +48,26 @@ SENNIT_PROGRAM(master_of_dead) {
   flush_and_exit(given_up != 0);
 }
 }  // namespace master_of_dead
+
+// A peer is killed, and leaves no witness. With `broken`, the flow from our own port is dropped, so only the further
+// flows can bounce. With `silent`, nothing bounces. It prints whether the peer's port is known to be closed.
+SENNIT_PROGRAM(bouncing_peer) {
+  const std::string flows = argv[1];
+  const pid_t server = fork();
+  if (server == 0) {
+    Node node = udp_node("127.0.0.3:7000");
+    node.endpoint.receive(kAnyPeer, 1, {}).check();
+    return pause();
+  }
+  Node node = udp_node("127.0.0.2:7000");
+  const Peer peer = node.peers.insert(*Address::parse("127.0.0.3:7000"));
+  if (!node.endpoint.async_send(peer, 1, {}).wait().status.ok()) return 2;
+  nft("add table ip t; add chain ip t in { type filter hook input priority 0; }");
+  if (flows == "broken") nft("add rule ip t in ip saddr 127.0.0.2 udp sport 7000 drop");
+  if (flows == "silent") nft("add rule ip t in ip daddr 127.0.0.3 drop");
+  kill(server, SIGKILL);
+  waitpid(server, nullptr, 0);
+  const Status status = node.endpoint.async_send(peer, 1, {}).wait().status;
+  printf("%s %s\n", std::string(name(status.code())).c_str(), node.endpoint.last_words_of(peer) ? "closed" : "unknown");
+  flush_and_exit(0);
+}

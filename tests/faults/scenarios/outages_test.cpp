@@ -46,4 +46,9 @@ static const sennit::test::Scenarios kTable{
       needs "user namespaces" unshare --user --map-user=1000 true
       each "py 40" "unmapped_user.py "{1000,65534} "no_descriptors.py "{host,container}
     )sh"},
+
+    {.name = "bounces_are_heard_on_further_flows",
+     .cases = {"whole closed", "broken closed", "silent unknown"},
+     .seconds = 10,
+     .script = R"sh(is "$(timeout 45 bouncing_peer $1)" "peer_unreachable $2")sh"},
 };

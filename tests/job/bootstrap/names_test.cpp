@@ -60,15 +60,16 @@ END
   }
   by_hand() { STAGE=$2 SENNIT_JOB_NAME=$2 RANK=$1 WORLD_SIZE=$nodes MASTER_ADDR=$root timeout 100 bash $dir/rank; }
   each() {
-    for ((node = 0; node < nodes; ++node)); do for stage in $2; do $1 $node $stage "${@:3}"; done & done
+    for ((node = 0; node < nodes; ++node)); do for stage in $2; do $1 $node $stage "${@:3}" || echo FAILED; done & done
     wait
   }
 )script";
 
 struct Sequel {
   std::string name, script;
-  std::string results;  ///< All that the ranks print about whom they worked with, sorted.
-  int hosts = 0;        ///< The size of its lab, if it needs one.
+  std::string results;       ///< All that the ranks print about whom they worked with, sorted.
+  int hosts = 0;             ///< The size of its lab, if it needs one.
+  bool all_succeed = false;  ///< Whether every launch by `each` must end with status 0.
 };
 
 void PrintTo(const Sequel& sequel, std::ostream* out) { *out << sequel.name; }
@@ -133,7 +134,7 @@ std::vector<Sequel> restarts() {
       {"restart_before_start_founds_next_job_in_time",
        dies_in_join + "A00) await back;; A11) until_admitted; touch $dir/back; wait $!; exit;; " + again +
            "each again 'A B'",
-       kOnlyA + kOnlyB}};
+       kOnlyA + kOnlyB, 0, true}};
   for (const int survive : {0, 1}) {
     const auto add = [&](const char* name, const std::string& script, const std::string& results) {
       all.push_back({fmt::format("{}_{}", name, survive != 0 ? "survive" : "plain"),
@@ -164,9 +165,9 @@ std::vector<Sequel> overlaps() {
          JOIN_SECONDS=15 each run 'A B' &
          until [ -e $dir/ending ]; do sleep 0.05; done; $lab cut 1; sleep 2.5; $lab heal; wait)",
        kEachCollectedItsOwn, 3},
-      {"wrapped_rank_joins_last_job", wrapped + "each run 'A B'", kEachCollectedItsOwn, 3},
+      {"wrapped_rank_joins_last_job", wrapped + "each run 'A B'", kEachCollectedItsOwn, 3, true},
       {"wrapped_rank_joins_last_job_without_its_record",
-       wrapped + "WRAPPER='unshare --pid --fork --mount-proc' each run 'A B'", kEachCollectedItsOwn, 3},
+       wrapped + "WRAPPER='unshare --pid --fork --mount-proc' each run 'A B'", kEachCollectedItsOwn, 3, true},
       {"a_name_is_used_again_after_an_orderly_end", collects + R"(
          same() { STAGE=$2 sennit run -n 3 --nodes 3 --node-rank $1 --root $root:7000 -- bash $dir/rank; }
          each same 'A B')",
@@ -194,6 +195,7 @@ TEST_P(JobsInARow, DoNotMix) {
   std::string results;
   for (const std::string& each : lines) results += each + ';';
   EXPECT_EQ(results, GetParam().results) << result;
+  EXPECT_FALSE(GetParam().all_succeed && occurrences(result, "FAILED") != 0) << result;
 }
 
 INSTANTIATE_TEST_SUITE_P(FailedStarts, JobsInARow, testing::ValuesIn(failed_starts()),

@@ -49,7 +49,7 @@ TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
   }
 }
 
-TEST(Survival, AMinorityHearsBouncesThoughFlowsAreBroken) {
+TEST(Survival, AMinorityWhoseProofIsLostStaysSafeThoughFlowsAreBroken) {
   for (const std::uint64_t seed : {439, 1344}) {
     EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
   }

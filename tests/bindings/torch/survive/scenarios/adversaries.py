@@ -42,7 +42,7 @@ def freezing(state: State, generate: nn.Module, judge: nn.Module) -> None:
 def alternating(state: State, generate: nn.Module, judge: nn.Module) -> None:
     """The critic learns from all five batches of an epoch, and the generator from every second, which is a step."""
     for epoch in range(state.step // 2, 3):
-        for batch in range(state.step % 2 * 2, 5):
+        for batch in range(state.step % 2 * 2, 4 if has("no_leftover") else 5):
             if batch in (0, 2):  # Only here does the position follow from the step.
                 state.commit()
             teach_critic(judge, generator(torch.randn(4, 8)), epoch * 5 + batch, epoch == 1 and has(f"in_{batch}"))

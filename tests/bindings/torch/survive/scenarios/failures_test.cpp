@@ -21,7 +21,7 @@ static const Scenarios kTable{
     )sh"},
     {.name = "survive_cannot_take_back_new_group", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
       source $here/compare.sh
-      ranks=3 weights leftovers in_0+new_group+shrink 2
+      ranks=3 each "weights leftovers" in_0+new_group+shrink{+no_leftover,}" 2"
     )sh"},
     // Only a number of ranks that is no power of two shows how a gradient was averaged.
     {.name = "gradients_in_buckets_keep_their_last_bits",
