@@ -113,6 +113,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [simulator.md](simulator.md): the bugs that it found in the library, and the mistakes in its checkers.
 - [second-look.md](second-look.md): defects where two features meet, from two reviews.
+- [replaced-tests.md](replaced-tests.md): whether the tests of 0.5 are as strict as those that they replaced.
 - [memory-creep.md](memory-creep.md): what grows in a long run, allocation by allocation.
 - [security.md](security.md): reviews, attacks and fuzzing.
 - [encryption.md](encryption.md): the cost of AES-GCM, and why Sennit has no cipher of its own.

@@ -17,6 +17,7 @@ static const sennit::test::Scenarios kTable{
       "$sennit" run -n 2 -- sleep 60 &
       sleep 1
       ranks=$(pgrep -P $! -x sleep)
+      control is "$(wc -w <<<"$ranks")" 2
       [[ $1 == launcher ]] || matched=$(pgrep -P $! -f 'sennit run')
       kill -KILL $! $matched
       sleep 3

@@ -20,7 +20,7 @@ class Noise:
         self.dice = dice
 
 
-@dataclasses.dataclass(frozen=True)
+@dataclasses.dataclass(unsafe_hash=True)
 class Source:
     name: str
 

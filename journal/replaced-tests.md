@@ -1,0 +1,45 @@
+# Are the new tests as strict as the old?
+
+For 0.5, the 369 folders of `tests/bugs` became scenarios and tests, `tests/promises` became `sennit chaos trials`, and other tests changed with the interfaces.
+A language model, which had written none of this, compared 06e6643e with b59060ac. No person has checked its review.
+
+## What was read, and what was only counted
+
+All 369 folders are accounted for: 347 are scenarios of the same name, 13 are cases of `JobsInARow`, 8 are in `keys.py`, and one is another version of an MPI scenario.
+
+| what | how |
+|---|---|
+| The old scripts | Each was read beside its successor, except that one for Open MPI 5. |
+| The scenarios' programs | A script matched 295 files to their successors. 158 were equal but for comments and layout, and the differences of the others were read. The programs for `survive` and for keys were read whole. |
+| The Python judges, trials and clients of `tests/promises`, and the changed unit tests | Their differences were read, except some 70 lines of `states.py` and a few files that were mainly added to. |
+| The old programs behind `JobsInARow`, `late_objects.py`, and the port of the chaos lab to Python | **Only counted.** That each seed gives its old faults was not checked. |
+
+To see whether a script can fail, 592 cases were run with `true` in place of `sennit`, and without the Python package, the plug-in and the scenarios' programs. 520 failed or were still waiting after 12 s,
+14 were open bugs, and 16 were skipped. The 42 that passed are judged by a job's exit status, or need nothing that was taken away, except for `ranks_outlive_launcher_and_guard`.
+This does not show that each scenario still catches its own bug.
+
+## What was weaker, and is strict again
+
+All of these pass.
+
+| test | what had gone |
+|---|---|
+| `minority_waits_for_ever`, `Survival.AMinorityHearsBouncesThoughFlowsAreBroken` | A minority now waits whether or not it hears a bounce, so neither tested their bug's fix. `bounces_are_heard_on_further_flows` does, and fails without `Bounces::add_flow`. The simulator's test has a name that says less. |
+| The nodes of `sennit chaos trials` | They excused `ambiguous_restart` for a peer that had moved too, and the plug-in's node ignored a refused first insert. |
+| `JobsInARow` | Three cases no longer demanded status 0 of every launch. |
+| `calls.py` | No tensor that cannot be sent went through `dist.all_reduce`. |
+| The scenarios of `survive` | Nine controls, each with a kill of its own, and the key whose class has `unsafe_hash`. |
+| `Install.FindPackageRefusesTheSeriesBefore` | It asked for 0.3, two series back. |
+| `ranks_outlive_launcher_and_guard` | Nothing, but it had always passed if no rank started. |
+
+## What stays weaker
+
+- **`failed_call_kills_plain_job` has lost three controls that now hang.** With the loop on `refresh` of 0.4, the cases `lives`, `stops` and `stale` finished. They now need `recover`, as the changelog says.
+  `stale` hangs without the warning that the other two get. Even with `recover`, the job `stops` ends with status 1, where all its ranks used to finish.
+- **`a_commit_under_no_sync_keeps_what_is_unreduced` leaves out PyTorch 1.13, where it gives other weights without an error.** The ranks' parameters differ there, and DistributedDataParallel's constructor broadcasts them. The loop needs `state.restore()`.
+- `proof_ends_with_join_timeout` starts the first launcher again, and the firewall tests do too. Without that the minority waits, [by design](proof-on-disk.md).
+- The simulator excuses a waiting rank only if the living are no quorum and a dead member's last words were lost with its host. That is the documented rule.
+- `exit_serves_freed_memory_in_calls` tries only regions that own their memory. Freeing lent memory now breaks a rule of the interface.
+- Keys with their own hash must now be refused, and are tried in a job of one rank, not two. Late functions and schedulers under `survive` must be refused too.
+- The scenarios of `survive` share programs, so some kills have moved to another step, and two limits of 20 and 60 s are now 100 s. Cases that differed only in a loop's syntax, or in a word that is now always on, are gone.
+- `--plant` plants nothing in a trial that has no list of its own. It used to take its judge's list if that trial was named.
