@@ -1,7 +1,7 @@
 # Are the new tests as strict as the old?
 
 For 0.5, the 369 folders of `tests/bugs` became scenarios and tests, `tests/promises` became `sennit chaos trials`, and other tests changed with the interfaces.
-A language model, which had written none of this, compared 06e6643e with b59060ac. No person has checked its review.
+A language model, which had written none of this, compared 06e6643e with 82ff80d9. No person has checked its review.
 
 ## What was read, and what was only counted
 
@@ -9,9 +9,10 @@ All 369 folders are accounted for: 347 are scenarios of the same name, 13 are ca
 
 | what | how |
 |---|---|
-| The old scripts | Each was read beside its successor, except that one for Open MPI 5. |
+| The old scripts | Each was read beside its successor, except that of `open_mpi_5_ssend_takes_anothers_answer`. |
 | The scenarios' programs | A script matched 295 files to their successors. 158 were equal but for comments and layout, and the differences of the others were read. The programs for `survive` and for keys were read whole. |
 | The Python judges, trials and clients of `tests/promises`, and the changed unit tests | Their differences were read, except some 70 lines of `states.py` and a few files that were mainly added to. |
+| The tests that the machine link replaced | The old ones were read, and their successors in `tests/reliable` and `tests/transport`. Those in `tests/link` were **only matched by name.** |
 | The old programs behind `JobsInARow`, `late_objects.py`, and the port of the chaos lab to Python | **Only counted.** That each seed gives its old faults was not checked. |
 
 To see whether a script can fail, 592 cases were run with `true` in place of `sennit`, and without the Python package, the plug-in and the scenarios' programs. 520 failed or were still waiting after 12 s,
@@ -27,6 +28,7 @@ All of these pass.
 | `minority_waits_for_ever`, `Survival.AMinorityHearsBouncesThoughFlowsAreBroken` | A minority now waits whether or not it hears a bounce, so neither tested their bug's fix. `bounces_are_heard_on_further_flows` does, and fails without `Bounces::add_flow`. The simulator's test has a name that says less. |
 | The nodes of `sennit chaos trials` | They excused `ambiguous_restart` for a peer that had moved too, and the plug-in's node ignored a refused first insert. |
 | `JobsInARow` | Three cases no longer demanded status 0 of every launch. |
+| `dead_peers_take_all_retries` | It named a unit test that had been replaced. |
 | `calls.py` | No tensor that cannot be sent went through `dist.all_reduce`. |
 | The scenarios of `survive` | Nine controls, each with a kill of its own, and the key whose class has `unsafe_hash`. |
 | `Install.FindPackageRefusesTheSeriesBefore` | It asked for 0.3, two series back. |

@@ -15,5 +15,6 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "dead_peers_take_all_retries",
-     .script = "unit_test test_transport ProbeBudget.PeersThatAreInTouchAndThoseThatAreNotLeaveEachOtherTheirRetries"},
+     .cases = {"0", "1"},
+     .script = "unit_test test_reliable \"PacingBesideTheDead.*/$1\""},
 };
