@@ -1,7 +1,7 @@
 """Lets a new DistributedDataParallel go on where the one before a failure was at the last commit.
 
-Left to itself, it would give every rank the buffers of rank 0. It would also forget which parameters have gathered
-gradients under `no_sync`, and so leave those gradients unreduced.
+Left to itself, it would give every rank the parameters and buffers of rank 0. It would also forget which parameters
+have gathered gradients under `no_sync`, and so leave those gradients unreduced.
 """
 
 from __future__ import annotations
@@ -9,7 +9,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import torch
@@ -19,7 +19,7 @@ from torch.nn.parallel import DistributedDataParallel
 class Record(NamedTuple):
     """What a commit holds of one wrapper."""
 
-    first_parameter: torch.Tensor  # Tells which model it wraps.
+    parameters: tuple[torch.Tensor, ...]  # The first tells which model it wraps.
     buffers: tuple[torch.Tensor, ...]
     will_broadcast: bool  # Whether its next `forward` broadcasts the buffers.
     unreduced: tuple[int, ...]  # The numbers of the parameters that have had a gradient since the last reduction.
@@ -33,7 +33,7 @@ class Wrappers:
         self._latest: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self._unreduced: dict[int, set[int]] = {}  # As in `Record`, for each of the latest wrappers.
         self._awaited: dict[int, Record] = {}  # The committed wrappers that this call has yet to make again.
-        self._committed: dict[int, torch.Tensor] = {}  # Copies of their buffers, by the buffer's `id`.
+        self._committed: dict[int, torch.Tensor] = {}  # Copies of their tensors, by the tensor's `id`.
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
@@ -41,13 +41,17 @@ class Wrappers:
 
         @functools.wraps(original)
         def construct(wrapper: Any, module: torch.nn.Module, *arguments: Any, **keywords: Any) -> None:
-            pairs = [(each, self._committed.pop(id(each), None)) for each in module.buffers()]
-            unchanged = [(each, values) for each, values in pairs if values is not None and torch.equal(each, values)]
+            kept, parameters = self._take_unchanged(module.buffers()), self._take_unchanged(module.parameters())
             original(wrapper, module, *arguments, **keywords)
-            for buffer, values in unchanged:
-                if not torch.equal(buffer, values):
-                    buffer.data.copy_(values)
             key = id(next(module.parameters()))
+            if key in self._awaited:
+                # If `train` has just changed one rank's parameters, it counts on the broadcast.
+                changed = torch.tensor([sum(not each.is_sparse for each in module.parameters()) - len(parameters)])
+                torch.distributed.all_reduce(changed, group=wrapper.process_group)
+                kept += [] if changed.item() else parameters
+            for tensor, values in kept:
+                if not torch.equal(tensor, values):
+                    tensor.data.copy_(values)
             self._latest[key], self._unreduced[key] = wrapper, _track_unreduced(wrapper)
             self._update_awaited()
 
@@ -62,16 +66,23 @@ class Wrappers:
 
     def resume(self, records: tuple[Record, ...]) -> None:
         for record in records:
-            self._awaited[id(record.first_parameter)] = record
-            self._committed.update((id(each), each.clone()) for each in record.buffers if not each.is_sparse)
+            self._awaited[id(record.parameters[0])] = record
+            self._committed.update(
+                (id(each), each.detach().clone()) for each in record.parameters + record.buffers if not each.is_sparse
+            )
         self._update_awaited()
+
+    def _take_unchanged(self, tensors: Iterable[torch.Tensor]) -> list[tuple[torch.Tensor, torch.Tensor]]:
+        """Those that still hold what was committed, each with a copy of that."""
+        pairs = [(each, self._committed.pop(id(each), None)) for each in tensors]
+        return [(each, values) for each, values in pairs if values is not None and torch.equal(each, values)]
 
     def _update_awaited(self) -> None:
         for key, wrapper in self._latest.items():
             if (record := self._awaited.pop(key, None)) is None:
                 continue
-            for buffer in record.buffers:
-                self._committed.pop(id(buffer), None)
+            for tensor in record.parameters + record.buffers:
+                self._committed.pop(id(tensor), None)
             wrapper.require_forward_param_sync = record.will_broadcast
             for number, parameter in enumerate(wrapper.parameters()):
                 if number in record.apart and parameter.grad is not None and parameter.grad._is_view():
@@ -83,10 +94,10 @@ class Wrappers:
 
 
 def _record_of(wrapper: Any, unreduced: set[int]) -> Record:
-    parameters = list(wrapper.parameters())
+    parameters = tuple(wrapper.parameters())
     may_be_views = enumerate(parameters if wrapper.gradient_as_bucket_view else ())
     apart = tuple(number for number, each in may_be_views if each.grad is not None and not each.grad._is_view())
-    return Record(parameters[0], tuple(wrapper.buffers()), wrapper.require_forward_param_sync, tuple(unreduced), apart)
+    return Record(parameters, tuple(wrapper.buffers()), wrapper.require_forward_param_sync, tuple(unreduced), apart)
 
 
 def _track_unreduced(wrapper: Any) -> set[int]:

@@ -85,7 +85,8 @@ const Scenarios kTable{
     // PyTorch 1.13 never reduces a gradient that only `no_sync` has seen, so the ranks' parameters differ without a
     // fault.
     exact("a_restore_keeps_parameters_that_differ_between_ranks", "leftovers",
-          {"in_1+no_sync+unused_heads+restoring 1", "in_3+no_sync+unused_heads+bucket_views+restoring 0"}),
+          {"in_1+no_sync+unused_heads 1", "in_3+no_sync+unused_heads+bucket_views 0",
+           "in_1+no_sync+unused_heads+restoring 1", "in_3+no_sync+unused_heads+bucket_views+restoring 0"}),
 };
 
 }  // namespace
