@@ -31,7 +31,7 @@ With `find_unused_parameters` its reducer also forgets which parameters had grad
 The reducer does not tell the last, so hooks on the parameters note it.
 
 The constructor may still broadcast parameters. A loop that has drawn new ones on each rank relies on that, and without it the ranks would silently train different models.
-Parameters that differ on purpose, as in local SGD, cannot be told from those, and need `state.restore()` after the constructor. A test met this by accident: PyTorch 1.13 never reduces
+Parameters that differ on purpose, as in local SGD, at first needed `state.restore()` after the constructor, and silently gave other weights without it. Now they are put back too, unless one all-reduce shows that `train` has changed some rank's since the commit. A test met this by accident: PyTorch 1.13 never reduces
 a gradient that only `no_sync` has seen, so its ranks differ without any fault. The reducer was wrongly suspected first.
 
 ## Copies

@@ -12,7 +12,7 @@
 using Words = std::vector<u64>;
 
 /// Appends one line of JSON to this process's file in $FOLDER.
-[[gnu::format(printf, 2, 3)]] inline void note(const char* what, const char* format = " ", ...) {
+[[gnu::format(printf, 2, 3)]] inline void note(const char* what, const char* format, ...) {
   static const int file = [] {
     char host[64];
     gethostname(host, sizeof host);
@@ -27,6 +27,7 @@ using Words = std::vector<u64>;
       file, line,
       std::sprintf(line, "{%s%s\"what\":\"%s\",\"at\":%lu}\n", fields, *fields == ' ' ? "" : ",", what, now()));
 }
+inline void note(const char* what) { note(what, " "); }
 
 inline void note_error(const sennit::Error& error) {
   const auto* failure = dynamic_cast<const sennit::PeerFailed*>(&error);
