@@ -114,7 +114,9 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
     active_.in.saw_reordered(timestamp, arrived_);
     if (reassembly.ranges().empty()) active_.in.suspects_overflow = false;
     schedule_ack(AckUrgency::soon);  // The sender may have heard of the gap, and is about to retransmit it.
-  } else if (reassembly.ranges().empty() && !packet.header.has_ack && !rx_.protection_.encrypts()) {
+  }
+  if (offset == in_order && offset == highest && !packet.header.retransmission && !packet.header.has_ack &&
+      !rx_.protection_.encrypts()) {
     train_ = {
         .session_id = packet.header.session_id, .offset = reassembly.in_order(), .timestamp = packet.header.timestamp};
   }
