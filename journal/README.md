@@ -107,6 +107,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 **Jobs**
 
 - [proof-on-disk.md](proof-on-disk.md): a minority waits for proof, which a later launcher reads from its disk.
+- [tables.md](tables.md): the job layer at 65,536 ranks, with its lists kept once on a machine.
 - [plain-recovery.md](plain-recovery.md): `recover` without `survive`, and the rule for counters.
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
 

@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 399, 360 are fixed and 39 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 399, 363 are fixed and 36 are open.
 
 | bug | state |
 |---|---|
@@ -125,7 +125,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [exit_serves_freed_memory_in_calls](exit_serves_freed_memory_in_calls.md) | a rule of the interface |
 | [expired_wait_fails_new_peer](expired_wait_fails_new_peer.md) | **open** |
 | [failed_call_kills_plain_job](failed_call_kills_plain_job.md) | fixed |
-| [finish_fails_late](finish_fails_late.md) | **open** |
+| [finish_fails_late](finish_fails_late.md) | fixed |
 | [first_adapter_dead_on_irregular_rails](first_adapter_dead_on_irregular_rails.md) | **open** |
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | fixed |
 | [hub_trusts_any_answer](hub_trusts_any_answer.md) | fixed |
@@ -201,7 +201,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_restarts_frozen_at_noted_position](survive_restarts_frozen_at_noted_position.md) | fixed |
 | [survive_takes_back_late_position](survive_takes_back_late_position.md) | fixed |
 | [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | fixed |
-| [taken_port_notices_are_lost](taken_port_notices_are_lost.md) | **open** |
+| [taken_port_notices_are_lost](taken_port_notices_are_lost.md) | fixed |
 | [unread_message_delays_error](unread_message_delays_error.md) | **open** |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |
 | [aborted_save_ends_well](aborted_save_ends_well.md) | fixed |
@@ -319,7 +319,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [next_job_joins_after_abrupt_exit](next_job_joins_after_abrupt_exit.md) | fixed |
 | [next_job_stands_in_for_missing_rank](next_job_stands_in_for_missing_rank.md) | fixed |
 | [notice_lost_with_its_carrier](notice_lost_with_its_carrier.md) | fixed |
-| [late_watchers_miss_death](late_watchers_miss_death.md) | **open** |
+| [late_watchers_miss_death](late_watchers_miss_death.md) | fixed |
 | [second_exit_hides_first](second_exit_hides_first.md) | fixed |
 | [late_maker_hides_exit](late_maker_hides_exit.md) | fixed |
 | [stale_notices_fail_new_groups](stale_notices_fail_new_groups.md) | fixed |

@@ -9,6 +9,6 @@ That never ends, and the others wait in `recover` "for every rank to call `recov
 
 **Cause.** The early halt kept members that had not promised, so a rank's first view could be a halted one that still contained it.
 
-**Fix.** The change was undone, so [finish_fails_late](finish_fails_late.md) is open.
+**Fix.** The change was undone, and [finish_fails_late](finish_fails_late.md) was fixed in another way.
 
 **Test.** The scenario `early_halt_hangs_joining_rank`.

@@ -10,6 +10,6 @@ With `barrier` in place of `finish`, or before that attempt, nobody is written o
 
 **Cause.** Every member sees every view only because a fresh proposal keeps no member that has not promised. The early halt kept them, so a paused rank fell two views behind while still a member, and could neither refute nor vote.
 
-**Fix.** The change was undone, so [finish_fails_late](finish_fails_late.md) is open.
+**Fix.** The change was undone, and [finish_fails_late](finish_fails_late.md) was fixed in another way.
 
 **Test.** The scenario `early_halt_strands_lagging_rank`.

@@ -9,7 +9,9 @@ Here all of rank 6's watchers are running.
 
 **Cause.** Only a rank that is inside the call watches (`Watchdog::watch_more_members`, src/job/collectives/watchdog.cpp), and only eight members. So in a group of over nine, a member whose neighbours and watchers are all late is watched by nobody.
 
-**Not fixed,** and no fix was tried. The error is late, and comes once a neighbour or watcher of the dead rank makes the call. A waiting rank could watch all members, but that costs a session to each.
-Late ranks could watch for it, but one that has yet to make the group does not know its members.
+**Fix.** A rank that begins to watch tells its neighbours in the tree, and the next member. One that is late for the call passes that on, and watches as if it had made the call.
+One that has yet to make the group says so, and the nearest member before it watches in its place. Watching all members from every waiting rank was not built, since it costs a session to each.
 
-**Test.** The scenario `late_watchers_miss_death`, an expected failure.
+**Cost.** About three small messages for each rank, in a call that has waited for 0.4 s. If nobody else has made the group, the one early rank does watch all members.
+
+**Test.** The scenario `late_watchers_miss_death`, and `members_without_group_miss_death`.

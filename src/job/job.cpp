@@ -126,7 +126,8 @@ struct Job::State : JobState {
   void reopen_at(const Address& wanted);
   void take_back(const Address& address);
   void adopt_address_table();
-  Group all_ranks_in(collectives::Context context) const;
+  void lay_out_ranks();
+  Group all_ranks_in(collectives::Context context) const { return collectives->make_group(context, layout, rank); }
   /// Each epoch's world has its own context, so that nothing sent before a restart matches anything sent after it.
   Group world_of(std::uint32_t epoch) const { return all_ranks_in(collectives::derive_context({}, epoch)); }
   /// The group whose failure revokes the job. The others' lacks a restarted rank, so its incarnation has one more.
@@ -156,6 +157,7 @@ struct Job::State : JobState {
 
   // For a job without it.
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
+  std::shared_ptr<const collectives::Layout> layout;  ///< That of all ranks, as of the latest world.
   /// The endpoints through which `refresh` asks the bootstrap server, but for those that calls are using.
   std::list<Mailbox> idle_inquiries;
   std::mutex refreshing;                            ///< It is never held during `on_wait`, which may refresh too.
@@ -163,9 +165,9 @@ struct Job::State : JobState {
   std::atomic<std::uint64_t> settled_give_ups = 0;  ///< `groups_given_up` at the last warning or new epoch.
   std::uint32_t recoveries = 0;  ///< The epoch of `endpoint`. That in `address_table` is ahead at the end of `recover`.
   std::vector<Group> alarms;
-  std::vector<std::uint64_t> untold_restarts;  ///< The incarnations that `alarms` do not reach.
-  std::optional<Endpoint> next_endpoint;       ///< Set from the first call of `recover` until one returns.
-  std::set<int> unreported_restarts;           ///< The ranks that `recover` will return.
+  std::set<std::uint64_t> untold_restarts;  ///< The incarnations that `alarms` do not reach.
+  std::optional<Endpoint> next_endpoint;    ///< Set from the first call of `recover` until one returns.
+  std::set<int> unreported_restarts;        ///< The ranks that `recover` will return.
   bool rejoined = false;
   std::optional<AtExit> at_exit;
 };
@@ -244,6 +246,7 @@ void Job::State::adopt_address_table() {
   for (const RankAddress& member : address_table.rank_addresses)
     list_rank(member.address, member.control(), member.incarnation);
   if (size > 1) list_guests();
+  lay_out_ranks();
   start_collectives();
   begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
   world = world_of(address_table.epoch);
@@ -255,10 +258,10 @@ void Job::State::adopt_address_table() {
   }
 }
 
-Group Job::State::all_ranks_in(collectives::Context context) const {
-  std::vector<Address> members;
-  for (const RankAddress& member : address_table.rank_addresses) members.push_back(member.control());
-  return collectives->make_group(context, std::move(members), rank);
+void Job::State::lay_out_ranks() {
+  std::vector<Address> members(address_table.rank_addresses.size());
+  std::ranges::transform(address_table.rank_addresses, members.begin(), &RankAddress::control);
+  layout = std::make_shared<const collectives::Layout>(std::move(members), &tables);
 }
 
 /// Fails the old epoch's group of all ranks. Ranks that are still in it would otherwise wait for those that have left.
@@ -331,6 +334,7 @@ void Job::State::open_detour(std::list<Mailbox>& own) {
 
 void Job::State::list_guests() {
   std::vector<Address> guests{root};
+  guests.reserve(1 + size);
   for (const RankAddress& member : address_table.rank_addresses) guests.push_back(member.joining());
   const auto& directory = fabric::Access::state(control->peers());
   const auto locked = directory->lock();
@@ -575,23 +579,24 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   for (const Member& member : news.members)
     control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
   std::vector<int> ranks;
-  std::vector<Address> old_members;
+  std::set<Address> old_members;
   for (const Member& member : news.members) {
     RankAddress& listed = address_table.rank_addresses.at(member.rank);
     peers.restarted(Peer(member.rank), member.rank_address.address, member.rank_address.incarnation).check();
     // The server's list is bounded.
     if (listed.incarnation != member.rank_address.incarnation) note_replaced({&listed.incarnation, 1});
-    untold_restarts.push_back(member.rank_address.incarnation);
-    std::erase(untold_restarts, listed.incarnation);
-    old_members.push_back(listed.control());
+    untold_restarts.insert(member.rank_address.incarnation);
+    untold_restarts.erase(listed.incarnation);
+    old_members.insert(listed.control());
     listed = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }
   if (news.epoch == restarts) return ranks;
   list_guests();
+  lay_out_ranks();
   if (!ranks.empty()) abort_world(*world, ranks.back());
   // This rank makes no more calls in those groups, and may have been the only one to wait for the restarted rank.
-  for (const Address& member : old_members) collectives->fail_groups_of_restarted(member);
+  if (!old_members.empty()) collectives->fail_groups_of_restarted(old_members);
   begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
   settled_give_ups = collectives->groups_given_up();
   auto next_world = std::make_shared<const Group>(world_of(news.epoch));

@@ -6,6 +6,7 @@ namespace sennit::bootstrap {
 namespace {
 
 constexpr int kPostedReceives = 32;
+constexpr std::size_t kSpareMisses = 4096;
 constexpr Duration kPauseAfterFailure = std::chrono::milliseconds(100);
 constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
 
@@ -15,6 +16,7 @@ BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::ui
     : domain_(fabric),
       mailbox_(std::in_place, domain_, address),
       registry_(job_size, name),
+      misses_left_(kSpareMisses + 2 * std::size_t{job_size}),
       log_(fabric.settings()),
       thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 
@@ -55,11 +57,17 @@ void BootstrapServer::take_turn() {
   }
   const auto transfer = mailbox_->next(registry_.waiting() ? reminder_.due() : kNever);
   if (!registry_.waiting()) reminder_ = {};
+  if (transfer && transfer->is_answer && !transfer->status.ok() && misses_left_ != 0) --misses_left_;
   if (!transfer || !transfer->received(kRequestTag)) return;
   --receives_;
   if (transfer->status == Errc::out_of_resources) std::this_thread::sleep_for(kPauseAfterFailure);
   if (const JobId owner = new_owner_.exchange(0)) registry_.belong_to(owner);
-  if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request, now()));
+  const std::optional<Request> request = decode_request(*transfer->message);
+  if (!request) return;
+  std::vector<Registry::Reply> replies = registry_.handle(*request, now());
+  if (misses_left_ == 0)
+    std::erase_if(replies, [&](const Registry::Reply& reply) { return reply.to != transfer->sender; });
+  send(replies);
   started_ = registry_.started();
 }
 

@@ -38,6 +38,9 @@ class BootstrapServer {
   const Address address_ = mailbox_->address();
   Registry registry_;
   int receives_ = 0;  ///< How many receives for requests are posted, or have yet to be looked at.
+  /// How many more answers may fail to arrive before the server answers none but the senders of requests. An endpoint
+  /// keeps a little for good for each address that it has tried.
+  std::size_t misses_left_;
   Reminder reminder_;
   std::atomic<JobId> new_owner_ = 0;
   const Log log_;

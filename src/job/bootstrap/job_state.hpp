@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/job_key.hpp"
 #include "base/library_epoch.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/domain_state.hpp"
@@ -10,6 +11,7 @@
 #include "job/bootstrap/rank_record.hpp"
 #include "job/checkpoint/ledger.hpp"
 #include "job/collectives/runtime.hpp"
+#include "job/tables/machine_tables.hpp"
 
 namespace sennit::bootstrap {
 
@@ -64,6 +66,7 @@ struct JobState {
   Rank rank;
   std::uint32_t size;
   Fabric fabric;
+  MachineTables tables{job_key(fabric.settings()), launch.name};
   Domain domain;
   std::optional<BootstrapServer> server;
   AddressVector peers{domain};

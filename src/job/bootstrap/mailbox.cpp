@@ -116,7 +116,10 @@ void Mailbox::complete(const Completion& completion) {
   ended_.splice(ended_.end(), entry.mapped());
   TransferResult& transfer = ended_.back();
   transfer.status = completion.status;
-  if (transfer.operation == Operation::receive) transfer.message->resize(transfer.status.ok() ? completion.size : 0);
+  if (transfer.operation != Operation::receive) return;
+  transfer.message->resize(transfer.status.ok() ? completion.size : 0);
+  transfer.sender =
+      completion.address != Address{} ? completion.address : peers_.address_of(completion.peer).value_or(Address{});
 }
 
 bool Mailbox::sending() const {

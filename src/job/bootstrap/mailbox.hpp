@@ -27,6 +27,7 @@ struct TransferResult {
   Status status;
   std::shared_ptr<Message> message;
   bool is_answer = false;  ///< Whether `Mailbox::answer` sent it.
+  Address sender{};        ///< Whose message a receive has got.
 
   bool received(Tag with) const { return operation == Operation::receive && tag == with; }
   bool sent(Tag with) const { return operation == Operation::send && tag == with; }

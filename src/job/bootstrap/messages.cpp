@@ -170,6 +170,7 @@ membership::Member to_member(Rank slot, const RankAddress& rank_address) {
 
 JobId job_of(const std::vector<RankAddress>& rank_addresses) {
   std::vector<membership::Member> members;
+  members.reserve(rank_addresses.size());
   for (const RankAddress& each : rank_addresses) members.push_back(to_member(static_cast<Rank>(members.size()), each));
   return membership::View::found(std::move(members)).job;
 }

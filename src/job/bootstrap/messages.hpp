@@ -18,7 +18,14 @@
 namespace sennit::bootstrap {
 
 using Rank = std::uint32_t;
-using Message = std::vector<std::byte>;
+
+/// Leaves new elements as they are, so that a buffer for the longest answer takes only the memory of the one that
+/// comes.
+template <class T>
+struct Uninitialised : std::allocator<T> {
+  static void construct(T* /*element*/) {}
+};
+using Message = std::vector<std::byte, Uninitialised<std::byte>>;
 
 /// A number that tells a job from all others, from when it has started: see `job_of`. 0 stands for none.
 using JobId = std::uint64_t;

@@ -16,8 +16,6 @@ using namespace std::chrono_literals;
 using Kind = Request::Kind;
 using Reason = Notice::Reason;
 
-// How often the relay looks for its machine's ranks. Those that come in one period share a message.
-constexpr Duration kRelayPeriod = 20ms;
 constexpr Duration kRetryPause = 100ms;
 // How long the rank above in the tree has to get our acknowledgement of the table.
 constexpr Duration kLinger = 500ms;

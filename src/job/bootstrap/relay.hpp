@@ -7,6 +7,9 @@
 
 namespace sennit::bootstrap {
 
+/// How often the relay looks for its machine's ranks. Those that come in one period share a message.
+inline constexpr Duration kRelayPeriod = std::chrono::milliseconds(20);
+
 class Relay {
  public:
   /// Where this machine's relay listens for the ranks that have this root and this name.

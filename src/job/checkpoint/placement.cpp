@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <set>
+#include <queue>
 #include <utility>
 
 namespace sennit::checkpoint {
 
 Placement::Placement(std::span<const Address> ranks, int copies) : copies_(copies) {
   std::map<decltype(Address::ip), std::uint32_t> machines;
+  machine_of_.reserve(ranks.size());
   for (const Address& address : ranks)
     machine_of_.push_back(machines.try_emplace(address.ip, machines.size()).first->second);
   machines_ = static_cast<int>(machines.size());
@@ -20,9 +21,9 @@ Protection Placement::protection() const {
 }
 
 std::size_t Placement::machines_among(std::span<const Rank> holders) const {
-  std::set<std::uint32_t> machines;
-  for (const Rank holder : holders) machines.insert(machine_of_[holder]);
-  return machines.size();
+  std::size_t machines = 0;
+  for (std::size_t i = 0; i < holders.size(); ++i) machines += helps(holders.first(i), true, holders[i]) ? 1 : 0;
+  return machines;
 }
 
 bool Placement::helps(std::span<const Rank> holders, bool needs_machine, Rank rank) const {
@@ -35,36 +36,46 @@ Holders Placement::holders() const {
   std::iota(ring.begin(), ring.end(), 0);
   std::ranges::stable_sort(ring, {}, [this](Rank rank) { return machine_of_[rank]; });
   const std::size_t all_copies = protection().ranks + 1, distance = size() / all_copies;
-  Holders holders(size());
-  for (std::size_t position = 0; position < size(); ++position) {
-    std::vector<Rank>& ranks = holders[ring[position]];
+  std::vector<std::uint32_t> positions(size());
+  for (std::uint32_t position = 0; position < size(); ++position) positions[ring[position]] = position;
+  Holders holders;
+  std::vector<Rank> ranks;
+  for (const std::size_t position : positions) {
+    ranks.clear();
     for (std::size_t copy = 0; copy < all_copies; ++copy) {
       const Rank rank = ring[(position + copy * distance) % size()];
       if (helps(ranks, std::cmp_less_equal(ranks.size(), protection().machines), rank)) ranks.push_back(rank);
     }
+    holders.push_back(ranks);
   }
   replenish(holders);
   return holders;
 }
 
 void Placement::replenish(Holders& holders) const {
-  std::vector<std::size_t> loads(size());
-  for (const std::vector<Rank>& ranks : holders) {
-    for (const Rank rank : ranks) ++loads[rank];
-  }
-  std::set<std::pair<std::size_t, Rank>> by_load;
-  for (Rank rank = 0; rank < size(); ++rank) by_load.emplace(loads[rank], rank);
+  using Load = std::pair<std::uint32_t, Rank>;  // How many copies a rank keeps.
+  std::vector<Load> loads(size()), passed_over;
+  for (Rank rank = 0; rank < size(); ++rank) loads[rank].second = rank;
+  for (const Rank rank : holders.ranks) ++loads[rank].first;
+  std::priority_queue by_load(std::greater<>{}, std::move(loads));
 
-  for (std::vector<Rank>& ranks : holders) {
+  const Holders before = std::exchange(holders, {});
+  std::vector<Rank> ranks;
+  for (Part part = 0; part < before.size(); ++part) {
+    ranks.assign(before[part].begin(), before[part].end());
     while (true) {
       const bool needs_machine = std::cmp_less_equal(machines_among(ranks), protection().machines);
       if (!needs_machine && std::cmp_greater(ranks.size(), protection().ranks)) break;
-      const auto suits = [&](const auto& entry) { return helps(ranks, needs_machine, entry.second); };
-      auto chosen = by_load.extract(std::ranges::find_if(by_load, suits));
-      ranks.push_back(chosen.value().second);
-      ++chosen.value().first;
-      by_load.insert(std::move(chosen));
+      do {
+        passed_over.push_back(by_load.top());
+        by_load.pop();
+      } while (!helps(ranks, needs_machine, passed_over.back().second));
+      auto& [load, chosen] = passed_over.back();
+      ranks.push_back(chosen);
+      ++load;
+      for (; !passed_over.empty(); passed_over.pop_back()) by_load.push(passed_over.back());
     }
+    holders.push_back(ranks);
   }
 }
 

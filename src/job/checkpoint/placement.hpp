@@ -10,8 +10,20 @@
 
 namespace sennit::checkpoint {
 
-/// For each part, the ranks that keep a copy.
-using Holders = std::vector<std::vector<Rank>>;
+/// For each part, the ranks that keep a copy. The lists lie in one array, since a large job has very many short ones.
+struct Holders {
+  std::size_t size() const { return starts.size() - 1; }
+  std::span<const Rank> operator[](Part part) const {
+    return std::span(ranks).subspan(starts[part], starts[part + 1] - starts[part]);
+  }
+  void push_back(std::span<const Rank> list) {
+    ranks.insert(ranks.end(), list.begin(), list.end());
+    starts.push_back(ranks.size());
+  }
+
+  std::vector<Rank> ranks;
+  std::vector<std::uint32_t> starts{0};  ///< Where each part's list begins in `ranks`, and where the last one ends.
+};
 
 class Placement {
  public:

@@ -1,6 +1,7 @@
 #include "job/checkpoint/repair_plan.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace sennit::checkpoint {
 namespace {
@@ -34,16 +35,26 @@ std::vector<Rank> readers(std::span<const Part> own_part, const Holders& holders
   return reader;
 }
 
+Holders by_part(std::uint32_t ranks, std::uint32_t parts, std::span<const Holding> holdings) {
+  Holders holders{std::vector<Rank>(holdings.size()), std::vector<std::uint32_t>(parts + 1)};
+  for (const Holding& holding : holdings) {
+    require_of_peers(holding.rank < ranks && holding.part < parts);
+    ++holders.starts[holding.part + 1];
+  }
+  std::partial_sum(holders.starts.begin(), holders.starts.end(), holders.starts.begin());
+  std::vector<std::uint32_t> ends = holders.starts;
+  for (const Holding& holding : holdings) {
+    std::uint32_t& end = ends[holding.part];
+    require_of_peers(end == holders.starts[holding.part] || holders.ranks[end - 1] < holding.rank);
+    holders.ranks[end++] = holding.rank;
+  }
+  return holders;
+}
+
 }  // namespace
 
 RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::span<const Holding> holdings) {
-  Holders sources(parts);
-  for (const Holding& holding : holdings) {
-    require_of_peers(holding.rank < placement.size() && holding.part < parts);
-    std::vector<Rank>& ranks = sources[holding.part];
-    require_of_peers(ranks.empty() || ranks.back() < holding.rank);
-    ranks.push_back(holding.rank);
-  }
+  const Holders sources = by_part(placement.size(), parts, holdings);
   for (Part part = 0; part < parts; ++part) {
     if (sources[part].empty()) lost.push_back(part);
   }
@@ -51,9 +62,12 @@ RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::spa
 
   own_part = own_parts(placement.size(), parts, holdings);
   reader = readers(own_part, sources);
-  Holders holders = sources;
+  Holders holders;
+  std::vector<Rank> ranks;
   for (Part part = 0; part < parts; ++part) {
-    if (std::ranges::count(holders[part], reader[part]) == 0) holders[part].push_back(reader[part]);
+    ranks.assign(sources[part].begin(), sources[part].end());
+    if (std::ranges::count(ranks, reader[part]) == 0) ranks.push_back(reader[part]);
+    holders.push_back(ranks);
   }
   placement.replenish(holders);
 

@@ -55,6 +55,7 @@ void Restore::gather_holdings() {
 
 std::vector<Holding> Restore::all_holdings() const {
   std::vector<Holding> holdings;
+  holdings.reserve(all_words_.size());
   for (Rank rank = 0; rank < counts_.size(); ++rank) {
     const auto words = std::span(all_words_).subspan(holdings.size(), counts_[rank]);
     require_of_peers(rank != seat_.rank || std::ranges::equal(words, own_words_));

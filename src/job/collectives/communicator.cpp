@@ -11,7 +11,7 @@ Communicator::Communicator(Engine& engine, Context context, std::shared_ptr<cons
       layout_(std::move(layout)),
       rank_(rank),
       exchange_role_(layout_->by_machine(), rank),
-      watchdog_(*this, engine.notices_) {}
+      watchdog_(*this, engine) {}
 
 Communicator::~Communicator() {
   for (const std::shared_ptr<Call>& call : calls_) call->abandon();
@@ -35,9 +35,11 @@ std::shared_ptr<Call> Communicator::start(const Collective& collective, CallOpti
   auto call =
       calls_.emplace_back(std::make_shared<Call>(*this, next_sequence_, std::move(arguments), std::move(options)));
   ++next_sequence_;
+  ++engine_.calls_;
   if (fault) call->fail_with(fault);
   if (failure_ && failure_->sequence <= call->sequence()) call->abort(*failure_);
   if (call->stopped()) record(Failure(*call->failure()));
+  if (failure_) abort(*call);
   settle();
   return call;
 }
@@ -66,29 +68,31 @@ void Communicator::forget_transfers() {
         .cause = Failure::Cause::local});
 }
 
+// Calls beyond the window have not begun, so they have ended when the failure was new.
 void Communicator::record(const Failure& failure) {
-  if (!failure_ || failure.sequence < failure_->sequence) {
-    engine_.loose_sends_.may_be_stranded = true;
-    failure_ = failure.as_recoverable_by(rank_);
-    if (failure_->cause == Failure::Cause::gave_up) ++engine_.groups_given_up_;
-    if (failure.cause == Failure::Cause::gave_up && engine_.is_alarm(context_)) engine_.alarm_();
-    try {
-      engine_.notices_.spread(*this, failure);
-    } catch (const std::bad_alloc&) {
-      abort_calls();  // No completion may be left to come for them.
-      throw;
-    }
+  if (failure_ && failure_->sequence <= failure.sequence) return abort_calls(kCallWindow);
+  engine_.loose_sends_.may_be_stranded = true;
+  failure_ = failure.as_recoverable_by(rank_);
+  if (failure_->cause == Failure::Cause::gave_up) ++engine_.groups_given_up_;
+  if (failure.cause == Failure::Cause::gave_up && engine_.is_alarm(context_)) engine_.alarm_();
+  try {
+    engine_.notices_.spread(*this, failure);
+  } catch (const std::bad_alloc&) {
+    abort_calls(calls_.size());  // No completion may be left to come for them.
+    throw;
   }
-  abort_calls();
+  abort_calls(calls_.size());
 }
 
-void Communicator::abort_calls() {
-  for (const std::shared_ptr<Call>& call : calls_) {
-    if (call->sequence() < failure_->sequence) continue;
-    if (call->sequence() == failure_->sequence && call->exception()) exception_ = call->exception();
-    call->abort(*failure_);
-    call->finish_if_idle();
-  }
+void Communicator::abort(Call& call) {
+  if (call.sequence() < failure_->sequence) return;
+  if (call.sequence() == failure_->sequence && call.exception()) exception_ = call.exception();
+  call.abort(*failure_);
+  call.finish_if_idle();
+}
+
+void Communicator::abort_calls(std::size_t most) {
+  for (std::size_t i = 0; i < std::min(calls_.size(), most); ++i) abort(*calls_[i]);
 }
 
 void Communicator::settle() {
@@ -99,14 +103,15 @@ void Communicator::settle() {
     if (call.stopped() && !call.done()) record(Failure(*call.failure()));
     call.finish_if_idle();
     if (i == 0 && call.done()) {
-      calls_.erase(calls_.begin());
+      calls_.pop_front();
+      --engine_.calls_;
     } else {
       ++i;
     }
   }
   watchdog_.stop_watching_if_done();
+  if (idle()) engine_.note_idle(context_);
   if (!failure_) return;
-  for (const std::shared_ptr<Call>& call : calls_) call->finish_if_idle();
   if (oldest_sequence() >= failure_->sequence) return engine_.notices_.refuse_messages(context_);
   // Nobody has begun a call that lies further ahead, and its tags may be those of an earlier one.
   if (!idle() && failure_->sequence < oldest_sequence() + 2 * kCallWindow)

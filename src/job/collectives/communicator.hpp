@@ -4,6 +4,7 @@
 // all later ones fail on every member, for good: the members can no longer know that their calls correspond.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "job/collectives/call.hpp"
@@ -33,7 +34,7 @@ class Communicator {
   const std::optional<Failure>& failure() const { return failure_; }
   /// What a call of this rank threw, if that is why the group failed.
   const std::exception_ptr& exception() const { return exception_; }
-  const std::vector<std::shared_ptr<Call>>& calls() const { return calls_; }
+  const std::deque<std::shared_ptr<Call>>& calls() const { return calls_; }
   Sequence next_sequence() const { return next_sequence_; }
   bool has_made(Sequence sequence) const { return sequence < next_sequence_; }
   /// A call that is made may have to wait for earlier ones, and has posted nothing until then.
@@ -54,8 +55,10 @@ class Communicator {
 
  private:
   void record(const Failure& failure);
-  /// Ends the calls that the group's failure affects.
-  void abort_calls();
+  /// Ends the call if the group's failure affects it.
+  void abort(Call& call);
+  /// Does that to so many of the oldest calls.
+  void abort_calls(std::size_t most);
 
   Engine& engine_;
   Context context_;
@@ -64,7 +67,7 @@ class Communicator {
   ExchangeRole exchange_role_;
   Sequence next_sequence_ = 0;
   /// The calls in order of their sequence numbers, from the oldest that is not done.
-  std::vector<std::shared_ptr<Call>> calls_;
+  std::deque<std::shared_ptr<Call>> calls_;
   std::optional<Failure> failure_;
   std::exception_ptr exception_;
   Watchdog watchdog_;

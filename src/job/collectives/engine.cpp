@@ -22,7 +22,7 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
   if (!added)
     throw Error(Errc::out_of_resources,
                 "two groups drew the same context: split again, or give the subgroup a new label");
-  if (std::optional<Failure> failure = notices_.heard_about(context)) {
+  if (std::optional<Failure> failure = notices_.group_added(context)) {
     if (may_have_removed(context)) failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
     if (!failure->is_valid(entry->second.layout().size()))
       failure = {.culprit = rank, .code = Errc::protocol_error, .cause = Failure::Cause::local};
@@ -33,14 +33,23 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
 }
 
 void Engine::remove_group(Communicator& group) {
-  past_groups_.push_back({group.context(), group.next_sequence()});
-  if (past_groups_.size() > kMostPastGroups) past_groups_.pop_front();
-  (group.failure() ? removed_ : recently_removed_).push_back(group.context());
+  past_groups_.push_back(group.context());
+  if (!calls_made_.insert_or_assign(group.context(), group.next_sequence()).second) past_groups_.pop_back();
+  if (past_groups_.size() > kMostPastGroups) {
+    calls_made_.erase(past_groups_.front());
+    past_groups_.pop_front();
+  }
+  group.failure() ? destroy_when_unused(group.context()) : recently_removed_.push_back(group.context());
   if (recently_removed_.size() > kGroupsKeptAfterRemoval) {
-    removed_.push_back(recently_removed_.front());
+    destroy_when_unused(recently_removed_.front());
     recently_removed_.erase(recently_removed_.begin());
   }
   tidy();
+}
+
+void Engine::destroy_when_unused(Context group) {
+  removed_.insert(group);
+  note_idle(group);
 }
 
 Communicator* Engine::find(Context context) {
@@ -48,19 +57,14 @@ Communicator* Engine::find(Context context) {
   return found != groups_.end() ? &found->second : nullptr;
 }
 
-const Engine::PastGroup* Engine::find_past(Context context) const {
-  const auto found = std::ranges::find(past_groups_.rbegin(), past_groups_.rend(), context, &PastGroup::context);
-  return found != past_groups_.rend() ? &*found : nullptr;
-}
-
 bool Engine::may_have_removed(Context context) const {
-  return past_groups_.size() == kMostPastGroups || find_past(context) != nullptr;
+  return past_groups_.size() == kMostPastGroups || calls_made_.contains(context);
 }
 
 bool Engine::has_begun(Context context, Sequence sequence) {
   if (const Communicator* group = find(context)) return group->has_begun(sequence);
-  const PastGroup* past = find_past(context);
-  return past != nullptr && sequence < past->calls_made;
+  const auto past = calls_made_.find(context);
+  return past != calls_made_.end() && sequence < past->second;
 }
 
 std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& collective, CallOptions options) {
@@ -100,11 +104,11 @@ void Engine::fail(Communicator& group, const Failure& failure) {
   tidy();
 }
 
-void Engine::fail_groups_of_restarted(const Address& member) {
+void Engine::fail_groups_of_restarted(const std::set<Address>& members) {
   for (auto& [context, group] : groups_) {
     if (is_alarm(context)) continue;
     for (Rank rank = 0; rank < group.layout().size() && !group.failure(); ++rank) {
-      if (group.layout().address_of(rank) != member) continue;
+      if (!members.contains(group.layout().address_of(rank))) continue;
       group.fail({.sequence = group.oldest_sequence(),
                   .culprit = rank,
                   .reporter = group.rank(),
@@ -155,16 +159,6 @@ void Engine::computed(const Computation& computation, std::exception_ptr excepti
   tidy();
 }
 
-bool Engine::idle() const {
-  return std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
-}
-
-bool Engine::has_only(const Call& call) const {
-  return std::ranges::all_of(groups_, [&](const auto& entry) {
-    return std::ranges::all_of(entry.second.calls(), [&](const auto& each) { return each.get() == &call; });
-  });
-}
-
 void Engine::forget_transfers() {
   posts_.clear();
   for (auto& entry : groups_) try_allocating([&] { entry.second.forget_transfers(); });
@@ -179,7 +173,7 @@ void Engine::retry_notices() {
 void Engine::look() {
   wants_looks_ = notices_.look();
   for (auto& [context, group] : groups_) {
-    if (group.idle()) continue;
+    if (group.idle() && !group.watchdog().awaits_verdict()) continue;
     wants_looks_ = true;
     group.watchdog().look();
   }
@@ -188,13 +182,16 @@ void Engine::look() {
 
 void Engine::tidy() {
   posts_.advance();
-  if (removed_.empty()) return;
-  std::erase_if(removed_, [&](Context context) {
-    if (Communicator& group = groups_.at(context); !group.idle() || group.watchdog().busy()) return false;
+  while (!may_be_unused_.empty()) {
+    const Context context = may_be_unused_.back();
+    may_be_unused_.pop_back();
+    if (Communicator* group = find(context); group == nullptr || !group->idle() || group->watchdog().busy()) continue;
     notices_.refuse_messages(context);
-    return groups_.erase(context) != 0;
-  });
-  posts_.advance();
+    notices_.group_destroyed(context);
+    groups_.erase(context);
+    removed_.erase(context);
+    posts_.advance();
+  }
 }
 
 }  // namespace sennit::collectives

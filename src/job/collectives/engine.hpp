@@ -50,8 +50,8 @@ class Engine {
   /// Aborts each group in which an unfinished call has an array in this range.
   void abort_calls_in(AddressRange range);
   void fail(Communicator& group, const Failure& failure);
-  /// Fails every group that has this member, from the oldest call that this rank has not finished.
-  void fail_groups_of_restarted(const Address& member);
+  /// Fails every group that has one of these members, from the oldest call that this rank has not finished.
+  void fail_groups_of_restarted(const std::set<Address>& members);
   /// Fails every group, on all its members, because this rank has begun to recover.
   void give_up_all();
   /// Has `ring` called when a member's `give_up_all` reaches one of these groups. They take no calls, and a restart
@@ -70,9 +70,9 @@ class Engine {
   void computed(const Computation& computation, std::exception_ptr exception);
 
   /// Whether no group has a call under way.
-  bool idle() const;
-  /// Whether no other call is under way, in any group.
-  bool has_only(const Call& call) const;
+  bool idle() const { return calls_ == 0; }
+  /// How many calls the groups hold, all together.
+  std::size_t calls() const { return calls_; }
   LooseSends& loose_sends() { return loose_sends_; }
 
   /// Fails every group, when a completion has been lost. The channel must have ended all transfers and refuse new ones,
@@ -92,20 +92,19 @@ class Engine {
  private:
   friend Communicator;
   friend FailureNotices;
+  friend Watchdog;
 
-  struct PastGroup {
-    Context context;
-    Sequence calls_made;
-  };
-
-  /// What is remembered of a group that has been removed, or null.
-  const PastGroup* find_past(Context context) const;
   /// False if this rank is sure that it has never removed the group.
   bool may_have_removed(Context context) const;
   /// Whether this rank has begun the call, of a group that it has, has removed, or has yet to make.
   bool has_begun(Context context, Sequence sequence);
   /// Fails all groups, for a rank that cannot know which of them have failed elsewhere.
   void fail_all();
+  /// Call when the group's last call or watch may have ended.
+  void note_idle(Context group) {
+    if (removed_.contains(group)) may_be_unused_.push_back(group);
+  }
+  void destroy_when_unused(Context group);
   void tidy();
 
   bool is_alarm(Context group) const { return std::ranges::count(alarm_groups_, group) != 0; }
@@ -115,14 +114,17 @@ class Engine {
   std::uint64_t groups_given_up_ = 0;
   PostQueue posts_;
   ScratchPool scratch_;
-  std::deque<PastGroup> past_groups_;  ///< The last of those that have been removed, the oldest first.
+  std::size_t calls_ = 0;
+  std::deque<Context> past_groups_;         ///< The last of those that have been removed, the oldest first.
+  std::map<Context, Sequence> calls_made_;  ///< For each of those.
   /// It posts receives into itself as it is made, so no member that can throw comes after it. An empty deque can.
   FailureNotices notices_;
   std::map<Context, Communicator> groups_;
   bool wants_looks_ = false;
   LooseSends loose_sends_;
   std::vector<Context> recently_removed_;
-  std::vector<Context> removed_;  ///< The groups that have been removed, and are destroyed once their calls have ended.
+  std::set<Context> removed_;  ///< The groups that have been removed, and are destroyed once their calls have ended.
+  std::vector<Context> may_be_unused_;  ///< Those of them that `tidy` must look at.
 };
 
 }  // namespace sennit::collectives

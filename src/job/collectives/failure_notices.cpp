@@ -92,6 +92,14 @@ void FailureNotices::report_departure(const Communicator& communicator, const Fa
        communicator.layout().address_of(member), true);
 }
 
+void FailureNotices::say_awaited(const Communicator& communicator, Sequence sequence, Rank member) {
+  send({.context = communicator.context(),
+        .failure = {.sequence = sequence},
+        .to = member,
+        .kind = Notice::Kind::awaited},
+       communicator.layout().address_of(member), true);
+}
+
 void FailureNotices::ask(const Communicator& communicator, Rank member) {
   if (looks_unanswered(communicator, member)) return;
   const Rank own = communicator.rank();
@@ -106,10 +114,25 @@ std::optional<unsigned> FailureNotices::looks_unanswered(const Communicator& com
 }
 
 FailureNotices::Outgoing* FailureNotices::find_outgoing(Notice::Kind kind, Context context, const Address& peer) {
-  const auto found = std::ranges::find_if(outgoing_, [&](const Outgoing& each) {
-    return each.notice.context == context && each.notice.kind == kind && each.peer == peer;
-  });
-  return found != outgoing_.end() ? &*found : nullptr;
+  const auto alike = outgoing_by_peer_.find({peer, kind});
+  if (alike == outgoing_by_peer_.end()) return nullptr;
+  const auto found = alike->second.find(context);
+  return found != alike->second.end() ? &*found->second : nullptr;
+}
+
+FailureNotices::Outgoing& FailureNotices::add_outgoing(std::list<Outgoing>::iterator before, const Notice& notice,
+                                                       const Address& peer) {
+  std::list<Outgoing> fresh;
+  Outgoing& outgoing = fresh.emplace_back(*this, notice, peer);
+  outgoing_by_peer_[{peer, notice.kind}][notice.context] = fresh.begin();
+  outgoing_.splice(before, fresh);
+  return outgoing;
+}
+
+void FailureNotices::remove_outgoing(const Outgoing& outgoing) {
+  const auto alike = outgoing_by_peer_.find({outgoing.peer, outgoing.notice.kind});
+  outgoing_.erase(alike->second.extract(outgoing.notice.context).mapped());
+  if (alike->second.empty()) outgoing_by_peer_.erase(alike);
 }
 
 void FailureNotices::send(const Notice& notice, const Address& peer, bool suspect) {
@@ -119,7 +142,7 @@ void FailureNotices::send(const Notice& notice, const Address& peer, bool suspec
     earlier->suspect = suspect || !earlier->in_flight;
     return;
   }
-  Outgoing& outgoing = outgoing_.emplace_back(*this, notice, peer);
+  Outgoing& outgoing = add_outgoing(outgoing_.end(), notice, peer);
   outgoing.suspect = suspect;
   outgoing.post();
   engine_.wants_looks_ = true;
@@ -160,6 +183,8 @@ void FailureNotices::received(const Notice& notice) {
     answer({.context = notice.context, .failure = notice.failure, .kind = Notice::Kind::not_begun}, notice.from);
   } else if (Communicator* communicator = engine_.find(notice.context)) {
     received_for(*communicator, notice);
+  } else if (notice.kind == Notice::Kind::awaited) {
+    answer({.context = notice.context, .to = notice.to, .kind = Notice::Kind::no_group}, notice.from);
   } else if (notice.kind == Notice::Kind::failure && notice.failure.is_valid(Layout::kMostRanks)) {
     received_for_unknown_group(notice);
   }
@@ -168,6 +193,9 @@ void FailureNotices::received(const Notice& notice) {
 // A stranger may tell of a failure, since a rank that has restarted is one. But only a member can be blamed.
 void FailureNotices::received_for(Communicator& communicator, const Notice& notice) {
   const Layout& layout = communicator.layout();
+  if (notice.kind == Notice::Kind::awaited) return communicator.watchdog().note_awaited(notice.failure.sequence);
+  if (notice.kind == Notice::Kind::no_group && notice.to < layout.size())
+    return communicator.watchdog().stand_in_for(notice.to);
   if (notice.kind <= Notice::Kind::not_begun && notice.failure.is_valid(layout.size())) {
     if (notice.kind == Notice::Kind::failure) return communicator.fail(notice.failure);
     if (notice.kind == Notice::Kind::departure) return communicator.watchdog().note_departure(notice.failure);
@@ -199,8 +227,8 @@ void FailureNotices::received_for_unknown_group(const Notice& notice) {
 }
 
 void FailureNotices::answer(const Notice& notice, const Address& peer) {
-  const auto is_alike = [&](const Outgoing& each) { return each.notice.kind == notice.kind && each.peer == peer; };
-  if (std::cmp_less(std::ranges::count_if(outgoing_, is_alike), kMostUndelivered))
+  const auto alike = outgoing_by_peer_.find({peer, notice.kind});
+  if (alike == outgoing_by_peer_.end() || alike->second.size() < kMostUndelivered)
     send(notice, peer, notice.kind != Notice::Kind::bounce);
 }
 
@@ -225,32 +253,48 @@ std::optional<Failure> FailureNotices::heard_about(Context context) {
   return early ? std::optional(early.mapped()) : std::nullopt;
 }
 
+std::optional<Failure> FailureNotices::group_added(Context context) {
+  move_to(present_, context);
+  return heard_about(context);
+}
+
+void FailureNotices::group_destroyed(Context context) { move_to(absent_, context); }
+
+void FailureNotices::move_to(std::list<FailedGroup>& list, Context context) {
+  if (const auto found = groups_.find(context); found != groups_.end())
+    list.splice(list.end(), *std::exchange(found->second->list, &list), found->second);
+}
+
 FailureNotices::FailedGroup* FailureNotices::find(Context context) {
-  const auto found = std::ranges::find_if(
-      groups_, [&](const FailedGroup& each) { return each.context == context && !each.forgotten; });
-  return found != groups_.end() ? &*found : nullptr;
+  const auto found = groups_.find(context);
+  return found != groups_.end() ? &*found->second : nullptr;
 }
 
 FailureNotices::FailedGroup& FailureNotices::remember(Context context) {
   if (FailedGroup* known = find(context)) return *known;
-  groups_.remove_if([](const FailedGroup& group) { return group.forgotten && group.refusals_posted == 0; });
-  const auto is_gone = [&](const FailedGroup& group) { return !group.forgotten && !engine_.find(group.context); };
-  if (static_cast<std::size_t>(std::ranges::count_if(groups_, is_gone)) >= kMostRemembered) {
-    FailedGroup& oldest = *std::ranges::find_if(groups_, is_gone);
-    const bool may_be_made = !oldest.layout && engine_.find_past(oldest.context) == nullptr;
-    missed_some_ = missed_some_ || (may_be_made && heard_early_.size() == kMostHeardEarly);
-    if (may_be_made && !missed_some_) heard_early_.emplace(oldest.context, oldest.failure);
-    oldest.forgotten = true;
-    posts_.cancel(oldest);
-  }
-  return groups_.emplace_back(*this, context);
+  while (!forgotten_.empty() && forgotten_.front().refusals_posted == 0) forgotten_.pop_front();
+  if (absent_.size() >= kMostRemembered) forget_oldest();
+  std::list<FailedGroup> fresh;
+  FailedGroup& group = fresh.emplace_back(*this, context);
+  groups_.emplace(context, fresh.begin());
+  group.list = engine_.find(context) != nullptr ? &present_ : &absent_;
+  group.list->splice(group.list->end(), fresh);
+  return group;
+}
+
+void FailureNotices::forget_oldest() {
+  FailedGroup& oldest = absent_.front();
+  const bool may_be_made = !oldest.layout && !engine_.calls_made_.contains(oldest.context);
+  missed_some_ = missed_some_ || (may_be_made && heard_early_.size() == kMostHeardEarly);
+  if (may_be_made && !missed_some_) heard_early_.emplace(oldest.context, oldest.failure);
+  move_to(forgotten_, oldest.context);
+  groups_.erase(oldest.context);
+  posts_.cancel(oldest);
 }
 
 bool FailureNotices::sending() const {
   return std::ranges::any_of(outgoing_, [](const Outgoing& each) { return each.in_flight && !each.suspect; });
 }
-
-bool FailureNotices::undelivered() const { return !std::ranges::all_of(outgoing_, &Outgoing::in_flight); }
 
 // Only a notice that has failed once is dropped, so a burst to a member that answers loses nothing.
 void FailureNotices::bound_backlogs() {
@@ -265,9 +309,11 @@ void FailureNotices::bound_backlogs() {
   }
   for (const auto& [peer, backlog] : backlogs) {
     if (backlog > kMostUndelivered && overflowed.insert(peer).second)
-      outgoing_.emplace_front(*this, Notice{.kind = Notice::Kind::overflow}, peer).suspect = true;
+      add_outgoing(outgoing_.begin(), {.kind = Notice::Kind::overflow}, peer).suspect = true;
   }
-  outgoing_.remove_if([&](const Outgoing& each) { return has_failed(each) && overflowed.contains(each.peer); });
+  for (auto next = outgoing_.begin(); next != outgoing_.end();) {
+    if (const Outgoing& each = *next++; has_failed(each) && overflowed.contains(each.peer)) remove_outgoing(each);
+  }
 }
 
 void FailureNotices::retry() {
@@ -315,11 +361,12 @@ void FailureNotices::FailedGroup::post_refusal() {
 void FailureNotices::FailedGroup::completed(const Completion& completion) {
   --refusals_posted;
   const bool is_superseded = refusing && completion.label == 0;
-  if (!forgotten && !is_superseded && !endpoint_has_stopped(completion.status)) post_refusal();
+  if (list != &owner.forgotten_ && !is_superseded && !endpoint_has_stopped(completion.status)) post_refusal();
 }
 
 void FailureNotices::Outgoing::post() {
   in_flight = true;
+  ++owner.in_flight_;
   if (successor) notice = *std::exchange(successor, std::nullopt);
   owner.posts_.post(
       {.peer = &peer, .tag = kFailureNoticeTag, .bytes = bytes_of(notice), .listener = this, .background = true});
@@ -327,6 +374,7 @@ void FailureNotices::Outgoing::post() {
 
 void FailureNotices::Outgoing::completed(const Completion& completion) {
   in_flight = false;
+  --owner.in_flight_;
   if (completion.status.ok() && successor) return post();
   const bool must_arrive = notice.kind == Notice::Kind::failure || notice.kind == Notice::Kind::overflow;
   if (!completion.status.ok() && !endpoint_has_stopped(completion.status) && must_arrive) {
@@ -335,7 +383,7 @@ void FailureNotices::Outgoing::completed(const Completion& completion) {
     if (group != nullptr && group->has_member(notice.to)) owner.bypass(*group, notice.to);
     if (may_come_back(completion.status.code())) return;
   }
-  owner.outgoing_.remove_if([self = this](const Outgoing& each) { return &each == self; });
+  owner.remove_outgoing(*this);
 }
 
 }  // namespace sennit::collectives

@@ -47,6 +47,8 @@ class FailureNotices {
   /// Tells a member that the culprit has left. It answers if it has yet to begin the call, since the culprit cannot
   /// then have finished it.
   void report_departure(const Communicator& group, const Failure& failure, Rank member);
+  /// Tells a member that some rank has long been waiting in this call. It answers only if it does not have the group.
+  void say_awaited(const Communicator& group, Sequence sequence, Rank member);
   /// Asks the member for a notice if the group has failed, unless an earlier question is still on its way.
   void ask(const Communicator& group, Rank member);
   /// For how many looks a question to the member has been on its way, if one is.
@@ -57,13 +59,14 @@ class FailureNotices {
   void refuse_messages(Context context);
   /// Refuses only the messages of the call that failed, for a member whose earlier calls go on.
   void refuse_call(Context context, Sequence sequence);
-  /// The failure of a group, if a notice of it came before this rank made the group.
-  std::optional<Failure> heard_about(Context context);
+  /// Call when this rank has made a group. Returns its failure, if a notice of that came before.
+  std::optional<Failure> group_added(Context context);
+  void group_destroyed(Context context);
 
   /// Whether a notice is on its way to a member that is not known to have failed.
   bool sending() const;
   /// Whether a notice could not be delivered to a member that may only be paused or cut off.
-  bool undelivered() const;
+  bool undelivered() const { return in_flight_ != outgoing_.size(); }
   /// Sends the undelivered notices again, even if their group has been destroyed and forgotten.
   /// Otherwise their members might come back and wait for ever.
   void retry();
@@ -81,6 +84,8 @@ class FailureNotices {
       question,   ///< Its sender, who is the `reporter`, wants a notice if the group has failed.
       departure,  ///< See `report_departure`.
       not_begun,  ///< The answer to that.
+      awaited,    ///< See `say_awaited`.
+      no_group,   ///< The answer to that.
     };
 
     Context context{};
@@ -113,8 +118,9 @@ class FailureNotices {
     Rank rank = 0;
     std::set<Rank> told, bypassed;
     bool only_accused = false;  ///< Whether `failure` is an accusation, and the group has yet to fail here.
-    bool refusing = false, forgotten = false;
-    std::optional<Sequence> refused_call;  ///< The one call whose messages are refused until `refusing` is set.
+    bool refusing = false;
+    std::list<FailedGroup>* list = nullptr;  ///< Which of the three lists it is in.
+    std::optional<Sequence> refused_call;    ///< The one call whose messages are refused until `refusing` is set.
     unsigned refusals_posted = 0;
   };
 
@@ -134,6 +140,9 @@ class FailureNotices {
 
   FailedGroup* find(Context context);
   FailedGroup& remember(Context context);
+  void move_to(std::list<FailedGroup>& list, Context context);
+  void forget_oldest();
+  std::optional<Failure> heard_about(Context context);
   FailedGroup& begin_telling(const Communicator& communicator, const Failure& failure);
   void received(const Notice& notice);
   void received_for(Communicator& communicator, const Notice& notice);
@@ -144,6 +153,8 @@ class FailureNotices {
   Outgoing* find_outgoing(Notice::Kind kind, Context context, const Address& peer);
   /// Sends the notice, or lets it replace a like one that is on its way.
   void send(const Notice& notice, const Address& peer, bool suspect);
+  Outgoing& add_outgoing(std::list<Outgoing>::iterator before, const Notice& notice, const Address& peer);
+  void remove_outgoing(const Outgoing& outgoing);
   void bound_backlogs();
   void tell(FailedGroup& group, Rank member);
   void bypass(FailedGroup& group, Rank member);
@@ -152,9 +163,14 @@ class FailureNotices {
   Channel& channel_;
   PostQueue& posts_;
   std::array<NoticeReceive, 4> receives_;
-  std::list<FailedGroup> groups_;  ///< The groups that are known to have failed, the oldest first.
-  std::list<Outgoing> outgoing_;
-  std::map<Context, Failure> heard_early_;  ///< Those that have left `groups_`, but that this rank may yet make.
+  /// The groups that are known to have failed, the oldest first: those that this rank has, those that it has not, and
+  /// those that only wait for their receives to be canceled.
+  std::list<FailedGroup> present_, absent_, forgotten_;
+  std::map<Context, std::list<FailedGroup>::iterator> groups_;  ///< The first two kinds.
+  std::list<Outgoing> outgoing_;                                ///< The oldest first.
+  std::map<std::pair<Address, Notice::Kind>, std::map<Context, std::list<Outgoing>::iterator>> outgoing_by_peer_;
+  std::size_t in_flight_ = 0;               ///< How many of `outgoing_` are.
+  std::map<Context, Failure> heard_early_;  ///< The groups that were forgotten, but that this rank may yet make.
   bool missed_some_ = false;
 };
 

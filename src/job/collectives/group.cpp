@@ -17,6 +17,9 @@ Sequence GroupState::run(const Collective& collective, CallOptions options, cons
 }
 
 Group GroupState::part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label) const {
+  const Context context = derive_context(communicator.context(), sequence, label);
+  if (members.size() == communicator.layout().size() && std::ranges::is_sorted(members))
+    return runtime->make_group(context, communicator.shared_layout(), communicator.rank(), job_ranks);
   std::vector<Address> addresses;
   std::vector<int> ranks_in_job;
   for (const Rank member : members) {
@@ -24,8 +27,7 @@ Group GroupState::part(const std::vector<Rank>& members, Sequence sequence, std:
     ranks_in_job.push_back(job_rank(member));
   }
   const auto new_rank = static_cast<Rank>(std::ranges::find(members, communicator.rank()) - members.begin());
-  return runtime->make_group(derive_context(communicator.context(), sequence, label), std::move(addresses), new_rank,
-                             std::move(ranks_in_job));
+  return runtime->make_group(context, std::move(addresses), new_rank, std::move(ranks_in_job));
 }
 
 void GroupState::raise(const Failure& failure, const std::exception_ptr& own_exception) const {

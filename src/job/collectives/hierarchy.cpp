@@ -8,41 +8,50 @@
 
 namespace sennit::collectives {
 
-Hierarchy::Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes)
-    : ranks_(std::move(ranks)), positions_(ranks_.size()) {
-  for (Position position = 0; position < size(); ++position) {
-    positions_[ranks_[position]] = position;
-    nodes_.push_back({.begin = position, .end = position + 1});
-  }
+Hierarchy::Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes, TableStore* store)
+    : ranks_(Table(std::move(ranks)).kept_in(store)) {
+  positions_ = Table<Position>::find_or_make(store, table_name("positions", ranks_.name()), size(), [this] {
+    std::vector<Position> positions(size());
+    for (Position position = 0; position < size(); ++position) positions[ranks_[position]] = position;
+    return positions;
+  });
+  Draft draft;
+  draft.nodes.reserve(2 * ranks_.size());
+  draft.children.reserve(2 * ranks_.size());
+  for (Position position = 0; position < size(); ++position)
+    draft.nodes.push_back({.begin = position, .end = position + 1});
   Position first = 0;
   for (const std::uint32_t machine_size : machine_sizes) {
     std::vector<NodeId> leaves(machine_size);
     std::iota(leaves.begin(), leaves.end(), std::exchange(first, first + machine_size));
     std::uint8_t level = 0;
-    machines_.push_back(join(std::move(leaves), kLocalFanOut, level));
+    machines_.push_back(join(draft, std::move(leaves), kLocalFanOut, level));
     first_network_level_ = std::max(first_network_level_, level);
   }
   std::uint8_t level = first_network_level_;
-  const NodeId top = join(machines_, kNetworkFanOut, level);
+  const NodeId top = join(draft, machines_, kNetworkFanOut, level);
+  const std::uint64_t shape = Table(std::vector(machine_sizes.begin(), machine_sizes.end())).name();
+  nodes_ = Table(table_name("nodes", shape), std::move(draft.nodes)).kept_in(store);
+  children_ = Table(table_name("children", shape), std::move(draft.children)).kept_in(store);
   SENNIT_ASSERT(first == size() && top == root() && level <= kMostLevels);
 }
 
-NodeId Hierarchy::join(std::vector<NodeId> nodes, std::size_t fan_out, std::uint8_t& level) {
+NodeId Hierarchy::join(Draft& draft, std::vector<NodeId> nodes, std::size_t fan_out, std::uint8_t& level) {
   for (; nodes.size() > 1; ++level) {
     if (widths_.size() == level) widths_.push_back(1);
     std::vector<NodeId> parents((nodes.size() + fan_out - 1) / fan_out);
     for (std::size_t i = 0; i < parents.size(); ++i) {
       const std::size_t from = i * nodes.size() / parents.size(), until = (i + 1) * nodes.size() / parents.size();
-      parents[i] = static_cast<NodeId>(nodes_.size());
-      nodes_.push_back({.begin = nodes_[nodes[from]].begin,
-                        .end = nodes_[nodes[until - 1]].end,
-                        .first_child = static_cast<std::uint32_t>(children_.size()),
-                        .child_count = static_cast<std::uint8_t>(until - from),
-                        .level = level});
-      widths_[level] = std::max(widths_[level], nodes_.back().child_count);
+      parents[i] = static_cast<NodeId>(draft.nodes.size());
+      draft.nodes.push_back({.begin = draft.nodes[nodes[from]].begin,
+                             .end = draft.nodes[nodes[until - 1]].end,
+                             .first_child = static_cast<std::uint32_t>(draft.children.size()),
+                             .child_count = static_cast<std::uint8_t>(until - from),
+                             .level = level});
+      widths_[level] = std::max(widths_[level], draft.nodes.back().child_count);
       for (std::size_t child = from; child < until; ++child) {
-        nodes_[nodes[child]].parent = parents[i];
-        children_.push_back(nodes[child]);
+        draft.nodes[nodes[child]].parent = parents[i];
+        draft.children.push_back(nodes[child]);
       }
     }
     nodes = std::move(parents);

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "job/collectives/tags.hpp"
+#include "job/tables/table.hpp"
 
 namespace sennit::collectives {
 
@@ -47,7 +48,7 @@ class Hierarchy {
   };
 
   /// Builds the tree. `ranks` are in the order of their positions, and `machine_sizes` cuts them into machines.
-  Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes);
+  Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes, TableStore* store = nullptr);
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(ranks_.size()); }
   Rank rank_at(Position position) const { return ranks_[position]; }
@@ -79,14 +80,21 @@ class Hierarchy {
   NodeId highest_represented(Position position, const Choice& choice) const;
 
  private:
+  /// The arrays of `nodes_` and `children_`, while they are being built.
+  struct Draft {
+    std::vector<Node> nodes;
+    std::vector<NodeId> children;
+  };
+
   /// Joins nodes under new ones until one is left, and returns that. `level` is left above the last one used.
-  NodeId join(std::vector<NodeId> nodes, std::size_t fan_out, std::uint8_t& level);
+  NodeId join(Draft& draft, std::vector<NodeId> nodes, std::size_t fan_out, std::uint8_t& level);
   std::size_t picked_child(NodeId node, const Choice& choice) const;
 
-  std::vector<Rank> ranks_;
-  std::vector<Position> positions_;
-  std::vector<Node> nodes_;
-  std::vector<NodeId> children_, machines_;
+  Table<Rank> ranks_;
+  Table<Position> positions_;
+  Table<Node> nodes_;
+  Table<NodeId> children_;
+  std::vector<NodeId> machines_;
   std::vector<std::uint8_t> widths_;  ///< For each level, the most children that a node has.
   std::uint8_t first_network_level_ = 0;
 };

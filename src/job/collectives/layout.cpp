@@ -4,6 +4,8 @@
 #include <map>
 #include <numeric>
 
+#include "transport/peer_table.hpp"
+
 namespace sennit::collectives {
 namespace {
 
@@ -23,25 +25,33 @@ std::vector<Rank> in_machine_order(std::span<const Address> members) {
         as_before ? lowest_beside[rank - 1] : lowest_ranks.try_emplace(members[rank].ip, rank).first->second;
   }
   std::vector<Rank> ranks = in_rank_order(members.size());
-  std::ranges::sort(ranks, {}, [&](Rank rank) { return std::pair(lowest_beside[rank], rank); });
+  if (!std::ranges::is_sorted(lowest_beside))
+    std::ranges::sort(ranks, {}, [&](Rank rank) { return std::pair(lowest_beside[rank], rank); });
   return ranks;
 }
 
-Hierarchy hierarchy_of(std::span<const Address> members, std::vector<Rank> ranks) {
+Table<Address> table_of(std::vector<Address> members, TableStore* store) {
+  std::uint64_t name = members.size();
+  for (const Address& member : members) name = mix(name) + PeerTable::hash_of(member);
+  return Table(table_name("addresses", name), std::move(members)).kept_in(store);
+}
+
+Hierarchy hierarchy_of(std::span<const Address> members, std::vector<Rank> ranks, TableStore* store) {
   std::vector<std::uint32_t> machine_sizes;
   for (std::size_t i = 0; i < ranks.size(); ++i) {
     if (i == 0 || members[ranks[i]].ip != members[ranks[i - 1]].ip) machine_sizes.push_back(0);
     ++machine_sizes.back();
   }
-  return {std::move(ranks), machine_sizes};
+  return {std::move(ranks), machine_sizes, store};
 }
 
 }  // namespace
 
-Layout::Layout(std::vector<Address> members)
-    : members_(std::move(members)), by_machine_(hierarchy_of(members_, in_machine_order(members_))) {
+Layout::Layout(std::vector<Address> members, TableStore* store)
+    : members_(table_of(std::move(members), store)),
+      by_machine_(hierarchy_of(members_, in_machine_order(members_), store)) {
   for (Rank rank = 0; rank < size() && !by_rank_; ++rank) {
-    if (by_machine_.position_of(rank) != rank) by_rank_ = hierarchy_of(members_, in_rank_order(size()));
+    if (by_machine_.position_of(rank) != rank) by_rank_ = hierarchy_of(members_, in_rank_order(size()), store);
   }
 }
 

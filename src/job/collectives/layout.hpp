@@ -11,7 +11,8 @@ class Layout {
  public:
   static constexpr std::size_t kMostRanks = 1 << 20;
 
-  explicit Layout(std::vector<Address> members);
+  /// With a store, the processes of a machine keep it once. That is for few groups, since the kernel limits segments.
+  explicit Layout(std::vector<Address> members, TableStore* store = nullptr);
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(members_.size()); }
   const Address& address_of(Rank rank) const { return members_[rank]; }
@@ -23,7 +24,7 @@ class Layout {
   const Hierarchy& by_rank() const { return by_rank_ ? *by_rank_ : by_machine_; }
 
  private:
-  std::vector<Address> members_;
+  Table<Address> members_;
   Hierarchy by_machine_;
   std::optional<Hierarchy> by_rank_;
 };

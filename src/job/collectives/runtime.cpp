@@ -15,7 +15,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// While a caller drives, the background thread looks this often whether it has left.
+// While callers come and go, the background thread looks this often whether they have left. A caller that stays on the
+// queue for longer wakes it instead.
 constexpr milliseconds kStandBy{1};
 // Also after a failure, since the last messages of calls that succeeded may be waiting for a short outage to end.
 constexpr Duration kLinger = std::chrono::seconds(10);
@@ -57,8 +58,8 @@ Runtime::Runtime(Resources resources)
 
 Runtime::~Runtime() { close(); }
 
-Group Runtime::make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks) {
-  auto layout = std::make_shared<const Layout>(std::move(members));
+Group Runtime::make_group(Context context, std::shared_ptr<const Layout> layout, Rank rank,
+                          std::vector<int> job_ranks) {
   const Lock lock = enter();
   Communicator& group = engine_.add_group(context, std::move(layout), rank);
   return Group(std::make_unique<GroupState>(shared_from_this(), group, std::move(job_ranks)));
@@ -70,6 +71,7 @@ void Runtime::close() {
   if (std::exchange(closed_, true)) return;
   lock.unlock();
   stop_.add(1);
+  driver_left_.notify_all();
   // A reduction of the program's may have called `exit` on that thread, which then destroys a static job.
   if (exit_has_begun && background_.get_id() == std::this_thread::get_id()) {
     background_.detach();
@@ -157,15 +159,15 @@ void Runtime::wait_interruptibly(Lock& lock, Communicator& group, Call& call, co
 // made first, so that its watchdog finds a dead member in the same time.
 void Runtime::advance_call(Lock& lock, Communicator& group, Call& call, Duration timeout) {
   if (!call.held() || call.sequence() != group.oldest_sequence()) return advance(lock, timeout);
-  if (awaits_loose_sends(call)) return advance(lock, kStandBy);  // No completion tells of their delivery.
+  if (awaits_loose_sends()) return advance(lock, kStandBy);  // No completion tells of their delivery.
   if (!try_allocating([&] { engine_.release(group, call); }) && !closed_) resources_.endpoint.close(Duration::zero());
   wake_waiters();
 }
 
 // All members have begun a call that has succeeded here, and so take its messages whatever their programs do next. That
 // is not so for a call that is under way, but an exit amid one is a crash anyway.
-bool Runtime::awaits_loose_sends(const Call& call) {
-  if (closed_ || !engine_.has_only(call)) return false;
+bool Runtime::awaits_loose_sends() {
+  if (closed_ || engine_.calls() > 1) return false;
   LooseSends& sends = engine_.loose_sends();
   const Duration slice = held_since_ ? Duration::zero() : kStandBy;
   if (!held_since_) held_since_ = now();
@@ -267,9 +269,9 @@ void Runtime::fail(Communicator& group, const Failure& failure) {
   wake_waiters();
 }
 
-void Runtime::fail_groups_of_restarted(const Address& member) {
+void Runtime::fail_groups_of_restarted(const std::set<Address>& members) {
   const Lock lock = enter();
-  engine_.fail_groups_of_restarted(member);
+  engine_.fail_groups_of_restarted(members);
   wake_waiters();
 }
 
@@ -329,16 +331,18 @@ Runtime::Lock Runtime::enter() {
   return Lock(mutex_);
 }
 
+void Runtime::follow(Lock& lock, Duration timeout) {
+  const Uncancelable uncancelable;
+  ++followers_;
+  timeout == kForever ? driver_left_.wait(lock) : void(driver_left_.wait_for(lock, timeout));
+  --followers_;
+}
+
 void Runtime::advance(Lock& lock, Duration timeout) {
-  if (driving_ || channel_.detached()) {
-    const Uncancelable uncancelable;
-    ++followers_;
-    timeout == kForever ? driver_left_.wait(lock) : void(driver_left_.wait_for(lock, timeout));
-    --followers_;
-    return;
-  }
+  if (driving_ || channel_.detached()) return follow(lock, timeout);
   timeout = std::min(timeout, look_if_due());
   driving_ = true;
+  ++drives_;
   channel_.reading_queue();
   lock.unlock();
   const std::size_t count =
@@ -377,7 +381,9 @@ Duration Runtime::look_if_due() {
 }
 
 void Runtime::hand_looks_over() {
-  if (!closed_ && !std::exchange(background_takes_looks_, true)) background_counter_.add(1);
+  if (closed_ || std::exchange(background_takes_looks_, true)) return;
+  background_counter_.add(1);
+  driver_left_.notify_all();
 }
 
 // An exit amid a call stays a crash, and wakes no thread that waits for the call.
@@ -458,6 +464,7 @@ void Runtime::run_background() {
   std::array<pollfd, 2> watched{{{stop_.descriptor(), POLLIN, 0}, {background_counter_.descriptor(), POLLIN, 0}}};
   Time next_retry = kNever;
   Duration sleep = kForever;
+  std::uint64_t drives_seen = 0;
   for (bool standing_by = false;;) {
     const milliseconds timeout = sleep == kForever ? milliseconds(-1) : std::chrono::ceil<milliseconds>(sleep);
     ::poll(watched.data(), standing_by ? 1 : 2, static_cast<int>(timeout.count()));
@@ -482,6 +489,7 @@ void Runtime::run_background() {
     const bool must_retry = checking_sends_ || engine_.has_undelivered_notices();
     if (must_retry && next_retry == kNever) next_retry = now() + Engine::kNoticeRetryPeriod;
     if (next_retry != kNever) sleep = std::min(sleep, std::max(next_retry - now(), Duration::zero()));
+    if (standing_by && std::exchange(drives_seen, drives_) == drives_) follow(lock, sleep);
     if (standing_by) sleep = kStandBy;
   }
 }

@@ -40,9 +40,12 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   explicit Runtime(Resources resources);
   ~Runtime();
 
-  /// Makes a group, without sending anything. `members` are the addresses of the members' endpoints, and `job_ranks`
-  /// their ranks in the job, if those differ from their indices. Every member gives the same.
-  Group make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks = {});
+  /// Makes a group, without sending anything. `job_ranks` are the members' ranks in the job, if those
+  /// differ from their indices. Every member gives the same.
+  Group make_group(Context context, std::shared_ptr<const Layout> layout, Rank rank, std::vector<int> job_ranks = {});
+  Group make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks = {}) {
+    return make_group(context, std::make_shared<const Layout>(std::move(members)), rank, std::move(job_ranks));
+  }
   /// Closes the endpoint, once its last messages are delivered. All pending and later calls fail. Calls fail likewise
   /// if somebody else closes the endpoint, which any thread may do at any time.
   void close();
@@ -63,7 +66,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Splits all members off into a new group. If the call is aborted, so is that: the others may have it already.
   static Group duplicate(Group& group, const OnWait& on_wait);
   void fail(Communicator& group, const Failure& failure);
-  void fail_groups_of_restarted(const Address& member);
+  void fail_groups_of_restarted(const std::set<Address>& members);
   void give_up_all();
   /// As `Engine::set_alarm`. `ring` may run on any thread, and must not call the runtime.
   void set_alarm(std::vector<Context> groups, std::function<void()> ring);
@@ -91,10 +94,12 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// As `advance`, for a thread that waits for this call. It releases the call if that is due.
   void advance_call(Lock& lock, Communicator& group, Call& call, Duration timeout);
   /// Whether a held call must wait longer for the last messages of the calls before it.
-  bool awaits_loose_sends(const Call& call);
+  bool awaits_loose_sends();
   /// Waits for some completions and acts on them, or waits for the thread that is doing so. Once the endpoint has
   /// closed, the queue may go at any time: `close` takes its last completions, and others only wait for computations.
   void advance(Lock& lock, Duration timeout);
+  /// Sleeps until the thread that drives has left the queue, or has news for those who wait.
+  void follow(Lock& lock, Duration timeout);
   void dispatch(Lock& lock, std::span<const Completion> completions);
   /// Lets the engine look at its calls, if that is due. Returns for how long the caller may then sleep.
   Duration look_if_due();
@@ -118,7 +123,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   std::mutex mutex_;
   std::condition_variable driver_left_;
-  bool driving_ = false;  ///< Whether a thread is waiting on the completion queue, without the mutex.
+  bool driving_ = false;      ///< Whether a thread is waiting on the completion queue, without the mutex.
+  std::uint64_t drives_ = 0;  ///< How often a thread has begun to do that.
   std::size_t followers_ = 0;
   Computations computations_;
   /// Our copies of the custom operations of nonblocking calls: those in use, and those to be destroyed outside the

@@ -16,6 +16,8 @@ constexpr unsigned kLooksInSecond = std::chrono::seconds(1) / Engine::kLookPerio
 
 }  // namespace
 
+Watchdog::Watchdog(Communicator& group, Engine& engine) : group_(group), engine_(engine), notices_(engine.notices_) {}
+
 void Watchdog::accuse(const Failure& failure) {
   if (group_.failure()) return group_.fail(failure);
   if (accusation_ && accusation_->failure.sequence <= failure.sequence) return;
@@ -39,10 +41,7 @@ void Watchdog::report_departure() {
   Failure failure = *departed_;
   failure.sequence = call.sequence();
   if (!call.begun()) return accuse(failure);  // Nobody can have finished that call.
-  std::set<Rank> members;
-  for (const PendingTransfers::Entry& transfer : call.transfers().all()) {
-    if (transfer.awaits_exchange()) members.insert(transfer.peer);
-  }
+  std::set<Rank> members = call.transfers().peers(&PendingTransfers::Entry::awaits_exchange);
   // If nobody has missed the leaver, its neighbour is likely to be late, and the way there may have pauses on it.
   if (failure.reporter == group_.rank() && failure.culprit != group_.rank())
     members.insert(ExchangeRole(group_.layout().by_machine(), failure.culprit).neighbours().front());
@@ -81,8 +80,7 @@ void Watchdog::take_buffers_back() {
   if (!failure || failure->cause != Failure::Cause::peer || !means_silence(failure->code)) return;
   std::set<Rank> holders;
   for (const std::shared_ptr<Call>& call : group_.calls()) {
-    if (!call->stopped()) continue;
-    for (const PendingTransfers::Entry& transfer : call->transfers().all()) holders.insert(transfer.peer);
+    if (call->stopped()) holders.merge(call->transfers().peers([](const auto&) { return true; }));
   }
   for (const Rank holder : holders) {
     notices_.tell(group_, holder);
@@ -95,10 +93,7 @@ void Watchdog::take_buffers_back() {
 void Watchdog::remind_receivers() {
   std::set<Rank> receivers;
   for (const std::shared_ptr<Call>& call : group_.calls()) {
-    if (!call->stopped()) continue;
-    for (const PendingTransfers::Entry& transfer : call->transfers().all()) {
-      if (!transfer.is_receive) receivers.insert(transfer.peer);
-    }
+    if (call->stopped()) receivers.merge(call->transfers().peers(std::not_fn(&PendingTransfers::Entry::is_receive)));
   }
   for (const Rank receiver : receivers) notices_.remind(group_, receiver);
 }
@@ -123,39 +118,87 @@ void Watchdog::watch_more_members() {
   looks_in_exchange_ = std::exchange(in_exchange_, sequence) == sequence ? looks_in_exchange_ + 1 : 1;
   if (!sequence || looks_in_exchange_ < kLooksBeforeWatching) return;
   if (departed_ && looks_in_exchange_ % kLooksInSecond == 0) return report_departure();
-  if (std::exchange(watching_, true)) return;
+  watch_for(*sequence);
+}
 
+bool Watchdog::is_late() const { return awaited_ && !group_.has_made(*awaited_) && !group_.failure(); }
+
+void Watchdog::note_awaited(Sequence sequence) {
+  if (!group_.has_made(sequence) && !group_.failure()) watch_for(sequence);
+}
+
+Rank Watchdog::member_ahead(std::uint32_t distance) const {
   const Hierarchy& tree = group_.layout().by_machine();
-  const std::uint32_t others = tree.size() - 1, count = std::min(others, kMostWatched);
-  for (std::uint32_t i = 0; i < count; ++i) {
-    const Rank member = tree.rank_at((tree.position_of(group_.rank()) + 1 + i * others / count) % tree.size());
-    group_.posts().post({.kind = Transfer::Kind::receive,
-                         .peer = &group_.layout().address_of(member),
-                         .tag = kNeverSentTag,
-                         .listener = this,
-                         .label = member,
-                         .background = true});
-    ++watches_;
+  return tree.rank_at((tree.position_of(group_.rank()) + distance) % tree.size());
+}
+
+std::vector<Rank> Watchdog::usual_members() const {
+  const std::uint32_t others = group_.layout().size() - 1, count = std::min(others, kMostWatched);
+  std::vector<Rank> members(count);
+  for (std::uint32_t i = 0; i < count; ++i) members[i] = member_ahead(1 + i * others / count);
+  return members;
+}
+
+void Watchdog::watch(Rank member) {
+  group_.posts().post({.kind = Transfer::Kind::receive,
+                       .peer = &group_.layout().address_of(member),
+                       .tag = kNeverSentTag,
+                       .listener = this,
+                       .label = member,
+                       .background = true});
+  ++watches_;
+}
+
+// Those that wait are mostly many, and tell few. Late members tell more, so that the news gets round any that is
+// paused.
+void Watchdog::watch_for(Sequence sequence) {
+  if (!std::exchange(watching_, true)) {
+    without_group_.clear();
+    stands_in_for_ = 0;
+    for (const Rank member : usual_members()) watch(member);
+  }
+  if (awaited_ >= sequence || group_.layout().size() - 1 <= kMostWatched) return;
+  awaited_ = sequence;
+  const std::vector<Rank> ahead = is_late() ? usual_members() : std::vector{member_ahead(1)};
+  std::set<Rank> told(ahead.begin(), ahead.end());
+  for (const Rank neighbour : group_.exchange_role().neighbours()) told.insert(neighbour);
+  for (const Rank member : told) notices_.say_awaited(group_, sequence, member);
+}
+
+// Each one in a row adds two, so the row doubles in a round trip.
+void Watchdog::stand_in_for(Rank member) {
+  if (!watching_ || !awaited_) return;
+  const Hierarchy& tree = group_.layout().by_machine();
+  without_group_.insert((tree.position_of(member) + tree.size() - tree.position_of(group_.rank())) % tree.size());
+  while (without_group_.erase(stands_in_for_ + 1) != 0) {
+    ++stands_in_for_;
+    for (const std::uint32_t distance : {2 * stands_in_for_, 2 * stands_in_for_ + 1}) {
+      if (distance >= tree.size()) return;
+      watch(member_ahead(distance));
+      notices_.say_awaited(group_, *awaited_, member_ahead(distance));
+    }
   }
 }
 
 void Watchdog::stop_watching_if_done() {
   if ((!watching_ && !departed_) || call_in_exchange() != nullptr) return;
   departed_.reset();
-  if (std::exchange(watching_, false) && watches_ != 0) group_.posts().cancel(*this);
+  if (!is_late() && std::exchange(watching_, false) && watches_ != 0) group_.posts().cancel(*this);
 }
 
 void Watchdog::completed(const Completion& completion) {
-  --watches_;
+  if (--watches_ == 0) engine_.note_idle(group_.context());
   const Call* const call = call_in_exchange();
-  if (call == nullptr || !watching_) return;
-  const Failure failure{.sequence = call->sequence(),
-                        .culprit = completion.label,
-                        .reporter = group_.rank(),
-                        .code = completion.status.code(),
-                        .cause = Failure::Cause::peer};
+  if ((call == nullptr && !is_late()) || !watching_) return;
+  Failure failure{.sequence = call != nullptr ? call->sequence() : group_.next_sequence(),
+                  .culprit = completion.label,
+                  .reporter = group_.rank(),
+                  .code = completion.status.code(),
+                  .cause = Failure::Cause::peer};
   if (means_departure(failure.code)) note_departure(failure);
   if (means_silence(failure.code)) group_.fail(failure);
+  failure.sequence = group_.next_sequence();  // Nobody can have finished that call.
+  if (means_departure(failure.code) && is_late()) accuse(failure);
 }
 
 // One each time is enough. A sender that does not know either is waiting too, and asks in its turn.
@@ -163,10 +206,7 @@ void Watchdog::ask_senders() {
   if (group_.idle()) return;
   const Call& call = *group_.calls().front();
   if (call.stopped() || call.transfers().await_exchange()) return;
-  std::set<Rank> senders;
-  for (const PendingTransfers::Entry& transfer : call.transfers().all()) {
-    if (transfer.is_receive) senders.insert(transfer.peer);
-  }
+  const std::set<Rank> senders = call.transfers().peers(&PendingTransfers::Entry::is_receive);
   if (senders.empty()) return;
   const std::size_t turn = (looks_ / kLooksInSecond + group_.rank()) % senders.size();
   notices_.ask(group_, *std::next(senders.begin(), static_cast<std::ptrdiff_t>(turn)));

@@ -1,5 +1,7 @@
 #include "job/membership/agreement.hpp"
 
+#include <set>
+
 namespace sennit::membership {
 namespace {
 
@@ -20,13 +22,16 @@ std::optional<Change> choose(const Tally& tally, const Situation& situation) {
     return Change{.phase = Phase::halted, .lost = absent_in(situation)};
   if (!tally.waiting.includes(situation.present)) return std::nullopt;
   if (view.phase == Phase::running) return Change{.phase = Phase::finished};
-  Change resume{.phase = Phase::running, .checkpoints = tally.checkpoints};
+  // Those at the end of `former` were lost only since the job last ran.
+  const std::set<Member> replaced(view.former.begin(),
+                                  view.former.end() - std::min(view.former.size(), view.vacant.size()));
+  std::vector<Member> admitted;
   for (const Member& candidate : situation.candidates) {
-    if (tally.wants_replacements && view.is_vacant(candidate.slot) && !view.has_replaced(candidate))
-      resume.admitted.push_back(candidate);
+    if (tally.wants_replacements && view.is_vacant(candidate.slot) && !replaced.contains(candidate))
+      admitted.push_back(candidate);
   }
-  const bool suffices = resume.admitted.size() == view.vacant.size() || tally.may_shrink.includes(situation.present);
-  return suffices ? std::optional(resume) : std::nullopt;
+  if (admitted.size() != view.vacant.size() && !tally.may_shrink.includes(situation.present)) return std::nullopt;
+  return Change{.phase = Phase::running, .admitted = std::move(admitted), .checkpoints = tally.checkpoints};
 }
 
 }  // namespace
@@ -66,8 +71,10 @@ std::optional<Change> Tally::lead(Slot self, const Situation& situation) {
   };
   if (promised.leader != self) merge({.promised = {promised.round + 1, self}, .promisers = SlotSet::of(self)});
   if (proposed != promised) {
-    const std::optional<Change> change = complete(promisers) ? choose(*this, situation) : std::nullopt;
+    std::optional<Change> change = complete(promisers) ? choose(*this, situation) : std::nullopt;
     if (!change) return std::nullopt;
+    change->lost = change->lost.kept_in(situation.store);
+    change->admitted = change->admitted.kept_in(situation.store);
     merge({.proposed = promised, .proposal = *change, .acceptors = SlotSet::of(self)});
   }
   return complete(acceptors) ? std::optional(proposal) : std::nullopt;

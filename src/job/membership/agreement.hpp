@@ -48,6 +48,7 @@ struct Situation {
   bool suspects_may_go;  ///< Whether the members that are not `present` may be written off.
   /// The replacements that are ready to be admitted: at most one for a slot, and in the order of slots.
   std::vector<Member> candidates;
+  TableStore* store = nullptr;
 };
 
 struct Tally {

@@ -13,6 +13,9 @@ constexpr Duration kRetryGap = 100ms;
 constexpr Duration kFloodGap = 50ms;
 // A slot has a member and a few candidates. Further strangers are not heard until some of those have gone.
 constexpr std::size_t kMostContactsPerSlot = 4;
+constexpr std::size_t kFirstReportBytes = 2048;
+// Each receive that is posted may truncate a report once, and others' reports may take the longer ones.
+constexpr std::size_t kMostTruncations = 64;
 
 }  // namespace
 
@@ -21,7 +24,7 @@ Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::s
     : channel_(channel),
       membership_(membership),
       slots_(slots),
-      report_bytes_(max_report_bytes(slots)),
+      report_bytes_(kFirstReportBytes),
       keep_words_(std::move(keep_words)) {
   leave_last_words();
 }
@@ -40,16 +43,25 @@ void Contacts::completed(const Completion& completion, Time now) {
 
 void Contacts::ReportReceive::completed(const Completion& completion) {
   posted = false;
+  if (completion.status == Errc::truncated)
+    owner->report_bytes_ =
+        std::clamp<std::size_t>(completion.data, owner->report_bytes_, max_report_bytes(owner->slots_));
   if (!completion.status.ok()) return;
-  const auto report = decode_report({buffer.get(), completion.size}, owner->slots_);
-  if (!report) return;
+  const auto decoded = decode_report({buffer.get(), completion.size}, owner->slots_, owner->membership_.store());
+  if (completion.size > kFirstReportBytes) owner->report_bytes_ = kFirstReportBytes;
+  if (!decoded) return;
+  const Report& report = decoded->report;
   const auto& view = owner->membership_.view();
-  const bool is_known = owner->contacts_.contains(report->sender) || (view && view->contains(report->sender));
+  const bool is_known = owner->contacts_.contains(report.sender) || (view && view->contains(report.sender));
   if (!is_known && owner->contacts_.size() >= kMostContactsPerSlot * owner->slots_) return;
-  owner->membership_.take(*report);
-  Contact& sender = owner->contact_for(report->sender);
+  if (decoded->lack == Lack::nothing) owner->membership_.take(report);
+  Contact& sender = owner->contact_for(report.sender);
   sender.met = true;
-  if (report->news != owner->membership_.news()) return;
+  sender.our_lack = decoded->lack;
+  sender.its_lack = std::max(sender.its_lack, report.lack);
+  if (sender.our_lack != Lack::nothing || sender.its_lack != Lack::nothing)
+    sender.reply = sender.reply.value_or(false) || (sender.its_lack == Lack::view && view);
+  if (decoded->lack != Lack::nothing || report.news != owner->membership_.news()) return;
   // The end is told both ways, so that neither waits for an acknowledgement from a process that has exited.
   sender.knows_end = owner->membership_.finished();
   if (!sender.knows_end) sender.news = owner->membership_.news_for(sender.member);
@@ -57,12 +69,20 @@ void Contacts::ReportReceive::completed(const Completion& completion) {
 
 void Contacts::Contact::completed(const Completion& completion) {
   if (completion.operation == Operation::send) {
-    sending = {};
+    const bool needs_room = completion.status == Errc::truncated && ++truncations < kMostTruncations;
+    if (needs_room && post(Transfer::Kind::send, kReportTag, sending).ok()) return;
+    truncations = 0;
+    sending = std::vector<std::byte>();  // Unlike `{}`, this frees its memory.
     met = met || completion.status.ok();
   } else {
     watching = false;
   }
   if (!completion.status.ok() && completion.status != Errc::canceled) failed(completion.status.code());
+}
+
+Status Contacts::Contact::post(Transfer::Kind kind, Tag tag, Bytes bytes) {
+  return owner.channel_.post(
+      {.kind = kind, .peer = &member.monitor, .tag = tag, .bytes = bytes, .data = bytes.size(), .listener = this});
 }
 
 void Contacts::Contact::failed(Errc reason) {
@@ -84,18 +104,24 @@ std::optional<std::uint64_t> Contacts::last_words_of(const Member& member) {
   return told && Minority::are_words_of(member, *told, *membership_.view()) ? told : answer;
 }
 
+// What a contact's machine says of it may be older than our patience. So it is sent a report first, which it has the
+// last quarter to acknowledge.
 void Contacts::look_for_silence() {
-  Duration wait = membership_.patience();
-  // This process has been paused, and would take all its contacts for overdue before they could answer.
-  if (next_look_ != Time{} && now_ - next_look_ > wait / 4) {
-    next_look_ = now_ + wait / 2;
-    return;
-  }
-  for (const auto& [member, contact] : contacts_) {
-    if (!contact.watching) continue;
-    const Duration left = membership_.patience() - channel_.silence_of(member.monitor);
-    if (left <= Duration::zero()) membership_.contact_overdue(member);
-    if (left > Duration::zero()) wait = std::min(wait, std::max(left, kFloodGap));
+  const Duration patience = membership_.patience(), grace = patience / 4;
+  // If this process has been paused, it would take its contacts for overdue before it has read their answers.
+  const bool was_paused = now_ - next_look_ > grace;
+  Duration wait = patience - grace;
+  for (auto& [member, contact] : contacts_) {
+    const Duration left = patience - grace - (contact.watching ? channel_.silence_of(member.monitor) : Duration());
+    if (left > Duration::zero()) {
+      contact.overdue_at = kNever;
+      wait = std::min(wait, std::max(left, grace / 4));
+      continue;
+    }
+    if (contact.overdue_at == kNever) contact.reply = contact.reply.value_or(false);
+    if (contact.overdue_at == kNever || was_paused) contact.overdue_at = now_ + (was_paused ? patience : grace);
+    if (now_ >= contact.overdue_at) membership_.contact_overdue(member);
+    if (now_ < contact.overdue_at) wait = std::min({wait, contact.overdue_at - now_, grace});
   }
   next_look_ = now_ + wait;
 }
@@ -103,6 +129,9 @@ void Contacts::look_for_silence() {
 Time Contacts::run(Time now) {
   now_ = now;
   if (now >= next_look_) look_for_silence();
+  if (const Member* predecessor = membership_.unheard_predecessor()) {
+    if (const auto words = last_words_of(*predecessor)) membership_.take_last_words({predecessor->slot, *words});
+  }
   Time next = std::min(membership_.run(now), next_look_);
   leave_last_words();
   listen();
@@ -139,15 +168,14 @@ Time Contacts::serve(Contact& contact, const Membership::Link& link) {
   if (!must_watch && !must_send) return kNever;
   if (now_ < contact.resting_until) return contact.resting_until;
 
-  const auto post = [&](Transfer::Kind kind, Tag tag, Bytes bytes) {
-    return channel_.post(
-        {.kind = kind, .peer = &contact.member.monitor, .tag = tag, .bytes = bytes, .listener = &contact});
-  };
   Status status;
-  if (must_watch) contact.watching = (status = post(Transfer::Kind::receive, kNeverSentTag, {})).ok();
+  if (must_watch) contact.watching = (status = contact.post(Transfer::Kind::receive, kNeverSentTag, {})).ok();
   if (must_send && status.ok()) {
-    contact.sending = encode(membership_.report_for(contact.member, contact.reply.value_or(false)));
-    status = post(Transfer::Kind::send, kReportTag, contact.sending);
+    Report report = membership_.report_for(contact.member, contact.reply.value_or(false));
+    report.lack = contact.our_lack;
+    const bool names_tables = std::exchange(contact.its_lack, Lack::nothing) == Lack::nothing;
+    contact.sending = encode(std::move(report), names_tables ? membership_.store() : nullptr);
+    status = contact.post(Transfer::Kind::send, kReportTag, contact.sending);
     if (!status.ok()) contact.sending = {};
     if (status.ok()) std::tie(contact.news, contact.votes, contact.reply) = std::tuple(news, link.votes, std::nullopt);
   }
@@ -158,9 +186,11 @@ Time Contacts::serve(Contact& contact, const Membership::Link& link) {
 
 void Contacts::listen() {
   for (ReportReceive& slot : receives_) {
+    if (slot.posted && slot.size_bytes < report_bytes_) channel_.cancel(slot);
     if (slot.posted) continue;
     slot.owner = this;
-    if (!slot.buffer) slot.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
+    if (std::exchange(slot.size_bytes, report_bytes_) != report_bytes_ || !slot.buffer)
+      slot.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
     const Transfer receive{.kind = Transfer::Kind::receive,
                            .tag = kReportTag,
                            .bytes = {slot.buffer.get(), report_bytes_},

@@ -3,6 +3,8 @@
 // A contact is watched by a receive that names it and never matches, so the library's own liveness is the failure
 // detector and the bounds of P4 apply. A contact is sent a report only if it lacks something, and at most one is under
 // way. When that ends, the next is the state as it is then, so a burst of changes costs a slow contact one message.
+//
+// Receives have room for an ordinary report. One that is truncated has them posted anew at its size, and is sent again.
 #pragma once
 
 #include <array>
@@ -40,6 +42,7 @@ class Contacts {
 
     Contacts* owner = nullptr;
     std::unique_ptr<std::byte[]> buffer;
+    std::size_t size_bytes = 0;
     bool posted = false;
   };
 
@@ -47,6 +50,7 @@ class Contacts {
     Contact(Contacts& contacts, const Member& who) : owner(contacts), member(who) {}
     void completed(const Completion& completion) override;
     void failed(Errc reason);
+    Status post(collectives::Transfer::Kind kind, Tag tag, Bytes bytes);
 
     Contacts& owner;
     const Member member;
@@ -57,8 +61,12 @@ class Contacts {
     bool watching = false;   ///< Whether the receive is posted that fails when the contact does.
     bool met = false;        ///< Whether a report has passed between us, in either direction.
     bool knows_end = false;  ///< Whether the contact has told us that the job has finished.
+    /// What we lacked of the contact's last report, and what it lacked of ours.
+    Lack our_lack = Lack::nothing, its_lack = Lack::nothing;
     std::vector<std::byte> sending;
-    Time resting_until{};  ///< Until when the contact is left alone, after a transfer with it has failed.
+    std::size_t truncations = 0;  ///< How often `sending` has been too long for the contact.
+    Time overdue_at = kNever;     ///< When the contact counts as overdue, once it has been silent for nearly that long.
+    Time resting_until{};         ///< Until when the contact is left alone, after a transfer with it has failed.
   };
 
   Contact& contact_for(const Member& member) { return contacts_.try_emplace(member, *this, member).first->second; }
@@ -72,7 +80,8 @@ class Contacts {
 
   collectives::Channel& channel_;
   Membership& membership_;
-  const std::size_t slots_, report_bytes_;
+  const std::size_t slots_;
+  std::size_t report_bytes_;  ///< The size that receives are to have.
   const std::function<void(std::uint64_t)> keep_words_;
   std::array<ReportReceive, 8> receives_;
   std::map<Member, Contact> contacts_;

@@ -139,16 +139,21 @@ void Membership::tell(const Member& member) {
 
 void Membership::catch_up(const Report& report) {
   if (view_ && report.news.view_number == view_->number + 1) {
-    if (view_->allows(report.last_change)) apply(report.last_change);
+    if (is_allowed(report.last_change)) apply(report.last_change);
   } else if (report.view && (view_ ? report.view->number > view_->number : !introducers_.empty())) {
     // Every member sees every view, so a report that would have us skip one as a member is false.
     if (!view_ || !report.view->contains(self_)) enter(*report.view, report.last_change);
   }
 }
 
+bool Membership::is_allowed(const Change& change) const {
+  const Change* checked = standing_ == Standing::member ? tally_.latest_proposal() : nullptr;
+  return (checked != nullptr && *checked == change) || view_->allows(change);
+}
+
 void Membership::apply(Change change) {
   View next = *view_;
-  next.apply(change);
+  next.apply(change, store_);
   enter(std::move(next), std::move(change));
 }
 
@@ -170,12 +175,7 @@ void Membership::enter(View view, Change change) {
 
   const Suspicions before = std::move(news_.suspicions);
   news_ = {.job = view_->job, .view_number = view_->number, .revoked = view_->phase == Phase::halted || !is_member};
-  members_ = {};
-  for (const Member& member : view_->members) {
-    members_.append(member.slot);
-    // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
-    if (member.monitor == self_.monitor && member != self_) news_.suspicions.note_exit(member.slot);
-  }
+  members_ = view_->slots();
   if (is_next && view_->phase != Phase::finished) news_.suspicions.merge(before, members_);
   minority_.heard_from(self_, *view_);
   followed_.reset();
@@ -185,7 +185,7 @@ void Membership::enter(View view, Change change) {
     if (view_->phase == Phase::running || !overlay_) {
       last_running_view_ = view_;
       neighbours_ = voting_ = {};
-      overlay_.emplace(view_, self_.slot, radix_);
+      overlay_.emplace(view_, self_.slot, radix_, store_);
     }
     tally_ = {.promised = {1, overlay_->first_of(members_).slot}};
   } else if (standing_ == Standing::candidate) {
@@ -194,7 +194,18 @@ void Membership::enter(View view, Change change) {
         (view_->find(self_.slot) == nullptr && !view_->is_vacant(self_.slot)) || view_->has_replaced(self_);
     closed || view_->phase == Phase::finished ? end_as(Standing::not_needed) : look_for_predecessor(self_);
   }
+  note_earlier_owner_of_port();
   for (const auto& [key, report] : std::exchange(early_, {})) take(report);
+}
+
+// Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
+void Membership::note_earlier_owner_of_port() {
+  const SlotSet near = standing_ == Standing::member ? overlay_->local() & members_ : members_;
+  for (std::size_t i = 0; i < near.bounds.size(); i += 2) {
+    for (const Member& member : std::span(view_->find(near.bounds[i]), near.bounds[i + 1] - near.bounds[i])) {
+      if (member.monitor == self_.monitor && member != self_) news_.suspicions.note_exit(member.slot);
+    }
+  }
 }
 
 // A member's neighbours may be on its side of a partition, and have nobody else to hear this from.
@@ -219,7 +230,8 @@ void Membership::take_from_member(const Report& report) {
   if (!report.news.stranded.empty()) news_.suspicions.note_exit(sender.slot);
   if (!report.is_member) return;
   if (report.news.revoked) revoke(report.failed);
-  if (report.tally.latest_proposal() == nullptr || view_->allows(report.tally.proposal)) tally_.merge(report.tally);
+  if (report.tally.latest_proposal() == nullptr || is_allowed(report.tally.proposal)) tally_.merge(report.tally);
+  for (const LastWords& last_words : report.last_words) take_last_words(last_words);
   silences_.merge(report.finders & members_, report.news.suspicions, news_.suspicions);
   ready_below_[sender] = report.candidates;
   if (report.news != news_) tell(sender);
@@ -239,6 +251,24 @@ void Membership::take_from_candidate(const Report& report, bool far_behind) {
   if (sponsored_.contains(sender)) ready_below_[sender] = report.candidates;
   // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
   news_.suspicions.raise(news.suspicions.exited() & members_, Suspicions::kExited);
+  for (const LastWords& last_words : report.last_words) take_last_words(last_words);
+}
+
+const Member* Membership::unheard_predecessor() const {
+  const Member* member = standing_ == Standing::candidate && view_ ? view_->find(self_.slot) : nullptr;
+  return member != nullptr && member->shares_machine(self_) && !minority_.has_words_of(*member) ? member : nullptr;
+}
+
+void Membership::take_last_words(const LastWords& last_words) {
+  const Member* member = view_->find(last_words.slot);
+  if (member == nullptr || !Minority::are_words_of(*member, last_words.words, *view_)) return;
+  if (minority_.note(*member, last_words.words)) news_.suspicions.note_exit(member->slot);
+}
+
+// The leader can ask only at a member's own port, and that may have a new owner.
+std::vector<LastWords> Membership::words_for_parent() const {
+  const bool are_needless = standing_ == Standing::member && is_quorum(*view_, present_);
+  return are_needless ? std::vector<LastWords>{} : minority_.all_words();
 }
 
 // A replacement is a hint that its predecessor is gone, and any packet will find out.
@@ -299,8 +329,9 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
 
 std::vector<const Member*> Membership::others_on_machine_of(const Member& member) const {
   std::vector<const Member*> others;
+  if (member.shares_machine(self_)) return others;
   for (const Member& other : view_->members) {
-    if (other.shares_machine(member) && !other.shares_machine(self_) && other != member) others.push_back(&other);
+    if (other.shares_machine(member) && other != member) others.push_back(&other);
   }
   return others;
 }
@@ -388,7 +419,7 @@ void Membership::decide() {
   if (voting_.parent != nullptr) return;
   const bool may_go =
       present_.includes(silent_) || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);
-  const Situation situation{*view_, present_, minority_, revoked(), may_go, ready_candidates()};
+  const Situation situation{*view_, present_, minority_, revoked(), may_go, ready_candidates(), store_};
   std::optional<Change> change = tally_.lead(self_.slot, situation);
   if (!change && tally_.hopeless(situation)) strand(present_);
   if (change) apply(std::move(*change));
@@ -422,7 +453,8 @@ std::uint64_t Membership::votes_for_parent() const {
   const SlotSet& subtree = voting_.subtree;
   if (!deciding() || !tally_.promisers.includes(subtree)) return 0;
   const bool accepted = tally_.proposed == tally_.promised && tally_.acceptors.includes(subtree);
-  std::uint64_t digest = digest_of(view_->number, tally_.promised.round, tally_.promised.leader, accepted);
+  std::uint64_t digest =
+      digest_of(view_->number, tally_.promised.round, tally_.promised.leader, accepted, words_for_parent().size());
   for (const Slot bound : subtree.bounds) digest = digest_of(digest, bound);
   if (silences_.finders().includes(subtree)) digest = digest_of(digest, news_.digest({}));
   if (!tally_.waiting.includes(subtree)) return digest;
@@ -433,7 +465,7 @@ std::uint64_t Membership::votes_for_parent() const {
 Membership::Links Membership::links() const {
   Links links;
   if (standing_ == Standing::candidate && sponsor_)
-    links[*sponsor_] = {true, false, digest_of(news_.digest(), is_ready(wish_))};
+    links[*sponsor_] = {true, false, digest_of(news_.digest(), is_ready(wish_), words_for_parent().size())};
   if (standing_ != Standing::member) return links;
 
   // News enters a machine by two members, so that one that is paused keeps it from nobody.
@@ -464,11 +496,13 @@ Membership::Links Membership::links() const {
   return links;
 }
 
-// Who has exited elsewhere matters only to a machine's head. Its other members hear of that in the proposal.
+// Who has exited elsewhere matters only to a machine's head. Its other members hear of that in the proposal. Other
+// suspicions from outside reach them by the tree alone, which goes round any of them that is suspected itself.
 std::uint64_t Membership::news_for(const Member& contact) const {
   const bool upwards = is_parent(contact) || (neighbours_.parent != nullptr && *neighbours_.parent == contact);
-  const bool inwards = overlay_ && contact.shares_machine(self_) && !upwards;
-  return inwards ? news_.digest(overlay_->local()) : news_.digest();
+  if (!overlay_ || !contact.shares_machine(self_) || upwards) return news_.digest();
+  const SlotSet& local = overlay_->local();
+  return is_among(neighbours_.children, contact) ? news_.digest(local) : news_.digest(local, local);
 }
 
 Report Membership::report_for(const Member& receiver, bool with_view) const {
@@ -486,6 +520,7 @@ Report Membership::report_for(const Member& receiver, bool with_view) const {
           .candidates = to_parent ? ready_candidates()
                         : refers  ? std::vector{holder->second}
                                   : std::vector<Member>{},
+          .last_words = to_parent ? words_for_parent() : std::vector<LastWords>{},
           .last_change = last_change_,
           .view = with_view ? std::optional(*view_) : std::nullopt};
 }

@@ -52,8 +52,10 @@ class Membership {
     bool first;          ///< Whether this process had not heard of a failure that the job has yet to agree on.
   };
 
-  Membership(const Member& self, Duration peer_timeout, std::uint32_t radix = Overlay::kRadix)
-      : self_(self), peer_timeout_(peer_timeout), radix_(radix) {}
+  /// The store, if there is one, must outlive this object.
+  Membership(const Member& self, Duration peer_timeout, std::uint32_t radix = Overlay::kRadix,
+             TableStore* store = nullptr)
+      : self_(self), peer_timeout_(peer_timeout), radix_(radix), store_(store) {}
 
   /// Makes this process a member of the job's first view. A process that the job starts with calls it.
   void found(View view);
@@ -70,15 +72,22 @@ class Membership {
   void break_down() noexcept;
 
   void take(const Report& report);
-  /// The silence after which a watched contact is overdue. It outlasts the longest wait for a keepalive.
-  Duration patience() const { return peer_timeout_ / 4; }
+  /// The silence after which a watched contact is overdue. A write-off takes the peer timeout from then on.
+  Duration patience() const { return peer_timeout_ / 8; }
   void contact_overdue(const Member& contact);
   void contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words = {});
+  /// The member on this machine that this candidate is to replace, if its last words are not yet known; or null.
+  const Member* unheard_predecessor() const;
+  /// Takes words that some process has left at the address of this slot's member. They count only if they are its own.
+  void take_last_words(const LastWords& last_words);
   /// Acts on all reports, failures and wishes that have come in. Call it after each batch. Returns when to call it
   /// again at the latest.
   Time run(Time now);
 
   const Member& self() const { return self_; }
+  TableStore* store() const { return store_; }
+  /// Whether this process is the lowest member on its machine.
+  bool leads_machine() const { return standing_ == Standing::member && *overlay_->first_local_of(members_) == self_; }
   Standing standing() const { return standing_; }
   /// The latest view that this process has entered, or null before the first.
   const std::shared_ptr<const View>& view() const { return view_; }
@@ -118,12 +127,15 @@ class Membership {
     return voting_.parent != nullptr ? *voting_.parent == member : sponsor_ == member;
   }
   std::vector<Member> ready_candidates() const;
+  std::vector<LastWords> words_for_parent() const;
   std::uint64_t votes_for_parent() const;
 
   void tell(const Member& member);
   void catch_up(const Report& report);
+  bool is_allowed(const Change& change) const;
   void apply(Change change);
   void enter(View view, Change change);
+  void note_earlier_owner_of_port();
   void end_as(Standing standing);
   void strand(const SlotSet& side);
   void take_from_member(const Report& report);
@@ -140,6 +152,7 @@ class Membership {
   const Member self_;
   const Duration peer_timeout_;
   const std::uint32_t radix_;
+  TableStore* const store_;
   Standing standing_ = Standing::candidate;
   std::shared_ptr<const View> view_, last_running_view_;
   Change last_change_;

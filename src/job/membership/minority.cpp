@@ -12,16 +12,10 @@ namespace {
 // hash of the change that made the latest view.
 constexpr int kHalf = 32;
 
-std::uint64_t hash_of(const Member& member) {
-  return mix(mix(member.slot) + (std::uint64_t{member.monitor.port} << 16) + member.incarnation);
-}
-
 std::uint32_t hash_of(const Change& change) {
   std::uint64_t hash = mix(static_cast<std::uint64_t>(change.phase) + 1) + (change.checkpoints.is_known ? 1 : 0);
   for (const std::uint64_t name : change.checkpoints.hashes) hash = mix(hash + name);
-  for (const Slot slot : change.lost) hash = mix(hash + slot);
-  for (const Member& member : change.admitted) hash = mix(hash + hash_of(member));
-  return static_cast<std::uint32_t>(hash);
+  return static_cast<std::uint32_t>(mix(mix(hash + change.lost.name()) + change.admitted.name()));
 }
 
 std::uint64_t encode(const Member& member, std::uint32_t views, const Change& last_change) {
@@ -68,6 +62,14 @@ bool Minority::heard_from(const Member& sender, const View& view) {
   }
   const auto predecessor = std::ranges::find(view.members, sender.monitor, &Member::monitor);
   return predecessor != view.members.end() && note(*predecessor, 0);
+}
+
+std::vector<LastWords> Minority::all_words() const {
+  std::vector<LastWords> all;
+  for (const auto& [member, words] : last_words_) {
+    if (words != 0) all.push_back({member.slot, words});
+  }
+  return all;
 }
 
 void Minority::forget_all_but(const View& view) {

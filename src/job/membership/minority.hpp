@@ -16,6 +16,13 @@
 
 namespace sennit::membership {
 
+struct LastWords {
+  Slot slot = 0;
+  std::uint64_t words = 0;
+
+  bool operator==(const LastWords&) const = default;
+};
+
 class Minority {
  public:
   /// The last words that a process leaves while `view`, which `last_change` made, is the latest that it has entered.
@@ -33,6 +40,7 @@ class Minority {
   bool heard_from(const Member& sender, const View& view);
   bool knows(const Member& member) const { return last_words_.contains(member); }
   bool has_words_of(const Member& member) const { return knows(member) && last_words_.at(member) != 0; }
+  std::vector<LastWords> all_words() const;
   void forget_all_but(const View& view);
 
   /// Whether the members that are not `absent` may, all together, decide `change`. Without one: whether they may decide

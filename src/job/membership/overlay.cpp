@@ -17,11 +17,8 @@ std::vector<std::size_t> ring_distances(std::size_t size) {
   return distances;
 }
 
-}  // namespace
-
-Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix)
-    : view_(std::move(view)), radix_(radix) {
-  const std::vector<Member>& members = view_->members;
+/// Makes `Overlay::table_`, with room for as many machines as members.
+std::vector<std::uint32_t> arrange(std::span<const Member> members) {
   struct Run {
     /// A run of consecutive ranks on one machine, and the lowest of all ranks on that machine.
     std::uint32_t begin, end, lowest;
@@ -36,13 +33,28 @@ Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radi
     if (members[runs[i].begin].shares_machine(members[runs[i - 1].begin])) runs[i].lowest = runs[i - 1].lowest;
   }
   std::ranges::stable_sort(runs, {}, &Run::lowest);
-  order_.reserve(members.size());
+  std::vector<std::uint32_t> table(2 * members.size() + 2);
+  const std::span order = std::span(table).subspan(1), starts = order.subspan(members.size());
+  std::uint32_t& machines = table.front();
+  std::uint32_t position = 0;
   for (const Run& run : runs) {
-    if (run.begin == run.lowest) starts_.push_back(order_.size());
-    for (std::uint32_t rank = run.begin; rank < run.end; ++rank) order_.push_back(rank);
+    if (run.begin == run.lowest) starts[machines++] = position;
+    for (std::uint32_t rank = run.begin; rank < run.end; ++rank) order[position++] = rank;
   }
-  starts_.push_back(order_.size());
-  position_ = std::ranges::find(order_, view_->position_of(self)) - order_.begin();
+  starts[machines] = position;
+  return table;
+}
+
+}  // namespace
+
+Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix, TableStore* store)
+    : view_(std::move(view)), radix_(radix), position_(view_->position_of(self)) {
+  const Table<Member>& members = view_->members;
+  table_ = Table<std::uint32_t>::find_or_make(store, table_name("overlay", members.name()), 2 * members.size() + 2,
+                                              [&] { return arrange(members); });
+  order_ = std::span(table_).subspan(1, members.size());
+  starts_ = std::span(table_).subspan(1 + members.size(), table_.front() + 1);
+  if (order_[position_] != position_) position_ = std::ranges::find(order_, position_) - order_.begin();
   machine_ = std::ranges::upper_bound(starts_, position_) - starts_.begin() - 1;
   for (std::size_t position = starts_[machine_]; position < starts_[machine_ + 1]; ++position)
     local_.append(at(position).slot);
@@ -84,7 +96,7 @@ Overlay::Neighbours Overlay::neighbours(const SlotSet& present, const SlotSet& p
     if (possible.contains(behind.slot)) neighbours.behind.push_back(&behind);
   }
   std::vector<std::uint32_t> ranks(order_.data() + begin, order_.data() + end);
-  std::ranges::sort(ranks);
+  if (!std::ranges::is_sorted(ranks)) std::ranges::sort(ranks);
   for (const std::uint32_t rank : ranks) neighbours.subtree.append(view_->members[rank].slot);
   neighbours.subtree = neighbours.subtree & present;
   return neighbours;

@@ -13,7 +13,7 @@
 
 #include <memory>
 
-#include "job/membership/slot_set.hpp"
+#include "job/membership/view.hpp"
 
 namespace sennit::membership {
 
@@ -30,7 +30,7 @@ class Overlay {
   };
 
   /// The view must be a running one, and contain `self`.
-  Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix);
+  Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix, TableStore* store = nullptr);
 
   /// This member's neighbours, given the members that have neither exited nor been lost (`possible`), and those of them
   /// that are not suspected (`present`).
@@ -39,6 +39,10 @@ class Overlay {
   const Member& first_of(const SlotSet& present) const { return *first_of(present, 0, order_.size()); }
   /// The members of this machine.
   const SlotSet& local() const { return local_; }
+  /// The first of them that is among `slots`, or null.
+  const Member* first_local_of(const SlotSet& slots) const {
+    return first_of(slots, starts_[machine_], starts_[machine_ + 1]);
+  }
 
  private:
   const Member& at(std::size_t position) const { return view_->members[order_[position]]; }
@@ -48,9 +52,10 @@ class Overlay {
   std::shared_ptr<const View> view_;
   std::uint32_t radix_;
   SlotSet local_;
+  Table<std::uint32_t> table_;  ///< The number of machines, and then the next two.
   /// The rank at each position, with each machine's ranks together. Machines are in the order of their lowest ranks.
-  std::vector<std::uint32_t> order_;
-  std::vector<std::uint32_t> starts_;  ///< The first position of each machine, and one more entry that ends the last.
+  std::span<const std::uint32_t> order_;
+  std::span<const std::uint32_t> starts_;   ///< The first position of each machine, and the end of the last.
   std::size_t machine_ = 0, position_ = 0;  ///< The index of this member's machine, and this member's position.
 };
 

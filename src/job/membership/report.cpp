@@ -9,8 +9,14 @@
 namespace sennit::membership {
 namespace {
 
+constexpr std::size_t kUsualBytes = 256;
+
 template <class T>
 concept Plain = std::has_unique_object_representations_v<T> && !std::is_same_v<T, bool>;
+
+bool are_in_order(std::span<const Member> members) {
+  return std::ranges::adjacent_find(members, std::greater_equal(), &Member::slot) == members.end();
+}
 
 /// Writes if `Bytes` is a vector, and reads if it is a span, so that each layout is listed once. Writing changes
 /// nothing.
@@ -26,17 +32,54 @@ struct Stream {
       sound = sound && bytes.size() >= sizeof value;
       if (sound) value = load<T>(std::exchange(bytes, bytes.subspan(sizeof value)).data());
     } else {
-      bytes.resize(bytes.size() + sizeof value);
-      store(&bytes[bytes.size() - sizeof value], value);
+      for (const std::byte byte : bytes_of(value)) bytes.push_back(byte);
     }
   }
   void transfer(bool& value) { value = through(std::uint8_t{value}) != 0; }
-  void transfer(std::vector<Slot>& list) { transfer_ascending(list, slots); }
+  /// Writes or reads seven bits in each byte, the lowest first, as LEB128 does.
+  std::uint32_t varint(std::uint32_t value) {
+    constexpr std::uint8_t kMore = 0x80;
+    std::uint32_t result = 0;
+    for (int shift = 0; shift < 32; shift += 7, value /= kMore) {
+      const auto byte = through(static_cast<std::uint8_t>(value % kMore + (value >= kMore ? kMore : 0)));
+      result |= std::uint32_t(byte % kMore) << shift;
+      if (byte < kMore) return result;
+    }
+    sound = false;
+    return 0;
+  }
+  /// Each slot is given by its distance from the one before.
   void transfer_ascending(std::vector<Slot>& list, std::size_t end) {
-    list.resize(count(list.size()));
-    for (Slot& slot : list) transfer(slot);
+    list.resize(count(list.size(), 1));
+    for (Slot previous = 0; Slot & slot : list) previous = slot = previous + varint(slot - previous);
     sound = sound && std::ranges::adjacent_find(list, std::greater_equal()) == list.end() &&
             (list.empty() || list.back() < end);
+  }
+  /// Writes or reads a table by its name, or else by `transfer_elements`.
+  template <class T>
+  void transfer_table(Table<T>& table, auto transfer_elements) {
+    bool is_named = Table<T>::belongs_in(store, table.size());
+    transfer(is_named);
+    if (is_named) {
+      const std::uint64_t name = through(table.name());
+      const std::uint32_t size = varint(table.size());
+      if constexpr (kReads) {
+        sound = sound && size <= slots + most_replaced(slots);
+        const std::optional<Table<T>> found = sound ? Table<T>::find(store, name, size) : std::nullopt;
+        has_all_tables = has_all_tables && found;
+        table = found.value_or(Table<T>());
+      }
+    } else {
+      std::vector<T> elements(table.begin(), table.end());
+      transfer_elements(elements);
+      if constexpr (kReads) table = sound ? Table(std::move(elements)).kept_in(store) : Table<T>();
+    }
+  }
+  void transfer(Table<Slot>& table) {
+    transfer_table(table, [this](std::vector<Slot>& list) { transfer_ascending(list, slots); });
+  }
+  void transfer(Table<Member>& table) {
+    transfer_table(table, [this](std::vector<Member>& members) { transfer(members); });
   }
   void transfer(SlotSet& set) {
     transfer_ascending(set.bounds, slots + 1);
@@ -62,7 +105,7 @@ struct Stream {
   void transfer(std::vector<Member>& members) {
     members.resize(count(members.size()));
     for (std::size_t i = 0; i < members.size(); ++i) transfer(members[i], i == 0 ? nullptr : &members[i - 1]);
-    sound = sound && std::ranges::adjacent_find(members, std::greater_equal(), &Member::slot) == members.end();
+    sound = sound && are_in_order(members);
   }
   void transfer(SavedNames& names) {
     transfer(names.is_known);
@@ -80,51 +123,67 @@ struct Stream {
     (*this)(report.sender, report.receiver, report.is_member, report.to_parent, report.failed, report.candidates,
             report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
-            tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders);
+            tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack);
+    sound = sound && report.lack <= Lack::view;
+    report.last_words.resize(count(report.last_words.size()));
+    for (LastWords& last_words : report.last_words) (*this)(last_words.slot, last_words.words);
     if (count(report.view ? 1 : 0) == 0) return;
     View& view = report.view ? *report.view : report.view.emplace();
     (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted, view.checkpoints);
-    view.former.resize(count(view.former.size()));
-    for (Member& member : view.former) transfer(member);
-    sound = sound && view.phase <= Phase::finished && !view.members.empty() &&
-            view.former.size() <= most_replaced(slots) + view.vacant.size();
+    transfer_table(view.former, [this](std::vector<Member>& former) {
+      former.resize(count(former.size()));
+      for (Member& member : former) transfer(member);
+    });
+    if (!kReads || !has_all_tables) return;
+    // The name of its members may be that of a list in another order.
+    sound = sound && view.phase <= Phase::finished && !view.members.empty() && are_in_order(view.members) &&
+            view.former.size() <= most_replaced(slots) + view.vacant.size() &&
+            std::ranges::none_of(view.vacant, [&](Slot slot) { return view.find(slot) != nullptr; });
   }
 
   auto through(Plain auto value) { return transfer(value), value; }
-  /// Writes or reads the length of a list, whose elements take at least four bytes each.
-  std::size_t count(std::size_t size) {
-    size = through(static_cast<std::uint32_t>(size));
-    sound = sound && (!kReads || size <= bytes.size() / sizeof(Slot));
+  /// Writes or reads the length of a list, whose elements take at least so many bytes each.
+  std::size_t count(std::size_t size, std::size_t least_bytes = 2) {
+    size = varint(size);
+    sound = sound && (!kReads || size <= bytes.size() / least_bytes);
     return sound || !kReads ? size : 0;
   }
 
   Bytes bytes{};
   std::size_t slots = kNoSlot;
-  bool sound = true;
+  std::conditional_t<kReads, TableStore, const TableStore>* store = nullptr;
+  bool sound = true, has_all_tables = true;
 };
 
 }  // namespace
 
-std::uint64_t News::digest(const SlotSet& scope) const {
+std::uint64_t News::digest(const SlotSet& exits, const SlotSet& silences) const {
   std::uint64_t digest = mix(mix(job + view_number) + (revoked ? 1 : 0) + (stranded.empty() ? 0 : 2));
   for (const auto& [counter, slots] : suspicions.by_counter) {
-    const SlotSet covered = counter == Suspicions::kExited ? slots & scope : slots;
+    const SlotSet covered = slots & (counter == Suspicions::kExited ? exits : silences);
     for (const Slot bound : covered.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
   }
   return digest | 1;
 }
 
-std::vector<std::byte> encode(Report report) {
-  Stream<std::vector<std::byte>> writer;
+std::vector<std::byte> encode(Report report, const TableStore* store) {
+  Stream<std::vector<std::byte>> writer{.store = store};
+  writer.bytes.reserve(kUsualBytes);
   writer(report);
   return std::move(writer.bytes);
 }
 
+std::optional<Decoded> decode_report(ConstBytes bytes, std::size_t slots, TableStore* store) {
+  Stream<ConstBytes> reader{bytes, slots, store};
+  Decoded decoded;
+  reader(decoded.report);
+  if (!reader.has_all_tables) decoded.lack = decoded.report.view ? Lack::view : Lack::tables;
+  return reader.sound && reader.bytes.empty() ? std::optional(std::move(decoded)) : std::nullopt;
+}
+
 std::optional<Report> decode_report(ConstBytes bytes, std::size_t slots) {
-  Stream<ConstBytes> reader{bytes, slots};
-  Report report;
-  reader(report);
-  return reader.sound && reader.bytes.empty() ? std::optional(std::move(report)) : std::nullopt;
+  std::optional<Decoded> decoded = decode_report(bytes, slots, nullptr);
+  return decoded && decoded->lack == Lack::nothing ? std::optional(std::move(decoded->report)) : std::nullopt;
 }
 
 }  // namespace sennit::membership

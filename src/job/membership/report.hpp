@@ -1,5 +1,8 @@
 // The one message of the membership protocol: the whole state of its sender. A later report makes every earlier one
 // needless, so nothing is queued, and whatever a failed session has lost is made good by sending the present state.
+//
+// A report gives only the name of a large `Table`, since the receiver's machine mostly has it already. If not, the
+// receiver drops the report, and asks for one with all its tables.
 #pragma once
 
 #include "job/membership/agreement.hpp"
@@ -10,8 +13,8 @@ namespace sennit::membership {
 
 /// What every member should hear at once, and so is flooded.
 struct News {
-  /// A hash of the news that covers only the exits of the slots in `scope`. It is never 0.
-  std::uint64_t digest(const SlotSet& scope = {{0, kNoSlot}}) const;
+  /// A hash of the news, which covers only the exits of some slots, and the silences of some. It is never 0.
+  std::uint64_t digest(const SlotSet& exits = {{0, kNoSlot}}, const SlotSet& silences = {{0, kNoSlot}}) const;
   bool operator==(const News&) const = default;
 
   std::uint64_t job = 0;  ///< The id of the job that the sender's view belongs to, or 0 if it has no view yet.
@@ -20,6 +23,13 @@ struct News {
   /// If a leader has found that there will never be a quorum: the members that were on its side.
   SlotSet stranded;
   Suspicions suspicions;
+};
+
+/// What a receiver could not find of the tables that a report has named.
+enum class Lack : std::uint8_t {
+  nothing,
+  tables,
+  view,  ///< The report also had a whole view.
 };
 
 struct Report {
@@ -35,16 +45,28 @@ struct Report {
   /// In a report to a parent, the ready replacements at and below the sender. In one to a candidate, another candidate
   /// on its machine that has the view.
   std::vector<Member> candidates;
+  /// In a report to a parent that may have no quorum, those of all members that the sender knows to have exited.
+  std::vector<LastWords> last_words{};
   /// The change that made the sender's view. It brings a receiver up to date that is one view behind.
   Change last_change;
-  std::optional<View> view;  ///< The sender's whole view, if the receiver is more than one view behind.
+  std::optional<View> view;   ///< The sender's whole view, if the receiver is more than one view behind.
+  Lack lack = Lack::nothing;  ///< What the sender lacked of the receiver's last report.
 
   bool operator==(const Report&) const = default;
 };
 
-std::vector<std::byte> encode(Report report);
+/// Tables that belong in the store are only named. Without a store, all are written out.
+std::vector<std::byte> encode(Report report, const TableStore* store = nullptr);
+
+struct Decoded {
+  Report report;
+  Lack lack = Lack::nothing;  ///< If anything, the report is good only for its `sender` and its own `lack`.
+};
+
 /// Decodes a report, or returns nothing if it is malformed. It trusts nothing, though only holders of the job's key can
 /// send one. `slots` is the size that the job began with, and no higher slot may occur.
+std::optional<Decoded> decode_report(ConstBytes bytes, std::size_t slots, TableStore* store);
+/// The same, for a report that names no tables.
 std::optional<Report> decode_report(ConstBytes bytes, std::size_t slots);
 
 /// The most bytes that a report can have, in a job that began with this many ranks.

@@ -3,13 +3,17 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <functional>
 #include <vector>
 
 #include "base/assert.hpp"
-#include "job/membership/view.hpp"
 
 namespace sennit::membership {
+
+/// The rank that the launcher gave. Unlike a rank it stays the same when the job shrinks.
+using Slot = std::uint32_t;
+inline constexpr Slot kNoSlot = UINT32_MAX;
 
 struct SlotSet {
   static SlotSet of(Slot slot) { return {{slot, slot + 1}}; }
@@ -37,6 +41,7 @@ struct SlotSet {
   /// The slots for which `keep(is in this, is in other)` holds.
   SlotSet combine(const SlotSet& other, auto keep) const {
     SlotSet result;
+    result.bounds.reserve(std::max(bounds.size(), other.bounds.size()));
     for (std::size_t i = 0, j = 0; i < bounds.size() || j < other.bounds.size();) {
       const Slot slot =
           std::min(i < bounds.size() ? bounds[i] : kNoSlot, j < other.bounds.size() ? other.bounds[j] : kNoSlot);

@@ -3,11 +3,66 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/byte_order.hpp"
 #include "base/random.hpp"
 
 namespace sennit::membership {
+namespace {
 
-View View::found(std::vector<Member> members) {
+void lose(View& view, const Table<Slot>& lost, TableStore* store) {
+  const std::uint64_t name = table_name("without", view.members.name(), lost.name());
+  view.former = Table<Member>::find_or_make(store, table_name("former", name, view.former.name()),
+                                            view.former.size() + lost.size(), [&] {
+                                              std::vector<Member> former(view.former.begin(), view.former.end());
+                                              for (const Slot slot : lost) former.push_back(*view.find(slot));
+                                              return former;
+                                            });
+  view.members = Table<Member>::find_or_make(store, name, view.members.size() - lost.size(), [&] {
+    std::vector<Member> members(view.members.begin(), view.members.end());
+    std::erase_if(members, [&](const Member& member) { return std::ranges::binary_search(lost, member.slot); });
+    return members;
+  });
+  std::vector<Slot> vacant(view.vacant.size() + lost.size());
+  std::ranges::merge(view.vacant, lost, vacant.begin());
+  view.vacant = Table(std::move(vacant)).kept_in(store);
+}
+
+void admit(View& view, const Table<Member>& admitted, TableStore* store) {
+  std::vector<Member> former;
+  for (const Member& member : view.former) {
+    const Member* successor = std::ranges::lower_bound(admitted, member.slot, {}, &Member::slot);
+    if (successor == admitted.end() || *successor != member) former.push_back(member);
+  }
+  const std::size_t most = most_replaced(view.members.size() + view.vacant.size());
+  if (former.size() > most) former.erase(former.begin(), former.end() - static_cast<std::ptrdiff_t>(most));
+  view.former = Table(std::move(former)).kept_in(store);
+  view.vacant = {};
+  std::vector<Slot> slots(admitted.size());
+  std::ranges::transform(admitted, slots.begin(), &Member::slot);
+  view.admitted = Table(std::move(slots)).kept_in(store);
+  if (admitted.empty()) return;
+  const std::size_t size = view.members.size() + admitted.size();
+  view.members =
+      Table<Member>::find_or_make(store, table_name("with", view.members.name(), admitted.name()), size, [&] {
+        std::vector<Member> members(size);
+        std::ranges::merge(view.members, admitted, members.begin());
+        return members;
+      });
+}
+
+}  // namespace
+
+std::uint64_t hash_of(const Member& member) {
+  const std::array<std::uint16_t, 4> ports{member.monitor.port, member.application_port, member.collectives_port, 1};
+  std::uint64_t hash = load<std::uint64_t>(ports.data());
+  for (const std::uint64_t word :
+       {load<std::uint64_t>(&member.monitor.ip[0]), load<std::uint64_t>(&member.monitor.ip[8]),
+        std::uint64_t{member.slot}, member.incarnation})
+    hash = mix(hash) + word;
+  return mix(hash);
+}
+
+View View::found(Table<Member> members) {
   std::uint64_t job = 0;
   for (const Member& member : members) job = mix(job + (std::uint64_t{member.monitor.port} << 16) + member.incarnation);
   return {.job = job | 1, .members = std::move(members), .checkpoints = SavedNames::none()};
@@ -17,34 +72,43 @@ bool View::allows(const Change& change) const {
   if (phase == Phase::finished) return false;
   if (change.phase == Phase::halted) {
     return change.admitted.empty() && change.lost.size() < members.size() &&
+           std::ranges::adjacent_find(change.lost, std::greater_equal()) == change.lost.end() &&
            std::ranges::all_of(change.lost, [this](Slot slot) { return find(slot) != nullptr; });
   }
-  const auto fills_vacancy = [this](const Member& member) { return is_vacant(member.slot) && !find(member.slot); };
   if (change.phase == Phase::finished) return phase == Phase::running && change == Change{.phase = Phase::finished};
-  return phase == Phase::halted && change.lost.empty() && std::ranges::all_of(change.admitted, fills_vacancy);
+  return phase == Phase::halted && change.lost.empty() &&
+         std::ranges::includes(vacant, change.admitted, {}, {}, &Member::slot);
 }
 
-void View::apply(const Change& change) {
+void View::apply(const Change& change, TableStore* store) {
   ++number;
   phase = change.phase;
-  for (const Slot slot : change.lost) former.push_back(*find(slot));
-  std::erase_if(members, [&](const Member& member) { return std::ranges::binary_search(change.lost, member.slot); });
-  vacant.insert(vacant.end(), change.lost.begin(), change.lost.end());
-  std::ranges::sort(vacant);
+  if (!change.lost.empty()) lose(*this, change.lost, store);
   if (phase != Phase::running) return;
   ++epoch;
   checkpoints = change.checkpoints;
-  std::erase_if(former, [&](const Member& member) { return std::ranges::binary_search(change.admitted, member); });
-  const std::size_t most = most_replaced(members.size() + vacant.size());
-  if (former.size() > most) former.erase(former.begin(), former.end() - static_cast<std::ptrdiff_t>(most));
-  vacant.clear();
-  admitted.clear();
-  for (const Member& member : change.admitted) admitted.push_back(member.slot);
-  std::ranges::inplace_merge(members, members.insert(members.end(), change.admitted.begin(), change.admitted.end()));
+  admit(*this, change.admitted, store);
 }
 
+// Within a run of slots, a member's slot less its position stays the same.
+SlotSet View::slots() const {
+  SlotSet slots;
+  for (const Member* first = members.begin(); first != members.end();) {
+    const Member* end = std::partition_point(first, members.end(), [first](const Member& member) {
+      return std::cmp_equal(member.slot - first->slot, &member - first);
+    });
+    slots.bounds.insert(slots.bounds.end(), {std::exchange(first, end)->slot, end[-1].slot + 1});
+  }
+  return slots;
+}
+
+// A slot lies ahead of its position by no more than the number of empty slots.
 std::size_t View::position_of(Slot slot) const {
-  return std::ranges::lower_bound(members, slot, {}, &Member::slot) - members.begin();
+  if (members.empty() || slot > members.back().slot) return members.size();
+  const std::size_t empty = members.back().slot + 1 - members.size();
+  const Member *first = members.begin() + (slot - std::min<std::size_t>(slot, empty)),
+               *last = members.begin() + std::min<std::size_t>(slot, members.size());
+  return std::ranges::lower_bound(first, last, slot, {}, &Member::slot) - members.begin();
 }
 
 const Member* View::find(Slot slot) const {

@@ -11,13 +11,11 @@
 #include <vector>
 
 #include "job/membership/saved_names.hpp"
+#include "job/membership/slot_set.hpp"
+#include "job/tables/table.hpp"
 #include "sennit/address.hpp"
 
 namespace sennit::membership {
-
-/// The rank that the launcher gave. Unlike a rank it stays the same when the job shrinks.
-using Slot = std::uint32_t;
-inline constexpr Slot kNoSlot = UINT32_MAX;
 
 /// One process. Its replacement has the same slot, and differs in the rest.
 struct Member {
@@ -36,14 +34,16 @@ struct Member {
   auto operator<=>(const Member&) const = default;
 };
 
+std::uint64_t hash_of(const Member& member);
+
 enum class Phase : std::uint8_t { running, halted, finished };
 
 struct Change {
   Phase phase = Phase::halted;
-  std::vector<Slot> lost;  ///< The slots of the members that the change removes, in ascending order.
+  Table<Slot> lost{};  ///< The slots of the members that the change removes, in ascending order.
   /// The replacements that the change admits. When the job runs again, vacancies that are not filled are closed for
   /// good.
-  std::vector<Member> admitted;
+  Table<Member> admitted{};
   SavedNames checkpoints{};  ///< In a change to `running`, the next view's `checkpoints`.
 
   bool operator==(const Change&) const = default;
@@ -54,11 +54,12 @@ constexpr std::size_t most_replaced(std::size_t job_size) { return 1024 + job_si
 
 struct View {
   /// The first view of a job. `members` is in the order of slots, from 0.
-  static View found(std::vector<Member> members);
+  static View found(Table<Member> members);
 
   /// Whether the change is one that could follow this view. No other may be applied.
   bool allows(const Change& change) const;
-  void apply(const Change& change);
+  void apply(const Change& change, TableStore* store = nullptr);
+  SlotSet slots() const;
   /// Where the slot's member is in `members`, or where it would be.
   std::size_t position_of(Slot slot) const;
   const Member* find(Slot slot) const;
@@ -78,16 +79,16 @@ struct View {
   std::uint32_t epoch = 0;  ///< How many recoveries there have been.
   Phase phase = Phase::running;
   /// The members, in ascending order of slot. While the job runs, a member's position is its rank.
-  std::vector<Member> members;
-  std::vector<Slot> vacant;  ///< The slots whose members have been lost since the job last ran, in ascending order.
+  Table<Member> members{};
+  Table<Slot> vacant{};  ///< The slots whose members have been lost since the job last ran, in ascending order.
   /// The slots of the replacements with which the epoch began. One of them may be the very process that had the slot
   /// in the epoch before: if it was written off before it heard of its admission, it is still a candidate.
-  std::vector<Slot> admitted;
+  Table<Slot> admitted{};
 
   // What a replacement must know of the time before it came.
   /// The members that have been lost and not admitted again, oldest first. The last are those of the `vacant` slots. Of
   /// the others there are at most `most_replaced`. They may still be running.
-  std::vector<Member> former;
+  Table<Member> former{};
   SavedNames checkpoints{};  ///< The names that were saved as the epoch began.
 
   bool operator==(const View&) const = default;

@@ -68,8 +68,7 @@ void ContactPoints::enter_view() {
   const Request current = announcement();
   if (!current.members.empty()) record_.write({root_, local_.ip, {view.number, current.members, view.job}});
   if (view.number == 0) root_machine_ = view.members.front().monitor.ip;
-  const auto is_here = [this](const membership::Member& member) { return member.shares_machine(membership_.self()); };
-  const bool speaks_for_machine = *std::ranges::find_if(view.members, is_here) == membership_.self();
+  const bool speaks_for_machine = membership_.leads_machine();
   if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open();
   if (server_) server_->belong_to(view.job);
   if (speaks_for_machine) send(local_, current);
@@ -106,7 +105,7 @@ Time ContactPoints::run(Time now) {
 
 // No detour leads to a contact point, so two machines call, of which one may be cut off from it.
 bool ContactPoints::calls_for_replacements() const {
-  const std::vector<membership::Member>& members = membership_.view()->members;
+  const Table<membership::Member>& members = membership_.view()->members;
   const auto second =
       std::ranges::find_if(members, [&](const auto& each) { return !each.shares_machine(members.front()); });
   return members.front() == membership_.self() || (second != members.end() && *second == membership_.self());
@@ -125,7 +124,7 @@ bool ContactPoints::has_root_machine() const {
 }
 
 void ContactPoints::watch_root() {
-  const std::vector<membership::Member>& members = membership_.view()->members;
+  const Table<membership::Member>& members = membership_.view()->members;
   const auto watcher = std::ranges::find_if(members, [this](const auto& each) { return each.monitor.ip != root_.ip; });
   if (watcher == members.end() || *watcher != membership_.self() || membership_.finished() || !has_root_machine())
     return;

@@ -32,7 +32,8 @@ Monitor::Monitor(Fabric& fabric, Options options)
       log_(fabric.settings()),
       domain_(fabric),
       mailbox_(domain_, Address{options_.rank_address.address.ip}),
-      membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
+      membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout, membership::Overlay::kRadix,
+                  options_.tables),
       records_(job_key(fabric.settings()), options_.job_name),
       contacts_(channel_, membership_, options_.slots, [this](std::uint64_t words) { keep_on_disk(words); }) {
   records_.publish_ended();

@@ -21,6 +21,7 @@ class Monitor {
     bootstrap::Rank slot = 0;
     std::uint32_t slots = 1;
     std::string job_name;
+    TableStore* tables = nullptr;
     bootstrap::RankAddress rank_address;  ///< The addresses of this rank's application and control endpoints.
     std::optional<ContactPoints::Options> contact_points;  ///< A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.

@@ -22,8 +22,9 @@ using Standing = Membership::Standing;
 /// Ends a wait for the bootstrap server, when the job has been found without it.
 struct FoundJob {};
 
-View first_view(const std::vector<RankAddress>& rank_addresses) {
+View first_view(const std::vector<RankAddress>& rank_addresses, TableStore& tables) {
   std::vector<membership::Member> members;
+  members.reserve(rank_addresses.size());
   for (const RankAddress& rank_address : rank_addresses) {
     if (rank_address.monitor_port == 0) {
       throw Error(Errc::invalid_argument,
@@ -31,7 +32,7 @@ View first_view(const std::vector<RankAddress>& rank_addresses) {
     }
     members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
   }
-  return View::found(std::move(members));
+  return View::found(Table(std::move(members)).kept_in(&tables));
 }
 
 std::vector<std::uint64_t> incarnations_lost(const View& view) {
@@ -68,6 +69,7 @@ Survival::Survival(JobState& job)
       monitor_(job.fabric, {.slot = job.rank,
                             .slots = job.size,
                             .job_name = job.launch.name,
+                            .tables = &job.tables,
                             .rank_address = job.rank_address(),
                             .contact_points = contact_options(job),
                             .on_revoked = [this](std::uint32_t epoch) {
@@ -92,7 +94,7 @@ void Survival::join(const JoinWait& wait) {
 
 void Survival::find_job(const JoinWait& wait) {
   if (job_.size == 1) {
-    View view = first_view({monitor_.rank_address()});
+    View view = first_view({monitor_.rank_address()}, job_.tables);
     return monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
   }
   // The bootstrap server may be gone, while the job reaches us through a contact point, or a member that knows us. But
@@ -139,7 +141,7 @@ void Survival::register_rank(const JoinWait& wait) {
                             },
                         .on_unserved = [this] { give_up_dead_job(); }});
   const AddressTable table = arrival.run(wait);
-  View view = first_view(table.rank_addresses);
+  View view = first_view(table.rank_addresses, job_.tables);
   monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
 }
 
@@ -253,6 +255,8 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
 void Survival::open_world() {
   if (job_.collectives) job_.collectives->close();  // If an earlier attempt left this one, the epoch ends with it.
   std::vector<Address> controls, monitors;
+  controls.reserve(view_->members.size());
+  monitors.reserve(view_->members.size());
   for (const membership::Member& member : view_->members) {
     job_.list_rank(member.application(), member.collectives(), member.incarnation);
     controls.push_back(member.collectives());
@@ -260,8 +264,9 @@ void Survival::open_world() {
   }
   monitor_.set_relays(std::move(monitors));
   job_.start_collectives();
-  job_.world =
-      job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);
+  job_.world = job_.collectives->make_group(
+      collectives::derive_context({}, view_->epoch),
+      std::make_shared<const collectives::Layout>(std::move(controls), &job_.tables), job_.rank);
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
   if (view_->epoch != 0) all_entered_ = job_.world->async_barrier();
   entered_ = now();
@@ -271,7 +276,8 @@ void Survival::open_world() {
 bool Survival::await_the_others(Time deadline, const std::function<void()>& on_wait) {
   if (!entered_) open_world();
   Status status;
-  while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), kOnWaitPeriod)).status) ==
+  const Duration slice = on_wait ? kOnWaitPeriod : kForever;
+  while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), slice)).status) ==
          Errc::timed_out) {
     if (now() >= deadline) return false;
     InOnWait::call(on_wait);

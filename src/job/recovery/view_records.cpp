@@ -9,6 +9,7 @@
 #include <bit>
 #include <charconv>
 #include <fstream>
+#include <map>
 
 #include "fabric/witness/endpoint_table.hpp"
 #include "job/bootstrap/hosts.hpp"
@@ -118,13 +119,18 @@ void ViewRecords::withdraw() noexcept {
   rmdir(folder_.c_str());
 }
 
-std::vector<ViewRecords::Ended> ViewRecords::ended() const {
+std::vector<ViewRecords::Ended> ViewRecords::ended(std::optional<membership::Slot> slot) const {
   std::vector<Ended> found;
   if (!is_ours_alone(users_folder())) return found;
+  std::map<decltype(Address::ip), bool> is_local;  // Asking the kernel takes long.
   for (const fs::path& path : paths_in(folder_)) {
-    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     const Record record = parse(path.filename());
-    if (!file || path != path_of(record, file) || !bootstrap::is_this_machine(record.monitor)) continue;
+    if (slot && record.slot != slot) continue;
+    const auto [machine, is_new] = is_local.try_emplace(record.monitor.ip);
+    if (is_new) machine->second = bootstrap::is_this_machine(record.monitor);
+    if (!machine->second) continue;
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (!file || path != path_of(record, file)) continue;
     // Its process may have renamed it and ended since it was opened.
     if (flock(file.get(), LOCK_SH | LOCK_NB) == 0 && access(path.c_str(), F_OK) == 0) found.push_back({path, record});
   }
@@ -143,9 +149,7 @@ void ViewRecords::publish_ended() const {
 }
 
 void ViewRecords::remove_ended(std::optional<membership::Slot> slot) const {
-  for (const auto& [path, record] : ended()) {
-    if (!slot || record.slot == slot) unlink(path.c_str());
-  }
+  for (const auto& [path, record] : ended(slot)) unlink(path.c_str());
   rmdir(folder_.c_str());
 }
 

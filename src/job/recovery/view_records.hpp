@@ -46,7 +46,7 @@ class ViewRecords {
     Record record;
   };
 
-  std::vector<Ended> ended() const;
+  std::vector<Ended> ended(std::optional<membership::Slot> slot = {}) const;
   std::filesystem::path path_of(const Record& record, const FileDescriptor& file) const;
   void make_own_file();
 

@@ -41,6 +41,12 @@ Receive* ContextIndex::walk(const void* context) const {
   return earliest;
 }
 
+void ContextIndex::list(const Receive& receive) {
+  if (receive.order != listed_before_) return;
+  if (try_allocating([&] { table_.emplace(Key(number_of(receive.context), receive.order), slot_of(receive.id)); }))
+    ++listed_before_;
+}
+
 // Without memory for a new table, the old one stays and the walks go on.
 void ContextIndex::list_all(std::uint64_t next_order) {
   long_walks_ = 0;
@@ -51,6 +57,7 @@ void ContextIndex::list_all(std::uint64_t next_order) {
     });
     table_ = std::move(table);
     listed_before_ = next_order;
+    follows_until_ = next_order + receives_.slots_in_use();
   });
 }
 

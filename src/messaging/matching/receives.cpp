@@ -94,6 +94,7 @@ bool Receives::post(Receive& receive) {
       peer_states_.watch(*source);
   }
   posted_.add(source, receive);
+  by_context_.note_posted(receive);
   if (receive.is_peek()) [[unlikely]] {
     ++posted_peeks_;
   }

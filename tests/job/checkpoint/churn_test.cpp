@@ -158,10 +158,11 @@ class Churn {
     if (!saves) return;
     if (subject.saves.empty()) subject.known_since = call.id;
     Saved& saved = subject.saves[call.id];
-    for (const std::vector<Rank>& ranks : placement().holders()) {
-      saved.owners.push_back(processes_[ranks[0]].slot);
+    const Holders holders = placement().holders();
+    for (Part part = 0; part < holders.size(); ++part) {
+      saved.owners.push_back(processes_[holders[part][0]].slot);
       saved.holders.emplace_back();
-      for (const Rank rank : ranks) saved.holders.back().insert(processes_[rank].id);
+      for (const Rank rank : holders[part]) saved.holders.back().insert(processes_[rank].id);
     }
   }
 

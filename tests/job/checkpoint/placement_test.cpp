@@ -17,7 +17,7 @@ std::vector<Address> in_blocks(std::uint32_t machines, std::uint32_t ranks_on_ea
   return addresses;
 }
 
-std::size_t machines_among(const std::vector<Address>& addresses, const std::vector<Rank>& ranks) {
+std::size_t machines_among(const std::vector<Address>& addresses, std::span<const Rank> ranks) {
   std::set<Address> machines;
   for (const Rank rank : ranks) machines.insert(addresses[rank]);
   return machines.size();

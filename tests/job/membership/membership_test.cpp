@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "support/memory.hpp"
 
 namespace sennit::membership {
@@ -20,8 +22,12 @@ Member member_in(Slot slot) {
 
 View view_of(Slot members, Slot vacancies = 0) {
   View view{.job = 1, .number = 1, .phase = vacancies == 0 ? Phase::running : Phase::halted};
-  for (Slot slot = 0; slot < members; ++slot) view.members.push_back(member_in(slot));
-  for (Slot slot = members; slot < members + vacancies; ++slot) view.vacant.push_back(slot);
+  std::vector<Member> present(members);
+  for (Slot slot = 0; slot < members; ++slot) present[slot] = member_in(slot);
+  std::vector<Slot> vacant(vacancies);
+  std::iota(vacant.begin(), vacant.end(), members);
+  view.members = present;
+  view.vacant = vacant;
   return view;
 }
 
@@ -78,7 +84,7 @@ TEST(Membership, KeepsNothingOfCandidatesThatHaveComeAndGone) {
     membership.found(view_of(16));
     Report report{.sender = member_in(1), .receiver = member_in(0), .to_parent = to_parent};
     report.news = membership.news();
-    report.candidates = view_of(16).members;
+    std::ranges::copy(view_of(16).members, std::back_inserter(report.candidates));
     const std::ptrdiff_t before = test::heap_bytes();
     for (report.sender.incarnation = 1; report.sender.incarnation < 10'000; ++report.sender.incarnation) {
       membership.take(report);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/survival/simulated_tables.hpp"
+
 namespace sennit::membership {
 namespace {
 
@@ -9,25 +11,28 @@ Report fullest_report(Slot slots, Slot per_machine = 1) {
   Report report{.sender = {.slot = 1}, .receiver = {.slot = 2}, .is_member = true, .to_parent = true, .failed = 3};
   report.news = {.job = 7, .view_number = 9, .revoked = true};
   Tally& tally = report.tally = {.promised = {3, 1}, .proposed = {2, 0}, .wants_replacements = true};
-  report.view.emplace().former.resize(most_replaced(slots));
+  report.view.emplace();
+  std::vector<Member> former(most_replaced(slots)), members;
+  std::vector<Slot> all, vacant;
   tally.checkpoints = tally.proposal.checkpoints = report.view->checkpoints = {true, {5, 7}};
   for (Slot slot = 0; slot < slots; ++slot) {
     const Member member{.slot = slot, .monitor = Address::ipv4(slot / per_machine, 1), .incarnation = 5};
     report.news.suspicions.by_counter[slot + 1] = SlotSet::of(slot);
     report.candidates.push_back(member);
-    report.view->members.push_back(member);
-    report.view->former.push_back(member);
-    report.view->vacant.push_back(slot);
-    report.view->admitted.push_back(slot);
-    for (Change* change : {&tally.proposal, &report.last_change}) {
-      change->lost.push_back(slot);
-      change->admitted.push_back(member);
-    }
+    report.last_words.push_back({slot, 11});
+    all.push_back(slot);
+    (slot % 2 == 0 ? members : former).push_back(member);
+    if (slot % 2 == 1) vacant.push_back(slot);
     for (SlotSet* set : {&tally.promisers, &tally.acceptors, &tally.waiting, &tally.may_shrink, &report.finders,
                          &report.news.stranded}) {
       if (slot % 2 == 0) set->append(slot);
     }
   }
+  report.view->members = members;
+  report.view->former = former;
+  report.view->vacant = vacant;
+  report.view->admitted = tally.proposal.lost = report.last_change.lost = all;
+  tally.proposal.admitted = report.last_change.admitted = report.candidates;
   return report;
 }
 
@@ -37,6 +42,26 @@ TEST(Report, TheFullestOneFitsItsBufferAndSurvivesEncoding) {
     EXPECT_LE(encode(report).size(), max_report_bytes(slots));
     EXPECT_EQ(decode_report(encode(report), slots + 2), report);
   }
+}
+
+TEST(Report, NamesItsLargeTablesWhichAMachineFindsWhileOneOfItsProcessesHoldsThem) {
+  sim::SimulatedTables machines;
+  Report report;
+  report.view = fullest_report(8000).view;
+  const std::vector<std::byte> names = encode(report, &machines.of(0));
+  EXPECT_LT(names.size(), 400U);
+  EXPECT_EQ(decode_report(names, 8000, &machines.of(1))->lack, Lack::view);
+  std::optional<Decoded> whole = decode_report(encode(report), 8000, &machines.of(1));
+  EXPECT_EQ(decode_report(names, 8000, &machines.of(1))->report, report);
+  EXPECT_EQ(decode_report(names, 8000, &machines.of(2))->lack, Lack::view);
+  whole.reset();
+  EXPECT_EQ(decode_report(names, 8000, &machines.of(1))->lack, Lack::view);
+}
+
+TEST(Report, OneWhoseViewHasAMemberInAVacantSlotIsRefused) {
+  Report report = fullest_report(3);
+  report.view->vacant = {2};
+  EXPECT_FALSE(decode_report(encode(report), 3));
 }
 
 TEST(Report, OneThatIsCutShortIsRefused) {
@@ -50,7 +75,7 @@ TEST(Report, OneThatNamesASlotBeyondTheJobIsRefused) {
   report.tally.acceptors = SlotSet::of(3);
   EXPECT_FALSE(decode_report(encode(report), 3));
   report = fullest_report(3);
-  report.last_change.lost.back() = 3;
+  report.last_change.lost = {0, 1, 3};
   EXPECT_FALSE(decode_report(encode(report), 3));
   report = fullest_report(3);
   report.candidates.back().slot = 3;
@@ -59,13 +84,13 @@ TEST(Report, OneThatNamesASlotBeyondTheJobIsRefused) {
 
 TEST(Report, OneWithMoreFormerMembersThanAViewKeepsIsRefused) {
   Report report = fullest_report(3);
-  report.view->former.emplace_back();
+  report.view->former = std::vector<Member>(report.view->former.size() + 1);
   EXPECT_FALSE(decode_report(encode(report), 3));
 }
 
 TEST(Report, OneWhoseListsAreOutOfOrderIsRefused) {
   Report report = fullest_report(3);
-  std::swap(report.view->members[0], report.view->members[2]);
+  report.view->members = {report.view->members.back(), report.view->members.front()};
   EXPECT_FALSE(decode_report(encode(report), 3));
   report = fullest_report(3);
   report.tally.promisers.bounds = {2, 1};

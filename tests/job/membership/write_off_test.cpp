@@ -45,7 +45,10 @@ class SmallJob {
     }
   }
   /// The slots that the process knows to have been written off.
-  std::vector<Slot> vacant_for(std::size_t process) { return processes_[process].view()->vacant; }
+  std::vector<Slot> vacant_for(std::size_t process) {
+    const Table<Slot>& vacant = processes_[process].view()->vacant;
+    return {vacant.begin(), vacant.end()};
+  }
 
   std::set<std::size_t> paused;
   std::function<bool(std::size_t from, std::size_t to)> is_cut = [](auto, auto) { return false; };

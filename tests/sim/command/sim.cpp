@@ -18,6 +18,7 @@
 #include "sim/scenarios/large_checkpoint.hpp"
 #include "sim/scenarios/night.hpp"
 #include "sim/scenarios/peers.hpp"
+#include "sim/survival/large_join.hpp"
 #include "sim/survival/large_recovery.hpp"
 
 namespace sennit::tool {
@@ -256,6 +257,12 @@ void define_night(CLI::App& command) {
   add_threads(command, define_scenario(command, 8, run));
 }
 
+void define_join(CLI::App& command) {
+  const auto options = std::make_shared<sim::JoinScenario>();
+  add_count(command, "--ranks", options->ranks, "How many processes", 2);
+  define_scenario(command, 8, [options](const auto& scenario) { return sim::run_join(scenario, *options); });
+}
+
 void define_recovery(CLI::App& command) {
   const auto options = std::make_shared<sim::RecoveryScenario>();
   add_count(command, "--ranks", options->ranks, "How many processes", 2);
@@ -265,6 +272,8 @@ void define_recovery(CLI::App& command) {
   command.add_flag("--second-leader", options->second_leader, "So is the next one's machine, as the job halts");
   command.add_flag("--silent", options->silent, "The machines vanish, where otherwise their processes are killed");
   command.add_flag("--shrink", options->shrink, "Nobody replaces the lost");
+  command.add_flag("--single-packets", options->single_packets, "Sockets send no bursts, and need less address space");
+  add_duration<std::milli>(command, "--calm-ms", options->calm, "When the loss comes; 5000 by default");
   add_duration<std::milli>(command, "--limit-ms", options->limit, "When to give up");
   define_scenario(command, 8, [options](const auto& scenario) { return sim::run_recovery(scenario, *options); });
 }
@@ -281,6 +290,7 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_hub(*sim.add_subcommand("hub", "Thousands wait for one process, which is paused, cut off or killed"));
   define_gather(*sim.add_subcommand("gather", "All ranks add to one counter, and send much to one root"));
   define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
+  define_join(*sim.add_subcommand("join", "What it costs to start a large job"));
   define_recovery(*sim.add_subcommand("recovery", "What one recovery of a large job costs"));
   define_large_checkpoint(*sim.add_subcommand("large-checkpoint", "What a save and a restore of a large job cost"));
   define_night(*sim.add_subcommand("night", "A slice of the imaging night"));

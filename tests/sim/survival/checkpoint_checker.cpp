@@ -58,7 +58,7 @@ void CheckpointChecker::restore_returned(std::uint32_t number, std::uint32_t ran
 
 // A process that took part in the save gets its own part back, and a replacement gets its predecessor's.
 void CheckpointChecker::check_own_part(const Member& member, Attempt attempt, const Restored& restored) const {
-  const std::vector<Member>& savers = epochs_.at(attempt.epoch).members;
+  const Table<Member>& savers = epochs_.at(attempt.epoch).members;
   const Member& saver = savers.at(restored.part);
   if (std::cmp_not_equal(restored.parts, savers.size()) || saver.slot != member.slot)
     throw Violation("checkpoint-mixed", "slot {} got the part of slot {}", member.slot, saver.slot);
@@ -90,7 +90,7 @@ void CheckpointChecker::check_nothing_is_lost() const {
 
 void CheckpointChecker::check_loss_was_unavoidable(std::uint32_t number, const std::string& message) const {
   const auto now = epochs_.find(number);
-  const std::vector<Member>& present = now->second.members;
+  const Table<Member>& present = now->second.members;
   std::set<Member> failed;
   auto since = now;
   do {
@@ -101,7 +101,7 @@ void CheckpointChecker::check_loss_was_unavoidable(std::uint32_t number, const s
     }
   } while (!since->second.restored && !since->second.saved);
 
-  const std::vector<Member>& before = since->second.members;
+  const Table<Member>& before = since->second.members;
   if (machines_of(failed) <= std::min(copies_, machines_of(before) - 1) ||
       std::cmp_less_equal(failed.size(), std::min<std::size_t>(copies_, before.size() - 1))) {
     throw Violation("checkpoint-lost", "only {} processes on {} machines have failed since epoch {}, and yet: {}",

@@ -37,7 +37,7 @@ class CheckpointChecker {
 
  private:
   struct Epoch {
-    std::vector<membership::Member> members;
+    Table<membership::Member> members;
     std::set<membership::Member> corrupted;
     std::optional<Attempt> restored;  ///< What its restore gave, if that has returned on any rank.
     std::optional<std::string> loss;  ///< Or else the error that it gave.

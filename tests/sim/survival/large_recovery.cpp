@@ -4,6 +4,7 @@
 
 #include "job/membership/contacts.hpp"
 #include "sim/scenarios/process_channel.hpp"
+#include "sim/survival/simulated_tables.hpp"
 
 namespace sennit::sim {
 namespace {
@@ -13,15 +14,14 @@ using membership::Membership;
 using membership::Phase;
 using membership::Slot;
 
-constexpr Duration kSettling = 3s, kIdling = 2s;
 constexpr std::size_t kMembersAnnounced = 32;
 
 /// A rank's monitor, and an application that does nothing but recover.
 class Rank final : public Program {
  public:
   Rank(World& world, Node node, const ProcessOptions& options, const membership::Member& self,
-       const RecoveryScenario& scenario, std::function<void(Rank&)> on_turn)
-      : membership(self, options.library.settings.peer_timeout),
+       const RecoveryScenario& scenario, TableStore& tables, std::function<void(Rank&)> on_turn)
+      : membership(self, options.library.settings.peer_timeout, membership::Overlay::kRadix, &tables),
         wish_(scenario.shrink ? membership::Wish::shrink : membership::Wish::replace_all),
         on_turn_(std::move(on_turn)),
         process_(world, node, options, *this),
@@ -30,8 +30,15 @@ class Rank final : public Program {
     process_.wake(world.now());
   }
 
+  void finish(Time now) {
+    finishes_ = true;
+    process_.wake(next_ = now);
+  }
+  bool may_exit() const { return contacts_->all_told(); }
+
   Membership membership;
   bool resumed = false;  ///< It is a member of a running view that has none of the lost.
+  bool done = false;     ///< It has been seen to be free to exit.
 
  private:
   void completed(Completion& completion, PeerIndex, Counter*, bool enqueue) override {
@@ -42,6 +49,7 @@ class Rank final : public Program {
   Time run(Time now) override {
     if (completions_.empty() && now < next_) return next_;
     for (const Completion& completion : std::exchange(completions_, {})) contacts_->completed(completion, now);
+    if (std::exchange(finishes_, false)) membership.set_wish(membership::Wish::finish, membership.view()->epoch);
     next_ = contacts_->run(now);
     if (membership.view() && membership.revoked() && wished_in_ != membership.view()->epoch) {
       membership.set_wish(wish_, *(wished_in_ = membership.view()->epoch));
@@ -55,6 +63,7 @@ class Rank final : public Program {
   const std::function<void(Rank&)> on_turn_;
   std::vector<Completion> completions_;
   std::optional<std::uint32_t> wished_in_;
+  bool finishes_ = false;
   Time next_{};
   std::optional<membership::Contacts> contacts_;
   Process process_;
@@ -75,16 +84,18 @@ class LargeRecovery {
     process_.library.settings = scenario.settings;
     process_.library.peers_have_started = process_.shares_liveness = true;
     process_.socket.limits.receive_bytes = scenario.socket_bytes;
+    if (options.single_packets) process_.socket.limits.burst_packets = 1;
     process_.core_wait = scenario.core_wait;
   }
 
   Figures run() {
     Figures figures;
     found();
-    world_.scheduler.run_for(kSettling);
+    const Duration idling = options_.calm * 2 / 5;
+    world_.scheduler.run_for(options_.calm - idling);
     world_.network.take_loads();
-    world_.scheduler.run_for(kIdling);
-    figures.add("idle_packets_a_second_busiest", std::ranges::max(world_.network.take_loads()) / to_seconds(kIdling));
+    world_.scheduler.run_for(idling);
+    figures.add("idle_packets_a_second_busiest", std::ranges::max(world_.network.take_loads()) / to_seconds(idling));
 
     const Time struck = world_.now(), limit = struck + options_.limit;
     strike(first_victims(), limit);
@@ -110,6 +121,15 @@ class LargeRecovery {
     std::ranges::sort(loads);
     figures.add("packets_busiest_but_spares", loads.back());
     figures.add("packets_median", loads[hosts_ / 2]);
+    if (!recovered) return figures;
+
+    const Time ended = world_.now();
+    for (const auto& rank : ranks_) {
+      if (rank) rank->finish(ended);
+    }
+    figures.expect("finished", world_.scheduler.run_until(ended + options_.limit, [&] { return done_ == expected; }),
+                   true);
+    figures.add("finish", world_.now() - ended);
     return figures;
   }
 
@@ -127,15 +147,19 @@ class LargeRecovery {
     const membership::Member self{
         .slot = slot, .monitor = world_.topology().address_of(node), .incarnation = incarnation};
     ranks_[slot] =
-        std::make_unique<Rank>(world_, node, process_, self, options_, [this](Rank& rank) { observe(rank); });
+        std::make_unique<Rank>(world_, node, process_, self, options_, tables_.of(world_.topology().host_of(node)),
+                               [this](Rank& rank) { observe(rank); });
     return *ranks_[slot];
   }
 
   void found() {
     for (Slot slot = 0; slot < options_.ranks; ++slot)
       founders_.push_back(start(slot, node_of(slot, slot / per_host_), 1).membership.self());
-    const auto view = membership::View::found(founders_);
-    for (const auto& rank : ranks_) rank->membership.found(view);
+    auto view = membership::View::found(founders_);
+    for (const auto& rank : ranks_) {
+      view.members = view.members.kept_in(rank->membership.store());
+      rank->membership.found(view);
+    }
   }
 
   std::set<Slot> slots_of(std::uint32_t host) const {
@@ -161,9 +185,10 @@ class LargeRecovery {
     for (const Slot slot : victims) {
       ranks_[slot].reset();
       lost_.insert(slot);
-      if (!options_.silent) continue;
+      const Node width = options_.lost_machines == 0 && victims.size() == 1 ? 1 : per_host_;
+      if (!options_.silent || slot % width != 0) continue;
       const Node node = node_of(slot, slot / per_host_);
-      world_.network.network_faults().add_cut({Cut::kAnyone, node, world_.now(), kNever});
+      world_.network.network_faults().add_cut({Cut::kAnyone, node, world_.now(), kNever, 0, width});
       world_.witnesses.forget(slot / per_host_);
     }
     undetected_ = victims;
@@ -186,10 +211,14 @@ class LargeRecovery {
     for (const Membership::Accusation& accusation : rank.membership.take_accusations()) {
       if (undetected_.contains(accusation.member.slot)) undetected_.clear();
     }
+    if (rank.may_exit() && !std::exchange(rank.done, true)) ++done_;
     const membership::View& view = *membership.view();
     halts_ = std::max(halts_, view.number - view.epoch);
     if (rank.resumed || view.phase != Phase::running || view.epoch == 0) return;
-    rank.resumed = std::ranges::none_of(lost_, [&](Slot slot) { return view.contains(founders_[slot]); });
+    const auto is_member = [&](Slot slot) { return view.contains(founders_[slot]); };
+    const auto [verdict, is_new] = lacks_the_lost_.try_emplace({view.members.name(), lost_.size()});
+    if (is_new) verdict->second = std::ranges::none_of(lost_, is_member);
+    rank.resumed = verdict->second;
     resumed_ += rank.resumed ? 1 : 0;
   }
 
@@ -200,7 +229,10 @@ class LargeRecovery {
   std::vector<membership::Member> founders_;
   std::set<Slot> lost_, undetected_;
   std::map<std::uint32_t, std::uint32_t> spares_;  ///< By the host that each replaces.
-  std::size_t resumed_ = 0;
+  /// For each list of members, and each number of the lost so far, whether it has none of those.
+  std::map<std::pair<std::uint64_t, std::size_t>, bool> lacks_the_lost_;
+  SimulatedTables tables_;
+  std::size_t resumed_ = 0, done_ = 0;
   std::uint32_t halts_ = 0;
   std::vector<std::unique_ptr<Rank>> ranks_;
 };

@@ -13,11 +13,13 @@ struct RecoveryScenario {
   bool second_leader = false;       ///< The machine of the first survivor is lost too, as soon as anybody has halted.
   bool silent = false;              ///< What is lost vanishes, and is replaced on spare machines. Else it is killed.
   bool shrink = false;              ///< It is not replaced.
+  bool single_packets = false;      ///< Whether the sockets send no bursts, which saves most of the address space.
+  Duration calm = std::chrono::seconds(5);  ///< For how long the job runs before the loss.
   Duration limit = std::chrono::seconds(40);
 };
 
 /// Replacements start when the loss is detected, and applications call `recover` at once. Times and packets count from
-/// that detection, or from that of the second loss.
+/// that detection, or from that of the second loss. Then all ranks call `finish`.
 Figures run_recovery(const ScenarioOptions& scenario, const RecoveryScenario& options);
 
 }  // namespace sennit::sim

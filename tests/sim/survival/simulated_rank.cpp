@@ -38,7 +38,7 @@ SimulatedRank::SimulatedRank(World& world, const SurvivingProgram& program, Node
       program_(program),
       node_(node),
       on_turn_(std::move(on_turn)),
-      membership_(self, Settings().peer_timeout, program.radix),
+      membership_(self, Settings().peer_timeout, program.radix, program.tables_for(node)),
       monitor_(world, program, node, 0, [this](Time now) { return run_monitor(now); }) {
   contacts_.emplace(monitor_.channel, membership_, program.slots);
   application_ = program.application_for ? program.application_for(self)

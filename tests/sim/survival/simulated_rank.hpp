@@ -23,6 +23,8 @@ struct SurvivingProgram {
   std::size_t largest_collective_bytes = 40'000;
   /// For each process that starts. If there is none, it runs a `CollectivesApplication`.
   std::function<std::unique_ptr<Application>(const membership::Member&)> application_for{};
+  /// For the process whose monitor is at a node. It may give null.
+  std::function<TableStore*(Node)> tables_for = [](Node) { return nullptr; };
   /// For the endpoint that opens at a node.
   std::function<ProcessOptions(Node)> options_for = [](Node) { return ProcessOptions(); };
   /// Hears what each endpoint has counted, as it goes.

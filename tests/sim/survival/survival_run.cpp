@@ -9,6 +9,7 @@
 #include "sim/survival/checkpointing_application.hpp"
 #include "sim/survival/combined_plan.hpp"
 #include "sim/survival/simulated_rank.hpp"
+#include "sim/survival/simulated_tables.hpp"
 #include "sim/survival/write_off_checker.hpp"
 #include "sim/world/violation.hpp"
 
@@ -27,6 +28,10 @@ constexpr std::uint32_t kNodesForRank = 8;  // Room for a few processes, with tw
 
 bool is_wide(std::uint64_t seed) { return seed / kFirstWideSurvivalSeed == 1; }
 bool is_lossy(std::uint64_t seed) { return seed / kFirstLossySurvivalSeed == 1; }
+bool names_tables(std::uint64_t seed) {
+  const std::uint64_t first = is_wide(seed) ? kFirstWideSurvivalSeed : is_lossy(seed) ? kFirstLossySurvivalSeed : 0;
+  return (seed - first) / kFirstSurvivalSeedWithTables == 1;
+}
 
 Topology draw_topology(Random& random, std::uint32_t ranks_per_host, bool wide) {
   return {.hosts = wide ? pick(random, {6U, 10U, 14U, 20U, 28U}) : pick(random, {1U, 2U, 3U, 3U, 4U, 5U, 8U}),
@@ -50,6 +55,12 @@ class SurvivalRun {
                  .radix = std::array{membership::Overlay::kRadix, 2U, 3U}[seed % 3]},
         faults_left_(pick(random_, {1, 1, 2, 3, 5})) {
     program_.on_statistics = [this](const Statistics& statistics) { marks_.add(statistics); };
+    if (names_tables(seed)) {
+      // In one run of seven, no two processes share any memory.
+      program_.tables_for = [this, seed](Node node) {
+        return &tables_.of(seed % 7 == 0 ? node : world_.topology().host_of(node));
+      };
+    }
     if (!combined_) return;
     program_.largest_collective_bytes = combined_->largest_collective_bytes();
     program_.options_for = [this](Node node) { return combined_->options_for(world_.topology(), node); };
@@ -417,6 +428,7 @@ class SurvivalRun {
   const std::uint32_t ranks_per_host_;
   std::optional<CombinedPlan> combined_;
   World world_;
+  SimulatedTables tables_{1};
   SurvivingProgram program_;
   std::optional<CheckpointingJob> checkpoints_;
   std::vector<std::uint64_t> steps_until_fault_;  ///< For each epoch, counted over all ranks.

@@ -9,6 +9,9 @@ namespace sennit::sim {
 inline constexpr std::uint64_t kFirstWideSurvivalSeed = 500'000'000;
 /// The seeds from here to twice this also have a host, often the leader's, whose link loses most packets for a while.
 inline constexpr std::uint64_t kFirstLossySurvivalSeed = 200'000'000;
+/// In the seeds from here to twice this, reports name all their tables, as those of a large job do. The same holds so
+/// far into the two ranges above.
+inline constexpr std::uint64_t kFirstSurvivalSeedWithTables = 50'000'000;
 
 /// One job that runs collectives and recovers, while its ranks are killed, paused and cut off, also in the middle of an
 /// agreement. It checks that all see the same views, that every survivor learns of a failure within 10 s, that short

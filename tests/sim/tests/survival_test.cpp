@@ -6,6 +6,7 @@
 #include "sim/faults/seed_sweep.hpp"
 #include "sim/scenarios/large_checkpoint.hpp"
 #include "sim/survival/combined_plan.hpp"
+#include "sim/survival/large_join.hpp"
 #include "sim/survival/large_recovery.hpp"
 #include "sim/survival/survival_run.hpp"
 
@@ -101,6 +102,22 @@ TEST(Checkpoints, NoMachineGetsAPacketFromEveryProcessOfALargeJob) {
   EXPECT_TRUE(figures.all_right());
   EXPECT_LT(figures["save_packets_busiest"], 1200);
   EXPECT_LT(figures["restore_packets_busiest"], 1200);
+}
+
+TEST(Survival, HoldsWhenReportsOnlyNameTheirTables) {
+  for (const auto& [first, runs] :
+       {std::pair{0UL, 150U}, {kFirstWideSurvivalSeed, 6U}, {kFirstLossySurvivalSeed, 30U}}) {
+    const SeedSweepResult result =
+        run_seed_sweep({.first_seed = first + kFirstSurvivalSeedWithTables, .runs = runs, .run = run_survival});
+    for (const Finding& finding : result.findings)
+      ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  }
+}
+
+TEST(LargeJoin, TakesAFewRoundTripsAndGivesEveryMachineTheRightTable) {
+  const Figures figures = run_join({.topology = {.nodes_per_host = 70}, .loss = 0.01}, {.ranks = 1400});
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_LT(figures["join_ms"], 1000);
 }
 
 /// The job has 80 machines that take 100 us for a packet.

@@ -63,6 +63,34 @@ SENNIT_PROGRAM(early_caller) {
   return 0;
 }
 
+// early_subgroup VICTIM: likewise, in a group that the late ranks have yet to make.
+SENNIT_PROGRAM(early_subgroup) {
+  Job job = Job::join();
+  job.barrier();
+  if (job.rank() == std::atoi(argv[1])) usleep(200'000), raise(SIGKILL);
+  if (job.rank() != 1) sleep(12);
+  std::vector<int> all(job.size());
+  for (int rank = 0; rank < job.size(); ++rank) all[rank] = rank;
+  Group group = job.world().subgroup(all, 1);
+  time_failure(job.rank() == 1, [&] { group.barrier(); });
+  return 0;
+}
+
+// busy_groups COUNT: every rank starts a barrier in each of COUNT groups, but the last one crashes instead.
+SENNIT_PROGRAM(busy_groups) {
+  Job job = Job::join();
+  std::vector<Group> groups;
+  while (std::ssize(groups) < std::atoi(argv[1])) groups.push_back(job.world().split(0));
+  job.barrier();
+  if (job.rank() == job.size() - 1) usleep(100'000), raise(SIGKILL);
+  time_failure(true, [&] {
+    std::vector<Request> calls(groups.size());
+    std::ranges::transform(groups, calls.begin(), [](Group& group) { return group.async_barrier(); });
+    if (std::ranges::none_of(calls, [](Request& call) { return call.wait().status.ok(); })) groups.back().check();
+  });
+  return 0;
+}
+
 // deaths FIRST LAST: in a job of four on two machines, rank 0 computes for 20 s before a barrier. Ranks FIRST to LAST
 // are killed meanwhile, 100 ms apart. The others print how many seconds their barrier took to fail.
 SENNIT_PROGRAM(deaths) {

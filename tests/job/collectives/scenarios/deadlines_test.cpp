@@ -44,13 +44,20 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Most members are late. The early one watches rank 5, and not rank 6.
-    {.name = "late_watchers_miss_death",
-     .seconds = 40,
-     .open = "A call fails late if every member that watches the dead one is late for it",
-     .script = R"sh(
+    {.name = "late_watchers_miss_death", .seconds = 40, .script = R"sh(
       trial() { holds "$(quiet_job 60 -n 16 --keep-going -- early_caller $1 | largest)" '<' 10; }
       control trial 5
       trial 6
+    )sh"},
+    {.name = "members_without_group_miss_death", .cases = {"6", "0"}, .script = R"sh(
+      holds "$(quiet_job 60 -n 40 --keep-going -- early_subgroup $1 | largest)" '<' 10
+    )sh"},
+
+    // A rank crashes while each of so many groups has a call pending.
+    {.name = "many_groups_delay_error", .cases = {"4000", "12000"}, .cores = 4, .script = R"sh(
+      quiet_job 90 -n 8 --keep-going -- busy_groups $1 >$log
+      has 7 .
+      holds "$(largest <$log)" '<' 10
     )sh"},
 
     // One rank of a machine is killed in the call's second second, or both are, while another member is late.

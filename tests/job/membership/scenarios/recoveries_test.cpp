@@ -58,10 +58,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // `finish` fails within 10 s if a rank of four has stopped, whether or not that is the leader.
-    {.name = "finish_fails_late",
-     .seconds = 20,
-     .open = "`finish` can take over 10 s to fail if a rank has stopped",
-     .script = R"sh(
+    {.name = "finish_fails_late", .seconds = 20, .script = R"sh(
       trial() {
         job 60 -n 4 --keep-going -- "$python" "$here/timed_finish.py" $1 >$log &
         await 40 3 finished; has 3 finished

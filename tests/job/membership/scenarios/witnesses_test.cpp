@@ -99,11 +99,7 @@ static const sennit::test::Scenarios kTable{
      .script = kDistantExit + "trial $1 7000"},
 
     // The trial of taken_port_hides_distant_exit, with a cut of 4 s during which the ranks are killed.
-    {.name = "taken_port_notices_are_lost",
-     .seconds = 50,
-     .open = "A minority on another machine cannot go on if a dead rank's port has a new owner, and both notices of "
-             "its exit are lost",
-     .script = kDistantExit + R"sh(
+    {.name = "taken_port_notices_are_lost", .seconds = 50, .script = kDistantExit + R"sh(
       outage() { within 100 test -e pid0; sleep 0.5; netlab cut 0 1; sleep 4; netlab heal; }
       SENNIT_JOB_NAME=control control trial free 7000 outage
       trial taken 7001 outage

@@ -1,0 +1,1 @@
+sennit_scenario_program(large_job large_job.cpp LINK sennit_internal)
