@@ -9,6 +9,8 @@ namespace {
 
 // A candidate without a parent asks one more member after so long.
 constexpr Duration kAttemptGap = std::chrono::milliseconds(100);
+// An overloaded job has a wave of false alarms at most once in so many peer timeouts. See journal/tables.md.
+constexpr int kTimeoutsOfPatience = 8;
 
 // The monitor's endpoint lives exactly as long as its process takes part.
 bool means_exit(Errc reason) {
@@ -357,7 +359,7 @@ void Membership::suspect(const Member& member, bool of_silence) {
 }
 
 Time Membership::run(Time now) {
-  silences_.count(now);
+  silences_.count(now_ = now);
   for (std::shared_ptr<const View> before; standing_ == Standing::member && before != view_;) {
     before = view_;
     follow_suspicions();
@@ -388,6 +390,7 @@ void Membership::follow_suspicions() {
   if (!exited.empty() || !accused.empty()) revoke(accused.empty() ? kNoSlot : accused.bounds.front());
   const SlotSet possible = members_ - exited, unsuspected = members_ - suspicions.suspected();
   const bool has_quorum = is_quorum(*view_, unsuspected);
+  if (!(silent_ & unsuspected).empty()) patient_until_ = now_ + kTimeoutsOfPatience * peer_timeout_;
   silent_ = possible - unsuspected;
   present_ = has_quorum || accused.empty() ? possible - accused : unsuspected;
   missed_ = missed_ & silent_;

@@ -73,7 +73,9 @@ class Membership {
 
   void take(const Report& report);
   /// The silence after which a watched contact is overdue. A write-off takes the peer timeout from then on.
-  Duration patience() const { return peer_timeout_ / 8; }
+  /// It is doubled after a false alarm, as in Lifeguard (Dadgar et al., 2018): every question is flooded, so on
+  /// overloaded machines each would cause more.
+  Duration patience() const { return peer_timeout_ / (now_ < patient_until_ ? 4 : 8); }
   void contact_overdue(const Member& contact);
   void contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words = {});
   /// The member on this machine that this candidate is to replace, if its last words are not yet known; or null.
@@ -178,7 +180,8 @@ class Membership {
   /// At the end of the job, also those whom a neighbour that has exited should have told.
   std::set<Member> questioned_;
   SlotSet missed_;  ///< The suspects that this member has missed itself.
-  Time next_repeat_{};
+  Time now_{}, next_repeat_{};
+  Time patient_until_{};  ///< Until when the latest refutation lengthens the `patience`.
 
   std::map<Member, std::vector<Member>>
       ready_below_;  ///< For each child and candidate, the ready replacements that it last reported in this view.

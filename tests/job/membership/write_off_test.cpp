@@ -140,6 +140,20 @@ TEST(WriteOff, AnOverdueMemberThatRefutesCostsNoEpoch) {
   EXPECT_TRUE(job[1].news().suspicions.suspected().empty());
 }
 
+TEST(WriteOff, AFalseAlarmMakesEveryMemberMorePatientForAWhile) {
+  SmallJob job(4);
+  const Duration usual = job[3].patience();
+  job.paused = {0};
+  job[1].contact_overdue(job[0].self());
+  job.pass(1s);
+  EXPECT_EQ(job[3].patience(), usual);
+  job.paused = {};
+  job.pass(1s);
+  EXPECT_EQ(job[3].patience(), 2 * usual);
+  job.pass(70s);
+  EXPECT_EQ(job[3].patience(), usual);
+}
+
 TEST(WriteOff, IsNotHeldUpThoughSomebodyIsAlwaysOverdue) {
   for (const Errc reason : {Errc::peer_exited, Errc::peer_unreachable}) {
     SmallJob job(9);
