@@ -233,7 +233,8 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
 
   own_port_.on_contact(from);
   machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
-  if (echo && purpose == Purpose::answer) take_answer(machine, heartbeat, *echo, arrived);
+  if (echo && *echo > machine.echoed_at.get()) measure_queue(machine, heartbeat, *echo, arrived);
+  if (echo && purpose == Purpose::answer) take_answer(machine, heartbeat, *echo);
   if (echo) take_list(machine, heartbeat, *echo, now);
   // A long list takes several packets. The first begins with its sender.
   if (purpose == Purpose::answer || heartbeat.processes.empty() || heartbeat.processes.front().port != from.port)
@@ -248,18 +249,22 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   if (!is_stale || machine.questioned_at.get() <= arrived) send_with_roster(std::move(answer), from, false, now);
 }
 
-// It falls at once and rises slowly, since only a queue that stands shows overload.
+// It falls at once and rises slowly, since only a queue that stands shows overload. A link often begins amid an
+// overload, so at first the shortest round trip to any peer stands in for its own.
 void MachineLink::measure_queue(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived) {
-  const Duration round_trip = arrived - echo - milliseconds(answer.held_ms) - 2 * kRounding;
-  const Duration waited = round_trip - std::min(client_.min_round_trip(), round_trip), last(machine.queueing_delay);
+  const Duration round_trip = std::max(arrived - echo - milliseconds(answer.held_ms) - 2 * kRounding, Duration(1));
+  const std::uint32_t samples = machine.round_trips++;
+  if (samples == 0 || round_trip < Duration(machine.least_round_trip)) machine.least_round_trip = round_trip.count();
+  const Duration least =
+      std::min(Duration(machine.least_round_trip), samples < kAnswersInAverage ? client_.min_round_trip() : kForever);
+  const Duration waited = round_trip - least, last(machine.queueing_delay);
   machine.queueing_delay = std::min(waited, last + (waited - last) / 4).count();
 }
 
-void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived) {
+void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo) {
   own_port_.on_echo(answer.from, echo);
   if (unanswered_ && unanswered_->to.ip == answer.from.ip) unanswered_.reset();
   if (echo <= machine.echoed_at.get()) return;
-  measure_queue(machine, answer, echo, arrived);
   // The answer to an earlier try shows that that was late, and not lost.
   const bool was_lost = machine.retried && echo + kRounding > machine.asked_at.get();
   machine.retried = false;

@@ -131,7 +131,7 @@ class MachineLink {
   std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
   void take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now);
   void measure_queue(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived);
-  void take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived);
+  void take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo);
   /// `contact` is a process that waits for this machine.
   void wake_neighbours(const Address& contact, Time now);
 

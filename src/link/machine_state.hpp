@@ -16,13 +16,14 @@ namespace sennit::link {
 
 /// What is known of the machine at one IP address.
 struct RemoteMachine {
-  /// The newest of our times that a heartbeat from there has echoed. The next five fields are from that heartbeat.
+  /// The newest of our times that a heartbeat from there has echoed. The next four fields are from that heartbeat.
   SharedTime echoed_at;
   std::atomic<std::uint64_t> identity;
   std::atomic<std::uint16_t> speaker;   ///< The port that it came from.
   std::atomic<std::uint16_t> deputy;    ///< The port of any process that it listed as awake.
   std::atomic<std::uint32_t> machines;  ///< How many machines that one has met, or 0 if it has not said.
-  std::atomic<Duration::rep> queueing_delay;
+  std::atomic<Duration::rep> least_round_trip, queueing_delay;  ///< Of heartbeats.
+  std::atomic<std::uint32_t> round_trips;                       ///< How many have been measured.
   /// The stamp that came last, above the milliseconds of its arrival, which wrap.
   std::atomic<std::uint64_t> heard;
 

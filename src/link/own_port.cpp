@@ -26,7 +26,9 @@ std::optional<Address> OwnPort::partner(Time now) {
     if (now - std::max(heard, ping_->since) > 2 * interval_)
       state_.partners_tried.compare_exchange_strong(number, number + 1);
   }
-  if (const std::uint32_t number = state_.partners_tried; number != partner_number_) {
+  if (const std::uint32_t number = state_.partners_tried;
+      number != partner_number_ || directory_->count() != directory_count_) {
+    directory_count_ = directory_->count();
     partner_number_ = number;
     Random random(state_.identity + number);
     partner_ = draw(random);

@@ -68,7 +68,8 @@ class OwnPort {
   Time blocked_since_ = kNever;
   std::optional<Ping> ping_;
   std::optional<Address> contact_, partner_;
-  std::optional<std::uint32_t> partner_number_;  ///< The value of `partners_tried` that chose `partner_`.
+  std::optional<std::uint32_t> partner_number_;  ///< The value of `partners_tried` that chose `partner_`,
+  std::size_t directory_count_ = 0;              ///< and from among how many.
 };
 
 }  // namespace sennit::link

@@ -199,6 +199,25 @@ TEST_F(Machines, AMachineWhoseAnswersComeSecondsLateIsNeitherGivenUpNorAskedHard
   EXPECT_LT(oldest(1min, at(0, 3), at(1, 0)), 7s);
 }
 
+TEST_F(Machines, AQueueCountsAsOverloadOnBothSidesOnlyWhileItStands) {
+  add_machine(0, 2), add_machine(1, 2);
+  watch_all(0, 1), watch_all(1, 0);
+  for (const Duration each_way : {kStep, Duration(200ms), kStep}) {
+    delay = each_way;
+    run_for(30s);
+    for (std::uint32_t host = 0; host < 2; ++host)
+      EXPECT_EQ(at(host, 0).link.report_on(address_of(1 - host, 0), 0, now).value().overloaded, each_way != kStep);
+  }
+}
+
+TEST_F(Machines, ALongPathIsNotTakenForAnOverloadForLong) {
+  delay = 200ms;
+  add_machine(0, 1), add_machine(1, 1);
+  watch_all(0, 1);
+  run_for(30s);
+  EXPECT_FALSE(at(0, 0).link.report_on(address_of(1, 0), 0, now).value().overloaded);
+}
+
 TEST_F(Machines, ASuccessorAtThePortProvesNothingAboutItsPredecessor) {
   add_machine(0, 1), add_machine(1, 1);
   const Address peer = address_of(1, 1);

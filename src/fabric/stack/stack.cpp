@@ -210,9 +210,11 @@ std::span<std::uint64_t> Stack::open_path_notes() {
   return path_notes_.emplace(topic, paths::MachineNotes::kSharedWords).words();
 }
 
+// An endpoint cannot answer for one that another provider serves.
 std::span<std::uint64_t> Stack::open_machine_state() {
   const std::uint64_t topic = MachineMemory::topic_of(port_.key(), port_.address(), port_.settings().peer_timeout);
-  machine_state_ = peers_->domain().fabric->machine_memory(topic, link::MachineState::words());
+  machine_state_ = peers_->domain().fabric->machine_memory(topic ^ port_.key().derive(port_.provider_name()),
+                                                           link::MachineState::words());
   return machine_state_->words();
 }
 

@@ -1,6 +1,12 @@
 #include "reliable/session/keepalive.hpp"
 
 namespace sennit::reliable {
+namespace {
+
+// A peer that is behind is sent no keepalive until it has been silent for so many timeouts.
+constexpr int kTimeoutsOfRespite = 4;
+
+}  // namespace
 
 bool Keepalive::needs(PeerIndex peer) const {
   const Session& session = *sessions_.find(peer);
@@ -28,12 +34,13 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   Liveness::Asked asked{
       .excused = is_behind || (report && link_.is_behind()), .longest_gap = interval, .again = due(peer, now)};
   bool needs_link = is_behind || (report && standing.in_doubt);
-  if (is_behind) {
+  // However long that lasts, only the peer can say whether it still holds the session.
+  if (is_behind && liveness_.silence(peer, now) < kTimeoutsOfRespite * liveness_.deadline()) {
     asked.again = now + interval;
   } else if (asked.again > now) {
     asked.sent = since_probe < interval / 4;  // The session's own timers are asking.
   } else {
-    const link::MachineLink::Admission admission = admit(peer, standing, now);
+    const link::MachineLink::Admission admission = admit(peer, standing, is_behind, now);
     // A witness answers for one that has exited, and has time for all.
     asked.sent = admission.admitted || (report && report->exited && since_probe >= interval);
     if (asked.sent) {
@@ -48,13 +55,17 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   return asked;
 }
 
-link::MachineLink::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing& standing, Time now) {
+link::MachineLink::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind,
+                                              Time now) {
   using enum link::MachineLink::Need;
   const Address& address = sessions_.address_of(peer);
   link_.take_machines(address, pacer_.crowd_of(peer).machines(), now);
   // A keepalive repeats a request for a grant, which the peer may have had no room for.
   const bool waits_to_send = client_.backlog(peer).bytes != 0;
-  const auto need = standing.overtaken ? loss : standing.in_doubt || waits_to_send ? doubt : spot_check;
+  const auto need = is_behind                            ? spot_check
+                    : standing.overtaken                 ? loss
+                    : standing.in_doubt || waits_to_send ? doubt
+                                                         : spot_check;
   auto admission = link_.admit_keepalive(address, need, standing.urgent, pacer_.queues().wait(address.ip, now), now);
   admission.admitted = admission.admitted && (need != doubt || pacer_.pay_for_probe(peer, now));
   return admission;

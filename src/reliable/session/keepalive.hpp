@@ -42,7 +42,7 @@ class Keepalive final : public Liveness::Subject {
  private:
   /// When this session may next be sent a keepalive, whatever the other sessions want.
   Time due(PeerIndex peer, Time now);
-  link::MachineLink::Admission admit(PeerIndex peer, const Liveness::Standing& standing, Time now);
+  link::MachineLink::Admission admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind, Time now);
 
   const TransportClient& client_;
   Sessions& sessions_;

@@ -110,6 +110,31 @@ SENNIT_PROGRAM(crowd) {
   flush_and_exit(0);
 }
 
+// Each of 100 endpoints waits for each of the hubs, at so many ports from this address on. Prints whom each failure
+// names.
+SENNIT_PROGRAM(crowd_of_hubs) {
+  allow_many_files();
+  const Address first = *Address::parse(argv[1]);
+  Fabric fabric;
+  Domain domain(fabric);
+  AddressVector peers(domain);
+  CompletionQueue queue(domain);
+  std::vector<Endpoint> endpoints;
+  int word = 0;
+  for (int count = 0; count < 100; ++count) endpoints.emplace_back(domain, peers, queue);
+  for (int hub = 0; hub < std::atoi(argv[2]); ++hub) {
+    const Peer peer = peers.insert(Address{first.ip, static_cast<std::uint16_t>(first.port + hub)});
+    for (Endpoint& endpoint : endpoints) {
+      endpoint.async_send(peer, 1, bytes_of(word)).wait().check();
+      endpoint.receive(peer, 2, bytes_of(word)).check();
+    }
+  }
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  std::puts("waiting");
+  while (const auto done = queue.next(60s)) std::printf("lost %u\n", static_cast<unsigned>(done->peer));
+  flush_and_exit(0);
+}
+
 // A's peer is cut off for good, and A posts an atomic to it. A itself is stopped a second later, for 4 s.
 namespace paused_waiter {
 static int run(int posted_pipe) {

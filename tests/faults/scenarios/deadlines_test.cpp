@@ -49,4 +49,25 @@ static const sennit::test::Scenarios kTable{
       must read -r -t 70 seconds <&3
       holds "$seconds" '<=' 10
     )sh"},
+
+    // 4,800 sessions between two machines rely on their heartbeats. One process after another stops, on both sides, so
+    // that some of them have been speaking for their machines. Only what waits for those may fail, and it must in time.
+    {.name = "no_process_speaks_for_its_machine", .cases = {"udp", "tcp"}, .seconds = 40, .script = R"sh(
+      lab 2 clean
+      export SENNIT_PROVIDERS=$1 SENNIT_INTERFACE=eth0
+      start() { netlab on $1 sh -c 'echo $$ >$0; exec "$@"' "${@:2}"; }
+      for i in {0..15}; do start 0 hub$i crowd hub $(netlab addr 0):$((7000 + i)) & done
+      for i in 0 1 2; do SENNIT_PORT=20000-21999 start 1 waiter$i crowd_of_hubs $(netlab addr 0):7000 16 >log$i & done
+      must timeout 60 sh -c 'until [ $(cat log? | grep -c waiting) = 3 ]; do sleep 0.2; done'
+      log=log2
+      sleep 3
+      netlab on 0 kill -STOP $(cat hub{0..7}); netlab on 1 kill -STOP $(cat waiter0)
+      sleep 10
+      has 800 '^lost [0-7]$'; has 800 lost
+      netlab on 0 kill -KILL $(cat hub{8..14}); netlab on 1 kill -KILL $(cat waiter1)
+      sleep 10
+      has 1500 lost
+      sleep 10
+      has 0 '^lost 15$'
+    )sh"},
 };

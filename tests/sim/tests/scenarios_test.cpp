@@ -209,6 +209,18 @@ TEST(LossyHub, APauseOfUnderFiveSecondsFailsNoWaiter) {
       run_hub(scenario, {.waiters = 3000, .fault = HubOptions::Fault::neighbours, .sending = true}).all_right());
 }
 
+// Sessions are checked far too seldom here to keep anybody alive, so the heartbeats must find the other paths.
+TEST(CrowdedHub, OutlastsBrokenFlowsCutsThatHaveDetoursAndADeadFirstAdapter) {
+  constexpr Duration kAfter = std::chrono::seconds(8);
+  for (const PathFaults& faults :
+       {PathFaults{.broken_flows = 0.25, .after = kAfter}, PathFaults{.cut_pairs = 0.2, .after = kAfter},
+        PathFaults{.unplugged_rail = 0, .after = kAfter}}) {
+    const ScenarioOptions scenario{
+        .topology = {.nodes_per_host = 32, .rails = faults.unplugged_rail == 0 ? 2U : 1U, .path_faults = faults}};
+    EXPECT_TRUE(run_hub(scenario, {.waiters = 4000, .length = std::chrono::seconds(1), .sending = true}).all_right());
+  }
+}
+
 TEST(SmallHub, RepeatedPausesDoNotPutOffTheErrorForABlockedPort) {
   ScenarioOptions scenario;
   scenario.topology.nodes_per_host = 8;
