@@ -1,6 +1,5 @@
 #include "link/machine_link.hpp"
 
-#include <cmath>
 #include <utility>
 
 #include "wire/cursor.hpp"
@@ -8,22 +7,9 @@
 namespace sennit::link {
 namespace {
 
-using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using Listed = wire::Heartbeat::Process;
 
-// journal/machine-link.md derives these.
-// A machine takes part in at most 1,800 exchanges of heartbeats a second, as far as the timeout allows.
-constexpr Duration kHeartbeatGapPerMachine = microseconds(550);
-constexpr Duration kKeepaliveGapPerMachine = microseconds(2500);
-constexpr int kMachinesThatHalveSpotChecks = 128;  // Their heartbeats need the room.
-// Where heartbeats wait in a queue, the gap between two is so many times that wait.
-constexpr int kQueuesInGap = 8;
-// The chance that all retries are lost in the time that the longest harmless outage leaves.
-constexpr double kRiskOfFalseAlarm = 1e-9;
-constexpr std::uint32_t kAnswersInAverage = 16;
-
-constexpr Duration kRounding = milliseconds(1);
 constexpr std::uint64_t kStampMask = wire::kMostIn<wire::Heartbeat::kStampBytes>;
 constexpr int kArrivalBits = 64 - 8 * wire::Heartbeat::kStampBytes;
 constexpr std::uint64_t kArrivalMask = (1U << kArrivalBits) - 1;
@@ -35,8 +21,6 @@ constexpr int kTimeShift = 18;
 
 std::uint64_t ms_of(Time time) { return std::chrono::floor<milliseconds>(time.time_since_epoch()).count(); }
 std::uint16_t low_bits(std::uint64_t number) { return static_cast<std::uint16_t>(number); }
-
-bool is_unanswered(const RemoteMachine& machine, Time asked) { return machine.echoed_at.get() + kRounding <= asked; }
 
 milliseconds since_heard(std::uint64_t heard, Time now) {
   const std::uint64_t held = (ms_of(now) - heard) & kArrivalMask;
@@ -54,63 +38,6 @@ MachineLink::MachineLink(MachineState& state, Client& client, const Options& opt
 
 MachineLink::~MachineLink() { state_.roster.remove(options_.own.port, low_bits(options_.incarnation)); }
 
-// The pace.
-
-std::uint32_t MachineLink::crowd_of(const RemoteMachine& machine) const {
-  const std::uint32_t theirs = machine.machines;
-  const std::size_t presumed = client_.job_size() / std::max<std::size_t>(state_.roster.size(), 1);
-  return std::max(machines(), theirs != 0 ? theirs : static_cast<std::uint32_t>(presumed));
-}
-
-void MachineLink::take_machines(const Address& peer, std::uint32_t machines, Time now) {
-  RemoteMachine& machine = state_.machine_at(peer, now);
-  if (machines > machine.machines) machine.machines = machines;
-}
-
-Duration MachineLink::paced(Duration gap, const RemoteMachine& machine) const {
-  return std::max(gap, std::min(kQueuesInGap * Duration(machine.queueing_delay), longest_interval()));
-}
-
-Duration MachineLink::gap_for_loss(const RemoteMachine& machine) const {
-  const double tries = std::log(kRiskOfFalseAlarm) / std::log(std::clamp(machine.loss.load(), 0.01F, 0.9F));
-  // Few machines can afford to be ready for loss that has yet to be seen.
-  const Duration longest = std::clamp(kKeepaliveGapPerMachine * crowd_of(machine), interval() / 3, interval());
-  return std::clamp(std::chrono::duration_cast<Duration>(options_.timeout / 3 / tries), fastest(), longest);
-}
-
-// After an outage, only those that loss has held back get as far as being urgent, so they are few.
-Duration MachineLink::retry_gap(const RemoteMachine& machine, bool urgent) const {
-  return urgent ? fastest() : paced(gap_for_loss(machine), machine);
-}
-
-MachineLink::Admission MachineLink::admit_keepalive(const Address& peer, Need need, bool urgent,
-                                                    Duration queueing_delay, Time now) {
-  RemoteMachine& machine = state_.machine_at(peer, now);
-  const bool is_spot_check = need == Need::spot_check;
-  const std::uint32_t crowd = peer.ip != options_.own.ip ? crowd_of(machine) : 1;
-  const Duration for_queue = std::min(kQueuesInGap * queueing_delay, interval());
-  Duration gap = paced(std::max(kKeepaliveGapPerMachine * crowd, for_queue), machine);
-  if (is_spot_check) gap += gap * crowd / kMachinesThatHalveSpotChecks;
-  if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
-  const bool admitted = is_spot_check ? machine.spot_turn.take_turn(gap, now, interval()) &&
-                                            state_.spot_turn.take_turn(kKeepaliveGapPerMachine, now, interval())
-                                      : machine.doubt_turn.take_turn(gap, now, interval());
-  return {admitted, is_spot_check ? interval() : std::clamp(gap, fastest(), interval()), 2 * gap_for_loss(machine)};
-}
-
-// The holder of the lease goes first while it is answered, and last when it is not: its own port may be blocked.
-Time MachineLink::next_question(const RemoteMachine& machine, Time asked, bool urgent) {
-  const bool unanswered = is_unanswered(machine, asked), holds_lease = machine.asker == options_.own.port;
-  const Duration gap =
-      unanswered
-          ? retry_gap(machine, urgent)
-          : paced(std::clamp(kHeartbeatGapPerMachine * crowd_of(machine), interval(), longest_interval()), machine);
-  // Their questions do for both machines, as long as they echo our answers.
-  const Time last =
-      unanswered ? asked : std::max(asked, std::min(machine.questioned_at.get(), machine.echoed_at.get() + gap));
-  return last + gap + (holds_lease == unanswered ? gap / 8 : Duration::zero());
-}
-
 // Asking.
 
 Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
@@ -118,8 +45,8 @@ Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
   stay_awake(now);
   RemoteMachine& machine = state_.machine_at(peer, now);
   const Time asked = machine.asked_at.get();
-  if (next_question(machine, asked, urgent) <= now && machine.asked_at.replace(asked, now)) {
-    const bool is_retry = is_unanswered(machine, asked) && now - asked < options_.timeout;
+  if (pace_.next_question(machine, asked, urgent) <= now && machine.asked_at.replace(asked, now)) {
+    const bool is_retry = machine.has_left_unanswered(asked) && now - asked < options_.timeout;
     const Address to = choose_receiver(machine, peer, is_retry);
     machine.asker = options_.own.port;
     machine.retried = is_retry;
@@ -129,7 +56,8 @@ Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
     ask(machine, to, Purpose::question, searches, now);
     wake_neighbours(to, now);  // Our questions do for theirs.
   }
-  const Time next = next_question(machine, machine.asked_at.get(), urgent) + random_.between({}, fastest() / 4);
+  const Time next =
+      pace_.next_question(machine, machine.asked_at.get(), urgent) + random_.between({}, pace_.fastest() / 4);
   return std::min(next, ask_if_unlisted(machine, peer, urgent, now));
 }
 
@@ -152,7 +80,7 @@ Time MachineLink::ask_if_unlisted(const RemoteMachine& machine, const Address& p
   RemoteProcess& process = state_.process_at(peer, now);
   if (process.listed_by == machine.identity) return kNever;
   const bool is_retry = process.report >> kTimeShift < ms_of(process.asked_at.get());
-  const Duration gap = retry_gap(machine, urgent);
+  const Duration gap = pace_.retry_gap(machine, urgent);
   if (process.asked_at.take_turn(is_retry ? gap : interval(), now))
     ask(machine, peer, Purpose::question, is_retry, now);
   return now + gap;
@@ -172,7 +100,7 @@ wire::Heartbeat MachineLink::compose(Purpose purpose, Time now) const {
           .machine = state_.identity,
           .from = options_.own,
           .stamp = (ms_of(now) + state_.identity) & kStampMask,
-          .machines = low_bits(std::min<std::uint64_t>(machines(), wire::kMostIn<2>)),
+          .machines = low_bits(std::min<std::uint64_t>(pace_.machines(), wire::kMostIn<2>)),
           .age_unit_ms = static_cast<std::uint32_t>(std::chrono::ceil<milliseconds>(options_.timeout / 100).count())};
 }
 
@@ -223,17 +151,18 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   const std::optional<Time> echo = time_of(heartbeat.echo, now);
   if (purpose == Purpose::pong) {
     if (!echo) return;
-    take_machines(from, heartbeat.machines, now);
+    pace_.take_machines(from, heartbeat.machines, now);
     if (machine.ponged_at.raise(*echo)) {
       machine.ponged_port = from.port;
-      measure_queue(machine, heartbeat, *echo, arrived);
+      pace_.measure_queue(machine, arrived - *echo - milliseconds(heartbeat.held_ms));
     }
     return own_port_.on_echo(from, *echo);
   }
 
   own_port_.on_contact(from);
   machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
-  if (echo && *echo > machine.echoed_at.get()) measure_queue(machine, heartbeat, *echo, arrived);
+  if (echo && *echo > machine.echoed_at.get())
+    pace_.measure_queue(machine, arrived - *echo - milliseconds(heartbeat.held_ms));
   if (echo && purpose == Purpose::answer) take_answer(machine, heartbeat, *echo);
   if (echo) take_list(machine, heartbeat, *echo, now);
   // A long list takes several packets. The first begins with its sender.
@@ -249,27 +178,10 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   if (!is_stale || machine.questioned_at.get() <= arrived) send_with_roster(std::move(answer), from, false, now);
 }
 
-// It falls at once and rises slowly, since only a queue that stands shows overload. A link often begins amid an
-// overload, so at first the shortest round trip to any peer stands in for its own.
-void MachineLink::measure_queue(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived) {
-  const Duration round_trip = std::max(arrived - echo - milliseconds(answer.held_ms) - 2 * kRounding, Duration(1));
-  const std::uint32_t samples = machine.round_trips++;
-  if (samples == 0 || round_trip < Duration(machine.least_round_trip)) machine.least_round_trip = round_trip.count();
-  const Duration least =
-      std::min(Duration(machine.least_round_trip), samples < kAnswersInAverage ? client_.min_round_trip() : kForever);
-  const Duration waited = round_trip - least, last(machine.queueing_delay);
-  machine.queueing_delay = std::min(waited, last + (waited - last) / 4).count();
-}
-
 void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo) {
   own_port_.on_echo(answer.from, echo);
   if (unanswered_ && unanswered_->to.ip == answer.from.ip) unanswered_.reset();
-  if (echo <= machine.echoed_at.get()) return;
-  // The answer to an earlier try shows that that was late, and not lost.
-  const bool was_lost = machine.retried && echo + kRounding > machine.asked_at.get();
-  machine.retried = false;
-  if (machine.answers < kAnswersInAverage) ++machine.answers;
-  machine.loss = std::lerp(machine.loss.load(), was_lost ? 1.0F : 0.0F, 1 / static_cast<float>(machine.answers + 1));
+  if (echo > machine.echoed_at.get()) Pace::measure_loss(machine, echo);
 }
 
 void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now) {
@@ -277,7 +189,7 @@ void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heart
   if (is_newest) {
     machine.identity = heartbeat.machine;
     machine.speaker = heartbeat.from.port;
-    take_machines(heartbeat.from, heartbeat.machines, now);
+    pace_.take_machines(heartbeat.from, heartbeat.machines, now);
   }
   std::uint64_t deputies = 0;
   for (const Listed& listed : heartbeat.processes) {
@@ -307,7 +219,7 @@ std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, s
   const bool is_heard = since_heard(machine.heard, now) < options_.timeout / 4;
   return Report{.alive_at = alive_at,
                 .behind = is_heard && (report & kBehind) != 0,
-                .overloaded = is_heard && paced({}, machine) > interval() / 2,
+                .overloaded = is_heard && pace_.is_overloaded(machine),
                 .exited = (report & kExited) != 0};
 }
 
@@ -330,7 +242,7 @@ void MachineLink::on_exit(const Address& peer, std::uint64_t incarnation) {
 // This endpoint's own part in the roster.
 
 void MachineLink::wake_neighbours(const Address& contact, Time now) {
-  if (!state_.wake_turn.take_turn(fastest(), now)) return;
+  if (!state_.wake_turn.take_turn(interval() / 2, now)) return;
   wire::Heartbeat wake = compose(Purpose::wake, now);
   wake.from = contact;
   for (const std::uint16_t port : state_.roster.wake_all(now)) {
@@ -360,7 +272,8 @@ void MachineLink::run(Time now) {
   state_.roster.put(own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
   if (const std::optional<Address>& contact = own_port_.contact()) remind(*contact, now);
   if (!reachable) return;
-  if (RemoteMachine& machine = state_.machine_at(*reachable, now); is_unanswered(machine, machine.asked_at.get())) {
+  if (RemoteMachine& machine = state_.machine_at(*reachable, now);
+      machine.has_left_unanswered(machine.asked_at.get())) {
     machine.asked_at.raise(now);
     machine.asker = options_.own.port;
     ask(machine, *reachable, Purpose::question, false, now);
@@ -380,9 +293,9 @@ Time MachineLink::check_own_port(Time now) {
   if (!target) return now + interval();
   RemoteMachine& machine = state_.machine_at(*target, now);
   // A neighbour whose ping is unanswered needs to see whether ours is.
-  const bool neighbour_doubts = machine.ponged_at.get() + kRounding <= machine.pinged_at.get();
+  const bool neighbour_doubts = machine.ponged_at.get() + kStampTick <= machine.pinged_at.get();
   const auto contact_has_time = [&] {
-    return contact && admit_keepalive(*contact, Need::doubt, false, {}, now).admitted;
+    return contact && pace_.admit_keepalive(*contact, Pace::Need::doubt, false, {}, now).admitted;
   };
   if (is_blocked || (partner ? needs_echo || neighbour_doubts : needs_echo && contact_has_time())) {
     machine.pinged_at.raise(now);
@@ -395,7 +308,9 @@ Time MachineLink::check_own_port(Time now) {
       client_.send(compose(Purpose::ping, now), *other, false, now);
   }
   const bool retries = is_blocked && now - blocked_since() < options_.timeout;
-  const Duration gap = !retries ? interval() : partner ? paced(interval() / 4, machine) : retry_gap(machine, false);
+  const Duration gap = !retries  ? interval()
+                       : partner ? pace_.paced(interval() / 4, machine)
+                                 : pace_.retry_gap(machine, false);
   return now + random_.between(gap * 3 / 4, gap);
 }
 

@@ -15,6 +15,7 @@
 
 #include "base/random.hpp"
 #include "link/own_port.hpp"
+#include "link/pace.hpp"
 #include "wire/heartbeat.hpp"
 
 namespace sennit::link {
@@ -30,17 +31,12 @@ class MachineLink {
     std::uint32_t phantom_machines = 0;           ///< As in `reliable::Options`.
   };
 
-  class Client {
+  class Client : public Pace::Estimates {
    public:
-    virtual ~Client() = default;
     /// `is_overdue`: the receiver should have answered by now, so that its path may be in question.
     virtual void send(const wire::Heartbeat& heartbeat, const Address& to, bool is_overdue, Time now) = 0;
     /// Whether, since the last call, this endpoint has left packets unread or unanswered for want of time.
     virtual bool has_been_behind() = 0;
-    /// The shortest that has been seen to any peer, or `kForever`.
-    virtual Duration min_round_trip() const = 0;
-    /// How many processes the job seems to have.
-    virtual std::size_t job_size() const = 0;
   };
 
   /// What a peer's machine has said of it.
@@ -49,20 +45,6 @@ class MachineLink {
     bool behind = false;      ///< Whether it is now, so that its own silence shows nothing.
     bool overloaded = false;  ///< Whether heartbeats stand in a long queue, which makes that so too.
     bool exited = false;      ///< Whether a neighbour of ours has had proof of that.
-  };
-
-  /// Why a session wants to send a keepalive.
-  enum class Need : std::uint8_t {
-    spot_check,  ///< Nothing is known to be wrong.
-    doubt,       ///< The peer has not answered, or its machine has not vouched for it lately.
-    loss,        ///< It has not answered, although it has been reading on.
-  };
-
-  struct Admission {
-    bool admitted;
-    Duration retry_after;  ///< If it is not.
-    /// Questions that are further apart than this are too few to show, at the link's loss, that a peer is out of reach.
-    Duration longest_gap;
   };
 
   MachineLink(MachineState& state, Client& client, const Options& options);
@@ -80,19 +62,8 @@ class MachineLink {
   /// Since when no report shows the peer to be within reach, because our own port is blocked; or `kNever`.
   Time blocked_towards(const Address& peer) const { return own_port_.is_outside(peer) ? blocked_since() : kNever; }
 
-  /// Whether the two machines have a packet to spare for one session's keepalive. Each gives about 400 a second to
-  /// either of the first two needs, and shares them among the machines that it has met. A loss may be retried as often
-  /// as a heartbeat is. `queueing_delay` is what the sessions have seen, perhaps before any heartbeat has.
-  Admission admit_keepalive(const Address& peer, Need need, bool urgent, Duration queueing_delay, Time now);
-
   /// Call with each heartbeat that has been verified.
   [[gnu::noinline]] void take(const wire::Heartbeat& heartbeat, Time arrived, Time now);
-  /// Call when a session with the peer is opened or attempted.
-  void meet(const Address& peer, Time now) { state_.machine_at(peer, now); }
-  /// How many machines ours has met, and so may be asked by.
-  std::uint32_t machines() const { return state_.machines_met + options_.phantom_machines; }
-  /// Call with what the peer has given for `machines`.
-  void take_machines(const Address& peer, std::uint32_t machines, Time now);
   /// Call when the peer has answered, in a session, a packet that left at `then`, and so shown that data can pass.
   void on_echo(const Address& peer, Time then);
   /// Call with proof that this incarnation has exited, so that the neighbours may fetch their own at once.
@@ -101,8 +72,8 @@ class MachineLink {
   void run(Time now);
   Time next_deadline() const { return next_run_; }
 
-  /// The time between two heartbeats while all is well, and between two marks.
-  Duration interval() const { return options_.timeout / 14; }
+  Pace& pace() { return pace_; }
+  Duration interval() const { return pace_.interval(); }
 
  private:
   using Purpose = wire::Heartbeat::Purpose;
@@ -113,14 +84,6 @@ class MachineLink {
   };
 
   Time blocked_since() const { return own_port_.blocked_since(); }
-  Duration fastest() const { return options_.timeout / 128; }
-  Duration longest_interval() const { return options_.timeout / 6; }
-  std::uint32_t crowd_of(const RemoteMachine& machine) const;
-  Duration gap_for_loss(const RemoteMachine& machine) const;
-  /// Lengthens a gap if the heartbeats wait in a queue, which shows that one of the machines is sent too much.
-  Duration paced(Duration gap, const RemoteMachine& machine) const;
-  Duration retry_gap(const RemoteMachine& machine, bool urgent) const;
-  Time next_question(const RemoteMachine& machine, Time asked, bool urgent);
   Address choose_receiver(const RemoteMachine& machine, const Address& peer, bool is_retry);
   Time ask_if_unlisted(const RemoteMachine& machine, const Address& peer, bool urgent, Time now);
   void ask(const RemoteMachine& machine, const Address& to, Purpose purpose, bool is_overdue, Time now);
@@ -130,7 +93,6 @@ class MachineLink {
   /// The time that one of our stamps stands for, unless it is too old to prove anything.
   std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
   void take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now);
-  void measure_queue(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo, Time arrived);
   void take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo);
   /// `contact` is a process that waits for this machine.
   void wake_neighbours(const Address& contact, Time now);
@@ -146,6 +108,7 @@ class MachineLink {
   Client& client_;
   const Options options_;
   Random random_;
+  Pace pace_{state_, client_, options_.own, options_.timeout, options_.phantom_machines};
   OwnPort own_port_{state_, options_.own, options_.directory, interval()};
 
   Time next_run_ = kNever;

@@ -14,8 +14,13 @@
 
 namespace sennit::link {
 
+/// The times that heartbeats echo are rounded down to this.
+inline constexpr Duration kStampTick = std::chrono::milliseconds(1);
+
 /// What is known of the machine at one IP address.
 struct RemoteMachine {
+  bool has_left_unanswered(Time asked) const { return echoed_at.get() + kStampTick <= asked; }
+
   /// The newest of our times that a heartbeat from there has echoed. The next four fields are from that heartbeat.
   SharedTime echoed_at;
   std::atomic<std::uint64_t> identity;

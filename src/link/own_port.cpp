@@ -3,8 +3,6 @@
 namespace sennit::link {
 namespace {
 
-// Echoes are in whole milliseconds, rounded down.
-constexpr Duration kRounding = std::chrono::milliseconds(1);
 // In a job of two machines, one choice in 65,536 finds nobody on the other.
 constexpr std::uint64_t kDraws = 16;
 
@@ -14,7 +12,7 @@ void OwnPort::on_echo(const Address& peer, Time then) {
   if (!is_outside(peer)) return;
   echoed_at_ = std::max(echoed_at_, then);
   if (then > blocked_since_) blocked_since_ = kNever, overtaken_at_ = {};
-  if (ping_ && then + kRounding > ping_->since) ping_.reset();
+  if (ping_ && then + kStampTick > ping_->since) ping_.reset();
 }
 
 std::optional<Address> OwnPort::partner(Time now) {

@@ -188,7 +188,7 @@ class ReliableTransport final : public Transport {
 
   [[gnu::noinline]] void run_timers(Time now) {
     if (ready_list_.small() + hellos_.unsent() > kPeersInSlice) link_client_.note_behind();
-    pacer_.set_crowd({sessions_.live() + options_.phantom_peers, link_.machines()});
+    pacer_.set_crowd({sessions_.live() + options_.phantom_peers, link_.pace().machines()});
     if (congestion_.take_overload()) pacer_.note_overload(now);
     grants_.set_overloaded(pacer_.overloaded(now));
     liveness_.run(now, keepalive_);

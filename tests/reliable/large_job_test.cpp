@@ -106,6 +106,12 @@ TEST_F(CrowdedPeer, SurvivesHeavyLossThatBeginsAfterACut) {
   EXPECT_TRUE(a.endings.empty());
 }
 
+TEST_F(CrowdedPeer, IsSoonKnownToHaveRestarted) {
+  Side successor{2, "c", "key", false, ProviderLimits{}.packet_bytes, Settings{}.reorder_bytes, 8000};
+  wire.run(a, successor, 2500ms);
+  EXPECT_EQ(a.endings, std::vector{Errc::peer_restarted});
+}
+
 TEST_F(CrowdedPeer, IsGivenUpInTimeIfOnlyHeartbeatsPass) {
   wire.state = [](const Side&, Packet& packet) {
     return wire::is_heartbeat(packet) ? std::optional(20us) : std::nullopt;

@@ -40,9 +40,9 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   } else if (asked.again > now) {
     asked.sent = since_probe < interval / 4;  // The session's own timers are asking.
   } else {
-    const link::MachineLink::Admission admission = admit(peer, standing, is_behind, now);
-    // A witness answers for one that has exited, and has time for all.
-    asked.sent = admission.admitted || (report && report->exited && since_probe >= interval);
+    const link::Pace::Admission admission = admit(peer, standing, is_behind, now);
+    // Only an answer of our own ends the session, and new operations must not go on entering it.
+    asked.sent = admission.admitted || (since_probe >= 2 * interval && seems_gone(peer, now));
     if (asked.sent) {
       pacer_.sent_probe(peer, now);
       probe(peer, now);
@@ -55,18 +55,25 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   return asked;
 }
 
-link::MachineLink::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind,
-                                              Time now) {
-  using enum link::MachineLink::Need;
+bool Keepalive::seems_gone(PeerIndex peer, Time now) const {
   const Address& address = sessions_.address_of(peer);
-  link_.take_machines(address, pacer_.crowd_of(peer).machines(), now);
+  if (const auto report = link_.report_on(address, sessions_.present_incarnation(peer), now)) return report->exited;
+  const auto successor = link_.report_on(address, 0, now);
+  return successor && now - successor->alive_at < liveness_.silence(peer, now);
+}
+
+link::Pace::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind, Time now) {
+  using enum link::Pace::Need;
+  const Address& address = sessions_.address_of(peer);
+  link_.pace().take_machines(address, pacer_.crowd_of(peer).machines(), now);
   // A keepalive repeats a request for a grant, which the peer may have had no room for.
   const bool waits_to_send = client_.backlog(peer).bytes != 0;
   const auto need = is_behind                            ? spot_check
                     : standing.overtaken                 ? loss
                     : standing.in_doubt || waits_to_send ? doubt
                                                          : spot_check;
-  auto admission = link_.admit_keepalive(address, need, standing.urgent, pacer_.queues().wait(address.ip, now), now);
+  auto admission =
+      link_.pace().admit_keepalive(address, need, standing.urgent, pacer_.queues().wait(address.ip, now), now);
   admission.admitted = admission.admitted && (need != doubt || pacer_.pay_for_probe(peer, now));
   return admission;
 }

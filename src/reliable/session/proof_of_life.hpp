@@ -47,8 +47,8 @@ class ProofOfLife {
   int spare_copies(const ActiveSession& active, Time now);
   /// Call when a session with the peer is attempted or opened, which makes so many `sessions`.
   void meet(const Address& peer, std::size_t sessions, Time now) {
-    link_.meet(peer, now);
-    pacer_.set_crowd({sessions, link_.machines()});
+    link_.pace().meet(peer, now);
+    pacer_.set_crowd({sessions, link_.pace().machines()});
   }
   /// Fills in the fields of an outgoing ACK frame that concern liveness.
   void describe(ActiveSession& active, wire::AckFrame& ack, Time now);

@@ -1,0 +1,97 @@
+#include "link/pace.hpp"
+
+#include <cmath>
+
+namespace sennit::link {
+namespace {
+
+using std::chrono::microseconds;
+
+// journal/machine-link.md derives these.
+// A machine takes part in at most 1,800 exchanges of heartbeats a second, as far as the timeout allows.
+constexpr Duration kHeartbeatGapPerMachine = microseconds(550);
+constexpr Duration kKeepaliveGapPerMachine = microseconds(2500);
+constexpr int kMachinesThatHalveSpotChecks = 128;  // Their heartbeats need the room.
+// Where heartbeats wait in a queue, the gap between two is so many times that wait.
+constexpr int kQueuesInGap = 8;
+// The chance that all retries are lost in the time that the longest harmless outage leaves.
+constexpr double kRiskOfFalseAlarm = 1e-9;
+constexpr std::uint32_t kAnswersInAverage = 16;
+
+}  // namespace
+
+std::uint32_t Pace::crowd_of(const RemoteMachine& machine) const {
+  const std::uint32_t theirs = machine.machines;
+  const std::size_t presumed = estimates_.job_size() / std::max<std::size_t>(state_.roster.size(), 1);
+  return std::max(machines(), theirs != 0 ? theirs : static_cast<std::uint32_t>(presumed));
+}
+
+void Pace::take_machines(const Address& peer, std::uint32_t machines, Time now) {
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  if (machines > machine.machines) machine.machines = machines;
+}
+
+Duration Pace::paced(Duration gap, const RemoteMachine& machine) const {
+  return std::max(gap, std::min(kQueuesInGap * Duration(machine.queueing_delay), longest_interval()));
+}
+
+Duration Pace::gap_for_loss(const RemoteMachine& machine) const {
+  const double tries = std::log(kRiskOfFalseAlarm) / std::log(std::clamp(machine.loss.load(), 0.01F, 0.9F));
+  // Few machines can afford to be ready for loss that has yet to be seen.
+  const Duration longest = std::clamp(kKeepaliveGapPerMachine * crowd_of(machine), interval() / 3, interval());
+  return std::clamp(std::chrono::duration_cast<Duration>(timeout_ / 3 / tries), fastest(), longest);
+}
+
+// After an outage, only those that loss has held back get as far as being urgent, so they are few.
+Duration Pace::retry_gap(const RemoteMachine& machine, bool urgent) const {
+  return urgent ? fastest() : paced(gap_for_loss(machine), machine);
+}
+
+Pace::Admission Pace::admit_keepalive(const Address& peer, Need need, bool urgent, Duration queueing_delay, Time now) {
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  const bool is_spot_check = need == Need::spot_check;
+  const std::uint32_t crowd = peer.ip != own_.ip ? crowd_of(machine) : 1;
+  const Duration for_queue = std::min(kQueuesInGap * queueing_delay, interval());
+  Duration gap = paced(std::max(kKeepaliveGapPerMachine * crowd, for_queue), machine);
+  if (is_spot_check) gap += gap * crowd / kMachinesThatHalveSpotChecks;
+  if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
+  const bool admitted = is_spot_check ? machine.spot_turn.take_turn(gap, now, interval()) &&
+                                            state_.spot_turn.take_turn(kKeepaliveGapPerMachine, now, interval())
+                                      : machine.doubt_turn.take_turn(gap, now, interval());
+  return {admitted, is_spot_check ? interval() : std::clamp(gap, fastest(), interval()), 2 * gap_for_loss(machine)};
+}
+
+// The holder of the lease goes first while it is answered, and last when it is not: its own port may be blocked.
+Time Pace::next_question(const RemoteMachine& machine, Time asked, bool urgent) const {
+  const bool unanswered = machine.has_left_unanswered(asked), holds_lease = machine.asker == own_.port;
+  const Duration gap =
+      unanswered
+          ? retry_gap(machine, urgent)
+          : paced(std::clamp(kHeartbeatGapPerMachine * crowd_of(machine), interval(), longest_interval()), machine);
+  // Their questions do for both machines, as long as they echo our answers.
+  const Time last =
+      unanswered ? asked : std::max(asked, std::min(machine.questioned_at.get(), machine.echoed_at.get() + gap));
+  return last + gap + (holds_lease == unanswered ? gap / 8 : Duration::zero());
+}
+
+// It falls at once and rises slowly, since only a queue that stands shows overload. A link often begins amid an
+// overload, so at first the shortest round trip to any peer stands in for its own.
+void Pace::measure_queue(RemoteMachine& machine, Duration sample) const {
+  const Duration round_trip = std::max(sample - 2 * kStampTick, Duration(1));
+  const std::uint32_t samples = machine.round_trips++;
+  if (samples == 0 || round_trip < Duration(machine.least_round_trip)) machine.least_round_trip = round_trip.count();
+  const Duration least = std::min(Duration(machine.least_round_trip),
+                                  samples < kAnswersInAverage ? estimates_.min_round_trip() : kForever);
+  const Duration waited = round_trip - least, last(machine.queueing_delay);
+  machine.queueing_delay = std::min(waited, last + (waited - last) / 4).count();
+}
+
+void Pace::measure_loss(RemoteMachine& machine, Time echo) {
+  // The answer to an earlier try shows that that was late, and not lost.
+  const bool was_lost = machine.retried && echo + kStampTick > machine.asked_at.get();
+  machine.retried = false;
+  if (machine.answers < kAnswersInAverage) ++machine.answers;
+  machine.loss = std::lerp(machine.loss.load(), was_lost ? 1.0F : 0.0F, 1 / static_cast<float>(machine.answers + 1));
+}
+
+}  // namespace sennit::link
