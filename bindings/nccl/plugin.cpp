@@ -29,12 +29,8 @@ Result guarded(Body body) try {
       return fail(Result::invalid_usage, "a message is longer than its receive: the ranks disagree about a call");
     case Errc::try_again:
       return fail(Result::remote_error, "an earlier message of this communicator was lost with its peer");
-    case Errc::peer_unreachable:
-    case Errc::peer_restarted:
-    case Errc::peer_closed:
-      return fail(Result::remote_error, error.what());
     default:
-      return fail(Result::system_error, error.what());
+      return fail(is_peer_failure(error.code()) ? Result::remote_error : Result::system_error, error.what());
   }
 } catch (const std::exception& error) {
   return fail(Result::system_error, error.what());

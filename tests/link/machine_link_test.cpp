@@ -62,7 +62,7 @@ class Machines : public testing::Test, paths::Directory {
     ranks.try_emplace(address, *this, state, address, ++incarnations);
     return incarnations;
   }
-  Rank& at(std::uint32_t host, std::uint32_t rank) { return ranks.at(address_of(host, rank)); }
+  Rank& rank_at(std::uint32_t host, std::uint32_t rank) { return ranks.at(address_of(host, rank)); }
 
   /// Every rank of one machine watches every rank of the other.
   void watch_all(std::uint32_t host, std::uint32_t other) {
@@ -117,11 +117,11 @@ TEST_F(Machines, TwoOf192RanksThatAllWatchEachOtherExchangeUnderFourHeartbeatsAS
   phantom_machines = 1000;
   add_machine(0, 192), add_machine(1, 192);
   for (std::uint32_t rank = 0; rank < 192; ++rank)
-    at(0, rank).watched[address_of(1, rank)] = at(1, rank).watched[address_of(0, 191 - rank)] = now;
+    rank_at(0, rank).watched[address_of(1, rank)] = rank_at(1, rank).watched[address_of(0, 191 - rank)] = now;
   run_for(5s);
   EXPECT_LT(packets_a_second(0), 4 + 2);  // And a few pings.
-  EXPECT_LT(oldest(10s, at(0, 100), at(1, 100)), 1750ms);
-  EXPECT_LT(oldest(10s, at(1, 100), at(0, 91)), 1750ms);
+  EXPECT_LT(oldest(10s, rank_at(0, 100), rank_at(1, 100)), 1750ms);
+  EXPECT_LT(oldest(10s, rank_at(1, 100), rank_at(0, 91)), 1750ms);
 }
 
 TEST_F(Machines, StoppingAnyOneProcessMakesNoOtherLookDead) {
@@ -131,8 +131,8 @@ TEST_F(Machines, StoppingAnyOneProcessMakesNoOtherLookDead) {
     run_for(3s);
     const std::uint32_t other = (own.port + 1) % 4;
     victim.stopped = true;
-    EXPECT_LT(oldest(20s, at(0, other), at(1, other)), kHarmlessAge) << own.to_string();
-    EXPECT_TRUE(own.ip == address_of(0, 0).ip || age(at(0, other), victim) >= 20s);
+    EXPECT_LT(oldest(20s, rank_at(0, other), rank_at(1, other)), kHarmlessAge) << own.to_string();
+    EXPECT_TRUE(own.ip == address_of(0, 0).ip || age(rank_at(0, other), victim) >= 20s);
     victim.stopped = false;
   }
 }
@@ -142,8 +142,8 @@ TEST_F(Machines, TheOneRankOf192ThatStillRunsIsFoundThoughItWaitsForNobody) {
   add_machine(0, 1), add_machine(1, 192);
   watch_all(0, 1);
   run_for(5s);
-  for (std::uint32_t rank = 0; rank < 192; ++rank) at(1, rank).stopped = rank != 150;
-  EXPECT_LT(oldest(30s, at(0, 0), at(1, 150)), 5s);
+  for (std::uint32_t rank = 0; rank < 192; ++rank) rank_at(1, rank).stopped = rank != 150;
+  EXPECT_LT(oldest(30s, rank_at(0, 0), rank_at(1, 150)), 5s);
 }
 
 TEST_F(Machines, ABlockedPortIsFoundOnBothSidesAndItsNeighboursAreNotBlamed) {
@@ -154,10 +154,10 @@ TEST_F(Machines, ABlockedPortIsFoundOnBothSidesAndItsNeighboursAreNotBlamed) {
       passes = [](auto&, auto&) { return true; };
       run_for(5s);
       passes = [&](auto& from, auto& to) { return (inwards ? to : from) != address_of(0, rank); };
-      EXPECT_LT(oldest(4s, at(0, (rank + 1) % 4), at(1, 0)), kHarmlessAge);
-      EXPECT_LT(oldest(6s, at(1, 0), at(0, (rank + 1) % 4)), kHarmlessAge);
-      EXPECT_GE(age(at(0, rank), at(1, 0)), kTimeout);
-      EXPECT_GE(age(at(1, 0), at(0, rank)), kTimeout);
+      EXPECT_LT(oldest(4s, rank_at(0, (rank + 1) % 4), rank_at(1, 0)), kHarmlessAge);
+      EXPECT_LT(oldest(6s, rank_at(1, 0), rank_at(0, (rank + 1) % 4)), kHarmlessAge);
+      EXPECT_GE(age(rank_at(0, rank), rank_at(1, 0)), kTimeout);
+      EXPECT_GE(age(rank_at(1, 0), rank_at(0, rank)), kTimeout);
     }
   }
 }
@@ -169,8 +169,8 @@ TEST_F(Machines, ACutInOneDirectionEndsAllProofsAndBlocksNoPort) {
   passes = [](auto& from, auto&) { return from.ip == address_of(0, 0).ip; };
   run_for(5s);
   for (std::uint32_t host = 0; host < 2; ++host) {
-    EXPECT_GE(age(at(host, 1), at(1 - host, 1)), 5s);
-    EXPECT_EQ(at(host, 1).link.blocked_towards(address_of(1 - host, 1)), kNever);
+    EXPECT_GE(age(rank_at(host, 1), rank_at(1 - host, 1)), 5s);
+    EXPECT_EQ(rank_at(host, 1).link.blocked_towards(address_of(1 - host, 1)), kNever);
   }
 }
 
@@ -196,7 +196,7 @@ TEST_F(Machines, AMachineWhoseAnswersComeSecondsLateIsNeitherGivenUpNorAskedHard
   delay = 2s;
   run_for(10s);
   EXPECT_LT(packets_a_second(1), 3.6);
-  EXPECT_LT(oldest(1min, at(0, 3), at(1, 0)), 7s);
+  EXPECT_LT(oldest(1min, rank_at(0, 3), rank_at(1, 0)), 7s);
 }
 
 TEST_F(Machines, AQueueCountsAsOverloadOnBothSidesOnlyWhileItStands) {
@@ -206,7 +206,7 @@ TEST_F(Machines, AQueueCountsAsOverloadOnBothSidesOnlyWhileItStands) {
     delay = each_way;
     run_for(30s);
     for (std::uint32_t host = 0; host < 2; ++host)
-      EXPECT_EQ(at(host, 0).link.report_on(address_of(1 - host, 0), 0, now).value().overloaded, each_way != kStep);
+      EXPECT_EQ(rank_at(host, 0).link.report_on(address_of(1 - host, 0), 0, now).value().overloaded, each_way != kStep);
   }
 }
 
@@ -215,7 +215,7 @@ TEST_F(Machines, ALongPathIsNotTakenForAnOverloadForLong) {
   add_machine(0, 1), add_machine(1, 1);
   watch_all(0, 1);
   run_for(30s);
-  EXPECT_FALSE(at(0, 0).link.report_on(address_of(1, 0), 0, now).value().overloaded);
+  EXPECT_FALSE(rank_at(0, 0).link.report_on(address_of(1, 0), 0, now).value().overloaded);
 }
 
 TEST_F(Machines, ASuccessorAtThePortProvesNothingAboutItsPredecessor) {
@@ -224,12 +224,12 @@ TEST_F(Machines, ASuccessorAtThePortProvesNothingAboutItsPredecessor) {
   const std::uint64_t first = start(peer, *states[1]);
   watch_all(0, 1);
   run_for(3s);
-  EXPECT_TRUE(at(0, 0).link.report_on(peer, first, now));
+  EXPECT_TRUE(rank_at(0, 0).link.report_on(peer, first, now));
   ranks.erase(peer);
   const std::uint64_t second = start(peer, *states[1]);
   run_for(3s);
-  EXPECT_FALSE(at(0, 0).link.report_on(peer, first, now));
-  EXPECT_TRUE(at(0, 0).link.report_on(peer, second, now));
+  EXPECT_FALSE(rank_at(0, 0).link.report_on(peer, first, now));
+  EXPECT_TRUE(rank_at(0, 0).link.report_on(peer, second, now));
 }
 
 TEST_F(Machines, ProcessesThatShareAnAddressButNoMemoryAreEachAsked) {
@@ -237,7 +237,7 @@ TEST_F(Machines, ProcessesThatShareAnAddressButNoMemoryAreEachAsked) {
   for (std::uint32_t rank = 0; rank < 16; ++rank) add_machine(1, 1, rank);
   watch_all(0, 1);
   run_for(3s);
-  for (std::uint32_t rank = 0; rank < 16; ++rank) EXPECT_LT(oldest(3s, at(0, 1), at(1, rank)), 1750ms);
+  for (std::uint32_t rank = 0; rank < 16; ++rank) EXPECT_LT(oldest(3s, rank_at(0, 1), rank_at(1, rank)), 1750ms);
 }
 
 TEST_F(Machines, AllOfAMachineLearnThatAPeerIsBehindOrHasExited) {
@@ -246,22 +246,22 @@ TEST_F(Machines, AllOfAMachineLearnThatAPeerIsBehindOrHasExited) {
   const std::uint64_t incarnation = start(peer, *states[1]);
   watch_all(0, 1);
   for (const bool behind : {true, false}) {
-    at(1, 1).behind = behind;
+    rank_at(1, 1).behind = behind;
     run_for(3s);
-    EXPECT_EQ(at(0, 1).link.report_on(peer, 0, now).value().behind, behind);
-    EXPECT_FALSE(at(0, 1).link.report_on(address_of(1, 0), 0, now).value().behind);
+    EXPECT_EQ(rank_at(0, 1).link.report_on(peer, 0, now).value().behind, behind);
+    EXPECT_FALSE(rank_at(0, 1).link.report_on(address_of(1, 0), 0, now).value().behind);
   }
-  at(1, 1).stopped = true;
-  at(0, 0).link.on_exit(peer, incarnation);
+  rank_at(1, 1).stopped = true;
+  rank_at(0, 0).link.on_exit(peer, incarnation);
   run_for(1s);
-  EXPECT_TRUE(at(0, 1).link.report_on(peer, incarnation, now).value().exited);
+  EXPECT_TRUE(rank_at(0, 1).link.report_on(peer, incarnation, now).value().exited);
 }
 
 TEST_F(Machines, AllGoBackToSleepOnceNobodyWaits) {
   add_machine(0, 4), add_machine(1, 4);
-  at(0, 0).watched[address_of(1, 0)] = now;
+  rank_at(0, 0).watched[address_of(1, 0)] = now;
   run_for(5s);
-  at(0, 0).watched.clear();
+  rank_at(0, 0).watched.clear();
   run_for(10s);
   EXPECT_EQ(packets_a_second(0), 0);
   for (const auto& [own, rank] : ranks) EXPECT_EQ(rank.link.next_deadline(), kNever);

@@ -33,6 +33,11 @@ static const sennit::test::Scenarios kTable{
       has 1 '^error 6 after'
       holds "$(awk '/^error/ { print $4 }' "$log")" '<=' 10
     )sh"},
+    {.name = "proven_exit_is_a_remote_error", .cores = 2, .script = kRanks + R"sh(
+      netlab() { "${@:3}"; }  # On one machine, an exit is proved at once.
+      SENNIT_INTERFACE=lo ranks 12 kill
+      has 1 '^error 6 after'
+    )sh"},
     {.name = "abort_takes_memory_back", .cases = {"10", "12"}, .cores = 2, .script = kRanks + R"sh(
       lab 2
       ranks $1 abort; wait $other
