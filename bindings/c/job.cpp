@@ -29,7 +29,7 @@ int sennit_barrier(sennit_job* job) {
 int sennit_all_gather(sennit_job* job, const void* mine, size_t size, void* all) {
   return guarded([&] {
     const auto gathered = job->joined().all_gather_bytes({static_cast<const std::byte*>(mine), size});
-    std::ranges::copy(gathered, static_cast<std::byte*>(all));
+    std::copy_n(gathered.data(), gathered.size(), static_cast<std::byte*>(all));
   });
 }
 

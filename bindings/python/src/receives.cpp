@@ -700,7 +700,7 @@ void Receives::set_aside(Receive& receive) {
   const ConstBytes message = message_of(receive);
   vacate(receive);
   use_spare(receive, receive.room.size());
-  std::ranges::copy(message, receive.room.begin());
+  std::copy_n(message.data(), message.size(), receive.room.data());
 }
 
 /// Moves it to spare memory. Returns false if its message is landing.
@@ -724,7 +724,8 @@ bool Receives::copy_from_spare(Receive& receive) {
   if (!receive.spare || !receive.buffer || message_of(receive).empty()) return true;
   const Bytes target = receive.buffer->bytes();
   if (!std::ranges::all_of(occupants_of(target), [&](Receive* occupant) { return evict(*occupant); })) return false;
-  std::ranges::copy(message_of(receive), target.begin());
+  const ConstBytes message = message_of(receive);
+  std::copy_n(message.data(), message.size(), target.data());
   return true;
 }
 
