@@ -180,7 +180,10 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   if (!not_before(sent, search->won_at)) return false;
   search->won_at = now + wire::kTick;
   search->guesses = 0;
-  if (++search->wins >= kWinsToMove) {
+  // Where answers are late, one guess after another can be answered before the first race is due. That proves nothing.
+  const bool has_raced = search->heeded_relay != 0 || sent >= search->present_tried_at;
+  search->wins = std::min<int>(search->wins + 1, has_raced ? kWinsToMove : kWinsToMove - 1);
+  if (search->wins == kWinsToMove) {
     for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) notes_.rest(turn, kAllPeers);
     notes_.set_patience(notes_.patience(now) / 2, now);
     // A detour also wins while a path is only slow to open, which is no reason to spare a hub less.
@@ -253,7 +256,10 @@ void PathSearch::race(const Address& peer, Search& search, Time now) {
       challenge(peer, search, present, Step::challenge, now);
     }
     // Most silences are false alarms, which the present path alone can end at half the cost.
-    if (!std::exchange(search.present_path_tried, true)) return;
+    if (search.present_tried_at == kNever) {
+      search.present_tried_at = now;
+      return;
+    }
   }
   challenge(peer, search, candidate.path, Step::challenge, now);
 }

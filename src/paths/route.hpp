@@ -62,8 +62,8 @@ struct Search {
   bool hurried = false;
   /// Whether half of the peer's deadline has passed, so that the machine sends trials as fast as it ever does.
   bool at_risk = false;
-  /// Whether the present path has been challenged or probed again since a candidate responded.
-  bool present_path_tried = false;
+  /// When the present path was first challenged or probed again after a candidate responded.
+  Time present_tried_at = kNever;
   bool detours_turn = false;  ///< Whether the next guess should be a detour. Direct guesses and detours alternate.
   bool moved = false;         ///< Whether the path has changed, or been confirmed by the peer, during this search.
 };
