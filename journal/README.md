@@ -60,6 +60,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 **Congestion and paths**
 
+- [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion control.
 - [collapse.md](collapse.md): why the load must fall when most packets are lost.
 - [overload.md](overload.md): how overload was taken for loss, at 200 µs a packet.

@@ -115,7 +115,7 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 399, 363 are fixed and 36 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 399, 364 are fixed and 35 are open.
 
 | bug | state |
 |---|---|
@@ -130,7 +130,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [hub_error_is_late_amid_trouble](hub_error_is_late_amid_trouble.md) | fixed |
 | [hub_trusts_any_answer](hub_trusts_any_answer.md) | fixed |
 | [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md) | fixed |
-| [lossy_sender_slows_the_others](lossy_sender_slows_the_others.md) | **open** |
+| [lossy_sender_slows_the_others](lossy_sender_slows_the_others.md) | fixed |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | fixed |
 | [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |

@@ -1,6 +1,6 @@
 # One sender with heavy loss slows all who send to the same process
 
-**Open.** On overloaded cores, with 30% loss for one worker, `sennit chaos` finds 11 to 40 s without a success, also between workers that lose nothing. Nothing fails, and data keeps moving.
+**Fixed in the simulator.** On overloaded cores, with 30% loss for one worker, `sennit chaos` found 11 to 40 s without a success, also between workers that lose nothing. Nothing fails, and data keeps moving.
 **Found by** [a review](review-record-and-stall.md). It is no regression against 962aafe.
 
 **Cause.** A receiver has one congestion window, and one estimate of random loss, for all its senders. Among the others' packets, one sender's 30% left that estimate under 2%.
@@ -19,4 +19,7 @@ Where processes wait 15 to 30 ms for a core, it left a receiver 0.5 MB a second.
 On real processes the stalls stayed: the longest were 15 and 35 s, against 21 and 38 s without it. An estimate learns only from packets that met no queue, and on busy cores most seem to have met one.
 It would also change how every incast judges its losses, so it was not kept.
 
-**Test.** The scenario `lossy_sender_slows_the_others`, an expected failure, runs the simulation with a round trip of 10 ms. The review's page has the command for real processes.
+**Fix.** A sender is compared with the machine's others over the same period, whether or not its packets met a queue. If it has four times as many gaps, it gets a congestion control of its own.
+[pacing.md](../pacing.md#one-lossy-sender) has the rest. The run on real, overloaded cores has not been repeated.
+
+**Test.** The scenario `lossy_sender_slows_the_others` runs the simulation with a round trip of 10 ms. The review's page has the command for real processes.

@@ -1,12 +1,26 @@
 #include "reliable/congestion/congestion_monitor.hpp"
 
 namespace sennit::reliable {
+namespace {
 
-void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived,
-                                bool incast, Time now) {
+/// Takes in an RTT sample, and returns the shortest that any session has had with that machine. Of so many sessions,
+/// some have met no queue. Like a session's own minimum it creeps up, in case the path has become longer.
+Duration share_min_rtt(link::RemoteMachine& remote, Duration rtt, Time now) {
+  using namespace std::chrono_literals;
+  const Duration rise = remote.min_rtt_turn.take_turn(8ms, now) ? 1us : 0us;
+  remote.min_rtt.update([&](Duration least) { return least == Duration::zero() ? rtt : std::min(least + rise, rtt); });
+  return remote.min_rtt.get();
+}
+
+}  // namespace
+
+void CongestionMonitor::measure_delay(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent,
+                                      Time arrived, bool incast, Time now) {
   QueueingDelay& queueing_delay = active.session->queueing_delay;
   const auto rtt = active.out.take_sample();
   if (rtt && incast) queueing_delay.presume_min_rtt(network_.min_rtt());
+  if (rtt && !sample.local && sample.new_bytes != 0)
+    queueing_delay.presume_min_rtt(share_min_rtt(machine_.machine_at(*active.address, now), *rtt, now));
   const Duration delay = queueing_delay.measure(sent, arrived, rtt);
   if (queueing_delay.has_rtt() && !sample.local && active.in.age_behind_newest(sent) == Duration::zero())
     queues_.saw(active.address->ip, std::max(delay, sample.burst_delay), now);
@@ -19,12 +33,48 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
   }
   sample.lag = network_.wait_for_cores();
   sample.min_rtt = network_.min_rtt();
+  sample.path_rtt = queueing_delay.min_rtt();
+  if (queueing_delay.has_rtt() && !sample.local && sample.new_bytes != 0)
+    sample.met_common_queue = pacer_.on_delay(sample, delay, arrived);
+}
+
+double CongestionMonitor::set_aside_own_losses(ReceiveState& stream, CongestionSample& sample, Time now) {
+  if (!stream.lossy_sender.observe(sample, machine_.loss_tally)) {
+    stream.own_control.reset();
+    stream.credit.own_window = UINT32_MAX;
+    return 0;
+  }
+  if (!stream.own_control) {
+    stream.own_control = std::make_unique<CongestionControl>(control_);
+    control_.forget_losses();
+  }
+  CongestionControl& own = *stream.own_control;
+  if (stream.credit.wants_more()) own.cwnd().on_limited();
+  own.on_arrival(sample, false, stream.lossy_sender.suspects_overflow, now);
+  stream.credit.own_window = static_cast<std::uint32_t>(own.cwnd().window());
+  sample.forget_losses();
+  sample.filled_gap = false;
+  sample.has_own_losses = true;
+  return own.random_loss();
+}
+
+void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived,
+                                const GrantScheduler& grants, Time now) {
+  measure_delay(active, sample, sent, arrived, grants.incast(), now);
+  active.in.credit.distance = distance_of(sample);
+  sample.more_to_come =
+      std::max(active.in.credit.demand, active.in.reassembly.highest()) > active.in.reassembly.total();
   if (sample.ecn_marked) statistics_.packets_ecn_marked += sample.packets;
-  if (control_.on_arrival(sample, incast, active.in.suspects_overflow, now)) {
+  if (sample.new_bytes != 0)
+    control_.cwnd().set_path_room(path_room_.on_read(sample.new_bytes, sample.path_rtt, arrived, now));
+  if (path_room_.explains_gap(arrived)) sample.forget_losses();
+  const double own_loss = sample.local ? 0 : set_aside_own_losses(active.in, sample, now);
+  if (control_.on_arrival(sample, grants.incast(), active.in.suspects_overflow, now)) {
     ++statistics_.cwnd_reductions;
     tracer_.trace(TraceEvent::cwnd_reduction, active.peer);
   }
-  network_.set_random_loss(control_.random_loss());
+  if (!sample.local) pacer_.on_arrival(sample, control_.saw_congestion(), grants.in_flight(), arrived, now);
+  network_.set_random_loss(std::max(control_.random_loss(), own_loss));
 }
 
 }  // namespace sennit::reliable

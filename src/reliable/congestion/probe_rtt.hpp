@@ -23,7 +23,9 @@ class ProbeRtt {
   bool draining(bool heavy_loss, Duration min_rtt, Time now) {
     if (now < ends_) return true;
     if (!heavy_loss || min_rtt == kForever) return false;
-    const Duration length(std::bit_ceil(static_cast<std::uint64_t>((kRoundTrips * min_rtt).count())));
+    // A queue can be many times as long as a short path, but seldom as a long one.
+    const Duration least = std::clamp(kUsualLength, kLeastRoundTrips * min_rtt, kMostRoundTrips * min_rtt);
+    const Duration length(std::bit_ceil(static_cast<std::uint64_t>(least.count())));
     if (begins_ == kNever) {
       period_ = std::clamp<Duration>(2 * period_, length, length * (1 << 16));
       begins_ = now + (period_ - now.time_since_epoch() % period_);
@@ -34,7 +36,8 @@ class ProbeRtt {
   }
 
  private:
-  static constexpr int kRoundTrips = 16;
+  static constexpr int kLeastRoundTrips = 3, kMostRoundTrips = 16;
+  static constexpr Duration kUsualLength = std::chrono::milliseconds(32);
 
   Duration period_{};
   Time begins_ = kNever;

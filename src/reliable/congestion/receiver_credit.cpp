@@ -45,10 +45,11 @@ std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
   // A little more, so that a backlog that was counted a little short still fits.
   const std::uint64_t wanted = credit.demand - credit.limit + 2 * kLeastUsefulGrant;
   // One busy sender must not hold the whole window while others could use it.
-  const std::uint64_t share = queue_.size() > (credit.place != 0 ? 1 : 0) ? contested_share() : cwnd_.window();
+  const std::uint64_t share = std::min<std::uint64_t>(
+      queue_.size() > (credit.place != 0 ? 1 : 0) ? contested_share() : cwnd_.window(), credit.own_window);
   const std::uint64_t room =
       std::min(share - std::min<std::uint64_t>(share, credit.counted), credit.ceiling - credit.limit);
-  return room >= std::min(wanted, quantum()) ? std::min(wanted, room) : 0;
+  return room >= std::min({wanted, quantum(), std::uint64_t{credit.own_window / 2}}) ? std::min(wanted, room) : 0;
 }
 
 bool GrantScheduler::uncount(const Credit& credit) {
@@ -69,7 +70,7 @@ void GrantScheduler::update(Credit& credit) {
     in_flight_ += credit.counted;
   }
 
-  if (credit.wants_more()) cwnd_.on_limited();
+  if (credit.wants_more() && paced_until_ == kNever) cwnd_.on_limited();
   if (credit.place != 0 || worth_granting(credit) == 0) return;
   credit.place = granted_ + std::min(credit.demand - credit.limit, kLargestSizeRanked) * kSizeWeight;
   queue_.push_back({credit.place, &credit});
@@ -92,7 +93,27 @@ std::uint64_t GrantScheduler::free_window(Time now) {
   return cwnd_.window() - std::min(cwnd_.window(), in_flight_);
 }
 
+std::uint64_t GrantScheduler::size_grant(const Credit& credit, std::uint64_t worth, std::uint64_t most, Time now) {
+  const bool paced = pacer_ != nullptr && credit.distance != Distance::local;
+  const std::uint64_t allowed =
+      paced ? pacer_->draw(credit.distance, most, credit.limit + most >= credit.demand, now) : most;
+  if (paced && allowed == 0) {
+    paced_until_ = pacer_->due();
+    return 0;
+  }
+  // The slack beyond the demand is not in flight, and without it the last few bytes would need a grant of their own.
+  std::uint64_t bytes = worth;
+  if (credit.limit + allowed < credit.demand) {
+    bytes = allowed > packet_ ? allowed - allowed % packet_ : allowed;
+    // The sender's ACK frame would otherwise trail each of the pacer's small grants as a packet of its own.
+    if (allowed < most) bytes -= wire::AckFrame::kFixedBytes;
+  }
+  if (paced) pacer_->spend(bytes);
+  return bytes;
+}
+
 Credit* GrantScheduler::grant_next(Time now) {
+  paced_until_ = kNever;
   for (; !queue_.empty(); leave_queue()) {
     Credit& credit = *queue_.front().credit;
     const std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
@@ -104,10 +125,8 @@ Credit* GrantScheduler::grant_next(Time now) {
     }
     blocked_since_ = kNever;
 
-    std::uint64_t bytes = std::min(worth, free);
-    // The slack beyond the demand is not in flight, and without it the last few bytes would need a grant of their own.
-    if (credit.limit + bytes >= credit.demand) bytes = worth;
-    if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
+    const std::uint64_t bytes = size_grant(credit, worth, std::min(worth, free), now);
+    if (bytes == 0) return nullptr;
     if (credit.write_offs != write_offs_) credit.counted = 0;  // With a new grant it counts again.
     SENNIT_ASSERT(bytes != 0 && credit.active && !credit.stalled && credit.limit + bytes <= credit.ceiling);
     credit.limit += bytes;
@@ -123,7 +142,8 @@ Credit* GrantScheduler::grant_next(Time now) {
 wire::Offset GrantScheduler::announce(Credit& credit) const {
   if (credit.active && !credit.wants_more()) {
     SENNIT_ASSERT(senders_ != 0);
-    const std::uint64_t share = cwnd_.window() / senders_ / (queue_.empty() ? 1 : 2);
+    const std::uint64_t window = std::min<std::uint64_t>(cwnd_.unattended(), credit.own_window);
+    const std::uint64_t share = window / senders_ / (queue_.empty() ? 1 : 2);
     const wire::Offset granted = std::min(credit.limit, credit.demand + 2 * kLeastUsefulGrant);
     credit.limit = std::max(granted, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));
   }

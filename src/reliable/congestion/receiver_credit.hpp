@@ -1,10 +1,11 @@
 // Receiver credit: shares the congestion window among all who send to this endpoint, as grants in the manner of Homa.
 //
 // A grant is a stream offset up to which a peer may send. Senders report their backlog. Those that need more than they
-// hold queue here, shortest remaining first (SRPT), and are served as granted bytes arrive. Unlike in Homa, waiting
-// ages a place in the queue, so nobody starves; and in place of a fixed unscheduled allowance, a sender that has been
-// active lately is pre-granted an equal share of the window, so that the next step of a lock-step job starts without a
-// round trip. A share of less than one packet, as with a thousand senders, is not pre-granted.
+// hold queue here, shortest remaining first (SRPT), and are served as granted bytes arrive and the machine's pacer
+// allows. Unlike in Homa, waiting ages a place in the queue, so nobody starves; and in place of a fixed unscheduled
+// allowance, a sender that has been active lately is pre-granted an equal share of the window, so that the next step of
+// a lock-step job starts without a round trip. A share of less than one packet, as with a thousand senders, is not
+// pre-granted.
 //
 // Invariant: no waiting sender is served while the bytes in flight fill the window. Bytes are in flight if they are
 // granted, within the reported backlog and not yet received. Two kinds do not count: those of a stalled sender, and
@@ -15,6 +16,8 @@
 #include <vector>
 
 #include "reliable/congestion/congestion_window.hpp"
+#include "reliable/congestion/grant_pacer.hpp"
+#include "reliable/congestion/waiting_list.hpp"
 #include "transport/peer_table.hpp"
 #include "wire/session_packet.hpp"
 
@@ -41,6 +44,9 @@ struct Credit {
   bool active = false;  ///< Whether the sender has sent data or asked for a grant, and so gets a share of the window.
   /// Whether the sender has left its grant unused through several timeouts, so that it no longer counts as in flight.
   bool stalled = false;
+  Distance distance = Distance::site;
+  /// The window of a sender that has a congestion control of its own. See lossy_sender.hpp.
+  std::uint32_t own_window = UINT32_MAX;
 
   /// The bytes that are granted, within the reported backlog and not yet received.
   std::uint64_t expected() const;
@@ -49,12 +55,16 @@ struct Credit {
 
 class GrantScheduler {
  public:
-  GrantScheduler(CongestionWindow& cwnd, std::size_t packet_payload) : cwnd_(cwnd), packet_(packet_payload) {}
+  /// Without a `pacer`, grants are bounded by the window alone.
+  GrantScheduler(CongestionWindow& cwnd, std::size_t packet_payload, GrantPacer* pacer = nullptr)
+      : cwnd_(cwnd), packet_(packet_payload), pacer_(pacer) {}
 
   /// Call after changing the credit's demand, arrivals, ceiling or `stalled`.
   void update(Credit& credit);
   /// Raises the limit of the next sender in the queue, if the window allows, and returns its credit.
   Credit* grant_next(Time now);
+  /// When `grant_next` must be called again even if nothing arrives.
+  Time next_deadline() const { return !queue_.empty() ? paced_until_ : turned_away_.empty() ? kNever : Time{}; }
   /// Returns the limit to tell the sender now. For an active sender whose backlog is covered, first resets the
   /// pre-granted part to its current share, which may lower the limit.
   wire::Offset announce(Credit& credit) const;
@@ -66,6 +76,9 @@ class GrantScheduler {
   /// Whether so many senders are queued for a grant that this counts as an incast.
   bool incast() const { return queue_.size() >= kIncastSenders; }
   std::size_t waiting() const { return queue_.size(); }
+  bool idle() const { return queue_.empty() && turned_away_.empty(); }
+  std::size_t in_flight() const { return in_flight_; }
+  WaitingList& turned_away() { return turned_away_; }
 
  private:
   static constexpr std::size_t kIncastSenders = 32;
@@ -84,12 +97,18 @@ class GrantScheduler {
   /// The bytes of the window that are not in flight. First writes off all that is, if it has blocked grants for too
   /// long.
   std::uint64_t free_window(Time now);
+  /// The size of the grant for a sender that is `worth` so many bytes, of which the window allows `most`. It is 0 if
+  /// the pacer makes it wait.
+  std::uint64_t size_grant(const Credit& credit, std::uint64_t worth, std::uint64_t most, Time now);
   /// Takes the credit's bytes out of the total in flight. Returns false if they had been written off.
   bool uncount(const Credit& credit);
   void leave_queue();
 
   CongestionWindow& cwnd_;
   std::size_t packet_;
+  GrantPacer* pacer_;
+  Time paced_until_ = kNever;  ///< When to ask the pacer again, if it is what holds the next grant up.
+  WaitingList turned_away_;
   /// The senders that wait for a grant, as a heap by `place`. An entry whose place differs from its credit's is stale.
   std::vector<Waiter> queue_;
   /// The total of all bytes ever granted. A sender's place in the queue starts from it, so earlier senders come first.

@@ -8,7 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 /// How long 24 MiB take over a sound path to a process that also receives from a host whose link has this `loss`.
-Duration time_beside(double loss) {
+/// With only two `receives`, the sound sender must also wait for one of the other's messages to end.
+Duration time_beside(double loss, std::size_t receives = 2) {
   constexpr Node kReceiver = 0, kSound = 1, kLossy = 2;
   ScenarioOptions options;
   options.topology.round_trip = 10ms;
@@ -17,8 +18,8 @@ Duration time_beside(double loss) {
   cluster.set_climate({.bad_link_loss = loss, .bad_host = kLossy});
   std::vector<std::byte> source(24 << 20), sink(source.size());
   const auto keep_posted = [&](Node node, Time from, auto post) {
-    cluster[node].start(from, [&member = cluster[node], post] {
-      if (member.pending() < 2) post(member);
+    cluster[node].start(from, [&member = cluster[node], post, least = node == kReceiver ? receives : 2] {
+      if (member.pending() < least) post(member);
       return false;
     });
   };
@@ -33,9 +34,13 @@ Duration time_beside(double loss) {
   return cluster.now() - start;
 }
 
-// An open bug: the scenario lossy_sender_slows_the_others runs it. The two senders share the window, hence the margin.
-TEST(LossySender, DISABLED_LeavesASoundSenderItsShareOfTheWindow) {
+// The two senders share the window, hence the margin.
+TEST(LossySender, LeavesASoundSenderItsShareOfTheWindow) {
   EXPECT_LT(time_beside(0.3) / 1ms, 4 * time_beside(0) / 1ms);
+}
+
+TEST(LossySender, HardlySlowsASoundSenderWhoseReceiveIsPosted) {
+  EXPECT_LT(time_beside(0.3, 4) / 1ms, 2 * time_beside(0, 4) / 1ms);
 }
 
 }  // namespace

@@ -100,8 +100,6 @@ static const sennit::test::Scenarios kTable{
       logged sennit sim faults --seed 7105556 || { control has + "VIOLATION of P4-bounded"; false; }
     )sh"},
 
-    // The case is among the simulator's own tests, where it is disabled.
-    {.name = "lossy_sender_slows_the_others",
-     .open = "A sound sender takes over four times as long beside one with 30% loss",
-     .script = "unit_test test_sim 'LossySender.*'"},
+    // The case is among the simulator's own tests.
+    {.name = "lossy_sender_slows_the_others", .script = "unit_test test_sim 'LossySender.*'"},
 };
