@@ -86,3 +86,20 @@ Two hosts send to a third through a real port of 1 Gbit/s. Cells are Sennit's sh
 | 2 MB | 76; 80, 73, 91 | 76; 79, 85 | 27; 58, 38 |
 
 So a third for each side is missed, as it was before. In a shallow queue BBR ignores the loss that it causes, and starves whatever heeds loss. In a deep one the flow that starts first keeps its lead for longer than these runs.
+
+## Seeds and sizes that were not used for tuning
+
+| | before | after | aim |
+|---|---|---|---|
+| dense, with 4,096 senders, two seeds | 83, 28 | 97.9, 0.45 | 97, 0.5 |
+| 2,880 senders of 192 KB to 96 ranks, at 10 Gbit/s | 81, 37 | 98.0, 0.48 | |
+| 1,536 senders to 192 ranks, at 100 Gbit/s | 89, 32 | 93.3, 2.5 | |
+| trunk, three seeds | 89, 32 | 96, **3.4** | 95, 2 |
+| trunk, with 192 senders of 2 MB and 48 receivers | 94, 25 | 96.8, 1.7 | |
+| stock; with three senders at 10 Gbit/s and 2 ms | 8; 10 | 89.7; 89.6 | 88 |
+| the small night with 1,024 ranks, ms | 41.6 | **37.8** | 30 |
+| a gather from 63,999 strangers, s | 7.6 | 1.18 | 1.2 |
+
+The earlier trial ran that night in 30 ms, with gentler growth, shared timers and a simulated socket that merges less. With the senders' adapters paced as well it took 26.6.
+
+The change of timing also showed an older fault. On overloaded cores, one seed in eight left a sound path, because four guesses were answered before the present path had been challenged once. A move now needs that challenge.
