@@ -8,6 +8,9 @@ target_link_libraries(delay-line PRIVATE Threads::Threads)
 add_executable(pingpong python/pingpong.cpp)
 target_link_libraries(pingpong PRIVATE Sennit::sennit)
 
+add_executable(dense-machine dense_machine.cpp)
+target_link_libraries(dense-machine PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
+
 # The night over the baselines, for bench/run compare. Each is built only where its library is installed.
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
 function(mpi_program name sources)
