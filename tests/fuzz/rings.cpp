@@ -29,6 +29,8 @@ struct SharedMemory {
     }
   }
 
+  SessionMemory& session() const { return *views[0].session_memory.as<SessionMemory>(); }
+
   Incarnation incarnation{1};
   IncarnationPage page{incarnation};
   std::array<BouncePool, 2> bounce_pools;
@@ -42,9 +44,11 @@ class Party final : TransportNotes {
       : application_(settings, false),
         ours_(memory.views[side].our_side()),
         theirs_(memory.views[side].their_side()),
+        large_ring_(memory.session().large_rings[side]),
+        high_fan_in_(side == 0),
         reader_(kPeer, application_, application_.statistics(), memory.views[side]),
-        writer_(kPeer, {application_, application_.statistics(), memory.bounce_pools[side], memory.draft}, ours_,
-                theirs_) {
+        writer_(kPeer, {application_, application_.statistics(), memory.bounce_pools[side], memory.draft, high_fan_in_},
+                memory.session(), side, 1 - side) {
     application_.attach(*this);
   }
 
@@ -69,12 +73,22 @@ class Party final : TransportNotes {
       ours_.consumed += input.number();
     } else {
       // Mostly in the frames that are about to be read.
-      const std::size_t at = (theirs_.consumed + (choice % 2 == 0 ? input.below(64) : input.number())) % kRingBytes;
-      store(&ours_.ring[at], load<std::uint64_t>(&ours_.ring[at]) + input.number());
+      const std::size_t at = theirs_.consumed + (choice % 2 == 0 ? input.below(64) : input.number());
+      std::byte* place = choice % 4 < 2 ? &ours_.small_ring[at % kSmallRingBytes]
+                                        : &large_ring_[(at - bytes_before_large_ring()) % kLargeRingBytes];
+      store(place, load<std::uint64_t>(place) + input.number());
     }
   }
 
  private:
+  /// Exact if the stream left the small ring on its first lap.
+  std::size_t bytes_before_large_ring() const {
+    std::size_t at = 0;
+    while (at + kCacheLine < kSmallRingBytes && load<std::uint16_t>(&ours_.small_ring[at]) != kChangeOfRing)
+      at += kCacheLine;
+    return at + kCacheLine;
+  }
+
   void request_send(PeerIndex) override {}
   bool send_now(PeerIndex, const PushedRecords& records) override {
     return close_reason_ == Errc::ok && writer_.send_now(records);
@@ -85,6 +99,8 @@ class Party final : TransportNotes {
   Application application_;
   Side& ours_;
   const Side& theirs_;
+  LargeRing& large_ring_;
+  const bool high_fan_in_;
   RecordReader reader_;
   RecordWriter writer_;
   Errc close_reason_ = Errc::ok;
@@ -95,7 +111,7 @@ class Party final : TransportNotes {
 
 void attack(Input input) {
   static SharedMemory memory;
-  std::memset(memory.views[0].session_memory.as<std::byte>(), 0, sizeof(SessionMemory::sides));
+  std::memset(memory.views[0].session_memory.as<std::byte>(), 0, offsetof(SessionMemory, spills));
   const Settings settings = cramped_settings(input.get());
   std::array<Party, 2> parties{Party(settings, memory, 0), Party(settings, memory, 1)};
   while (!input.empty()) {

@@ -33,8 +33,13 @@ class BouncePool {
   void prefetch_returned() {
     if (const Block* block = returned_.front(); block != nullptr && block->written != 0) prefetch_slice();
   }
+  /// Tells the pool how many sessions share it. With more sessions than blocks, an all-to-all would touch every block
+  /// and still send most payloads another way, so then only `kBlocksWhenCrowded` are lent at a time.
+  void set_sessions(std::size_t sessions) { withheld_ = sessions > kBlocks ? kBlocks - kBlocksWhenCrowded : 0; }
 
  private:
+  static constexpr std::size_t kBlocksWhenCrowded = 16;  // See journal/shm-memory.md.
+
   struct Block {
     ListHook<Block> hook;
     Lease* holder = nullptr;
@@ -60,6 +65,7 @@ class BouncePool {
   /// end.
   BlockList returned_;
   std::size_t free_count_ = kBlocks;
+  std::size_t withheld_ = 0;  ///< How many of the free blocks must stay free.
 };
 
 /// The blocks that one session holds. Destroy it only once the session's reader will read no more.
@@ -89,7 +95,7 @@ class BouncePool::Lease {
   std::size_t most_held() const {
     return reader_.high_fan_in.load(std::memory_order_relaxed) ? kMostHeldAtHighFanIn : kMostHeld;
   }
-  bool may_acquire() const { return count_ < most_held() && count_ < pool_.free_count_; }
+  bool may_acquire() const { return count_ < most_held() && count_ + pool_.withheld_ < pool_.free_count_; }
   bool make_room();
   void acquire();
   void release_oldest();

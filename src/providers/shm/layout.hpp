@@ -13,14 +13,15 @@ namespace sennit::shm {
 
 /// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
 /// or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 10;
+inline constexpr std::uint16_t kLayoutVersion = 11;
 
 /// The distance in bytes between words that have different writers. It is two cache lines, since processors fetch them
 /// in pairs.
 inline constexpr std::size_t kApart = 2 * kCacheLine;
 
 // The sizes are weighed in journal/shm-rings.md.
-inline constexpr std::size_t kRingBytes = 15 << 10;
+inline constexpr std::size_t kSmallRingBytes = (2 << 10) - 2 * kApart;
+inline constexpr std::size_t kLargeRingBytes = 15 << 10;
 inline constexpr std::size_t kMaxFrameBytes = 4864;
 inline constexpr std::size_t kBlockBytes = 32 << 10;
 inline constexpr std::size_t kBlocks = 64;
@@ -74,13 +75,16 @@ struct Side {
   /// Goes with `copies_made`: 1 if the payload has gone, and nothing was copied.
   std::atomic<std::uint32_t> copy_lost;
 
-  /// The position, in bytes since the session began, up to which this side has read the other's ring.
+  /// The position, in bytes since the session began, up to which this side has read the other's rings.
   alignas(kApart) std::atomic<std::uint64_t> consumed;
 
-  /// The frames that this side writes. A frame never wraps: one that starts near the end runs on into the slack after
-  /// `kRingBytes`.
-  alignas(kApart) std::array<std::byte, kRingBytes + kMaxFrameBytes> ring;
+  /// The frames that this side writes while few are unread. One that reaches the end goes on at the start.
+  alignas(kApart) std::array<std::byte, kSmallRingBytes> small_ring;
 };
+
+/// The frames of one side that are not in its small ring. Here a frame never wraps: one that starts near the end runs
+/// on into the slack after `kLargeRingBytes`. It has its pages to itself, so that they can be given back.
+using LargeRing = std::array<std::byte, 20 << 10>;
 
 /// Stores the value only if it differs, since any store takes the cache line away from the peer.
 inline void update(std::atomic<std::uint32_t>& word, std::uint32_t value) {
@@ -95,6 +99,7 @@ using Spill = std::array<std::byte, 8 << 10>;
 /// can appear in it.
 struct SessionMemory {
   std::array<Side, 2> sides;
+  std::array<LargeRing, 2> large_rings;
   std::array<Spill, 2> spills;
 };
 
@@ -110,6 +115,7 @@ struct DoorbellBitmap {
 };
 
 static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
-static_assert(sizeof(SessionMemory::sides) == 40 << 10);
+static_assert(sizeof(SessionMemory::sides) == 4 << 10);
+static_assert(sizeof(LargeRing) >= kLargeRingBytes + kMaxFrameBytes);
 
 }  // namespace sennit::shm

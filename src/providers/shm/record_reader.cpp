@@ -37,7 +37,7 @@ RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& 
       client_(client),
       statistics_(statistics),
       memory_(memory),
-      ring_(memory.their_side(), memory.our_side()) {
+      ring_(*memory.session_memory.as<SessionMemory>(), memory.theirs, memory.ours) {
   for (std::size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
     selectors_[size_class] = ProtocolSelector(size_class == kLargestSizeClass);
   }
@@ -55,15 +55,21 @@ void RecordReader::receive(Errc& close_reason) {
     if (!take_copy(close_reason)) return;
     ring_.consume(stalled_frame_size_);
   }
+  RingReader::Unwrapped spare;
   for (std::size_t bytes = 0; bytes < kSliceBytes && close_reason == Errc::ok;) {
     const std::size_t size = ring_.next_size();
     if (size == 0) return;
-    if (size > kMaxFrameBody) {
+    if (size == kChangeOfRing) [[unlikely]] {
+      ring_.change_ring();
+      bytes += kRecordWeight;
+      continue;
+    }
+    const ConstBytes frame = ring_.body(size, spare);
+    if (frame.empty()) {
       close_reason = Errc::protocol_error;
       return;
     }
-    ring_.prefetch(size);
-    bytes += deliver({ring_.body(), size}, close_reason);
+    bytes += deliver(frame, close_reason);
     if (unread_.size != 0) [[unlikely]] {
       stalled_frame_size_ = size;
       return;

@@ -26,14 +26,15 @@ static_assert(kMaxSingleCopy <= RecordWord::kMaxPayload);
 
 }  // namespace
 
-RecordWriter::RecordWriter(PeerIndex peer, const Shared& shared, Side& ours, const Side& theirs)
+RecordWriter::RecordWriter(PeerIndex peer, const Shared& shared, SessionMemory& memory, std::size_t ours,
+                           std::size_t theirs)
     : peer_(peer),
       client_(shared.client),
       statistics_(shared.statistics),
       draft_(shared.draft),
-      theirs_(theirs),
-      ring_(ours, theirs),
-      lease_(shared.bounce_pool, theirs) {}
+      theirs_(memory.sides[theirs]),
+      ring_(memory, ours, theirs, shared.high_fan_in),
+      lease_(shared.bounce_pool, theirs_) {}
 
 bool RecordWriter::send(const Errc& close_reason) {
   if (stalled()) ring_.look_at_reader();

@@ -26,9 +26,10 @@ class RecordWriter {
     Statistics& statistics;
     BouncePool& bounce_pool;
     FrameDraft& draft;
+    const bool& high_fan_in;  ///< Whether the endpoint has too many sessions to keep a large ring for each.
   };
 
-  RecordWriter(PeerIndex peer, const Shared& shared, Side& ours, const Side& theirs);
+  RecordWriter(PeerIndex peer, const Shared& shared, SessionMemory& memory, std::size_t ours, std::size_t theirs);
 
   /// Sends a bounded number of records, and none once `close_reason` is set. Returns whether more could be sent at
   /// once.
@@ -44,6 +45,10 @@ class RecordWriter {
   bool resumable() const { return stalled() && ring_.reader_moved(); }
   /// Whether our ring holds frames that the peer has yet to read.
   bool unread() const { return !ring_.all_read(); }
+  bool records_unread() const { return ring_.records_unread(); }
+  bool holds_large_ring() const { return ring_.holds_large_ring(); }
+  /// See `RingWriter::shrink`.
+  void shrink_ring() { ring_.shrink(); }
 
   /// Returns to the client the payloads that the peer has read from our memory.
   void release_read_loans() {

@@ -3,12 +3,19 @@
 // in Open MPI's fast boxes. So a small frame costs one cache miss, and a frame whose writer died halfway does not
 // exist.
 //
-// The invariant is that the word at the reader's position shows the current lap only once its frame is complete.
+// Each direction of a session has a small ring, in the page of the control words, and a large one, which takes memory
+// only while it is needed. The stream is in one of them at a time, and a word in place of a frame moves it to the
+// other.
+//
+// The invariant, for each ring, is that the word at the reader's position shows the current lap only once its frame is
+// complete. The small ring always has a line free for the word that leaves it.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <cstring>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "providers/shm/layout.hpp"
@@ -28,41 +35,72 @@ struct FrameDraft {
   alignas(kCacheLine) std::array<std::byte, kMaxFrameBytes> bytes{};
 };
 
-/// Where the next frame starts. Writer and reader each keep their own, so the other cannot lead them out of the ring.
+/// What a frame's word announces in place of a size, to say that the stream goes on in the other ring.
+inline constexpr std::size_t kChangeOfRing = 0xffff;
+
+/// The room that a frame takes, in whole cache lines.
+constexpr std::size_t frame_bytes(std::size_t body_size) {
+  return (kFrameWordBytes + body_size + kCacheLine - 1) / kCacheLine * kCacheLine;
+}
+
+/// Where the next frame starts. Writer and reader each keep their own, so the other cannot lead them out of the rings.
 class RingCursor {
  public:
-  explicit RingCursor(Side& writer) : ring_(writer.ring.data()) {}
+  RingCursor(SessionMemory& memory, std::size_t writer)
+      : ring_{memory.sides[writer].small_ring.data(), kSmallRingBytes},
+        other_{memory.large_rings[writer].data(), kLargeRingBytes} {}
 
   std::uint64_t position() const { return position_; }
-  std::size_t line() const { return offset_ / kCacheLine; }
-  std::byte* body() const { return ring_ + offset_ + kFrameWordBytes; }
+  bool in_small_ring() const { return ring_.size == kSmallRingBytes; }
+  std::byte* ring() const { return ring_.start; }
+  std::size_t offset() const { return ring_.offset; }
+  std::size_t line() const { return offset() / kCacheLine; }
+  std::byte* body() const { return ring() + offset() + kFrameWordBytes; }
   std::atomic_ref<std::uint32_t> word() const {
-    return std::atomic_ref(*reinterpret_cast<std::uint32_t*>(ring_ + offset_));
+    return std::atomic_ref(*reinterpret_cast<std::uint32_t*>(ring() + offset()));
   }
-  std::uint32_t word_for(std::size_t body_size) const { return lap_ << 16 | static_cast<std::uint32_t>(body_size); }
+  std::uint32_t word_for(std::size_t body_size) const {
+    return ring_.lap << 16 | static_cast<std::uint32_t>(body_size);
+  }
   /// The size of the frame's body that `word` announces at this position, or 0 if the word is left from an earlier lap.
-  std::size_t announced_by(std::uint32_t word) const { return word >> 16 == lap_ ? word & 0xffff : 0; }
+  std::size_t announced_by(std::uint32_t word) const { return word >> 16 == ring_.lap ? word & 0xffff : 0; }
 
   void pass(std::size_t body_size) {
-    const std::size_t lines = (kFrameWordBytes + body_size + kCacheLine - 1) / kCacheLine;
-    const std::size_t step = std::min(lines * kCacheLine, kRingBytes - offset_);
+    const std::size_t step = frame_bytes(body_size);
     position_ += step;
-    offset_ += static_cast<std::uint32_t>(step);
-    if (offset_ < kRingBytes) return;
-    offset_ = 0;
-    lap_ = (lap_ + 1) & 0xffff;
+    ring_.offset += static_cast<std::uint32_t>(step);
+    if (ring_.offset < ring_.size) return;
+    ring_.offset -= ring_.size;
+    if (!in_small_ring()) position_ -= std::exchange(ring_.offset, 0);  // The slack does not count.
+    ring_.lap = (ring_.lap + 1) & 0xffff;
+  }
+  /// Passes a `kChangeOfRing`, and goes on where the other ring was left.
+  void change_ring() {
+    pass(0);
+    std::swap(ring_, other_);
   }
 
  private:
-  std::byte* ring_;
+  struct Ring {
+    std::byte* start;
+    std::uint32_t size;
+    std::uint32_t offset = 0;
+    std::uint32_t lap = 0;
+  };
+
   std::uint64_t position_ = 0;
-  std::uint32_t offset_ = 0;
-  std::uint32_t lap_ = 0;
+  Ring ring_, other_;
 };
 
 class RingWriter {
  public:
-  RingWriter(Side& writer, const Side& reader) : cursor_(writer), consumed_(reader.consumed) {}
+  /// `writer` and `reader` are the indices of the two sides. While `thrifty` is false, the stream moves to the large
+  /// ring after one lap of the small one, whether it needs the room or not.
+  RingWriter(SessionMemory& memory, std::size_t writer, std::size_t reader, const bool& thrifty)
+      : cursor_(memory, writer),
+        consumed_(memory.sides[reader].consumed),
+        large_ring_(memory.large_rings[writer]),
+        thrifty_(thrifty) {}
 
   /// Whether a frame of any size fits. It looks at the reader's cache line only when it must.
   bool has_room() {
@@ -74,6 +112,8 @@ class RingWriter {
   /// Whether the reader has moved since it was last looked at.
   bool reader_moved() const { return consumed_.load(std::memory_order_relaxed) != known_consumed_; }
   bool all_read() const { return consumed_.load(std::memory_order_acquire) == position(); }
+  /// Whether more is unread than a move to the small ring, which nobody waits for.
+  bool records_unread() const { return position() != left_large_ring_at_ && !all_read(); }
 
   std::uint64_t position() const { return cursor_.position(); }
 
@@ -87,6 +127,7 @@ class RingWriter {
   /// in one go and crosses once.
   void publish(const FrameDraft& draft, std::size_t body_size) {
     SENNIT_ASSERT(body_size != 0 && body_size <= kMaxFrameBody);
+    if (cursor_.in_small_ring() && publish_or_leave_small_ring(draft, body_size)) return;
     const RingCursor frame = cursor_;
     cursor_.pass(body_size);
     std::byte* start = frame.body() - kFrameWordBytes;
@@ -105,6 +146,11 @@ class RingWriter {
     frame.word().store(frame.word_for(body_size), std::memory_order_release);
   }
 
+  bool holds_large_ring() const { return holds_large_ring_; }
+  /// Takes one step towards giving the large ring's pages back. If all is read, the first call moves the stream to the
+  /// small ring, of which the reader must be notified. A later one frees the pages, unless the stream has returned.
+  void shrink();
+
  private:
   /// How many bytes ahead of a write the ring is prefetched: far enough to leave alone the lines that a waiting reader
   /// looks at.
@@ -120,29 +166,49 @@ class RingWriter {
     for (std::size_t line = 0; line < kLinesTakenInStream; ++line)
       prefetch_for_write(cursor_.body() + line * kCacheLine);
   }
-  bool fits() const { return position() - known_consumed_ <= kRingBytes - kMaxFrameBytes; }
+  bool fits() const { return position() - known_consumed_ <= kLargeRingBytes - kMaxFrameBytes; }
+  /// Publishes the frame in the small ring, or else moves the stream to the large one and returns false.
+  [[gnu::noinline]] bool publish_or_leave_small_ring(const FrameDraft& draft, std::size_t body_size);
+  void change_ring();
 
   RingCursor cursor_;
   const std::atomic<std::uint64_t>& consumed_;
   std::uint64_t known_consumed_ = 0;
   std::uint64_t frames_unanswered_ = 0;  ///< How many frames we have written since something last came from the peer.
-  /// For each cache line of the ring, whether it last held the middle of a frame, whose bytes could pass for a frame's
-  /// word. Looking at the line itself would fetch it from the reader's cache.
-  std::array<bool, (kRingBytes + kMaxFrameBytes) / kCacheLine> inside_frame_{};
+  /// For each cache line of the large ring, whether it last held the middle of a frame, whose bytes could pass for a
+  /// frame's word. Looking at the line itself would fetch it from the reader's cache.
+  std::array<bool, sizeof(LargeRing) / kCacheLine> inside_frame_{};
+  std::array<bool, kSmallRingBytes / kCacheLine> inside_small_frame_{};  ///< The same for the small ring.
+  LargeRing& large_ring_;
+  const bool& thrifty_;
+  bool holds_large_ring_ = false;
+  std::uint64_t left_large_ring_at_ = 0;  ///< The position from which the reader no longer looks at the large ring.
 };
 
 class RingReader {
  public:
-  RingReader(Side& writer, Side& reader) : cursor_(writer), consumed_(reader.consumed) {}
+  /// Private room for a frame that wraps, with a line of slack as in the rings.
+  using Unwrapped = std::array<std::byte, kSmallRingBytes + kCacheLine>;
 
-  /// The size of the next frame's body, or 0 if there is none yet. A size above `kMaxFrameBody` is malformed.
+  RingReader(SessionMemory& memory, std::size_t writer, std::size_t reader)
+      : cursor_(memory, writer), consumed_(memory.sides[reader].consumed) {}
+
+  /// The size of the next frame's body, or `kChangeOfRing`, or 0 if there is nothing yet.
   std::size_t next_size() const { return cursor_.announced_by(cursor_.word().load(std::memory_order_acquire)); }
-  const std::byte* body() const { return cursor_.body(); }
+  /// The next frame's body, which is copied to `spare` if it wraps. It is empty if no frame here can have that size.
+  ConstBytes body(std::size_t size, Unwrapped& spare) const {
+    const std::size_t end = kFrameWordBytes + size;
+    if (size > kMaxFrameBody) return {};
+    if (cursor_.in_small_ring() && cursor_.offset() + end > kSmallRingBytes) return unwrap(size, spare);
+    for (std::size_t at = kCacheLine; at < end; at += kCacheLine) __builtin_prefetch(cursor_.body() + at);
+    return {cursor_.body(), size};
+  }
 
-  /// Starts to fetch the rest of the frame.
-  void prefetch(std::size_t body_size) const {
-    const std::size_t end = kFrameWordBytes + body_size;
-    for (std::size_t at = kCacheLine; at < end; at += kCacheLine) __builtin_prefetch(body() + at);
+  /// Follows a `kChangeOfRing`. One that leads to the large ring has the position that the writer noted for the frame
+  /// behind it, so it is consumed only with that frame.
+  void change_ring() {
+    cursor_.change_ring();
+    if (cursor_.in_small_ring()) consumed_.store(cursor_.position(), std::memory_order_release);
   }
   /// Moves past the current frame, which gives its room, and the bounce blocks that it named, back to the writer.
   void consume(std::size_t body_size) {
@@ -151,6 +217,8 @@ class RingReader {
   }
 
  private:
+  [[gnu::noinline]] ConstBytes unwrap(std::size_t size, Unwrapped& spare) const;
+
   RingCursor cursor_;
   std::atomic<std::uint64_t>& consumed_;
 };

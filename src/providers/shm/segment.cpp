@@ -6,6 +6,9 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
+
+#include <memory>
 
 #include "sennit/status.hpp"
 
@@ -56,6 +59,13 @@ Segment::Segment(const FileDescriptor& file, std::size_t size, Access access) : 
 
 Segment::~Segment() {
   if (data_ != nullptr) munmap(data_, size_);
+}
+
+void free_pages(Bytes part) {
+  const auto page = static_cast<std::size_t>(getpagesize());
+  void* start = part.data();
+  std::size_t size = part.size();
+  if (std::align(page, page, start, size) != nullptr) madvise(start, size / page * page, MADV_REMOVE);
 }
 
 }  // namespace sennit::shm

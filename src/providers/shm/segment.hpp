@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/file_descriptor.hpp"
+#include "sennit/buffers.hpp"
 
 namespace sennit::shm {
 
@@ -38,5 +39,9 @@ class Segment {
   void* data_ = nullptr;
   std::size_t size_ = 0;
 };
+
+/// Gives the whole pages within this part of a writable segment back to the kernel, so that all who map them find
+/// zeros. If the kernel refuses, as it does for locked memory, they stay as they are.
+void free_pages(Bytes part);
 
 }  // namespace sennit::shm

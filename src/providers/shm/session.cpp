@@ -10,7 +10,7 @@ Session::Session(PeerIndex peer, HandshakeResult result, const RecordWriter::Sha
       theirs_(memory_.their_side()),
       bitmap_(*memory_.bitmap.as<DoorbellBitmap>()),
       reader_(peer, shared.client, shared.statistics, memory_),
-      writer_(peer, shared, ours_, theirs_) {
+      writer_(peer, shared, *memory_.session_memory.as<SessionMemory>(), memory_.ours, memory_.theirs) {
   ours_.flag.store(number(peer) % DoorbellBitmap::kFlags);
 }
 
@@ -24,7 +24,7 @@ void Session::take_notice() {
 }
 
 void Session::receive_rest() {
-  for (std::size_t round = 0; round < kRingBytes / kCacheLine && reader_.has_frame(); ++round)
+  for (std::size_t round = 0; round < kLargeRingBytes / kCacheLine && reader_.has_frame(); ++round)
     reader_.receive(close_reason_);
 }
 

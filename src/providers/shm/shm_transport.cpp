@@ -29,6 +29,8 @@ constexpr int kSweptAtOnce = 64;
 constexpr Duration kLongestDeferral = 100us;
 constexpr std::size_t kMostDeferredBytes = 48;
 constexpr std::size_t kHighFanIn = 32;  // Sessions. See journal/scale.md.
+// At a high fan-in, a large ring that is not needed for this long is given back. See journal/shm-memory.md.
+constexpr Duration kShrinkGap = 250ms;
 
 Incarnation draw_incarnation() { return Incarnation{unguessable_number() | 1}; }
 
@@ -107,7 +109,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         [[unlikely]] {
       return false;
     }
-    poll_set_.announce(session);
+    announce_write(session);
     record->noted = false;
     noted_.clear();
     deferral_over_ = false;
@@ -214,6 +216,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (!std::exchange(records_[peer].noted, true)) noted_.push_back(peer);
   }
 
+  void announce_write(PolledSession& session) {
+    poll_set_.announce(session);
+    if (high_fan_in_ && session.writer().holds_large_ring()) start_shrinking();
+  }
+
   [[gnu::noinline]] bool run_timers_and_transmit(Time now, Moment moment) {
     if (now >= next_timer_) run_timers(now);
     if (now >= deferred_until_) send_deferred();
@@ -292,7 +299,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool more = session.send();
     // The client's notes during `send` were about records that it has since been asked for.
     record.noted = false;
-    poll_set_.announce(session);
+    announce_write(session);
     if (more) note(peer);
     if (session.writer().stalled()) {
       poll_set_.activate(session);
@@ -312,6 +319,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     liveness_.alive_at(peer, now);  // A watch may be left from the last session, and this attempt gets its full time.
     if (peers_.address_of(peer) == self_.address) return meet_self(peer, now);
     connections_.connect(peer);
+    count_sessions();
     next_timer_ = Time{};
   }
 
@@ -376,7 +384,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   [[gnu::noinline]] void note_liveness(Record& record, Time now) {
     liveness_.alive_at(record.session->peer(), last_look_);
     record.next_proof = now + kProofGap;
-    record.session->set_high_fan_in(open_sessions_ > kHighFanIn);
+    record.session->set_high_fan_in(high_fan_in_);
   }
 
   [[gnu::noinline]] void activate_flagged() {
@@ -422,7 +430,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
     record.session->abort(record.abort_reason);
     refuse_if_crashed(*record.session);  // The end of the handshake may have waited through a pause.
-    record.session->set_high_fan_in(++open_sessions_ > kHighFanIn);
+    ++open_sessions_;
+    count_sessions();
+    record.session->set_high_fan_in(high_fan_in_);
     ++statistics_.sessions_opened;
     next_sweep_ = std::min(next_sweep_, now + sweep_interval_);
     next_timer_ = std::min(next_timer_, next_sweep_);
@@ -430,6 +440,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     poll_set_.activate(*record.session);
     note(peer);
     client_.session_opened(peer, new_incarnation);
+  }
+
+  void count_sessions() {
+    bounce_pool_.set_sessions(open_sessions_ + connections_.pending());
+    high_fan_in_ = open_sessions_ > kHighFanIn;
+    if (high_fan_in_) start_shrinking();
   }
 
   void connect_failed(PeerIndex peer, Errc reason) override {
@@ -460,6 +476,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   void retire(std::unique_ptr<PolledSession> session, Ending ending) {
     --open_sessions_;
+    count_sessions();
     poll_set_.forget(*session);
     session->end(ending);
     session->writer().recall_loans();
@@ -481,8 +498,26 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     liveness_.run(now, *this);
     std::erase_if(retired_, [](const auto& session) { return !session->holds_blocks(); });
     if (now >= next_sweep_) sweep(now);
-    next_timer_ = std::min({connections_.next_deadline(), liveness_.next_deadline(), next_sweep_,
+    if (now >= next_shrink_) shrink_rings(now);
+    next_timer_ = std::min({connections_.next_deadline(), liveness_.next_deadline(), next_sweep_, next_shrink_,
                             retired_.empty() ? kNever : now + kRetiredCheckGap});
+  }
+
+  void start_shrinking() {
+    if (next_shrink_ != kNever) return;
+    next_shrink_ = last_look_ + kShrinkGap;
+    next_timer_ = std::min(next_timer_, next_shrink_);
+  }
+
+  void shrink_rings(Time now) {
+    next_shrink_ = kNever;
+    if (!high_fan_in_) return;
+    records_.for_each([&](PeerIndex, Record& record) {
+      if (!record.session || !record.session->writer().holds_large_ring()) return;
+      record.session->writer().shrink_ring();
+      poll_set_.announce(*record.session);
+      if (record.session->writer().holds_large_ring()) next_shrink_ = now + kShrinkGap;
+    });
   }
 
   /// Ends the sessions of peers that have died, a bounded number in each call.
@@ -511,7 +546,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   bool needs(PeerIndex peer) const override {
     if (records_.find(peer)->left_epoch) return client_.waiting_on(peer);
     Session* session = records_.find(peer)->session.get();
-    return session ? session->writer().unread() || session->writer().stalled() || client_.waiting_on(peer)
+    return session ? session->writer().records_unread() || session->writer().stalled() || client_.waiting_on(peer)
                    : connections_.connecting(peer);
   }
 
@@ -548,7 +583,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   FileDescriptor marker_;
   Liveness liveness_;
   FrameDraft draft_;
-  const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_};
+  bool high_fan_in_ = false;
+  const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_, high_fan_in_};
 
   PerPeer<Record> records_;
   /// Sessions that have ended, kept because their peers may be paused in the middle of reading our bounce blocks.
@@ -565,6 +601,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   Time next_listen_{};
   Time next_timer_ = kNever;
   Time next_sweep_ = kNever;
+  Time next_shrink_ = kNever;
   DeliveryAckHold hold_;
   bool closing_ = false;
   Ending farewell_ = Ending::closed;

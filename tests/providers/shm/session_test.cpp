@@ -199,6 +199,37 @@ TEST(Session, PausedPeersThatHoldEveryBlockStarveNobody) {
   EXPECT_TRUE(delivers(a, b, kBouncePoolBytes));
 }
 
+/// The library's shared memory that has pages, if all who map it are in this process.
+std::size_t resident_shared_bytes() {
+  std::ifstream maps("/proc/self/smaps");
+  std::size_t kibibytes = 0;
+  bool ours = false;
+  for (std::string line; std::getline(maps, line);) {
+    ours = ours || line.find("/memfd:sennit ") != std::string::npos;
+    if (line.starts_with("Pss:") && std::exchange(ours, false)) kibibytes += std::stoul(line.substr(4));
+  }
+  return kibibytes << 10;
+}
+
+TEST(Session, AnEndpointWithManyPeersKeepsAPageForEachOnceABurstIsOver) {
+  constexpr std::size_t kPeers = 96, kPage = sizeof(SessionMemory::sides), kBurst = 200 << 10;
+  if (getpagesize() != kPage) GTEST_SKIP() << "a ring fills no whole page";
+  Station hub;
+  std::list<Station> peers(kPeers);
+  std::vector<Station*> all{&hub};
+  for (Station& peer : peers) all.push_back(&peer);
+  // A quarter of the hub's bounce pool, a page for each session, and two for each endpoint.
+  constexpr std::size_t kAtRest = kBouncePoolBytes / 4 + (kPeers + 2 * (kPeers + 1)) * kPage;
+  for (std::size_t round = 1; round <= 3; ++round) {
+    for (Station& peer : peers) hub.send(peer.address(), kBurst);
+    const auto has_it = [&](Station& peer) { return peer.log(hub.address()).received == round * kBurst; };
+    ASSERT_TRUE(run_until(all, [&] { return std::ranges::all_of(peers, has_it); }));
+    EXPECT_TRUE(run_until(all, [] { return resident_shared_bytes() <= kAtRest; })) << resident_shared_bytes();
+    EXPECT_GE(resident_shared_bytes(), kPeers * kPage);
+  }
+  for (Station& peer : peers) EXPECT_EQ(peer.log(hub.address()).wrong, 0U);
+}
+
 TEST(Session, ANewIncarnationIsRecognised) {
   Station a;
   const Address address = fresh_address();

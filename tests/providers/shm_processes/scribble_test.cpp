@@ -23,7 +23,7 @@ void scribble(Random& random) {
       continue;
     }
     // The spills of a session hold only payload, and only after a failed single copy.
-    const std::size_t size = mapping.size == sizeof(SessionMemory) ? sizeof(SessionMemory::sides) : mapping.size;
+    const std::size_t size = mapping.size == sizeof(SessionMemory) ? offsetof(SessionMemory, spills) : mapping.size;
     // Mostly where records begin, and few enough that sessions live to get somewhere.
     for (std::uint64_t count = std::uint64_t{1} << random.below(8); count > 0; --count) {
       const std::size_t line = random.below(size / kCacheLine) * kCacheLine;
