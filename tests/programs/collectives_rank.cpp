@@ -49,6 +49,38 @@ void reference(Job& job, const Words& sizes) {
   for (const std::string& bytes : sizes) run_every_kind(job.world(), std::stoull(bytes));
 }
 
+/// Small calls in quick succession, with a rank that is now and then late, or makes a request. Then the last rank may
+/// "die", "abort" or "disagree".
+void small_calls(Job& job, const Words& words) {
+  Group& world = job.world();
+  const double term = std::pow(-1.7, job.rank() * 5 % 13) / 3, first_sum = world.all_reduce(term);
+  for (int number = 0; number < 1500; ++number) {
+    const CollectivePlan plan = plan_for(world, number, mix(number) % 600);
+    const CheckedCollective call(plan, job.rank(), job.size());
+    const bool odd_one = number / 50 % job.size() == job.rank();
+    require(world.all_reduce(term) == first_sum, "a sum's bits");
+    if (odd_one && number % 50 == 0) std::this_thread::sleep_for(200us);
+    if (odd_one && number % 50 == 25) {
+      world.start(call.collective()).wait().check();
+    } else {
+      world.run(call.collective());
+    }
+    require(call.right(), plan.describe());
+  }
+  if (words.empty()) return;
+  try {
+    for (int number = 0;; ++number) {
+      const std::string fault = job.rank() == job.size() - 1 && number == 1000 ? words[0] : "";
+      if (fault == "die") _exit(0);
+      if (fault == "abort") world.abort();
+      const int sum = world.all_reduce(number, fault == "disagree" ? ReduceOp::max : ReduceOp::sum);
+      require(sum == number * job.size() && number < 1000, "a sum");
+    }
+  } catch (const Error& error) {
+    fmt::print(stderr, "{}\n", error.what());
+  }
+}
+
 /// More requests than run at once, on two groups, which odd and even ranks start and await in opposite orders.
 void requests(Job& job, const Words& /*words*/) {
   Group copy = job.world().split(0);
@@ -355,6 +387,7 @@ Settings settings_for_machine() {
 int main(int count, char** arguments) try {
   const std::map<std::string, void (*)(Job&, const Words&)> scenarios{{"reference", reference},
                                                                       {"requests", requests},
+                                                                      {"small", small_calls},
                                                                       {"background", background},
                                                                       {"crowd", crowd},
                                                                       {"split", split},

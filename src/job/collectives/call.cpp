@@ -34,11 +34,17 @@ Call::Call(Communicator& communicator, Sequence sequence, Arguments arguments, C
     : communicator_(communicator),
       sequence_(sequence),
       arguments_(std::move(arguments)),
-      options_(std::move(options)) {}
+      options_(std::move(options)),
+      number_for_slots_(communicator.one_machine().count(arguments_, communicator.layout())) {}
 
 const Layout& Call::layout() const { return communicator_.layout(); }
 Rank Call::rank() const { return communicator_.rank(); }
 const ExchangeRole& Call::exchange_role() const { return communicator_.exchange_role(); }
+OneMachine& Call::one_machine() const { return communicator_.one_machine(); }
+
+bool Call::may_spin() const {
+  return !options_.background && !options_.confirmed && sequence_ == communicator_.oldest_sequence();
+}
 
 void Call::begin() try {
   begun_ = true;

@@ -22,6 +22,7 @@ namespace sennit::collectives {
 
 class Call;
 class Communicator;
+class OneMachine;
 
 /// Work that a call waits for as for a transfer. `run` touches only the call's buffers, so it needs no lock.
 struct Computation {
@@ -115,6 +116,11 @@ class Call final : public Listener {
   const Layout& layout() const;
   Rank rank() const;
   const ExchangeRole& exchange_role() const;
+  OneMachine& one_machine() const;
+  /// See `OneMachine::count`.
+  std::uint64_t number_for_slots() const { return number_for_slots_; }
+  /// Whether the caller waits for this call, needs no proof of delivery, and has finished all earlier calls.
+  bool may_spin() const;
   bool stopped() const { return failure_.has_value(); }
   /// Stops the call. The communicator then fails the group.
   void fail(Failure failure);
@@ -148,6 +154,7 @@ class Call final : public Listener {
   Sequence sequence_;
   Arguments arguments_;
   CallOptions options_;
+  std::uint64_t number_for_slots_;
   bool begun_ = false, aborted_ = false, done_ = false;
   std::size_t pending_ = 0, buffered_bytes_ = 0;
   std::size_t computations_ = 0;  ///< How many of `pending_` are deferred computations, and not transfers.

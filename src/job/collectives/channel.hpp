@@ -2,6 +2,7 @@
 // endpoint, and the simulator supplies a simulated process.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "sennit/address.hpp"
@@ -54,6 +55,27 @@ class Channel {
   /// The last words of some endpoint that has had this address, and is gone. Only they can tell which that was.
   virtual std::optional<std::uint64_t> words_left_at(const Address& /*address*/) { return std::nullopt; }
   virtual Duration silence_of(const Address& /*peer*/) { return {}; }
+
+  // For calls that are made in shared memory. A channel that has none needs none of these.
+
+  /// The state of one busy wait.
+  struct Spin {
+    std::uint32_t turns = 0;
+    Time until = kNever;
+  };
+
+  /// A name that no memory has had.
+  virtual std::uint64_t draw_memory_name() { return 0; }
+  /// Memory that is shared with all on this machine who give the same name and size, and is zero at first. Null if
+  /// there is none, or if our messages to `neighbour` do not go through shared memory.
+  virtual std::shared_ptr<void> attach_memory(std::uint64_t /*name*/, std::size_t /*size_bytes*/,
+                                              const Address& /*neighbour*/) {
+    return nullptr;
+  }
+  /// Whether the endpoint would still take a post.
+  virtual bool is_open() const { return false; }
+  /// Call in each turn of a busy wait. Returns whether it is worth another.
+  virtual bool keep_spinning(Spin& /*spin*/) { return false; }
 
  protected:
   ~Channel() = default;

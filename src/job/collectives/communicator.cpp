@@ -10,6 +10,7 @@ Communicator::Communicator(Engine& engine, Context context, std::shared_ptr<cons
       context_(context),
       layout_(std::move(layout)),
       rank_(rank),
+      one_machine_(engine.posts_.channel()),
       exchange_role_(layout_->by_machine(), rank),
       watchdog_(*this, engine) {}
 

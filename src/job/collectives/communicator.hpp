@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 
+#include "job/collectives/algorithms/one_machine.hpp"
 #include "job/collectives/call.hpp"
 #include "job/collectives/watchdog.hpp"
 
@@ -25,6 +26,7 @@ class Communicator {
   const std::shared_ptr<const Layout>& shared_layout() const { return layout_; }
   Rank rank() const { return rank_; }
   const ExchangeRole& exchange_role() const { return exchange_role_; }
+  OneMachine& one_machine() { return one_machine_; }
   PostQueue& posts();
   ScratchPool& scratch();
   Watchdog& watchdog() { return watchdog_; }
@@ -64,6 +66,7 @@ class Communicator {
   Context context_;
   std::shared_ptr<const Layout> layout_;
   Rank rank_;
+  OneMachine one_machine_;
   ExchangeRole exchange_role_;
   Sequence next_sequence_ = 0;
   /// The calls in order of their sequence numbers, from the oldest that is not done.

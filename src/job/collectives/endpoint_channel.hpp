@@ -24,6 +24,10 @@ class EndpointChannel final : public Channel {
   std::optional<std::uint64_t> last_words_of(const Address& peer) override;
   std::optional<std::uint64_t> words_left_at(const Address& address) override;
   Duration silence_of(const Address& peer) override;
+  std::uint64_t draw_memory_name() override;
+  std::shared_ptr<void> attach_memory(std::uint64_t name, std::size_t size_bytes, const Address& neighbour) override;
+  bool is_open() const override;
+  bool keep_spinning(Spin& spin) override;
   /// Whether a buffered send may still fail. No counter sees that, so the driver has to look now and then.
   bool has_buffered() const { return has_buffered_; }
   bool recheck_buffered();
@@ -45,6 +49,7 @@ class EndpointChannel final : public Channel {
   std::size_t strangers_ = 0;  ///< How many senders `sender_of` has added to the peers.
   /// For each peer's number, whether its route was shared memory when it was first sent something.
   std::vector<std::optional<bool>> shares_memory_;
+  std::vector<std::weak_ptr<void>> attached_;
 };
 
 }  // namespace sennit::collectives

@@ -12,6 +12,7 @@ class PostQueue {
  public:
   explicit PostQueue(Channel& channel) : channel_(channel) {}
 
+  Channel& channel() const { return channel_; }
   /// Posts or queues a transfer, and returns whether a completion will follow. For an inject one does only if it could
   /// not be posted at once.
   bool post(Transfer transfer);

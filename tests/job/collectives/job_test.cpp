@@ -28,6 +28,20 @@ TEST(Groups, EveryCollectiveIsRightAtFivePercentLoss) {
   expect_all_ok(run_job("reference 0 8 20000 1000000", "--providers udp", "SENNIT_INJECT_LOSS=5"), kRanks);
 }
 
+TEST(Groups, SmallCallsOnOneMachineAreRightWhicheverWayTheyGo) {
+  for (const int ranks : {2, 3, 18})
+    expect_all_ok(shell(fmt::format("sennit run -n {} -- collectives_rank small", ranks)), ranks);
+}
+
+TEST(Groups, SmallCallsOnOneMachineFailAsOthersDo) {
+  for (const auto& [fault, text, ranks] :
+       {std::tuple("die", "rank 2", 2), {"abort", "rank 2 aborted", 3}, {"disagree", "different operations", 3}}) {
+    const ShellResult result = shell(fmt::format("sennit run -n 3 -- collectives_rank small {}", fault));
+    EXPECT_EQ(occurrences(result, text), ranks) << result;
+    EXPECT_EQ(occurrences(result, "error:"), 0) << result;
+  }
+}
+
 TEST(Groups, ManyRequestsOnTwoGroupsEndInAnyOrder) { expect_all_ok(run_job("requests"), kRanks); }
 
 TEST(Groups, ACallWithMoreMessagesThanASendQueueHoldsUpNoOtherGroup) { expect_all_ok(run_job("crowd"), kRanks); }

@@ -4,6 +4,7 @@
 #include "job/collectives/algorithms/broadcast.hpp"
 #include "job/collectives/algorithms/gather_scatter.hpp"
 #include "job/collectives/algorithms/neighbours.hpp"
+#include "job/collectives/algorithms/one_machine.hpp"
 #include "job/collectives/algorithms/reduce.hpp"
 #include "job/collectives/algorithms/subtree.hpp"
 #include "job/collectives/algorithms/tree_exchange.hpp"
@@ -126,6 +127,13 @@ Task run_inside_exchange(Call& call) {
   return all_to_all_small(call);
 }
 
+Task open_slots_and_run(Call& call) {
+  co_await OneMachine::open_slots(call);
+  co_await run_inside_exchange(call);
+}
+
+Task already_done(Call& /*call*/) { co_return; }
+
 Task all_gather_large(Call& call) {
   const Arguments& arguments = call.arguments();
   const Blocks& blocks = arguments.blocks;
@@ -179,6 +187,8 @@ Task run_beside_exchange(Call& call) {
 Task run_collective(Call& call) {
   if (call.layout().size() == 1) return copy_own_data(call);
   if (call.arguments().kind == Kind::exchange) return exchange_with_neighbours(call);
+  if (call.one_machine().try_call(call)) return already_done(call);
+  if (OneMachine::opens_slots(call)) return open_slots_and_run(call);
   return exchanged_bytes(call) <= kSmallBytes ? run_inside_exchange(call) : run_beside_exchange(call);
 }
 
