@@ -12,6 +12,7 @@
 #include <sennit/sennit.hpp>
 #include <sstream>
 #include <thread>
+#include <utility>
 
 #include "base/random.hpp"
 #include "rank_support.hpp"
@@ -79,6 +80,30 @@ void small_calls(Job& job, const Words& words) {
   } catch (const Error& error) {
     fmt::print(stderr, "{}\n", error.what());
   }
+}
+
+/// Each epoch ends at some instruction of a loop of small calls: a rank is killed, or its other thread revokes.
+void survive_amid_small_calls(Job& job, const Words& /*words*/) {
+  constexpr std::uint32_t kEpochs = 12;
+  while (job.epoch() < kEpochs) {
+    const std::uint64_t epoch = job.epoch(), size = job.size();
+    try {
+      std::jthread saboteur;
+      for (std::uint64_t number = 0;; ++number) {
+        const std::uint64_t base = mix(epoch << 32 | number);
+        require(job.world().all_reduce(base + job.rank()) == size * base + size * (size - 1) / 2, "a sum");
+        if (number != 100 || std::cmp_not_equal(epoch % size, job.rank())) continue;
+        saboteur = std::jthread([&] {
+          std::this_thread::sleep_for(10ms);
+          if (epoch % 2 == 0) raise(SIGKILL);
+          job.revoke();
+        });
+      }
+    } catch (const PeerFailed&) {
+      job.recover();
+    }
+  }
+  job.finish();
 }
 
 /// More requests than run at once, on two groups, which odd and even ranks start and await in opposite orders.
@@ -387,6 +412,7 @@ Settings settings_for_machine() {
 int main(int count, char** arguments) try {
   const std::map<std::string, void (*)(Job&, const Words&)> scenarios{{"reference", reference},
                                                                       {"requests", requests},
+                                                                      {"survive", survive_amid_small_calls},
                                                                       {"small", small_calls},
                                                                       {"background", background},
                                                                       {"crowd", crowd},
@@ -407,7 +433,7 @@ int main(int count, char** arguments) try {
                                                                       {"outlive", outlive_job},
                                                                       {"outlive_request", outlive_job_after_request},
                                                                       {"outlive_operation", outlive_job_in_operation}};
-  Job job = Job::join({.settings = settings_for_machine()});
+  Job job = Job::join({.settings = settings_for_machine(), .survive = std::string_view(arguments[1]) == "survive"});
   const int rank = job.rank(), size = job.size();
   scenarios.at(arguments[1])(job, Words(arguments + 2, arguments + count));
   fmt::print("ok {} of {}\n", rank, size);

@@ -42,6 +42,10 @@ TEST(Groups, SmallCallsOnOneMachineFailAsOthersDo) {
   }
 }
 
+TEST(Groups, SmallCallsOnOneMachineStayRightThroughKillsAndRevocations) {
+  expect_all_ok(shell("sennit run -n 3 --restart 9 -- collectives_rank survive"), 3);
+}
+
 TEST(Groups, ManyRequestsOnTwoGroupsEndInAnyOrder) { expect_all_ok(run_job("requests"), kRanks); }
 
 TEST(Groups, ACallWithMoreMessagesThanASendQueueHoldsUpNoOtherGroup) { expect_all_ok(run_job("crowd"), kRanks); }

@@ -89,6 +89,20 @@ void run_faults(int faults) {
 
 TEST(RandomFaults, SharedMemorySurvivesAHundredKillsAndPauses) { run_faults(100); }
 
+// With so many peers, streams keep moving between their small and large rings. The first few workers are the victims.
+TEST(RandomFaults, SharedMemorySurvivesKillsAndPausesAtAHighFanIn) {
+  constexpr int kMany = 40;
+  Crew crew({.workers = kMany, .largest = 16 << 10, .peer_timeout = kPeerTimeout});
+  ASSERT_TRUE(crew.all_advance(kMany, 1));
+  RandomFaults injector(crew);
+  for (int fault = 0; fault < 100; ++fault) injector.strike();
+  injector.resume_due(kNever);
+  EXPECT_TRUE(crew.all_advance(kMany, 10)) << "a survivor is wedged";
+  EXPECT_EQ(crew.total(kMany, &Ledger::Pair::wrong_bytes), 0U);
+  EXPECT_EQ(crew.total(kMany, &Ledger::Row::late_writes), 0U);
+  EXPECT_EQ(crew.total(kMany, &Ledger::Row::overdue), 0U);
+}
+
 // About a minute:
 // build/tests/test_providers_shm_processes --gtest_also_run_disabled_tests --gtest_filter='*Thousand*'
 TEST(RandomFaults, DISABLED_AThousandKillsAndPauses) { run_faults(1000); }
