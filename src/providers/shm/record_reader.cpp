@@ -69,7 +69,6 @@ void RecordReader::receive(Errc& close_reason) {
       close_reason = Errc::protocol_error;
       return;
     }
-    if (bytes != 0) ring_.read_ahead();
     bytes += deliver(frame, close_reason);
     if (unread_.size != 0) [[unlikely]] {
       stalled_frame_size_ = size;

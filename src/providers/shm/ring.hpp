@@ -204,10 +204,6 @@ class RingReader {
     return {cursor_.body(), size};
   }
 
-  /// Starts to fetch the frames that follow. Call it only while behind the writer, who would otherwise lose its lines.
-  void read_ahead() const {
-    for (std::size_t line = 1; line <= 3; ++line) __builtin_prefetch(cursor_.body() + line * kCacheLine);
-  }
   /// Follows a `kChangeOfRing`. One that leads to the large ring has the position that the writer noted for the frame
   /// behind it, so it is consumed only with that frame.
   void change_ring() {
