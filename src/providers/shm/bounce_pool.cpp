@@ -28,6 +28,14 @@ void BouncePool::prefetch_slice() {
   prefetched_.push_front(*returned_.pop_front());
 }
 
+// Each look at a reader is a cache miss, for it too, and a session that finds no block asks again for every frame.
+void BouncePool::reclaim_from_next_holder() {
+  for (std::size_t tried = 0; tried < kBlocks; ++tried) {
+    const Block& block = blocks_[next_reclaimed_++ % kBlocks];
+    if (block.holder != nullptr) return block.holder->release_consumed();
+  }
+}
+
 BouncePool::Lease::~Lease() {
   while (!empty()) release_oldest();
 }
@@ -58,9 +66,7 @@ void BouncePool::Lease::release_consumed() {
 bool BouncePool::Lease::make_room() {
   release_consumed();
   if (may_acquire() || count_ >= most_held()) return may_acquire();
-  for (Block& block : pool_.blocks_) {
-    if (block.holder != nullptr && &block == block.holder->held_.front()) block.holder->release_consumed();
-  }
+  pool_.reclaim_from_next_holder();
   return may_acquire();
 }
 

@@ -55,6 +55,7 @@ class BouncePool {
     return static_cast<std::size_t>(&block - blocks_.data()) * kBlockBytes;
   }
   [[gnu::noinline]] void prefetch_slice();
+  void reclaim_from_next_holder();
 
   FileDescriptor file_;
   Segment memory_;
@@ -65,6 +66,7 @@ class BouncePool {
   /// end.
   BlockList returned_;
   std::size_t free_count_ = kBlocks;
+  std::size_t next_reclaimed_ = 0;
   std::size_t withheld_ = 0;  ///< How many of the free blocks must stay free.
 };
 
@@ -77,6 +79,8 @@ class BouncePool::Lease {
 
   /// Whether `place` can take a payload of up to `kBlockBytes`. It frees consumed blocks if it must.
   bool has_room() { return may_acquire() || make_room(); }
+  /// Whether other sessions held every block when they last looked.
+  bool shut_out() const { return empty() && !may_acquire(); }
   /// Copies a payload into the pool, for the frame at ring position `frame`, and returns its offset in the pool.
   std::size_t place(ConstBytes payload, std::uint64_t frame);
   /// Gives back to the pool the blocks whose frames the reader has consumed. It costs a cache miss if any is held.

@@ -68,7 +68,8 @@ bool RecordWriter::send(const Errc& close_reason) {
 bool RecordWriter::send_now(const PushedRecords& records) {
   if (stalled() || !ring_.has_room()) return false;
   const ConstBytes payload = records.payload;
-  if (payload.size() > kSmallPayload) return send_now_through_pool(records);
+  if (payload.size() > kSmallPayload && (payload.size() > kMaxRingPayload || !lease_.shut_out()))
+    return send_now_through_pool(records);
   std::byte* rest = draft_headers(records, Place::ring);
   if (!payload.empty()) std::memcpy(rest, payload.data(), payload.size());
   ring_.publish(draft_, static_cast<std::size_t>(rest - draft_.body()) + payload.size());
@@ -100,6 +101,7 @@ bool RecordWriter::send_now_through_pool(const PushedRecords& records) {
 // Blocks that we hold will come back, and are worth waiting for. If other sessions hold them all, they may not.
 std::size_t RecordWriter::payload_room() {
   if (loan_count_ == kMostLoans) return 0;
+  if (lease_.shut_out() && client_.backlog(peer_).bytes <= kMaxRingPayload) return kMaxRingPayload;
   if (lease_.has_room()) return kBlockBytes;
   return lease_.empty() ? kMaxRingPayload : 0;
 }
