@@ -74,6 +74,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [shm-sessions.md](shm-sessions.md): meeting a local peer, and leaving nothing behind.
 - [shm-rings.md](shm-rings.md): the rings, and which of them to poll.
+- [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.
+- [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
 - [shm-large-payloads.md](shm-large-payloads.md): two copies or cross-memory attach, and why both stay.
 - [one-host.md](one-host.md): the whole path between two processes of one machine.
 

@@ -111,3 +111,10 @@ With `FI_SENNIT_COMPLETION=inject` the first two are 0.28 to 0.40 and 0.47 to 0.
 and 16 KB most were 10 to 35% slower than before in that run. A round takes about 1.8 µs, where the ping-pong suggests 1.2; the rest is not explained.
 
 [first-version.md](first-version.md#one-host) has the earlier tables, from runs that did not take turns.
+
+## Reading ahead only when behind
+
+In a stream of 8 bytes, the wait for the next frame's line is a sixth of the receiver's time, and no other function has a tenth.
+The commit "Prefetch the next frames while the reader is behind" fetched three lines ahead from the second frame of a slice on. In nine
+alternating runs of `sennit bench rate --hot --spin` on a busy machine, the median was 5.3 against 5.8 M/s, and with `--no-more` 6.0
+against 7.5. It was reverted.
