@@ -85,3 +85,23 @@ Each row is one simulated run before the change, and the same run after it had n
 | Only the machine that is asked need wake its idle ranks. | One side's questions do for both, so the other never asked, and 6 of 4,000 fault seeds failed. | Both wake theirs. |
 | A heartbeat for which the provider has no room may be dropped. | With a send queue of one, the wakes and pings crowded out every answer. | They wait in a queue. |
 | Every question deserves an answer. | A root that sends 170 packets a second spent 8 s on questions that its neighbours had long answered. | It skips those. |
+
+### Results
+
+`sennit sim hub --round-trip-us 1000 --socket 8M`, one seed each, before the two changes that end this page. The figures are the packets a second of the hub's whole machine before the fault.
+
+| µs a packet, loss | fault | 1,024 x 64 | 256 x 192 | outcome |
+|---|---|---|---|---|
+| 200, 1% | a cut of 4.9 s | 3,713 | 2,586 | nothing fails |
+| 200, 1% | one port in a hundred is blocked | 3,713 | 2,586 | exactly those fail, within 10 s |
+| 50, 1%, `--sending` | the same | 4,306 | 2,930 | the same |
+| 100, none | a kill | 3,591 | 2,492 | all fail within 10 s |
+| 50, 30% | a pause or a cut of 4.9 s | 6,784 | 4,963 | nothing fails |
+
+With `--sending` at 200 µs, the first contacts alone are twice what that machine can carry for 16 s. Then 124,343 operations fail at 1,024 x 64, and 3 at 256 x 192.
+
+Twelve real ranks on one shared core ran the night over UDP for ten minutes with `SENNIT_PEER_TIMEOUT=1s`, and nobody was given up.
+
+**Two aims were missed.** The code is about 750 lines longer, where it should have been 1,000 shorter: the witness and the pacing of probes stayed, and the link has a packet format and shared tables of its own.
+And heartbeats are packets of their own, where the roll call rode on data. So a gather from 7,999 senders takes 4.5 s in place of 3.5 at 50 µs a packet, and 10.4 s in place of 7.8 at 100 µs.
+That was 11.9 s before a machine's processes shared their patience with a late peer (11.6), and before a queue lengthened every gap.

@@ -59,6 +59,7 @@ struct RemoteProcess {
   SharedTime asked_at;                   ///< When it was last sent a heartbeat of its own, because no other listed it.
   /// When any session of ours last probed it, and when the latest probe left that it has answered.
   SharedTime probed_at, answered_at;
+  SharedTime patient_until;  ///< Until when its answers count as late.
 };
 
 struct MachineState {

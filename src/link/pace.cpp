@@ -12,7 +12,7 @@ using std::chrono::microseconds;
 constexpr Duration kHeartbeatGapPerMachine = microseconds(550);
 constexpr Duration kKeepaliveGapPerMachine = microseconds(2500);
 constexpr int kMachinesThatHalveSpotChecks = 128;  // Their heartbeats need the room.
-// Where heartbeats wait in a queue, the gap between two is so many times that wait.
+// Where heartbeats wait in a queue, the gap between two grows by so many times that wait.
 constexpr int kQueuesInGap = 8;
 // The chance that all retries are lost in the time that the longest harmless outage leaves.
 constexpr double kRiskOfFalseAlarm = 1e-9;
@@ -32,7 +32,7 @@ void Pace::take_machines(const Address& peer, std::uint32_t machines, Time now) 
 }
 
 Duration Pace::paced(Duration gap, const RemoteMachine& machine) const {
-  return std::max(gap, std::min(kQueuesInGap * Duration(machine.queueing_delay), longest_interval()));
+  return std::max(gap, std::min(gap + kQueuesInGap * Duration(machine.queueing_delay), longest_interval()));
 }
 
 Duration Pace::gap_for_loss(const RemoteMachine& machine) const {

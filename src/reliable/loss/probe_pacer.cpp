@@ -26,6 +26,9 @@ bool ProbePacer::admit_probe(PeerIndex peer, Time since, Time now) {
   if (!network_.lossy() && now - since < kReadingPerPeer * peers) return false;
   const double share = std::min(peers / (peers + kPeersOfDoubling), network_.lossy() ? 0.25 : 0.75);
   link::RemoteProcess& shared = machine_.process_at(peers_.address_of(peer), now);
+  // While its answers are late, only one that has overtaken ours shows a loss.
+  if (now < shared.patient_until.get() && std::max(since, shared.probed_at.get()) > shared.answered_at.get())
+    return false;
   const Duration waited = now - std::max(since, shared.answered_at.get());
   if (now - std::max({since, probed, shared.probed_at.get()}) < waited * share) return false;
   if (!pay_for_probe(peer, now)) {
@@ -59,8 +62,13 @@ Time ProbePacer::patient_until(PeerIndex peer, Time now) {
 // One late answer may only have been held up by an outage. It takes a run of them to show that the peer is behind.
 void ProbePacer::answered(PeerIndex peer, Time then, Time now) {
   const Duration after_one = timeout_ / 16;
-  const Duration most = patient_until(peer, now) > now - after_one ? longest_patience() : after_one;
-  records_[peer].patient = ticks_of(now + std::min(2 * (now - then), most));
+  link::RemoteProcess& shared = machine_.process_at(peers_.address_of(peer), now);
+  const Duration most =
+      std::max(patient_until(peer, now), shared.patient_until.get()) > now - after_one ? longest_patience() : after_one;
+  const Time until = now + std::min(2 * (now - then), most);
+  records_[peer].patient = ticks_of(until);
+  shared.patient_until.raise(until);
+  shared.answered_at.raise(then);
 }
 
 Time ProbePacer::time_of(std::uint32_t ticks, Time latest) const {
