@@ -66,8 +66,10 @@ link::Pace::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing&
   using enum link::Pace::Need;
   const Address& address = sessions_.address_of(peer);
   link_.pace().take_machines(address, pacer_.crowd_of(peer).machines(), now);
-  // A keepalive repeats a request for a grant, which the peer may have had no room for.
-  const bool waits_to_send = client_.backlog(peer).bytes != 0;
+  // A keepalive repeats a request for a grant, which the peer may have had no room for, or withdraws it. Until then
+  // the session keeps its working state, for which others may be waiting.
+  const ActiveSession* active = sessions_[peer].active;
+  const bool waits_to_send = client_.backlog(peer).bytes != 0 || (active != nullptr && active->waits_for_peer());
   const auto need = is_behind                            ? spot_check
                     : standing.overtaken                 ? loss
                     : standing.in_doubt || waits_to_send ? doubt

@@ -42,6 +42,9 @@ TEST(Faults, SeedsThatOnceFailedPass) {
   }
 }
 
+// A session that waited for an answer passed for idle, and kept the only active place.
+TEST(Faults, ASessionThatWaitsForAnAnswerIsNotLeftToTheMachineLink) { expect_clean({.first_seed = 1000301076}); }
+
 // Late packets in a dormant session, and others: journal/chaos.md.
 TEST(Faults, SeedsThatFailedBeforeTheReleasePass) {
   for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{
