@@ -29,7 +29,8 @@ each() {
 together() {
   local cases=("${@:2}") started=() i worst=0
   for i in "${!cases[@]}"; do
-    (log=$log.$i; : >"$log"; $1 ${cases[i]}) >"$log.$i.output" 2>&1 &
+    # Launchers of Open MPI that start at once would race to make one folder.
+    (log=$log.$i; : >"$log"; OMPI_MCA_orte_tmpdir_base=$log.mpi $1 ${cases[i]}) >"$log.$i.output" 2>&1 &
     started+=($!)
   done
   for i in "${!cases[@]}"; do

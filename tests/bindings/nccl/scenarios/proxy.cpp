@@ -186,7 +186,10 @@ int main(int, char** argv) {
     exchange(first, second, phase);
   }
   if (ending == "abort") abort_amid_transfers(first);
-  if (ending == "short") exchange(first, second, {"short", rank == 0 ? 8U : 64U, 1, 2, false});
+  if (ending == "short") {
+    void* request = rank == 0 ? first.receive(first.landing.data(), 8) : first.send(first.landing.data(), 64);
+    while (!is_done(request)) std::this_thread::yield();
+  }
   if (ending == "stop" || ending == "kill") {
     if (rank == 1) std::raise(ending == "stop" ? SIGSTOP : SIGKILL);
     exchange(first, second, bulk);
