@@ -53,6 +53,8 @@ With room for twice what was read in a round trip, the stock case goes from 8 to
 
 - Those drops must not count as congestion. But excusing all of them made the slow reader drop 19% (39% goodput), so a socket that is full twice in a row is not excused (29, 0.8).
 - A real socket holds three times as much of merged packets as the provider promises. Judged by the promise it always looked full, and gave 250 to 900 MB/s. The largest backlog so far is now taken as its size.
+- It then gave 130 to 720 MB/s, where TCP has about 1,200, and more lenient rules for a full socket did not help. The cause was a minimum RTT of 1.3 ms on a path of 2. A process that lost its core within a pass
+  dated later arrivals back to that pass, and from then on every packet seemed to have met a queue. With the true times it gives 1,500 to 1,700 MB/s.
 - Several sockets on one port would hold more without root. That was not built. A receiver that waits 1 ms for its core still gets only 5% in the stock case.
 
 ## Long paths and policers
@@ -60,7 +62,7 @@ With room for twice what was read in a round trip, the stock case goes from 8 to
 Pacing alone takes a real stream at 20 ms through a queue of 256 KB from 16 MB/s to 104, where CUBIC has 100. A delay under a thirty-second of the round trip no longer counts as a queue,
 which took a simulated stream there at 1% loss from 24% of the link to 62%.
 
-A policer is found by a trial, since only its loss ends when less is sent. Between real processes drops fell from 54% to 8%, at 74 MB/s against TCP's 40. The first version had three false alarms, each costly:
+A policer is found by a trial, since only its loss ends when less is sent. Between real processes drops fell from 54% to between 8 and 12% over three seconds, at 73 MB/s against TCP's 40. The first version had three false alarms, each costly:
 
 - The loss at the start of an incast ended by itself during a trial, and the dense case fell to 73. Losses in a queue no longer count, and a limit grows ever faster until it goes.
 - A receiver's pause of 5 s counted as time at a low rate. A silence now counts for 10 ms at most.

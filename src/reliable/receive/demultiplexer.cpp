@@ -1,6 +1,16 @@
 #include "reliable/receive/demultiplexer.hpp"
 
 namespace sennit::reliable {
+namespace {
+
+// A process that loses its core within a pass reads packets that arrived after the pass's `now`. Dating them back would
+// give RTT samples that are too short, and one such minimum makes all later packets seem to have met a queue.
+// The bound is against a step of the wall clock, from which the kernel's stamps are converted.
+Time true_arrival(const Arrival& arrival, Time now) {
+  return std::min(arrival.at.value_or(now), now + std::chrono::milliseconds(50));
+}
+
+}  // namespace
 
 void Demultiplexer::take(const Arrival& arrival, Time now) {
   if (arrival.bounced) [[unlikely]] {
@@ -58,7 +68,7 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
         ++statistics_.dropped_no_room;
         continue;
       }
-      if (peer) input.emplace(packet_input_, *peer, arrived, now);
+      if (peer) input.emplace(packet_input_, *peer, true_arrival(arrival, now), now);
       if (peer && now - arrived > kFarBehind) [[unlikely]] {
         tracer_.trace(TraceEvent::read_late, *peer, (now - arrived).count());
       }

@@ -226,7 +226,7 @@ void PacketInput::Run::finish() {
   if (sample_.packets == 0 || !active_.session->usable()) return;
   active_.note_packet(now_);
   const bool is_awake = sample_.new_bytes != 0 || rx_.active_sessions_.has_recent_echo(active_, now_);
-  if (is_awake) active_.note_peer_heard(arrived_);
+  if (is_awake) active_.note_peer_heard(std::min(arrived_, now_));
   active_.confirmation.peer_heard();
 
   sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
