@@ -9,4 +9,6 @@ But [a paused rank could fall two views behind, and a live majority hang](early_
 
 **Fix.** A silent rank is questioned after an eighth of the timeout, and no longer a quarter. [tables.md](../tables.md#the-time-until-a-write-off) has the alternatives.
 
+**Limit.** For 68 s after a suspicion has been refuted, the question takes a quarter again, and so `finish` up to 10.6 s.
+
 **Test.** The scenario `finish_fails_late`.
