@@ -46,6 +46,13 @@ undo its preparations for sleep. One thread asleep in `next_event` then made ano
 disturbed waiter stand by would leave threads that take turns waiting a millisecond for the progress thread. So only one that
 has waited 10 ms does.
 
+## Many threads that wait
+
+Every unlock asked every sleeping thread's predicate. And a thread that had waited for long stayed the leader for as long as another's traffic kept it
+from sleeping, so each of that other's messages cost a wake-up. An exchange of 8 bytes over shared memory took 1.2 µs alone, 40 beside 32 threads blocked in
+`Request::wait`, and 154 beside 320. Now requests, queues, counters, events and coroutines each have a wait queue, and a leader of 10 ms makes way for a
+newer waiter. In one run the same exchange took 1.0, 2.4 and 2.4 µs. Threads in `flush` or `close` name no object, and are still asked at every unlock.
+
 ## Never yield in a lock
 
 With 32 ranks on 2 cores the night made 100,000 to 1,700,000 calls of `sched_yield`. The guess was the waiters' offers

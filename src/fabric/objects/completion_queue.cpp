@@ -76,7 +76,7 @@ std::size_t QueueState::wait(std::span<Completion> out, Duration timeout) {
   const bool was_interrupted = std::exchange(interrupt_next_, false);
   if (!was_interrupted) {
     ++waiters_;
-    progress().wait([this, before] { return size() != 0 || interrupts_ != before; }, timeout);
+    progress().wait([this, before] { return size() != 0 || interrupts_ != before; }, timeout, ready_.waiters());
     --waiters_;
   }
   const std::size_t count = was_interrupted ? poll(out) : take(out);
@@ -86,6 +86,7 @@ std::size_t QueueState::wait(std::span<Completion> out, Duration timeout) {
 
 void QueueState::interrupt() {
   ++interrupts_;
+  ready_.waiters().changed();
   interrupt_next_ |= waiters_ == 0;
 }
 

@@ -47,7 +47,7 @@ std::shared_ptr<ResumeQueue> queue_of_thread_for(const fabric::InDomain& member)
 std::size_t resume_from(ResumeQueue& queue, Duration timeout) {
   std::unique_lock locked(queue.progress());
   const auto any_ready = [&] { return !queue.ready.empty(); };
-  if (!any_ready()) queue.progress().wait(any_ready, timeout);
+  if (!any_ready()) queue.progress().wait(any_ready, timeout, queue.waiters);
   std::size_t resumed = 0;
   for (const std::size_t most = queue.suspended; resumed < most && any_ready(); ++resumed) {
     const std::coroutine_handle<> coroutine = queue.ready.pop_front()->coroutine;

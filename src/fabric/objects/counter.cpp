@@ -74,7 +74,7 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
     return counter.successes >= threshold || counter.has_failure_for(threshold) || counter.errors > errors_before ||
            cut_off();
   };
-  const bool in_time = over() || counter.progress().wait(over, timeout);
+  const bool in_time = over() || counter.progress().wait(over, timeout, counter.changed.waiters());
   counter.at_last_read = {counter.successes, counter.errors};
   counter.changed.lower();
   if (!in_time) return Errc::timed_out;

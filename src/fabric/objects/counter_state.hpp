@@ -49,7 +49,10 @@ class CounterState : public InDomain {
 
 /// Call, under the lock, when a counter is set to count remote accesses. It may be null.
 inline void mark_as_remote(const Counter* counter) {
-  if (counter != nullptr) Access::state(*counter)->counts_remote_accesses = true;
+  if (counter == nullptr) return;
+  CounterState& state = *Access::state(*counter);
+  state.counts_remote_accesses = true;
+  state.changed.waiters().changed();
 }
 
 }  // namespace sennit::fabric

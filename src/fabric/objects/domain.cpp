@@ -55,6 +55,7 @@ void Domain::fail_remote_counters(Status reason) {
     if (!counter) continue;
     const bool has_recovered = reason.ok() && is_peer_failure(counter->last_failure.code());
     counter->reach = has_recovered ? std::optional(counter->successes) : std::nullopt;
+    counter->changed.waiters().changed();
     if (!counter->counts_remote_accesses) continue;
     if (reason.ok()) {
       counter->failure_unseen = false;  // Or the first wait of the next epoch would seem to be revoked too.

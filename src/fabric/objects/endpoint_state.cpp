@@ -80,7 +80,7 @@ std::optional<PeerEvent> EndpointState::next_event(Duration timeout) {
   const auto locked = lock();
   if (!stack_) return std::nullopt;
   const auto over = [this] { return stack_->reporter().has_event() || health() != Errc::ok; };
-  if (!over()) progress().wait(over, timeout);
+  if (!over()) progress().wait(over, timeout, stack_->reporter().event_waiters());
   return stack_->reporter().take_event();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/uncancelable.hpp"
+#include "fabric/progress/wait_queue.hpp"
 
 namespace sennit::fabric {
 
@@ -12,6 +13,7 @@ namespace sennit::fabric {
 class ReadyFlag {
  public:
   void raise() {
+    waiters_.changed();
     if (!std::exchange(raised_, true) && event_) [[unlikely]] {
       const Uncancelable uncancelable;
       eventfd_write(event_.get(), 1);
@@ -31,7 +33,11 @@ class ReadyFlag {
     return event_.get();
   }
 
+  /// The threads that sleep in the library, not on the descriptor. Every `raise` counts as a change for them.
+  WaitQueue& waiters() { return waiters_; }
+
  private:
+  WaitQueue waiters_;
   FileDescriptor event_;
   bool raised_ = false;
 };

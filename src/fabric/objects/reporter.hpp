@@ -55,6 +55,7 @@ class Reporter final : public messaging::Sink {
   const Log& log() const { return log_; }
   bool has_event() const { return !events_.empty(); }
   std::optional<PeerEvent> take_event();
+  WaitQueue& event_waiters() { return event_ready_.waiters(); }
   int event_descriptor() { return event_ready_.descriptor(); }
 
  private:

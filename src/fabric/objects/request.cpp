@@ -28,7 +28,11 @@ void RequestState::finish(const Completion& result) {
   void* const context = completion.context;
   completion = result;
   completion.context = context;
-  while (Suspension* suspension = awaiting.pop_front()) suspension->queue->ready.push_back(*suspension);
+  while (Suspension* suspension = awaiting.pop_front()) {
+    suspension->queue->ready.push_back(*suspension);
+    suspension->queue->waiters.changed();
+  }
+  waiters.changed();
   ++domain().requests_finished;
   ended_.store(true, std::memory_order_release);
 }
@@ -69,7 +73,7 @@ Completion Request::wait(Duration timeout) {
   if (state_->ended()) return state_->result();
   const auto locked = state_->lock();
   const auto ended = [this] { return state_->ended(); };
-  if (ended() || state_->progress().wait(ended, timeout)) return state_->result();
+  if (ended() || state_->progress().wait(ended, timeout, state_->waiters)) return state_->result();
   return pending_as(*state_, Errc::timed_out);
 }
 
@@ -96,6 +100,7 @@ std::optional<std::size_t> wait_any(std::span<Request> requests, Duration timeou
   };
   const Time deadline = deadline_after(now(), timeout);
   std::vector<fabric::DomainState*> domains;
+  std::vector<fabric::WaitQueue*> queues;
   for (bool time_is_up = false;; time_is_up = now() >= deadline) {
     domains.clear();
     for (std::size_t index = 0; index < requests.size(); ++index) {
@@ -121,7 +126,12 @@ std::optional<std::size_t> wait_any(std::span<Request> requests, Duration timeou
       };
       const Duration left = time_until(deadline);
       const Duration slice = domains.size() == 1 ? left : std::min(left, fabric::kTimeSliceOfDomain);
-      if (one_has_ended() || domain->progress.wait(one_has_ended, slice)) break;
+      queues.clear();
+      for (std::size_t index = 0; index < requests.size(); ++index) {
+        if (RequestState* state = candidate(index); state && &state->domain() == domain)
+          queues.push_back(&state->waiters);
+      }
+      if (one_has_ended() || domain->progress.wait(one_has_ended, slice, queues)) break;
     }
   }
 }

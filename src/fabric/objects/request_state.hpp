@@ -38,6 +38,7 @@ class ResumeQueue : public InDomain {
   using InDomain::InDomain;
 
   SuspensionList ready;
+  WaitQueue waiters;  ///< Told when `ready` grows.
   /// How many of the thread's coroutines are suspended on this domain's requests, including those in `ready`.
   std::size_t suspended = 0;
 };
@@ -75,6 +76,7 @@ class RequestState : public InDomain {
   /// changes.
   std::function<void(Duration)> advance;
   SuspensionList awaiting;
+  WaitQueue waiters;  ///< Told when the request ends.
   bool returned_by_wait_any = false;
 
  private:

@@ -77,14 +77,16 @@ void Progress::poll(WaitPredicate predicate) {
 
 void Progress::poll() { poll(kNeverMet); }
 
-bool Progress::wait(WaitPredicate predicate, Duration timeout) {
+bool Progress::wait(WaitPredicate predicate, Duration timeout, std::span<WaitQueue* const> queues) {
   Time now = poller_.read_clock();
   const Time deadline = deadline_after(now, timeout);
   const Time long_after = now + kLongWait;
   for (bool standing_by = false;; now = poller_.read_clock()) {
     if (leader_ != nullptr || standing_by) {
       if (predicate.met() || now >= deadline) return predicate.met();
-      follow(predicate, std::min(deadline, note_call_at_exit(now)), standing_by);
+      polled_since_sleep_ |= !standing_by;  // So that a leader who has slept long makes way.
+      wake_waiters();
+      followers_.follow(lock_, predicate, queues, std::min(deadline, note_call_at_exit(now)), long_after, !standing_by);
       continue;
     }
     if (timeout <= Duration::zero()) {
@@ -113,8 +115,7 @@ void Progress::hand_over() {
 
 void Progress::reconsider_hold() {
   handoff_.take_over(Time{});
-  for (Follower* follower = followers_.front(); follower != nullptr; follower = follower->hook.next)
-    follower->turn.notify_one();
+  followers_.wake_all();
 }
 
 void Progress::recall_watchers() {
@@ -174,7 +175,10 @@ inline void Progress::leave(Time now, bool with_results) {
     const auto [busy, satisfied] = pass(now, predicate, idle);
     if (satisfied || now >= deadline) return satisfied;
     idle = !busy;
-    if (!followers_.empty()) wake_waiters();
+    if (followers_.need_waking()) [[unlikely]] {
+      if (now > long_after && followers_.has_recent_heir(now)) return std::nullopt;
+      wake_waiters();
+    }
     if (busy) spin_.saw_traffic(now);
     const SpinPolicy::Step step = busy ? SpinPolicy::Step::spin : spin_.next_step(now);
     if (step == SpinPolicy::Step::sleep) {
@@ -204,27 +208,9 @@ bool Progress::sleep_as_leader(Time now, Time deadline) {
   return polled_since_sleep_;
 }
 
-void Progress::follow(WaitPredicate predicate, Time deadline, bool standing_by) {
-  const Uncancelable uncancelable;
-  Follower self{predicate, standing_by};
-  polled_since_sleep_ |= !standing_by;  // So that a leader who has slept long makes way.
-  wake_waiters();
-  followers_.push_back(self);
-  if (deadline == kNever) {
-    self.turn.wait(lock_);
-  } else {
-    self.turn.wait_until(lock_, deadline);
-  }
-  followers_.remove(self);
-}
-
 void Progress::wake_waiters() {
   if (leader_asleep_ && (polled_since_sleep_ || leader_->met())) leader_event_.raise();
-  bool post_vacant = leader_ == nullptr;
-  for (Follower* follower = followers_.front(); follower != nullptr; follower = follower->hook.next) {
-    if (follower->predicate.met() || (!follower->standing_by && std::exchange(post_vacant, false)))
-      follower->turn.notify_one();
-  }
+  followers_.wake(leader_ == nullptr);
 }
 
 void Progress::run_progress_thread(const SideTask& side_task) {

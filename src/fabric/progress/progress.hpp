@@ -2,43 +2,27 @@
 //
 // The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that
 // wait, one is the leader: it spins, and then sleeps on the transports' own descriptors. Each follower sleeps until its
-// predicate holds or the leader has left. A leader that has waited long and keeps being disturbed by other callers
-// steps down for the rest of its wait. When no caller has come for about a millisecond, the progress thread takes over.
-// This lies between libfabric's manual and automatic progress: it has the speed of the first and the guarantees of the
-// second.
+// predicate holds or the leader has left. A thread that has waited long leads no more once other callers are at work.
+// When no caller has come for about a millisecond, the progress thread takes over. This lies between libfabric's manual
+// and automatic progress: it has the speed of the first and the guarantees of the second.
 //
 // The invariant is that some thread is always either polling the transports, asleep on their descriptors, or due to
 // wake by the hand-off timer.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <optional>
 
 #include "base/fork.hpp"
-#include "base/intrusive_list.hpp"
 #include "fabric/objects/ready_flag.hpp"
 #include "fabric/progress/biased_lock.hpp"
+#include "fabric/progress/followers.hpp"
 #include "fabric/progress/handoff_timer.hpp"
 #include "fabric/progress/progress_thread.hpp"
 #include "fabric/progress/spin_policy.hpp"
 #include "fabric/progress/transport_poller.hpp"
 
 namespace sennit::fabric {
-
-/// A borrowed predicate: whether a caller has what it came for. It is asked under the lock, by any thread.
-class WaitPredicate {
- public:
-  template <class Predicate>
-  WaitPredicate(const Predicate& predicate)
-      : predicate_(&predicate), ask_([](const void* self) { return (*static_cast<const Predicate*>(self))(); }) {}
-
-  bool met() const { return ask_(predicate_); }
-
- private:
-  const void* predicate_;
-  bool (*ask_)(const void*);
-};
 
 /// Runs a domain's transports. It is also the domain's lock, which all its other methods need. Unlocking wakes the
 /// waiters whose predicates were met meanwhile.
@@ -64,7 +48,7 @@ class Progress {
     lock_.lock();
   }
   void unlock() {
-    if (leader_ != nullptr || !followers_.empty()) [[unlikely]] {
+    if (leader_ != nullptr || followers_.need_waking()) [[unlikely]] {
       wake_waiters();
     }
     lock_.unlock();
@@ -93,8 +77,12 @@ class Progress {
   void poll(WaitPredicate predicate);
   /// Does a bounded slice of receiving and sending, for a caller that waits for nothing in particular.
   [[gnu::noinline]] void poll();
-  /// Makes progress until the predicate is met, and returns whether it was in time.
-  bool wait(WaitPredicate predicate, Duration timeout);
+  /// Makes progress until the predicate is met, and returns whether it was in time. If `queues` are given, the
+  /// predicate must become true only with a change to one of them.
+  bool wait(WaitPredicate predicate, Duration timeout, std::span<WaitQueue* const> queues = {});
+  bool wait(WaitPredicate predicate, Duration timeout, WaitQueue& queue) {
+    return wait(predicate, timeout, std::array{&queue});
+  }
   /// Lets the progress thread take over at once, because the caller is about to sleep outside the library.
   void hand_over();
   /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a
@@ -106,12 +94,6 @@ class Progress {
   static Time last_call_at_exit();
 
  private:
-  struct Follower {
-    WaitPredicate predicate;
-    bool standing_by;
-    std::condition_variable_any turn{};
-    ListHook<Follower> hook{};
-  };
   struct Pass {
     bool busy;       ///< Whether something arrived in the pass, or more can be sent.
     bool satisfied;  ///< Whether the caller's predicate is met after the pass.
@@ -126,7 +108,6 @@ class Progress {
   std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);
   /// Sleeps on the transports' descriptors without the lock. Returns whether another caller came in meanwhile.
   [[gnu::noinline]] bool sleep_as_leader(Time now, Time deadline);
-  void follow(WaitPredicate predicate, Time deadline, bool standing_by);
   [[gnu::noinline]] void wake_waiters();
   void run_progress_thread(const SideTask& side_task);
   bool take_over(PollList& watched);
@@ -142,7 +123,7 @@ class Progress {
   /// Whether the transports have been run since the leader prepared to sleep, which may have undone that preparation.
   bool polled_since_sleep_ = false;
   ReadyFlag leader_event_;
-  IntrusiveList<Follower, &Follower::hook> followers_;
+  Followers followers_;
 
   std::atomic<int> watchers_ = 0;  ///< How many threads are asleep on the transports' descriptors.
   /// How many callers have yielded their core inside the library, and will go on when they get it back.

@@ -449,6 +449,7 @@ void Stack::stop(Status cause) {
   const Uncancelable uncancelable;
   if (health_ != Errc::ok) return;
   health_ = cause;
+  reporter_.event_waiters().changed();
   reporter_.resume();  // Nothing else would, once this stack has left the domain's list.
   log_state(name(cause.code()));
   const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
