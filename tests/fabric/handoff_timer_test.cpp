@@ -23,5 +23,42 @@ TEST(HandoffTimer, ProgressThreadChecksLessOftenWhileTheCallerIsPreempted) {
   EXPECT_EQ(timer.next_look(now), now + 1ms);
 }
 
+/// Visits every 100 µs for so long, and returns the time of the last visit.
+Time keep_coming_back(HandoffTimer& timer, Time now, Duration how_long) {
+  timer.served(now);
+  for (const Time end = now + how_long; now < end;) timer.served(now += 100us);
+  return now;
+}
+
+TEST(HandoffTimer, LooksGrowRarerByASixteenthOfTheTimeThatTheCallerStays) {
+  HandoffTimer timer;
+  Time now = keep_coming_back(timer, Time(1s), 32ms);
+  EXPECT_EQ(timer.next_look(now), now + 2ms);
+  now = keep_coming_back(timer, now, 1s);
+  EXPECT_EQ(timer.next_look(now), now + 10ms);
+  EXPECT_EQ(timer.due(), now + 1ms);
+}
+
+TEST(HandoffTimer, EachAbsenceTakesItsLengthFromTheSlack) {
+  HandoffTimer timer;
+  Time now = keep_coming_back(timer, Time(1s), 1s);
+  timer.served(now += 2ms);
+  EXPECT_EQ(timer.next_look(now), now + 8ms);
+  timer.served(now += 7ms);
+  EXPECT_EQ(timer.next_look(now), now + 1ms);
+}
+
+TEST(HandoffTimer, OnlyACallerWhoseAbsencesAreShortIsExpectedBackSoon) {
+  HandoffTimer timer;
+  Time now{1s};
+  timer.served(now);
+  EXPECT_FALSE(timer.caller_back_soon(now + 1ms));
+  timer.served(now += 2ms);
+  EXPECT_TRUE(timer.caller_back_soon(now + 1ms));
+  EXPECT_FALSE(timer.caller_back_soon(now + 5ms));
+  timer.hand_over(now);
+  EXPECT_FALSE(timer.caller_back_soon(now));
+}
+
 }  // namespace
 }  // namespace sennit::fabric

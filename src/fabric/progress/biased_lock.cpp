@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <linux/membarrier.h>
+#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -20,6 +21,8 @@ constexpr std::uint32_t kStreakForBias = 256;
 // A running holder lets others in within microseconds, and a sleep costs tens of them. Yielding instead of sleeping
 // costs far more where cores are short: see journal/progress.md.
 constexpr Duration kSpinBeforeSleeping = std::chrono::microseconds(10);
+// A progress thread ends its pass first. A caller that slept meanwhile would lose its core, and its cache with that.
+constexpr Duration kLongestPass = std::chrono::microseconds(500);
 // Long beside the sleep that stepping aside costs, and short beside a peer's deadline.
 constexpr Duration kLongestOvertaking = std::chrono::milliseconds(10);
 
@@ -47,15 +50,24 @@ void BiasedLock::lock_mutex() {
   watch_this_thread_for_exit();  // Every thread that uses the library comes this way at first.
   if (!mutex_.try_lock()) {
     ++contenders_;
-    if (!comes_soon([this] { return mutex_.try_lock(); })) mutex_.lock();
+    if (!spin_for_mutex()) mutex_.lock();
     --contenders_;
   }
   if (biased_.load(std::memory_order_relaxed)) revoke_bias();
   mutex_held_.store(true, std::memory_order_relaxed);
   turns_.store(turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   if (std::exchange(stepped_aside_, false)) wake_sleepers(turns_);
+  progress_core_.store(ProgressThread::is_current() ? sched_getcpu() : -1, std::memory_order_relaxed);
   count_streak();
   if (has_overtaken_for_long()) step_aside();
+}
+
+bool BiasedLock::spin_for_mutex() {
+  for (const Time end = now() + kLongestPass; !comes_soon([this] { return mutex_.try_lock(); });) {
+    const int core = progress_core_.load(std::memory_order_relaxed);
+    if (core < 0 || core == sched_getcpu() || now() > end) return false;
+  }
+  return true;
 }
 
 void BiasedLock::revoke_bias() {

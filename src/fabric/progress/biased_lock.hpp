@@ -66,6 +66,7 @@ class BiasedLock {
   }
   [[gnu::noinline]] void wake_revoker();
   [[gnu::noinline]] void lock_mutex();
+  bool spin_for_mutex();
   void revoke_bias();
   void count_streak();
   bool has_overtaken_for_long();
@@ -83,6 +84,8 @@ class BiasedLock {
 
   // The holder's.
   std::atomic<bool> mutex_held_ = false;
+  std::atomic<int> progress_core_ =
+      -1;  ///< The core on which the last holder took the mutex, if that is a progress thread.
   bool stepped_aside_ = false;
   void* last_holder_ = nullptr;
   std::uint32_t streak_ = 0;

@@ -10,10 +10,11 @@
 namespace sennit::fabric {
 namespace {
 
-constexpr Duration kAbsence = std::chrono::milliseconds(1);
-constexpr Duration kAbsenceWhileHolding = std::chrono::microseconds(250);
-// Looking often enough to keep the shorter bound costs CPU, so it is done only after a caller has broken it.
-constexpr Duration kWaryFor = std::chrono::milliseconds(5);
+// See journal/takeover.md for these. A look in every millisecond costs a job more than a sixteenth of its time.
+constexpr int kPresencePerSlack = 16;
+constexpr Duration kMostSlack = std::chrono::milliseconds(10);
+// Taking a computing caller's core gains nothing in an absence that is shorter than this.
+constexpr Duration kLongAbsence = std::chrono::milliseconds(4);
 // Reached only after the caller has been kept waiting for as long, and nothing beside any deadline.
 constexpr Duration kLongestGap = std::chrono::milliseconds(64);
 
@@ -24,12 +25,23 @@ HandoffTimer::HandoffTimer()
 
 void HandoffTimer::take_over(Time when) {
   caller_in_charge_ = false;
-  set(when);
+  wake_by(when);
 }
 
-void HandoffTimer::resume_caller() {
-  caller_in_charge_ = true;
-  set(std::max(due(), served_at_.load(std::memory_order_relaxed) + least_gap_.load(std::memory_order_relaxed)));
+void HandoffTimer::hand_over(Time now) {
+  served_at_.store(Time{}, std::memory_order_relaxed);
+  take_over(now);
+}
+
+bool HandoffTimer::caller_back_soon(Time now) const {
+  return std::max(last_absence_, now - served_at_.load(std::memory_order_relaxed)) < kLongAbsence;
+}
+
+void HandoffTimer::came_back(Time now) {
+  last_absence_ = now - served_at_.exchange(now, std::memory_order_relaxed);
+  const Duration left = std::max(slack(now - last_absence_) - last_absence_, Duration::zero());
+  earning_since_.store(now - kPresencePerSlack * left, std::memory_order_relaxed);
+  if (!caller_in_charge_.exchange(true)) wake_by(std::max(due(), now + least_gap_.load(std::memory_order_relaxed)));
 }
 
 void HandoffTimer::acknowledge() {
@@ -37,15 +49,12 @@ void HandoffTimer::acknowledge() {
   std::ignore = read(timer_.get(), &firings, sizeof firings);
 }
 
-Time HandoffTimer::due() const {
-  const Time held_at = held_at_.load(std::memory_order_relaxed);
-  return std::min(served_at_.load(std::memory_order_relaxed) + kAbsence,
-                  held_at == kNever ? kNever : held_at + kAbsenceWhileHolding);
+Duration HandoffTimer::slack(Time now) const {
+  const Duration earned = (now - earning_since_.load(std::memory_order_relaxed)) / kPresencePerSlack;
+  return std::clamp(earned, Duration::zero(), kMostSlack);
 }
 
-Time HandoffTimer::next_look(Time now) {
-  return std::max(std::min(due(), now < wary_until_ ? now + kAbsenceWhileHolding : kNever), now + shrink_gap());
-}
+Time HandoffTimer::next_look(Time now) { return std::max(due(), now + std::max(slack(now), shrink_gap())); }
 
 Time HandoffTimer::next_look_after_preemption(Time now) {
   const Duration gap = std::clamp(2 * least_gap_.load(std::memory_order_relaxed), kAbsence, kLongestGap);
@@ -60,15 +69,11 @@ Duration HandoffTimer::shrink_gap() {
   return gap;
 }
 
-void HandoffTimer::note_absence(Time now) {
-  shrink_gap();
-  if (held_at_.load(std::memory_order_relaxed) != kNever) wary_until_ = now + kWaryFor;
-}
-
-void HandoffTimer::set(Time when) {
-  if (!std::exchange(armed_, when != kNever) && when == kNever) return;
-  itimerspec setting{};  // All zero stops it.
-  if (when != kNever) setting.it_value = to_timespec(std::max(when.time_since_epoch(), Duration(1)));
+void HandoffTimer::wake_by(Time when) {
+  if (when == kNever || (alarm_ <= when && now() < alarm_)) return;
+  alarm_ = when;
+  itimerspec setting{};
+  setting.it_value = to_timespec(std::max(when.time_since_epoch(), Duration(1)));  // Zero would stop it.
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 

@@ -37,8 +37,11 @@ Time note_call_at_exit(Time now) {
 
 }  // namespace
 
-Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements)
-    : exit_hold_(std::move(exit_hold)), on_replacements_(std::move(on_replacements)) {
+Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements,
+                   std::function<bool()> has_regions)
+    : exit_hold_(std::move(exit_hold)),
+      on_replacements_(std::move(on_replacements)),
+      has_regions_(std::move(has_regions)) {
   leader_event_.descriptor();  // Made now, since waiting must not fail.
   progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
 }
@@ -56,7 +59,7 @@ void Progress::poll(WaitPredicate predicate) {
     const Time now = poller_.read_clock();
     const auto [busy, satisfied] = pass(now, predicate);
     if (!satisfied && busy && passes < kMostPassesPerPoll) continue;
-    leave(now, satisfied || busy);
+    leave(now);
     if (leader_ != nullptr) return;
     if (satisfied || busy || passes > 1) return spin_.poll_found_work();
     // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never
@@ -94,11 +97,12 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout, std::span<WaitQue
       return predicate.met();
     }
     leader_ = &predicate;
+    handoff_.served(now);  // Or the next arrival would bring the progress thread for the lock.
     spin_.wait_began(now);
     const std::optional<bool> verdict = lead(predicate, now, deadline, long_after);
     if (verdict) spin_.wait_ended(now, *verdict);
     leader_ = nullptr;
-    leave(now, verdict.value_or(false));
+    leave(now);
     if (verdict == false && spin_.naps_in_vain(now, poller_.busy_until())) {
       rest(SpinPolicy::Step::offer_core);
       return predicate.met();
@@ -110,7 +114,7 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout, std::span<WaitQue
 
 void Progress::hand_over() {
   // Doing the progress thread's last pass for it would not spare its wake-up, since it sleeps on the timer alone.
-  if (handoff_.caller_in_charge()) handoff_.take_over(poller_.read_clock());
+  if (handoff_.caller_in_charge()) handoff_.hand_over(poller_.read_clock());
 }
 
 void Progress::reconsider_hold() {
@@ -164,8 +168,8 @@ void Progress::rest(SpinPolicy::Step step) {
   spin_.offered_core(offered, poller_.read_clock());
 }
 
-inline void Progress::leave(Time now, bool with_results) {
-  if (leader_ == nullptr) handoff_.served(now, with_results && poller_.holding_back(now));
+inline void Progress::leave(Time now) {
+  if (leader_ == nullptr) handoff_.served(now);
 }
 
 [[gnu::flatten, gnu::hot]] std::optional<bool> Progress::lead(WaitPredicate predicate, Time& now, Time deadline,
@@ -252,12 +256,13 @@ bool Progress::take_over(PollList& watched) {
   if (handoff_.caller_in_charge()) {
     const Time now = poller_.read_clock();
     if (now < handoff_.due()) return false;
-    handoff_.note_absence(now);
+    handoff_.note_absence();
   }
   handoff_.take_over(kNever);
   while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
     const Time now = poller_.read_clock();
     if (const Time until = held_until(now); now < until) return handoff_.take_over(until), false;
+    ProgressThread::set_preempting(has_regions_() || !handoff_.caller_back_soon(now));
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
         handoff_.take_over(*next_pass);

@@ -38,8 +38,10 @@ class Progress {
   /// `leader_asleep` says that another thread is waiting in the library.
   using ExitHold = std::function<Time(Time now, bool leader_asleep)>;
 
-  /// `on_replacements` is called before a pass if `unannounced_replacements` has changed.
-  Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements);
+  /// `on_replacements` is called before a pass if `unannounced_replacements` has changed. `has_regions` says whether
+  /// peers may be reading or writing our memory.
+  Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements,
+           std::function<bool()> has_regions);
   ~Progress();
 
   /// Takes the domain's lock. Throws `Error` in a forked child, where it may be held by a thread that does not exist.
@@ -67,10 +69,13 @@ class Progress {
   /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
-    if (more) poller_.more_follows();
-    const bool holding_back = more || poller_.transmit_posted();
+    if (more) {
+      poller_.more_follows();
+    } else {
+      poller_.transmit_posted();
+    }
     polled_since_sleep_ = true;
-    if (leader_ == nullptr) handoff_.posted(poller_.clock(), holding_back);
+    if (leader_ == nullptr) handoff_.posted(poller_.clock());
   }
   /// Does a bounded slice of receiving and sending. Once the predicate is met, ACKs that a reply could carry are held
   /// back.
@@ -102,7 +107,7 @@ class Progress {
   Time held_until(Time now) const;
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   [[gnu::noinline]] void rest(SpinPolicy::Step step);
-  void leave(Time now, bool with_results);
+  void leave(Time now);
   /// Waits as the leader. Returns whether the predicate was met in time, or nothing if it steps down because it is in
   /// other callers' way.
   std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);
@@ -131,6 +136,7 @@ class Progress {
   bool stopping_ = false;
   const ExitHold exit_hold_;
   const std::function<void()> on_replacements_;
+  const std::function<bool()> has_regions_;
   std::uint32_t replacements_seen_ = 0;  ///< The value of `unannounced_replacements` at the last pass.
   std::optional<ProgressThread> progress_thread_;
 };

@@ -13,6 +13,10 @@ class ProgressThread {
   explicit ProgressThread(std::function<void()> body);
 
   static bool is_current();
+  /// Chooses whether this thread, which must be a progress thread, takes a busy core when it wakes. Otherwise it runs
+  /// once a core is idle or yielded, or a time slice has ended. It does nothing unless the thread has the ordinary
+  /// policy.
+  static void set_preempting(bool preempting);
 
  private:
   std::jthread thread_;

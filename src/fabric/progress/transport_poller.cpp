@@ -197,26 +197,20 @@ void TransportPoller::transmit_early() {
   });
 }
 
-bool TransportPoller::transmit_unsent() {
-  bool left = any_unsent_ = false;
+void TransportPoller::transmit_unsent() {
+  any_unsent_ = false;
   for_each_in(plan_, [&](PolledTransport& polled) {
     // What a transport holds back for the caller's next step depends on every post, also on those to other transports.
     if (!std::exchange(polled.noted_, false) && !polled.holding_) return;
     const bool cheap = polled.cost_ == PolledTransport::Cost::memory;
     const Time now = cheap ? clock_ : read_clock();
     polled.last_traffic_ = now;  // An answer is on its way.
-    const bool more =
-        cheap ? polled.transport_.transmit(now, Moment::posting) : transmit_and_leave(polled, now, Moment::posting);
-    left |= more || (cheap ? polled.transport_.next_deadline() <= now : polled.holding_);
+    if (cheap) {
+      polled.transport_.transmit(now, Moment::posting);
+    } else {
+      transmit_and_leave(polled, now, Moment::posting);
+    }
   });
-  return left;
-}
-
-bool TransportPoller::holding_back(Time now) const {
-  for (const PolledTransport* polled : plan_) {  // NOLINT(readability-use-anyofallof): that is unrolled, and slower.
-    if (polled->transport_.next_deadline() <= now) return true;
-  }
-  return false;
 }
 
 std::optional<Time> TransportPoller::prepare_to_sleep(Time now, PollList& watched) {

@@ -104,18 +104,16 @@ class TransportPoller {
   /// Lets the transports send that the last `receive` polled or that have been left work. Returns whether more could be
   /// sent at once.
   bool transmit(Time now, Moment moment);
-  /// Lets only the transports send that have been left work. Returns whether anything is held back for later.
-  bool transmit_posted() {
+  /// Lets only the transports send that have been left work.
+  void transmit_posted() {
     posts_waiting_ = 0;
-    return any_unsent_ && transmit_unsent();
+    if (any_unsent_) transmit_unsent();
   }
   /// Counts a post that waits for those that follow. A long run of them still starts to leave, so that the receiver
   /// works meanwhile.
   void more_follows() {
     if (++posts_waiting_ % kMostPostsWaiting == 0) transmit_early();
   }
-  /// Whether a transport that the last `transmit` ran wants another at once.
-  bool holding_back(Time now) const;
 
   /// Adds the descriptors to sleep on, and returns when the next pass is due if they stay silent. Returns nothing if
   /// it is due now.
@@ -157,7 +155,7 @@ class TransportPoller {
   bool receive_planned(Time now);
   [[gnu::noinline]] bool spin_on_planned(Time now);
   [[gnu::noinline]] bool transmit_on_socket(PolledTransport& polled, Time& now, Moment moment);
-  [[gnu::noinline]] bool transmit_unsent();
+  [[gnu::noinline]] void transmit_unsent();
   [[gnu::noinline]] void transmit_early();
   /// Lets a transport send what must not wait for the caller's return. Returns whether it would have gone on.
   bool transmit_and_leave(PolledTransport& polled, Time now, Moment moment);
