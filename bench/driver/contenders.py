@@ -27,7 +27,15 @@ MPI_UCX = {
 }
 MPI_OFI = {"OMPI_MCA_pml": "cm", "OMPI_MCA_mtl": "ofi", "OMPI_MCA_btl": "self,ofi", "OMPI_MCA_osc": "rdma"}
 PLUGIN = {"FI_PROVIDER_PATH": "{build}/lib"}
-MPI_SENNIT = {**MPI_OFI, **PLUGIN, "OMPI_MCA_opal_common_ofi_provider_include": "sennit"}
+# The components that `sennit mpirun` chooses in Open MPI 4. In version 5 they are those of MPI_OFI.
+MPI_SENNIT = {
+    **MPI_OFI,
+    **PLUGIN,
+    "OMPI_MCA_btl": "self",
+    "OMPI_MCA_osc": "pt2pt",
+    "OMPI_MCA_osc_rdma_acc_use_amo": "0",
+    "OMPI_MCA_opal_common_ofi_provider_include": "sennit",
+}
 RXM = {"FI_TCP_IFACE": "eth0", "FI_OFI_RXM_BUFFER_SIZE": "131072"}
 NET = {"FI_NET_IFACE": "eth0"}
 RXD = {"FI_UDP_IFACE": "eth0"}
@@ -121,6 +129,8 @@ class Contender:
             self.take_from("OPEN_MPI_5")
             if self.variables.get("OMPI_MCA_osc") == "pt2pt":  # Open MPI 5 has dropped it.
                 self.variables["OMPI_MCA_osc"] = "rdma"
+                if "OMPI_MCA_mtl" in self.variables:
+                    self.variables.update(MPI_OFI)
         elif name == "build":
             self.build = Path(value)
         elif name == "tcp" and value in TCP_CHOICES:
