@@ -57,8 +57,8 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
     if (statistics_.packets_sent != packets_sent) moved_at_ = now;
     retry_at_ = now + std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);
   }
-  // Bulk is not finished before the caller leaves, since nothing would be read meanwhile.
-  if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && ready_list_.has_quick();
+  // Bulk that is left for a caller that will be away for long would keep its receiver waiting as long.
+  if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && !ready_list_.empty();
   return !jammed_ && !ready_list_.empty();
 }
 
