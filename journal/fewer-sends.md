@@ -104,3 +104,30 @@ Each was within its error, or about 1.5%, of nothing, unless a figure is given.
 **Not built.** Scattering a burst straight into its receive would save one copy, at a guess 3% of the step, and needs a peek and 88 pieces for each burst.
 Splicing staging pages into the socket would save the kernel's copy, but nothing says when they are free again. Those, and one checksum for a burst, are
 what is left for the gather, the all-to-all and long streams, where TCP still wins or draws.
+
+## Small sends, counted again
+
+These are a rank's sends in a step, at 4 x 2 or for MPI at 4 x 1, by [the method of takeover.md](takeover.md#what-the-thread-costs-a-busy-rank).
+
+| | bursts | small data and requests | delivery ACKs: on leaving; while waiting | lone ACKs | grants |
+|---|---|---|---|---|---|
+| the night | 15.4 | 5.8 | 3.0; 3.4 | 0.2 | 0 |
+| the all-to-all | 16.2 | 2.7 | 2.4; 2.1 | 0.3 | 0.1 |
+| `phases` | 4.7 | 5.1 | 4.2; 3.3 | 0.5 | 0 |
+| the night at 1% loss | 15.9 | 6.2 | 4.6; 3.0 | 8.4 | 4.1 |
+| the solver | 0 | 6.1 | 0; 1.8 | 0 | 0 |
+| LAMMPS | 8.0 | 0.6 | 0.3; 3.7 | 0 | 0 |
+
+So without loss, lone ACKs and grants cost about 5 µs in a step of 2,200, and delivery ACKs 25 to 40 of a rank that has something else to do. **No way to send fewer has paid.**
+
+| gain in per cent, ± 1 to 2 | night | all-to-all | `phases` | 1% loss | solver | LAMMPS | GROMACS |
+|---|---|---|---|---|---|---|---|
+| a caller that leaves always holds its ACKs | +1.4 | +3.1 | -18.9 | -0.3 | -2.2 | +4.1 | -7.9 |
+| twice the patience in coalescing | +0.1 | +0.5 | -0.3 | -1.1 | -0.8 | +1.4 | +0.3 |
+| an urgent ACK takes its session's burst along | -0.4 | +2.2 | -0.5 | -0.5 | -0.5 | +1.0 | +0.5 |
+| a post of 48 KB is never held | -11.7 | +1.7 | +0.2 | -7.0 | -1.9 | +0.8 | -0.3 |
+| buffered sends, which give up P1 | -4.1 | -1.6 | -3.6 | -3.0 | +18.6 | +8.4 | -3.7 |
+| bulk is sent before a long absence (kept) | -1.4 | +1.3 | +1.5 | -0.9 | -0.6 | +0.4 | +0.1 |
+
+The last gained the stencil 6.0 ± 1.5 in one run on an Intel machine, probably because halos used to lie queued while it computed.
+In a profile of the all-to-all at 4 x 1 there, a rank spent 106 µs of a step on passes that TCP does not make: 81 on the two checksums with the sender's copy, and 25 on placing. The busiest receiver has three times the mean's bytes.
