@@ -490,10 +490,10 @@ Membership::Links Membership::links() const {
   for (auto& [member, link] : links) link = finished() ? Link{.gets_news = true} : link;
 
   // A leader without a quorum needs the last words of all that are absent, and asks for a batch at a time.
-  if (voting_.parent != nullptr || !deciding() || is_quorum(*view_, present_)) return links;
+  if (!leads_minority()) return links;
   // Those that seem gone without any are asked again and again, so they have a batch of their own.
   for (std::size_t unknown = 0, wordless = 0; const Member& member : view_->members) {
-    if (present_.contains(member.slot) || minority_.has_words_of(member)) continue;
+    if (!lacks_words_of(member)) continue;
     if ((minority_.knows(member) ? wordless : unknown)++ < radix_ * radix_) links[member] = {true, true};
   }
   return links;

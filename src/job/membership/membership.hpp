@@ -102,6 +102,12 @@ class Membership {
   bool introducers_have_exited() const;
   /// Whether this is a candidate whose slot is vacant, and that is in touch with a member.
   bool is_awaited() const { return sponsor_ && view_ && view_->is_vacant(self_.slot); }
+  /// Whether this member leads those who want a change, and they are no quorum.
+  bool leads_minority() const { return deciding() && voting_.parent == nullptr && !is_quorum(*view_, present_); }
+  /// Whether the member is absent, and its last words are not known.
+  bool lacks_words_of(const Member& member) const {
+    return !present_.contains(member.slot) && !minority_.has_words_of(member);
+  }
   /// A member whose failure has ended the epoch, or `kNoSlot`. It serves error messages, and decides nothing.
   Slot failed_slot() const;
   const News& news() const { return news_; }

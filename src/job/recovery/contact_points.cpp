@@ -93,6 +93,8 @@ Time ContactPoints::run(Time now) {
   const membership::View& view = *membership_.view();
   if (announced_view_ != view.number) enter_view();
   announced_view_ = view.number;
+  if (membership_.leads_minority()) return call_for_proof(now);
+  next_call_for_proof_ = kNever;
   if (view.vacant.empty() || !calls_for_replacements()) return kNever;
   if (now < next_round_) return next_round_;
   next_round_ = now + kRoundGap;
@@ -101,6 +103,17 @@ Time ContactPoints::run(Time now) {
     if (!busy_.contains(machine)) announce(machine);
   }
   return next_round_;
+}
+
+// Replacements bring the last words of their predecessors, but a machine that was started anew must first hear of us.
+Time ContactPoints::call_for_proof(Time now) {
+  next_call_for_proof_ = std::min(next_call_for_proof_, now + kInformedRoundGap);
+  if (now < next_call_for_proof_) return next_call_for_proof_;
+  for (const membership::Member& member : membership_.view()->members) {
+    const Address machine{member.monitor.ip, root_.port};
+    if (membership_.lacks_words_of(member) && !busy_.contains(machine)) announce(machine);
+  }
+  return next_call_for_proof_ = now + kInformedRoundGap;
 }
 
 // No detour leads to a contact point, so two machines call, of which one may be cut off from it.

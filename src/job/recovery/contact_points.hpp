@@ -56,6 +56,8 @@ class ContactPoints {
   bool follow(const bootstrap::Rejoined& referral);
   void enter_view();
   bool calls_for_replacements() const;
+  /// Announces the job on the machines whose proof a minority lacks. Returns when to call it again.
+  Time call_for_proof(Time now);
   void try_to_open();
   bool has_root_machine() const;
   void watch_root();
@@ -83,6 +85,7 @@ class ContactPoints {
   bool inquires_at_root_ = false, referred_ = false;
   bool watching_root_ = false;  ///< Whether the receive is posted that fails when the job's own server does.
   Time next_round_{}, last_inquiry_{};
+  Time next_call_for_proof_ = kNever;
 };
 
 }  // namespace sennit::recovery

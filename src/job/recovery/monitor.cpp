@@ -141,6 +141,11 @@ Time Monitor::take_turn(std::span<const Completion> completions) {
   for (const Completion& completion : completions) {
     completion.context != nullptr ? contacts_.completed(completion, now()) : mailbox_.complete(completion);
   }
+  // No witness can speak for it if its port has a new owner.
+  if (membership_.unheard_predecessor() != nullptr) {
+    for (const ViewRecords::Record& record : records_.final_records(options_.slot))
+      membership_.take_last_words({record.slot, record.last_words});
+  }
   if (!contact_points_) return contacts_.run(now());
   while (const auto transfer = mailbox_.next_ended()) contact_points_->take(*transfer);
   const Time next = contacts_.run(now());

@@ -137,12 +137,20 @@ std::vector<ViewRecords::Ended> ViewRecords::ended(std::optional<membership::Slo
   return found;
 }
 
-void ViewRecords::publish_ended() const {
-  std::optional<fabric::EndpointTable> table;
-  for (auto& [path, record] : ended()) {
+std::vector<Record> ViewRecords::final_records(std::optional<membership::Slot> slot) const {
+  std::vector<Record> records;
+  for (auto& [path, record] : ended(slot)) {
     if (access(void_mark_of(path).c_str(), F_OK) == 0) continue;
     // What we cannot rename, its process may have been unable to keep up to date.
     if (std::exchange(record.is_final, 1) == 0 && std::rename(path.c_str(), path_of(record, {}).c_str()) != 0) continue;
+    records.push_back(record);
+  }
+  return records;
+}
+
+void ViewRecords::publish_ended() const {
+  std::optional<fabric::EndpointTable> table;
+  for (const Record& record : final_records()) {
     if (!table) table.emplace(key_);
     if (!table->find(record.monitor)) table->add(record.monitor, record.incarnation, record.last_words);
   }

@@ -35,7 +35,9 @@ class ViewRecords {
   void keep(const Record& record);
   /// Removes this process's record, when nobody can need it.
   void withdraw() noexcept;
-  /// Has the machine's witnesses answer for each process that has ended, and makes its record outlast a reboot.
+  /// Returns the records of the processes that have ended, of one slot or else of all, and makes them outlast a reboot.
+  std::vector<Record> final_records(std::optional<membership::Slot> slot = {}) const;
+  /// Has the machine's witnesses answer for each of those processes.
   void publish_ended() const;
   /// Removes the records of the processes that have ended: those of one slot, or else all.
   void remove_ended(std::optional<membership::Slot> slot = {}) const;

@@ -42,6 +42,25 @@ static const sennit::test::Scenarios kTable{
       has 4 '^finished . with step 1'
     )sh"},
 
+    // Another program has taken the dead ranks' ports before their machine is started again.
+    {.name = "proof_on_disk_needs_no_port", .cases = {"0", "12"}, .seconds = 25, .script = kTwoMachines + R"sh(
+      for host in 0 1; do start $host -n 4 -- saver; done
+      control await 20 4 ^saved
+      ports=$(netlab on 0 ss -Hulnp | awk '/saver/ { sub(/.*:/, "", $4); print $4 }' | sort -u)
+      lose_first
+      netlab on 0 "$python" -c 'import socket, sys, time
+held = [socket.socket(type=socket.SOCK_DGRAM) for _ in sys.argv[1:]]
+for each, port in zip(held, sys.argv[1:]): each.bind(("", int(port)))
+print("taken", flush=True)
+time.sleep(100)' $ports >>"$log" &
+      control await 20 1 ^taken
+      netlab heal
+      sleep $1
+      start 0 -n 4 -- saver
+      await 40 4 ^finished
+      has 4 '^finished . with step 1'
+    )sh"},
+
     // With `broken`, the flows from the last rank's own ports are broken, while all of its further flows work.
     {.name = "minority_waits_for_ever", .cases = {"whole", "broken"}, .seconds = 20, .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
