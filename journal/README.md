@@ -54,6 +54,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [ack-policy.md](ack-policy.md): from two or three packets for each small message to about 1.3.
 - [bulk.md](bulk.md): large transfers on a clean network, and why splicing was removed.
 - [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
+- [lanes.md](lanes.md): a trial of several threads for one large transfer, and what it lacks.
 - [checksum.md](checksum.md): the CRC's real cost, and copying while summing.
 - [kernel-udp.md](kernel-udp.md): what each way of using a socket costs.
 - [direct-adapter.md](direct-adapter.md): the emulated adapter's descriptors, and when its thread sleeps.
