@@ -90,8 +90,9 @@ TEST_F(CrowdedPeer, IsAskedOnlyAsOftenAsTheDeadlineNeeds) {
   asked = 0;
   run(7s, 1);
   EXPECT_LE(asked, 12);
+  run(1400ms, 1);
   EXPECT_TRUE(a.endings.empty());
-  run(1600ms, 1);
+  run(200ms, 1);
   EXPECT_GT(asked, 20);
   EXPECT_EQ(a.endings, std::vector{Errc::peer_unreachable});
 }
@@ -104,6 +105,18 @@ TEST_F(CrowdedPeer, SurvivesACutOfFiveSecondsAtAnyMoment) {
 TEST_F(CrowdedPeer, SurvivesHeavyLossThatBeginsAfterACut) {
   for (int i = 0; i < 200; ++i) run(30s + i * 13ms, 0), run(5s, 1), run(4s, 0.3);
   EXPECT_TRUE(a.endings.empty());
+}
+
+TEST_F(CrowdedPeer, SurvivesTwoPausesOfFourSecondsInTurn) {
+  for (int i = 0; i < 200; ++i) {
+    run(4s + i * 13ms, 0);
+    for (Side* side : i % 2 == 0 ? std::array{&b, &a} : std::array{&a, &b}) {
+      side->paused = true;
+      run(4s, 0);
+      side->paused = false;
+    }
+    ASSERT_TRUE(a.endings.empty()) << "round " << i;
+  }
 }
 
 TEST_F(CrowdedPeer, IsSoonKnownToHaveRestarted) {

@@ -118,6 +118,7 @@ class Side final : public test::Mailbox, public TransportClient {
   bool waiting = false;
   bool next_bounced = false;  ///< The next packet that comes in is one of ours, returned by ICMP.
   bool merges = false;        ///< Whether packets of one size that come together are one arrival.
+  bool paused = false;        ///< Whether a `Wire` only queues its packets.
   bool device_stalled = false;
   bool aborts_next_session = false;  ///< Whether it will call `abort` from within `session_ended`, once.
   bool keeps_backlog_at_lapse = false;
@@ -159,10 +160,12 @@ class Wire : public test::VirtualNetwork<std::pair<Address, Packet>> {
 
  private:
   static Time deadline_of(const Side& side) {
+    if (side.paused) return kNever;
     return std::min(side.transport->next_deadline(), kNever - side.suspended) + side.suspended;
   }
 
   void step(Side& side, const Side& other) {
+    if (side.paused) return;
     side.source = other.address();
     while (side.transport->receive(now - side.suspended)) {
     }

@@ -41,6 +41,20 @@ TEST_F(Pacing, AnEndpointThatHearsNothingProbesLittleHoweverManyPeersItHas) {
   EXPECT_GT(probes_in_a_second(kStart + 2s, true), 4000);
 }
 
+TEST_F(Pacing, TheBudgetAlsoHoldsForPeersThatHaveNeverBeenHeard) {
+  const auto probes_in_a_second = [&](Time from, bool answered) {
+    int probes = 0;
+    for (std::uint32_t i = 0; i < 5000; ++i) {
+      const Time now = from + i * 200us;
+      if (!we.pay_for_probe(PeerIndex{i % 250}, now)) continue;
+      if (++probes % 2 == 0 && answered) we.earn_probes(PeerIndex{i % 250}, now, now);
+    }
+    return probes;
+  };
+  EXPECT_LT(probes_in_a_second(kStart + 1s, false), 200);
+  EXPECT_GT(probes_in_a_second(kStart + 2s, true), 4000);
+}
+
 class PacingBesideTheDead : public Pacing, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, PacingBesideTheDead, testing::Bool());
 
@@ -52,9 +66,12 @@ TEST_P(PacingBesideTheDead, PeersThatAreInTouchAndThoseThatAreNotLeaveEachOtherT
   for (std::uint32_t i = 1; i <= 10 * kPeers; ++i) {
     const Time now = kStart + 2s + i * 80us;
     we.admit_probe(PeerIndex{i % kPeers}, kStart, now);
-    if (i % kPeers == 0) probes += we.admit_probe(peer, now - 20ms, now) ? 1 : 0;
+    if (i % kPeers != 0) continue;
+    // One that has not been heard may have all of the job's packets to read first, which takes 12.5 ms.
+    probes += we.admit_probe(peer, now - (GetParam() ? 10ms : 13ms), now) ? 1 : 0;
+    probes += we.pay_for_probe(peer, now) ? 1 : 0;
   }
-  EXPECT_EQ(probes, 10);
+  EXPECT_EQ(probes, 20);
 }
 
 TEST_F(Pacing, APacketIsRepeatedAtOnceWhenALaterOneOfTheMachineHasBeenAnswered) {

@@ -7,7 +7,8 @@
 namespace sennit::membership {
 namespace {
 
-Report fullest_report(Slot slots, Slot per_machine = 1) {
+/// One slot in `stride` has a member, and the others are vacant.
+Report fullest_report(Slot slots, Slot per_machine = 1, Slot stride = 2) {
   Report report{.sender = {.slot = 1}, .receiver = {.slot = 2}, .is_member = true, .to_parent = true, .failed = 3};
   report.news = {.job = 7, .view_number = 9, .revoked = true};
   Tally& tally = report.tally = {.promised = {3, 1}, .proposed = {2, 0}, .wants_replacements = true};
@@ -21,8 +22,8 @@ Report fullest_report(Slot slots, Slot per_machine = 1) {
     report.candidates.push_back(member);
     report.last_words.push_back({slot, 11});
     all.push_back(slot);
-    (slot % 2 == 0 ? members : former).push_back(member);
-    if (slot % 2 == 1) vacant.push_back(slot);
+    (slot % stride == 0 ? members : former).push_back(member);
+    if (slot % stride != 0) vacant.push_back(slot);
     for (SlotSet* set : {&tally.promisers, &tally.acceptors, &tally.waiting, &tally.may_shrink, &report.finders,
                          &report.news.stranded}) {
       if (slot % 2 == 0) set->append(slot);
@@ -38,9 +39,11 @@ Report fullest_report(Slot slots, Slot per_machine = 1) {
 
 TEST(Report, TheFullestOneFitsItsBufferAndSurvivesEncoding) {
   for (const auto& [slots, per_machine] : {std::pair{1, 1}, {8000, 1}, {8000, 8}}) {
-    const Report report = fullest_report(slots, per_machine);
-    EXPECT_LE(encode(report).size(), max_report_bytes(slots));
-    EXPECT_EQ(decode_report(encode(report), slots + 2), report);
+    for (const int stride : {1, 2, slots}) {
+      const Report report = fullest_report(slots, per_machine, stride);
+      EXPECT_LE(encode(report).size(), max_report_bytes(slots));
+      EXPECT_EQ(decode_report(encode(report), slots + 2), report);
+    }
   }
 }
 
