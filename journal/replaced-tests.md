@@ -45,3 +45,25 @@ All of these pass.
 - Keys with their own hash must now be refused, and are tried in a job of one rank, not two. Late functions and schedulers under `survive` must be refused too.
 - The scenarios of `survive` share programs, so some kills have moved to another step, and two limits of 20 and 60 s are now 100 s. Cases that differed only in a loop's syntax, or in a word that is now always on, are gone.
 - `--plant` plants nothing in a trial that has no list of its own. It used to take its judge's list if that trial was named.
+
+## From 82ff80d9 to 066627e2
+
+Another language model, which had written none of this either, read the changes to existing tests in 82ff80d9 and after it, and all of `tests/link`.
+Of the changes that the first review made itself, it read only some. No fault test has another seed. The seven scenarios that are no longer open
+have their old scripts. The simulator's `hub` staggers arrivals differently only above 8,000 waiters, and raises `unexpected_messages` only above 32,768.
+
+These had become weaker. They are strict again, and pass with no change to the library.
+
+| test | what had gone |
+|---|---|
+| `Watch.TwoPausesOfFourSeconds…` | Its successor has a stand-in for the link, whose word is always 0.5 s old, where the real one's may be 1.75 s. `CrowdedPeer.SurvivesTwoPausesOfFourSecondsInTurn` pauses whole transports on the old schedule. It fails with pauses of 4.9 s. |
+| `CrowdedPeer.IsAskedOnlyAsOftenAsTheDeadlineNeeds` | It let the peer be given up after 7 s, where the old limit was 8.4 s. |
+| `Pacing.AnEndpointThatHearsNothing…` | Its peers are now in touch, and so draw on the other budget. A second test holds those that were never heard to the old limits. |
+| `PacingBesideTheDead` | It demanded 10 probes in place of 20, for a packet of 20 ms in place of 10. One of its two cases still needs 13 ms, since its job now has 5,001 processes and the old one had no size. |
+| `Report.TheFullestOneFitsItsBuffer…` | Only half of the slots had members. It now also has all of them, and only one. |
+
+These stay weaker:
+
+- `Machines.AMachineWhoseAnswersComeSecondsLate…` counts packets for 10 s in a job of 1,000 machines. Its predecessor counted for 54 s, with one peer. It also tests the link alone, with no session.
+- The rate contract's tests of when each retry leaves have gone with it. The link's tests bound only rates and ages.
+- The fuzzer of rings never shrinks one, so only a scribble takes its reader back to the small ring.
