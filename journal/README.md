@@ -21,8 +21,29 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 ## Decisions of version 0.5
 
+- [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
+- [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.
+- [identities.md](identities.md): the caller says which incarnation is meant.
+- [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
+- [lanes.md](lanes.md): a trial of several threads for one large transfer, and what it lacks.
 - [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it.
+- [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
+- [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
+- [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
+- [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
 - [plain-keys.md](plain-keys.md): why Python's plain data refuses keys with their own hash or comparison.
+- [plain-recovery.md](plain-recovery.md): `recover` without `survive`, and the rule for counters.
+- [proof-on-disk.md](proof-on-disk.md): a minority waits for proof, which a later launcher reads from its disk.
+- [pytorch-backend.md](pytorch-backend.md): an adapter for PyTorch 2's dispatcher that is compiled on first use, and the wheel and the conda package.
+- [real-sites.md](real-sites.md): ranges of ports, choosing an address, and checking what a path can carry.
+- [replaced-tests.md](replaced-tests.md): whether the tests of 0.5 are as strict as those that they replaced.
+- [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
+- [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
+- [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.
+- [tables.md](tables.md): the job layer at 65,536 ranks, with its lists kept once on a machine.
+- [tcp-provider.md](tcp-provider.md): packets in TCP connections, for networks without UDP.
+- [trying-the-new-interfaces.md](trying-the-new-interfaces.md): a user's attempts on commits, identities, owned regions and plain keys.
+- [ulfm.md](ulfm.md): an MPI job that survives a lost machine.
 
 ## The others
 
@@ -53,30 +74,23 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [coalescing.md](coalescing.md): what may wait to share a packet.
 - [ack-policy.md](ack-policy.md): from two or three packets for each small message to about 1.3.
 - [bulk.md](bulk.md): large transfers on a clean network, and why splicing was removed.
-- [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
-- [lanes.md](lanes.md): a trial of several threads for one large transfer, and what it lacks.
 - [checksum.md](checksum.md): the CRC's real cost, and copying while summing.
 - [kernel-udp.md](kernel-udp.md): what each way of using a socket costs.
 - [direct-adapter.md](direct-adapter.md): the emulated adapter's descriptors, and when its thread sleeps.
 
 **Congestion and paths**
 
-- [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion control.
 - [collapse.md](collapse.md): why the load must fall when most packets are lost.
 - [overload.md](overload.md): how overload was taken for loss, at 200 µs a packet.
 - [scale.md](scale.md): four faults of scale that only real processes showed.
 - [paths.md](paths.md): routing around a broken path without mistaking a slow peer for one.
-- [real-sites.md](real-sites.md): ranges of ports, choosing an address, and checking what a path can carry.
-- [tcp-provider.md](tcp-provider.md): packets in TCP connections, for networks without UDP.
 - [adapters.md](adapters.md): striping bursts over several adapters.
 
 **Shared memory**
 
 - [shm-sessions.md](shm-sessions.md): meeting a local peer, and leaving nothing behind.
 - [shm-rings.md](shm-rings.md): the rings, and which of them to poll.
-- [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.
-- [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
 - [shm-large-payloads.md](shm-large-payloads.md): two copies or cross-memory attach, and why both stay.
 - [one-host.md](one-host.md): the whole path between two processes of one machine.
 
@@ -94,32 +108,19 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 **Bindings and tools**
 
 - [libfabric.md](libfabric.md): a provider too thin to break a promise.
-- [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
-- [ulfm.md](ulfm.md): an MPI job that survives a lost machine.
 - [python.md](python.md): one queue under many threads and event loops.
 - [pytorch.md](pytorch.md): a back end in Python, training that needs no checkpoint, and where gloo is faster.
-- [pytorch-backend.md](pytorch-backend.md): an adapter for PyTorch 2's dispatcher that is compiled on first use, and the wheel and the conda package.
-- [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
-- [trying-the-new-interfaces.md](trying-the-new-interfaces.md): a user's attempts on commits, identities, owned regions and plain keys.
-- [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.
 - [observing.md](observing.md): looking into a running process.
 - [explaining.md](explaining.md): finding the critical path of a large job.
-- [identities.md](identities.md): the caller says which incarnation is meant.
-- [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
 - [packaging.md](packaging.md): wire versions, the wheel, and proof that MPI used the provider.
 
 **Jobs**
 
-- [proof-on-disk.md](proof-on-disk.md): a minority waits for proof, which a later launcher reads from its disk.
-- [tables.md](tables.md): the job layer at 65,536 ranks, with its lists kept once on a machine.
-- [plain-recovery.md](plain-recovery.md): `recover` without `survive`, and the rule for counters.
-- [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
 
 **Testing and security**
 
 - [simulator.md](simulator.md): the bugs that it found in the library, and the mistakes in its checkers.
 - [second-look.md](second-look.md): defects where two features meet, from two reviews.
-- [replaced-tests.md](replaced-tests.md): whether the tests of 0.5 are as strict as those that they replaced.
 - [memory-creep.md](memory-creep.md): what grows in a long run, allocation by allocation.
 - [security.md](security.md): reviews, attacks and fuzzing.
 - [encryption.md](encryption.md): the cost of AES-GCM, and why Sennit has no cipher of its own.

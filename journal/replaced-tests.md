@@ -38,7 +38,7 @@ All of these pass.
 
 - **`failed_call_kills_plain_job` has lost three controls that now hang.** With the loop on `refresh` of 0.4, the cases `lives`, `stops` and `stale` finished. They now need `recover`, as the changelog says.
   `stale` hangs without the warning that the other two get. Even with `recover`, the job `stops` ends with status 1, where all its ranks used to finish.
-- **`a_commit_under_no_sync_keeps_what_is_unreduced` leaves out PyTorch 1.13, where it gives other weights without an error.** The ranks' parameters differ there, and DistributedDataParallel's constructor broadcasts them. The loop needs `state.restore()`.
+- **`a_commit_under_no_sync_keeps_what_is_unreduced` leaves out PyTorch 1.13, where it gives other weights without an error.** The ranks' parameters differ there, and DistributedDataParallel's constructor broadcasts them. Since 70f81016 each rank keeps its own, and `a_restore_keeps_parameters_that_differ_between_ranks` runs these cases on 1.13.
 - `proof_ends_with_join_timeout` starts the first launcher again, and the firewall tests do too. Without that the minority waits, [by design](proof-on-disk.md).
 - The simulator excuses a waiting rank only if the living are no quorum and a dead member's last words were lost with its host. That is the documented rule.
 - `exit_serves_freed_memory_in_calls` tries only regions that own their memory. Freeing lent memory now breaks a rule of the interface.
