@@ -11,12 +11,17 @@
 
 using Words = std::vector<u64>;
 
+inline int host_number() {
+  char name[64];
+  gethostname(name, sizeof name);
+  return std::stoi(name + 1);
+}
+
 /// Appends one line of JSON to this process's file in $FOLDER.
 [[gnu::format(printf, 2, 3)]] inline void note(const char* what, const char* format, ...) {
   static const int file = [] {
-    char host[64];
-    gethostname(host, sizeof host);
-    const std::string path = std::string(getenv("FOLDER")) + "/rank-" + (host + 1) + "-" + std::to_string(getpid());
+    const std::string path =
+        std::string(getenv("FOLDER")) + "/rank-" + std::to_string(host_number()) + "-" + std::to_string(getpid());
     return open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
   }();
   char fields[2000], line[2200];
@@ -121,4 +126,25 @@ inline void call(sennit::Group& world, u64 seed, u64 index) {
   note("calls", "'index':%lu", index);
   const Result result = collective(world, seed, index);
   note("called", "'index':%lu,'kind':%lu,'right':%d,'bits':%lu", index, result.kind, result.right, result.bits);
+}
+
+/// Makes so many small calls straight after each other, as a solver does. Returns whether all results were right.
+inline bool flurry(sennit::Group& group, u64 seed, u64 calls) {
+  const u64 me = group.rank(), size = group.size();
+  bool right = true;
+  for (u64 index = 0; index < calls; ++index) {
+    const u64 salt = word(seed, index), kind = (salt >> 8) % 5, root = (salt >> 16) % size;
+    Words values(1 + (salt >> 24) % 66, salt + me);
+    if (kind == 0) group.barrier();
+    if (kind == 1) group.broadcast(values, root);
+    if (kind == 2) group.reduce(values, values, root);
+    // Now and then one rank alone starts the call in the background.
+    if (kind >= 3 && (salt >> 32) % (100 * size) == me)
+      await(group, group.async_all_reduce(values, values));
+    else if (kind >= 3)
+      group.all_reduce(values, values);
+    const u64 expected = kind == 1 ? salt + root : size * salt + size * (size - 1) / 2;
+    right &= kind == 0 || (kind == 2 && me != root) || values == Words(values.size(), expected);
+  }
+  return right;
 }

@@ -1,6 +1,7 @@
 // rank COPIES SECONDS: a rank of a surviving job, which waits that long for replacements. Each step has a message, two
 // or three collectives and a save. It ends when $FOLDER/stop exists.
 // With $LEAVES it also reads the others' regions, and SIGUSR1 makes it throw, return or exit in the middle of a step.
+// With $FLURRY a step also has so many small calls among the ranks of each machine, which then all write to each other.
 #include <csignal>
 
 #include "calls.hpp"
@@ -58,6 +59,26 @@ bool read_all(Field& field, u64 size, u64 stamp) {
   return note("read", "'right':%d", right), true;
 }
 
+/// Every rank sends a message of its own size to every other. Returns whether all that came here were right.
+bool gossip(sennit::Group& group, u64 stamp) {
+  const u64 me = group.rank(), size = group.size();
+  const auto message = [&](u64 from, u64 to) {
+    const u64 id = word(stamp, from * size + to);
+    Words words(1 + id % (1 << (id >> 32) % 13));
+    return fill(words.data(), 8 * words.size(), id), words;
+  };
+  std::vector<Words> sent, got, expected;
+  std::vector<sennit::Outgoing> sends;
+  std::vector<sennit::Incoming> receives;
+  for (u64 other = (me + 1) % size; other != me; other = (other + 1) % size) {
+    sends.push_back({int(other), std::as_bytes(std::span(sent.emplace_back(message(me, other))))});
+    expected.push_back(message(other, me));
+    receives.push_back({int(other), std::as_writable_bytes(std::span(got.emplace_back(expected.back().size())))});
+  }
+  group.exchange(sends, receives);
+  return got == expected;
+}
+
 std::string listed(const std::vector<int>& ranks) {
   std::string text = "[";
   for (const int rank : ranks) text += (text.size() > 1 ? "," : "") + std::to_string(rank);
@@ -87,6 +108,8 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>
   static const u64 identity = now();
   note("met", "'members':%lu", digest(job.all_gather(identity)) + rank * is_planted("disagrees"));
   sennit::Group half = job.world().split(rank % 2);
+  std::optional<sennit::Group> machine;
+  if (getenv("FLURRY")) machine = job.world().split(host_number());
   if (field) field->trade();
   for (u64 stamp = first;; ++stamp) {
     // Each message is received a step late, so that every epoch ends with one on its way.
@@ -100,6 +123,11 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>
     }
     call(job.world(), job.epoch(), 2 * stamp);
     if (stamp % 3 == 0) note("halved", "'right':%d", collective(half, job.epoch(), stamp).right);
+    if (machine) {
+      const bool right = flurry(*machine, stamp, std::stoul(getenv("FLURRY")));
+      note("halved", "'right':%d", gossip(*machine, stamp) && right);
+      if (stamp % 16 == 0) usleep(word(stamp, rank) % 700'000);  // Idle sessions give their memory back.
+    }
     Words data(1 + word(stamp, rank) % (stamp % 8 ? 1000 : 100'000));
     fill(data.data(), 8 * data.size(), stamp << 8 | rank);
     note("saves", "'stamp':%lu,'part':%d,'digest':%lu", stamp, rank, digest(data));

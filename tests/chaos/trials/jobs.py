@@ -311,6 +311,55 @@ def proofs(folder, seed):
         job.suffer(60, ["majority"] * 3 + ["kill all"], [])
 
 
+def few_ports(folder: str, seed: int) -> None:
+    """The same within a range of 16 ports, so that the replacements take those of the dead."""
+    with Job(
+        folder,
+        seed,
+        3,
+        2,
+        ["--restart", 100],
+        [f"{CLIENTS}/rank", 2, -1],
+        loss=[0, 1, 10][seed % 3],
+        SENNIT_PORT="20000-20015",
+    ) as job:
+        job.suffer(60, ["majority"] * 3 + ["kill all"], [])
+
+
+def dense(folder: str, seed: int) -> None:
+    """Three hosts have 36 ranks each, which share the job's tables and all talk to each other."""
+    with Job(folder, seed, 3, 36, ["--restart", 1000], [f"{CLIENTS}/rank", 1, -1], loss=seed % 2, FLURRY="4") as job:
+        job.suffer(90, ALL + ["machine"], MILD)
+
+
+def dense_shrink(folder: str, seed: int) -> None:
+    """Six hosts have 24 ranks each, which go on without the lost ones."""
+    with Job(folder, seed, 6, 24, ["--keep-going"], [f"{CLIENTS}/rank", 2, 0], loss=seed % 2) as job:
+        job.suffer(80, ALL, MILD, least_hosts=4)
+
+
+def dense_proofs(folder: str, seed: int) -> None:
+    """Two of three hosts lose all their 36 ranks at once, so that the replacements find none of the job's tables."""
+    with Job(folder, seed, 3, 36, ["--restart", 1000], [f"{CLIENTS}/rank", 2, -1], loss=seed % 2) as job:
+        job.suffer(60, ["majority"] * 3 + ["kill all"], [])
+
+
+def flurries(folder: str, seed: int) -> None:
+    """The ranks of each host make thousands of small calls together, and are stopped for an instant again and again."""
+    command = [f"{CLIENTS}/rank", 1, -1]
+    with Job(folder, seed, 1 + seed % 2, 3 - seed % 2, ["--restart", 100], command, FLURRY="3000") as job:
+        for _ in until(50):
+            job.goes_on()
+            pids = [pid for host in job.launchers for pid in job.ranks(host)]
+            for _ in until(3):
+                victim = job.random.sample(pids, 1)
+                for number in signal.SIGSTOP, signal.SIGCONT:
+                    send_signal(victim, number)
+                    time.sleep(job.random.random() / 2000)
+            job.strike(["kill", "kill", "short pause", "pause"])
+        job.suffer(0, [], [])
+
+
 def overtake(folder, seed, change_disk=None):
     """Two machines go on without the third, lose every process, and are launched again as the third comes back."""
     with Job(folder, seed, 3, 2, ["--keep-going"], [f"{CLIENTS}/rank", 2, 0], loss=[0, 1, 10][seed % 3]) as job:
@@ -566,4 +615,4 @@ def distributed(folder, seed):
 
 
 TRIALS = [replace, shrink, sick, sealed, adapters, joins, leavers, flaps, torch, distributed, exits, sequels, repeats]
-TRIALS += [keepers, plain, proofs, overtaken, rollbacks]
+TRIALS += [keepers, plain, proofs, overtaken, rollbacks, few_ports, dense, dense_shrink, dense_proofs, flurries]

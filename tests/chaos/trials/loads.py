@@ -1,6 +1,7 @@
 """The trials that are each a load of load.py, with 60 faults."""
 
 import os
+import random
 from unittest import mock
 
 from trials import load
@@ -49,4 +50,12 @@ def hub(folder: str, seed: int) -> None:
     run(folder, seed, f"--workload crowd --per-host 4 --gap 30 --network clean {OF_HOSTS}")
 
 
-TRIALS = [unlaunched, sealed_unlaunched, hub, workers, bindings, sealed_bindings, loners]
+def blocked_hub(folder: str, seed: int) -> None:
+    """The hub's port alone is blocked, while its neighbours answer for its machine."""
+    draw = random.Random(seed)
+    kinds = draw.sample(["cut", "cut-in", "cut-out", "narrower", "pause"] * 2, 10)
+    script = " ".join(f"0:{kind}:{draw.uniform(4, 8)}:{draw.choice([4.8, 4.8, 12])}" for kind in kinds)
+    run(folder, seed, f"--workload crowd --per-host 4 --network clean --calm --script {script}")
+
+
+TRIALS = [unlaunched, sealed_unlaunched, hub, blocked_hub, workers, bindings, sealed_bindings, loners]
