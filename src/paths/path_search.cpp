@@ -181,8 +181,9 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   search->won_at = now + wire::kTick;
   search->guesses = 0;
   // Where answers are late, one guess after another can be answered before the first race is due. That proves nothing.
-  const bool has_raced = search->heeded_relay != 0 || sent >= search->present_tried_at;
-  search->wins = std::min<int>(search->wins + 1, has_raced ? kWinsToMove : kWinsToMove - 1);
+  // But once the search hurries, a needless move costs less than waiting for a race.
+  const bool may_move = search->hurried || search->heeded_relay != 0 || sent >= search->present_tried_at;
+  search->wins = std::min<int>(search->wins + 1, may_move ? kWinsToMove : kWinsToMove - 1);
   if (search->wins == kWinsToMove) {
     for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) notes_.rest(turn, kAllPeers);
     notes_.set_patience(notes_.patience(now) / 2, now);

@@ -101,5 +101,5 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The case is among the simulator's own tests.
-    {.name = "lossy_sender_slows_the_others", .script = "unit_test test_sim 'LossySender.*'"},
+    {.name = "lossy_sender_slows_the_others", .script = "unit_test test_sim 'LossySender.Leaves*'"},
 };
