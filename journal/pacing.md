@@ -105,3 +105,11 @@ So a third for each side is missed, as it was before. In a shallow queue BBR ign
 The earlier trial ran that night in 30 ms, with gentler growth, shared timers and a simulated socket that merges less. With the senders' adapters paced as well it took 26.6.
 
 The change of timing also showed an older fault. On overloaded cores, one seed in eight left a sound path, because four guesses were answered before the present path had been challenged once. A move now needs that challenge.
+
+It showed another too. A sender went on sparing a root that was behind while that machine's word no longer counted for it, and gave the root up without having asked it. Asking once half of the deadline is spent cured that,
+but made 999 senders overwhelm a root that needs 6 ms for a packet. So it asks only if the word is fresh and still does not count.
+
+## Still open
+
+`sennit chaos trials --seed 389891 lossy` finds reads and writes that take over 5 s at 30% loss. On a loaded machine it did so in one run of four before the pacer, and in five of six with it. The cause is not known.
+In the run that passed, windows stayed at 15 to 90 KB, and hardly any sample had a policer's limit. The night at 30% loss takes 0.22 to 0.46 s with the pacer, and 0.30 to 0.45 without.

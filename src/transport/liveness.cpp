@@ -229,7 +229,7 @@ Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time
   Hearsay& hearsay = hearsay_[peer];
   const bool has_question = hearsay.limit != 0 || may_have_lapsed || subject.awaits_answer(peer);
   const bool in_doubt = has_question || now - evidence.proof > deadline_ / 4;
-  const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent}, now);
+  const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent, left < deadline_ / 2}, now);
   const Time next = std::min(jittered(std::max(asked.again, now), now), std::max(asked.at_latest, now));
   if (hearsay.limit == 0 ? has_question || asked.sent : asked.excused) {
     hearsay.limit = ticks(now - interval() * 5 / 4);  // It may have been asked just after the last check.

@@ -43,9 +43,10 @@ class Liveness {
 
   /// How things stand with a peer that is due to be asked.
   struct Standing {
-    bool in_doubt;   ///< A question is unanswered, or its machine has not vouched for it lately.
-    bool overtaken;  ///< It has run since it left a question unanswered, or since our port was blocked.
-    bool urgent;     ///< It is in the last eighth of its deadline.
+    bool in_doubt;            ///< A question is unanswered, or its machine has not vouched for it lately.
+    bool overtaken;           ///< It has run since it left a question unanswered, or since our port was blocked.
+    bool urgent;              ///< It is in the last eighth of its deadline.
+    bool half_spent = false;  ///< Whether half of the deadline has passed without a proof, our own or its machine's.
   };
 
   struct Asked {

@@ -29,7 +29,10 @@ Time Keepalive::due(PeerIndex peer, Time now) {
 Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standing, Time now) {
   const Address& address = sessions_.address_of(peer);
   const auto report = link_.report_on(address, sessions_.present_incarnation(peer), now);
-  const bool is_behind = report && (report->behind || report->overloaded) && !report->exited;
+  // While our port seems blocked, even a fresh word counts for nothing. A peer that we went on sparing would be given
+  // up unasked.
+  const bool word_is_void = report && standing.half_spent && now - report->alive_at < liveness_.deadline() / 4;
+  const bool is_behind = report && (report->behind || report->overloaded) && !report->exited && !word_is_void;
   const Duration interval = liveness_.interval(), since_probe = now - pacer_.last_probed(peer, now);
   Liveness::Asked asked{
       .excused = is_behind || (report && link_.is_behind()), .longest_gap = interval, .again = due(peer, now)};
