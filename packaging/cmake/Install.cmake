@@ -8,7 +8,7 @@ install(TARGETS sennit_tool COMPONENT runtime)
 install(DIRECTORY include/sennit TYPE INCLUDE)
 # Where Wireshark looks for Lua plug-ins, given the same prefix.
 install(FILES tools/wireshark/sennit.lua DESTINATION ${CMAKE_INSTALL_LIBDIR}/wireshark/plugins)
-install(TARGETS nccl-net-sennit DESTINATION ${CMAKE_INSTALL_LIBDIR})
+install(TARGETS nccl-net-sennit DESTINATION ${CMAKE_INSTALL_LIBDIR}/sennit)
 if(TARGET sennit-fi)
   install(TARGETS sennit-fi DESTINATION ${SENNIT_PLUGIN_DIR} COMPONENT runtime)
 endif()
