@@ -18,7 +18,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-
                     -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 
 if(SENNIT_SANITIZE)
-  add_compile_options(-fsanitize=${SENNIT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -UNDEBUG -O1)
+  add_compile_options(-fsanitize=${SENNIT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -UNDEBUG -O2)
   # This check opens a pipe, and so cries wolf in the tests that use up all descriptors.
   add_compile_options(-fno-sanitize=vptr)
   add_compile_definitions(SENNIT_ASSERTIONS)
