@@ -3,6 +3,9 @@
 For 0.5, the 369 folders of `tests/bugs` became scenarios and tests, `tests/promises` became `sennit chaos trials`, and other tests changed with the interfaces.
 A language model, which had written none of this, compared 06e6643e with 82ff80d9. No person has checked its review.
 
+The simulator's sweeps of seeds now share them among four processes, with the same seeds and limits. Under the address sanitizer and load, two had passed ctest's ten minutes,
+and one seed its minute of processor time. That led to `-O2` for the sanitizers, to no stacks for allocations in those tests, and to `Membership` keeping its digests.
+
 ## What was read, and what was only counted
 
 All 369 folders are accounted for: 347 are scenarios of the same name, 13 are cases of `JobsInARow`, 8 are in `keys.py`, and one is another version of an MPI scenario.

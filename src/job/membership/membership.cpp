@@ -503,9 +503,13 @@ Membership::Links Membership::links() const {
 // suspicions from outside reach them by the tree alone, which goes round any of them that is suspected itself.
 std::uint64_t Membership::news_for(const Member& contact) const {
   const bool upwards = is_parent(contact) || (neighbours_.parent != nullptr && *neighbours_.parent == contact);
-  if (!overlay_ || !contact.shares_machine(self_) || upwards) return news_.digest();
+  if (!overlay_) return news_.digest();
   const SlotSet& local = overlay_->local();
-  return is_among(neighbours_.children, contact) ? news_.digest(local) : news_.digest(local, local);
+  if (!digests_ || digests_->news != news_ || digests_->local != local) {
+    digests_ = Digests{news_, local, news_.digest(), news_.digest(local), news_.digest(local, local)};
+  }
+  if (!contact.shares_machine(self_) || upwards) return digests_->whole;
+  return is_among(neighbours_.children, contact) ? digests_->for_children : digests_->for_others;
 }
 
 Report Membership::report_for(const Member& receiver, bool with_view) const {

@@ -169,6 +169,13 @@ class Membership {
   /// The member whose failure was given to `revoke` in this epoch, by this process or another.
   Slot reported_failure_ = kNoSlot;
   News news_;
+  /// The digests that `news_for` last computed, and from what. Every run asks for one for each contact.
+  struct Digests {
+    News news;
+    SlotSet local;
+    std::uint64_t whole, for_children, for_others;
+  };
+  mutable std::optional<Digests> digests_;
   Tally tally_;
   Minority minority_;
   Silences silences_{peer_timeout_};

@@ -8,7 +8,8 @@
 namespace sennit::sim {
 namespace {
 
-void expect_clean(const SeedSweepOptions& sweep) {
+void expect_clean(SeedSweepOptions sweep) {
+  sweep.jobs = 4;
   const SeedSweepResult result = run_seed_sweep(sweep);
   EXPECT_EQ(result.runs, sweep.runs);
   for (const Finding& finding : result.findings) {

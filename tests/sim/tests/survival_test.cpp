@@ -17,20 +17,23 @@ extern "C" const char* __asan_default_options() { return "malloc_context_size=0"
 namespace sennit::sim {
 namespace {
 
+constexpr unsigned kWorkers = 4;  ///< The processes among which a test shares its seeds.
+
 TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
-  const SeedSweepResult result = run_seed_sweep({.runs = 150, .run = run_survival});
+  const SeedSweepResult result = run_seed_sweep({.runs = 150, .jobs = kWorkers, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   result.marks.for_each_of_survival([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
 }
 
 TEST(Survival, SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines) {
   const SeedSweepResult result =
-      run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .run = run_survival});
+      run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .jobs = kWorkers, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
 }
 
 TEST(Survival, SurvivorsNeitherDisagreeNorHangWithHubsDetoursAndSeveralAdapters) {
-  const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed, .runs = 100, .run = run_survival});
+  const SeedSweepResult result =
+      run_seed_sweep({.first_seed = kFirstCombinedSeed, .runs = 100, .jobs = kWorkers, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   const auto expect_reached = [](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; };
   result.marks.for_each_of_survival(expect_reached);
@@ -39,7 +42,7 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangWithHubsDetoursAndSeveralAdapters)
 
 TEST(Survival, AVeryLossyLinkCostsNoOtherMachineItsPlace) {
   const SeedSweepResult result =
-      run_seed_sweep({.first_seed = kFirstLossySurvivalSeed, .runs = 60, .run = run_survival});
+      run_seed_sweep({.first_seed = kFirstLossySurvivalSeed, .runs = 60, .jobs = kWorkers, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   EXPECT_NE(result.marks.ranks_written_off, 0U);
 }
@@ -86,7 +89,8 @@ TEST(Checkpoints, NoVersionIsLostOrMixedUnderAnyFault) {
   constexpr std::uint64_t kBatch = 150, kMostSeeds = 5 * kBatch;
   std::map<std::string, std::uint64_t> reached;
   for (std::uint64_t seed = 1; seed <= kMostSeeds; seed += kBatch) {
-    const SeedSweepResult result = run_seed_sweep({.first_seed = seed, .runs = kBatch, .run = run_checkpoints});
+    const SeedSweepResult result =
+        run_seed_sweep({.first_seed = seed, .runs = kBatch, .jobs = kWorkers, .run = run_checkpoints});
     for (const Finding& finding : result.findings)
       ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
     result.marks.for_each_of_checkpoints([&](const char* name, std::uint64_t count) { reached[name] += count; });
@@ -107,8 +111,8 @@ TEST(Checkpoints, NoMachineGetsAPacketFromEveryProcessOfALargeJob) {
 TEST(Survival, HoldsWhenReportsOnlyNameTheirTables) {
   for (const auto& [first, runs] :
        {std::pair{0UL, 150U}, {kFirstWideSurvivalSeed, 6U}, {kFirstLossySurvivalSeed, 30U}}) {
-    const SeedSweepResult result =
-        run_seed_sweep({.first_seed = first + kFirstSurvivalSeedWithTables, .runs = runs, .run = run_survival});
+    const SeedSweepResult result = run_seed_sweep(
+        {.first_seed = first + kFirstSurvivalSeedWithTables, .runs = runs, .jobs = kWorkers, .run = run_survival});
     for (const Finding& finding : result.findings)
       ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   }
