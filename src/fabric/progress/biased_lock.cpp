@@ -12,6 +12,7 @@
 #include "base/at_exit.hpp"
 #include "fabric/progress/progress_thread.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::fabric {
 namespace {
 
@@ -23,10 +24,14 @@ constexpr Duration kSpinBeforeSleeping = std::chrono::microseconds(10);
 // Long beside the sleep that stepping aside costs, and short beside a peer's deadline.
 constexpr Duration kLongestOvertaking = std::chrono::milliseconds(10);
 
+std::atomic<int> holder_cpu = -1;
 template <class Condition>
 bool comes_soon(Condition condition) {
-  for (const Time end = now() + kSpinBeforeSleeping; !condition();) {
-    if (now() > end) return false;
+  const bool patient = X(SPIN, 0) && !ProgressThread::is_current();
+  const Time began = now();
+  struct T { Time began; ~T() { if (!ProgressThread::is_current()) { ++COUNT(lock_waits); COUNT(lock_spin_us) += (now() - began).count() / 1000; } } } t{began};
+  for (const Time end = began + (patient ? std::chrono::microseconds(X(SPIN,0)) : kSpinBeforeSleeping); !condition();) {
+    if (now() > end || (patient && holder_cpu == sched_getcpu())) return ++COUNT(lock_sleeps), false;
   }
   return true;
 }
@@ -54,11 +59,13 @@ void BiasedLock::lock_mutex() {
   mutex_held_.store(true, std::memory_order_relaxed);
   turns_.store(turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   if (std::exchange(stepped_aside_, false)) wake_sleepers(turns_);
+  holder_cpu.store(sched_getcpu(), std::memory_order_relaxed);
   count_streak();
   if (has_overtaken_for_long()) step_aside();
 }
 
 void BiasedLock::revoke_bias() {
+  ++COUNT(revokes);
   ++contenders_;
   revoking_ = true;
   biased_ = false;
@@ -76,7 +83,7 @@ void BiasedLock::count_streak() {
   void* const self = __builtin_thread_pointer();
   streak_ = self == last_holder_ ? streak_ + 1 : 1;
   last_holder_ = self;
-  if (streak_ < kStreakForBias || !can_bias_ || ProgressThread::is_current()) return;
+  if (streak_ < kStreakForBias || !can_bias_ || X(NOBIAS,0) || ProgressThread::is_current()) return;
   if (bias_owner_.load(std::memory_order_relaxed) == nullptr) bias_owner_ = self;
   if (bias_owner_.load(std::memory_order_relaxed) == self) biased_ = true;
 }

@@ -7,11 +7,12 @@
 
 #include "base/clock.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::fabric {
 namespace {
 
-constexpr Duration kAbsence = std::chrono::milliseconds(1);
-constexpr Duration kAbsenceWhileHolding = std::chrono::microseconds(250);
+const Duration kAbsence = std::chrono::microseconds(X(A,1000));
+const Duration kAbsenceWhileHolding = std::chrono::microseconds(X(H,250));
 // Looking often enough to keep the shorter bound costs CPU, so it is done only after a caller has broken it.
 constexpr Duration kWaryFor = std::chrono::milliseconds(5);
 // Reached only after the caller has been kept waiting for as long, and nothing beside any deadline.
@@ -67,6 +68,7 @@ void HandoffTimer::note_absence(Time now) {
 
 void HandoffTimer::set(Time when) {
   if (!std::exchange(armed_, when != kNever) && when == kNever) return;
+  ++COUNT(timer_sets);
   itimerspec setting{};  // All zero stops it.
   if (when != kNever) setting.it_value = to_timespec(std::max(when.time_since_epoch(), Duration(1)));
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);

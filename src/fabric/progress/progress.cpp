@@ -9,6 +9,7 @@
 #include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::fabric {
 namespace {
 
@@ -27,6 +28,7 @@ constexpr Duration kLongestSleepAtExit = std::chrono::milliseconds(10);
 constexpr auto kNeverMet = [] { return false; };
 
 constinit std::atomic<Time> last_call{};
+std::atomic<int> caller_cpu = -1;
 
 /// Notes that this thread is in the library during an exit. Returns when it must wake to say so again.
 Time note_call_at_exit(Time now) {
@@ -153,17 +155,20 @@ inline Time Progress::held_until(Time now) const {
 void Progress::rest(SpinPolicy::Step step) {
   if (step == SpinPolicy::Step::relax) SpinPolicy::relax();
   if (step != SpinPolicy::Step::offer_core) return;
+  if (X(NOYIELD,0)) { const Time t = poller_.read_clock(); return spin_.offered_core(t, t); }
   if (leader_ == nullptr) wake_waiters();
   ++yielding_;
   lock_.unlock();
   const Time offered = now();
   sched_yield();
+  COUNT(yield_us) += (now() - offered).count() / 1000;
   lock_.lock();
   --yielding_;
   spin_.offered_core(offered, poller_.read_clock());
 }
 
 inline void Progress::leave(Time now, bool with_results) {
+  if (const int cpu = sched_getcpu(); cpu != caller_cpu) { caller_cpu = cpu; ++COUNT(migrations); }
   if (leader_ == nullptr) handoff_.served(now, with_results && poller_.holding_back(now));
 }
 
@@ -232,8 +237,12 @@ void Progress::run_progress_thread(const SideTask& side_task) {
   always.add(side_task.descriptor);
   PollList watched = always;
   Time next_look = kNever;
+  int pinned = -1;
+  if (X(POLICY,0)) { sched_param p{}; sched_setscheduler(0, X(POLICY,0), &p); }
   for (bool in_charge = false;;) {
     const bool timer_fired = watched.sleep_until(std::exchange(next_look, kNever));
+    ++COUNT(wakes);
+    if (X(FOLLOW,0) && caller_cpu != pinned) { cpu_set_t s; CPU_ZERO(&s); CPU_SET(pinned = caller_cpu, &s); sched_setaffinity(0, sizeof s, &s); }
     const bool side_task_due = std::exchange(watched, always).readable(1);
     const bool was_in_charge = std::exchange(in_charge, false);
     if (was_in_charge) --watchers_;
@@ -255,7 +264,11 @@ void Progress::run_progress_thread(const SideTask& side_task) {
     }
     const std::scoped_lock locked(*this);
     in_charge = take_over(watched);
-    if (stopping_) return;
+    if (stopping_) {
+      timespec t; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t); COUNT(thread_us) += t.tv_sec * 1000000 + t.tv_nsec / 1000;
+      long a = 0, b = 0; if (FILE* f = fopen("/proc/self/schedstat", "r")) { (void)!fscanf(f, "%ld %ld", &a, &b); fclose(f); } COUNT(runq_us) = b / 1000;
+      return;
+    }
     if (in_charge) ++watchers_;
     if (handoff_.caller_in_charge()) next_look = handoff_.due();
   }
@@ -266,6 +279,7 @@ bool Progress::take_over(PollList& watched) {
   if (handoff_.caller_in_charge()) {
     const Time now = poller_.read_clock();
     if (now < handoff_.due()) return false;
+    ++COUNT(takeovers);
     handoff_.note_absence(now);
   }
   handoff_.take_over(kNever);

@@ -1,5 +1,6 @@
 #include "reliable/send/coalescing.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::reliable {
 namespace {
 
@@ -8,7 +9,7 @@ constexpr std::uint64_t kNanosecondsPerSend = 10'000;
 constexpr std::uint64_t kBytesPerNanosecond = 3;
 
 Duration time_to_send(std::uint64_t sends, std::uint64_t bytes = 0) {
-  const std::uint64_t nanoseconds = sends * kNanosecondsPerSend + bytes / kBytesPerNanosecond;
+  const std::uint64_t nanoseconds = sends * X(SEND,10000) + bytes / kBytesPerNanosecond;
   return Duration(std::min<std::uint64_t>(nanoseconds, Coalescing::kLongestHold.count()));
 }
 
@@ -17,7 +18,7 @@ Duration time_to_send(std::uint64_t sends, std::uint64_t bytes = 0) {
 Coalescing::Plan Coalescing::leaving(const CallerState& state, Moment moment, std::size_t sends, Time now) {
   const AbsenceEstimator::Estimate estimate = absence_.leaving(state, moment, now);
   const std::uint64_t new_bytes = state.posted_bytes - std::exchange(posted_bytes_, state.posted_bytes);
-  if (moment == Moment::posting && (posts_held_ != 0 || (estimate.posted && estimate.posts_again))) {
+  if (!X(NOHOLD,0) && moment == Moment::posting && (posts_held_ != 0 || (estimate.posted && estimate.posts_again))) {
     if (posts_held_ == 0) {
       first_post_at_ = now;
       bytes_held_ = 0;

@@ -1,5 +1,6 @@
 #include "reliable/send/tx_scheduler.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::reliable {
 namespace {
 
@@ -11,6 +12,7 @@ constexpr std::size_t kSendsInBurst = 3;
 constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
 constexpr Duration kLongestDeviceRetry = std::chrono::milliseconds(1);
 
+Moment x_moment;
 std::size_t packets_in_turn(const ActiveSession& active) {
   // Smaller bursts keep the queues of several adapters level. See journal/adapters.md.
   const std::size_t parts = active.out.loss_detector.striped() ? 2 : 1;
@@ -37,6 +39,7 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
 
 [[gnu::hot, gnu::flatten]] bool TxScheduler::serve(Time now, Moment moment, Coalescing::Plan plan) {
   using Plan = Coalescing::Plan;
+  x_moment = moment;
   // Under heavy loss most packets draw a probe, and the acknowledgement is what the sender is waiting for.
   holding_acks_ = plan == Plan::hold_acks && !network_.high_random_loss();
   const ActiveSession* held = ready_list_.first_held();
@@ -58,7 +61,7 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
     retry_at_ = now + std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);
   }
   // Bulk is not finished before the caller leaves, since nothing would be read meanwhile.
-  if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && ready_list_.has_quick();
+  if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && (ready_list_.has_quick() || (X(DRAIN,0) && ready_list_.has_bulk()));
   return !jammed_ && !ready_list_.empty();
 }
 
@@ -68,7 +71,9 @@ void TxScheduler::serve_ready_list(Time now) {
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kPeersInSlice && ready_list_.has_bulk() && (i == 0 ? !packet_builder_.full() : has_room()); ++i) {
     ActiveSession& active = *ready_list_.next_bulk();
+    const auto before = active.out.sent();
     give_turn(active, packets_in_turn(active), now);
+    if (active.out.sent() != before) ++COUNT(s_bulk); else ++COUNT(starved);
   }
 }
 
@@ -109,11 +114,14 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
       active.in.invite(backlog.reply_bytes, grants_);
       issue_grants(now);
     }
+    if (pushed) ++COUNT(s_pushed); else if (backlog.bytes == 0) { if (active.in.has_backlog()) ++COUNT(s_grant); else if (active.out.must_probe()) ++COUNT(s_probe); else if (urgent) ++COUNT(s_ack_now); else ++COUNT(s_ack_soon); }
+    else if (backlog.only_delivery_acks) { if (x_moment == Moment::waiting) ++COUNT(s_dack_wait); else ++COUNT(s_dack_leave); } else ++COUNT(s_small);
     active.ack_hold.end();
     if (!short_path_.send(active, backlog.bytes, now)) give_turn(active, kQuickPackets + 1, now);
   } else if (ready_list_.is_next(active) || !urgent) {
     ready_list_.add_bulk(active);
   } else {
+    ++COUNT(s_urgent_before_bulk);
     give_turn(active, 0, now);
   }
 }
