@@ -8,7 +8,7 @@ from driver.mpi_programs import PROGRAMS
 build = Path(os.environ.get("B", "build")).resolve()
 end = time.time() + float(sys.argv[1])
 pattern, shape, net, *flags = sys.argv[2].split(",")
-full = lambda l: ":".join([{"s": "sennit", "m": "sennit-mpi"}.get(l.split(":")[0], l.split(":")[0]), *l.split(":")[1:]]).replace("OLD", "build=" + os.environ.get("OLD", ""))
+full = lambda l: ":".join([{"s": "sennit", "m": "sennit-mpi"}.get(l.split(":")[0], l.split(":")[0]), *l.split(":")[1:]]).replace(":OLD", ":build=" + os.environ.get("OLD", ""))
 es = {l: contenders.parse(full(l), build) for l in sys.argv[3:]}
 os.chdir(tempfile.mkdtemp())
 for i, e in enumerate(es.values()): e.variables.update(XOUT=f"{os.getcwd()}/counts{i}", OMP_NUM_THREADS="1")

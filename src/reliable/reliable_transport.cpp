@@ -10,6 +10,7 @@
 #include "reliable/session/session_starter.hpp"
 #include "reliable/session/session_timers.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::reliable {
 namespace {
 
@@ -217,7 +218,7 @@ class ReliableTransport final : public Transport {
   }
 
   std::size_t read_arrivals(Time now) {
-    const std::size_t count = provider_.receive(arrivals_);
+    const std::size_t count = provider_.receive(std::span(arrivals_).first(X(SLOTS,16)));
     if (count != 0) sessions_.read_age_clock(now);
     return count;
   }
@@ -225,7 +226,7 @@ class ReliableTransport final : public Transport {
   /// Takes in the `count` arrivals that have been read, and reads more while that is worth it.
   [[gnu::noinline, gnu::flatten]] void read_on(std::size_t count, Time now) {
     const std::uint64_t most_packets = statistics_.packets_received + kPacketsWhenFarBehind;
-    const std::uint64_t enough_bytes = statistics_.bytes_received + kBytesWorthAnswering;
+    const std::uint64_t enough_bytes = statistics_.bytes_received + X(READ,kBytesWorthAnswering);
     for (; count != 0; count = read_arrivals(now)) {
       for (const Arrival& arrival : std::span(arrivals_).first(count)) {
         if (!take_predicted(arrival, now)) demultiplexer_.take(arrival, now);

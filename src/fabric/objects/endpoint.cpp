@@ -32,7 +32,8 @@ Address Endpoint::address() const { return state_->address(); }
 
 void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->count_remote_accesses(reads, writes); }
 
-[[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+[[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& given) {
+  SendOptions options = given; options.buffered |= X(BUF,0) != 0;
   if (has_device_memory(data.pieces())) return Errc::device_memory;
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
     if (options.buffered) messenger.set_poster(fabric::this_thread_as_poster(state_->options()));

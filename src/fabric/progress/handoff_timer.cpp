@@ -11,8 +11,8 @@
 namespace sennit::fabric {
 namespace {
 
-const Duration kAbsence = std::chrono::microseconds(X(A,1000));
-const Duration kAbsenceWhileHolding = std::chrono::microseconds(X(H,250));
+#define kAbsence Duration(std::chrono::microseconds(X(A,1000)))
+#define kAbsenceWhileHolding Duration(std::chrono::microseconds(X(A,1000) > 1000 ? X(A,1000) : X(H,250)))
 // Looking often enough to keep the shorter bound costs CPU, so it is done only after a caller has broken it.
 constexpr Duration kWaryFor = std::chrono::milliseconds(5);
 // Reached only after the caller has been kept waiting for as long, and nothing beside any deadline.
@@ -67,6 +67,8 @@ void HandoffTimer::note_absence(Time now) {
 }
 
 void HandoffTimer::set(Time when) {
+  if (X(LAZY,0) && alarm_ <= when && alarm_ > now()) return;
+  alarm_ = when;
   if (!std::exchange(armed_, when != kNever) && when == kNever) return;
   ++COUNT(timer_sets);
   itimerspec setting{};  // All zero stops it.

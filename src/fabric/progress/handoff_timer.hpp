@@ -57,6 +57,7 @@ class HandoffTimer {
   void set(Time when);
 
   FileDescriptor timer_;
+  Time alarm_ = kNever;
   bool armed_ = false;
   std::atomic<bool> caller_in_charge_ = false;
   std::atomic<Time> served_at_{};

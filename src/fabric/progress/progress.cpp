@@ -238,10 +238,13 @@ void Progress::run_progress_thread(const SideTask& side_task) {
   PollList watched = always;
   Time next_look = kNever;
   int pinned = -1;
-  if (X(POLICY,0)) { sched_param p{}; sched_setscheduler(0, X(POLICY,0), &p); }
+  int policy = 0; cpu_set_t all; sched_getaffinity(0, sizeof all, &all);
   for (bool in_charge = false;;) {
     const bool timer_fired = watched.sleep_until(std::exchange(next_look, kNever));
     ++COUNT(wakes);
+    { static thread_local long last; timespec t; if (X(CPU,0)) { clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t); long us = t.tv_sec * 1000000 + t.tv_nsec / 1000; COUNT(thread_us) += us - std::exchange(last, us); } }
+    if (X(POLICY,0) != policy) { sched_param p{}; sched_setscheduler(0, policy = X(POLICY,0), &p); }
+    if (!X(FOLLOW,0) && pinned != -1) { pinned = -1; sched_setaffinity(0, sizeof all, &all); }
     if (X(FOLLOW,0) && caller_cpu != pinned) { cpu_set_t s; CPU_ZERO(&s); CPU_SET(pinned = caller_cpu, &s); sched_setaffinity(0, sizeof s, &s); }
     const bool side_task_due = std::exchange(watched, always).readable(1);
     const bool was_in_charge = std::exchange(in_charge, false);
@@ -264,7 +267,8 @@ void Progress::run_progress_thread(const SideTask& side_task) {
     }
     const std::scoped_lock locked(*this);
     in_charge = take_over(watched);
-    if (stopping_) {
+    if (stopping_) return;
+    if (false) {
       timespec t; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t); COUNT(thread_us) += t.tv_sec * 1000000 + t.tv_nsec / 1000;
       long a = 0, b = 0; if (FILE* f = fopen("/proc/self/schedstat", "r")) { (void)!fscanf(f, "%ld %ld", &a, &b); fclose(f); } COUNT(runq_us) = b / 1000;
       return;

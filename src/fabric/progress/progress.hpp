@@ -24,6 +24,7 @@
 #include "fabric/progress/spin_policy.hpp"
 #include "fabric/progress/transport_poller.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::fabric {
 
 /// A borrowed predicate: whether a caller has what it came for. It is asked under the lock, by any thread.
@@ -83,6 +84,7 @@ class Progress {
   /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
+    ++Trial::posts;
     if (more) poller_.more_follows();
     const bool holding_back = more || poller_.transmit_posted();
     polled_since_sleep_ = true;

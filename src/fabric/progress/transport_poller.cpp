@@ -9,6 +9,7 @@
 #include "base/uncancelable.hpp"
 #include "fabric/progress/spin_policy.hpp"
 
+#include "base/trial.hpp"
 namespace sennit::fabric {
 namespace {
 
@@ -238,7 +239,7 @@ std::optional<Time> TransportPoller::prepare_to_sleep(Time now, PollList& watche
   return deadline;
 }
 
-Time TransportPoller::read_clock() { return clock_ = sennit::now(); }
+Time TransportPoller::read_clock() { clock_ = sennit::now(); Trial::tick(clock_.time_since_epoch().count()); return clock_; }
 
 Time TransportPoller::recent_time() { return coarse_now() > clock_ ? read_clock() : clock_; }
 

@@ -29,9 +29,10 @@ Coalescing::Plan Coalescing::leaving(const CallerState& state, Moment moment, st
     // brings messages to acknowledge.
     const bool worth_waiting = estimate.posts_again || estimate.absence < time_to_send(1);
     const Duration delay = now - first_post_at_ + estimate.absence;
-    if (worth_waiting && delay < time_to_send(posts_held_ + 1, bytes_held_)) return Plan::hold_everything;
+    if (new_bytes < static_cast<std::uint64_t>(X(BIG,1l<<40)) && worth_waiting && delay < time_to_send(posts_held_ + 1, bytes_held_)) return Plan::hold_everything;
   }
   posts_held_ = 0;
+  if (X(ACKS,0)) return X(ACKS,0) == 1 ? Plan::send_all : Plan::hold_acks;
   return estimate.absence < time_to_send(sends) ? Plan::hold_acks : Plan::send_all;
 }
 

@@ -61,7 +61,7 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
     retry_at_ = now + std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);
   }
   // Bulk is not finished before the caller leaves, since nothing would be read meanwhile.
-  if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && (ready_list_.has_quick() || (X(DRAIN,0) && ready_list_.has_bulk()));
+  if (moment != Moment::waiting) return !jammed_ && ((plan == Plan::send_all && ready_list_.has_quick()) || (ready_list_.has_bulk() && ((X(DRAIN,0) == 1 && plan == Plan::send_all) || X(DRAIN,0) == 2 || (X(DRAIN,0) == 3 && moment == Moment::posting))));
   return !jammed_ && !ready_list_.empty();
 }
 
