@@ -105,6 +105,7 @@ bool Endpoint::is_overtaken(void* context, const Completion& received) {
 Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   if (has_device_memory(buffer.pieces())) return Errc::device_memory;
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
+    ++COUNT(reads);
     return messenger.read(peer, source, buffer, options);
   });
 }
@@ -112,7 +113,7 @@ Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, cons
 Status Endpoint::write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options) {
   if (has_device_memory(data.pieces())) return Errc::device_memory;
   return state_->post_to(
-      to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.write(peer, target, data, options); });
+      to, options, [&](Messenger& messenger, PeerIndex peer) { ++COUNT(writes); return messenger.write(peer, target, data, options); });
 }
 
 Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) {
@@ -121,6 +122,7 @@ Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, con
     return Errc::device_memory;
   }
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    ++COUNT(atomics);
     return messenger.atomic(peer, target, atomic, options);
   });
 }

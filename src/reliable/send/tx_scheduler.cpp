@@ -122,7 +122,7 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
     ready_list_.add_bulk(active);
   } else {
     ++COUNT(s_urgent_before_bulk);
-    give_turn(active, 0, now);
+    give_turn(active, X(URG,0) ? packets_in_turn(active) : 0, now);
   }
 }
 
