@@ -5,7 +5,7 @@
 
 #include "base/earliest.hpp"
 #include "reliable/path_client.hpp"
-#include "reliable/receive/demultiplexer.hpp"
+#include "reliable/receive/lane_input.hpp"
 #include "reliable/send/tx_scheduler.hpp"
 #include "reliable/session/session_starter.hpp"
 #include "reliable/session/session_timers.hpp"
@@ -62,6 +62,10 @@ class ReliableTransport final : public Transport {
 
   [[gnu::flatten]] bool receive(Time now) override {
     tx_scheduler_.caller_polls(now);
+    if (lane_input_.run(now)) {
+      timer_slack_ = kTimerSlack;
+      return more_may_have_arrived_ = true;
+    }
     const std::size_t count = read_arrivals(now);
     more_may_have_arrived_ = count != 0;
     timer_slack_ = count != 0 ? kTimerSlack : Duration::zero();
@@ -317,6 +321,12 @@ class ReliableTransport final : public Transport {
                             grants_,  network_,       ready_list_,      statistics_, tracer_};
   Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_, handshake_,   exit_proofs_, paths_,
                                network_,  read_lag_,        link_,         link_client_, statistics_,  tracer_};
+  LaneInput lane_input_{protection_.encrypts() ? nullptr : Lanes::of(provider_),
+                        client_,
+                        sessions_,
+                        packet_input_,
+                        demultiplexer_,
+                        statistics_};
 
   std::array<Arrival, kArrivalsInSlice> arrivals_;
   bool more_may_have_arrived_ = false;

@@ -42,7 +42,7 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
   if (is_read && region == nullptr) return cut_short(peer_state, *reply, regions_.refusal_of(reply->key), record);
 
   ConstBytes bytes = is_read ? region->at(reply->offset) : reply->result.at(reply->offset);
-  bytes = bytes.first(std::min({bytes.size(), reply->left, room, kChunkBytes}));
+  bytes = bytes.first(std::min({bytes.size(), reply->left, room, 4 * kChunkBytes}));
   if (is_read && region->probe != nullptr) [[unlikely]] {
     const Errc flaw = region->check(reply->offset, bytes.size(), Rights::read);
     if (flaw != Errc::ok) return cut_short(peer_state, *reply, flaw, record);

@@ -95,7 +95,8 @@ class Requests {
   /// How many of the request's unsent bytes before offset `end` can go into one record that has `room` for payload.
   static std::size_t next_size(const Request& request, std::uint64_t end, std::size_t room) {
     const std::uint64_t left = end - request.moved;
-    return left <= kInlineBytes ? left : std::min({left, room, kChunkBytes, request.buffer.at(request.moved).size()});
+    return left <= kInlineBytes ? left
+                                : std::min({left, room, 4 * kChunkBytes, request.buffer.at(request.moved).size()});
   }
   /// Adds the request's next `size` bytes to a record whose fields are written: inside the header if they are few, else
   /// as a loan.

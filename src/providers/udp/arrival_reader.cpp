@@ -19,10 +19,11 @@ ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descript
   }
 }
 
-std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
+std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals, bool with_bounces) {
   const std::size_t slots = std::min(std::min(space.size() / kLargestArrival, arrivals.size()), kBatch);
   for (std::size_t i = 0; i < slots; ++i) storage_[i].slot = {&space[i * kLargestArrival], kLargestArrival};
   long filled = fill(slots);
+  if (filled <= 0 && !with_bounces) return 0;
   if (filled < 0 && errno != EAGAIN) [[unlikely]] {
     bounces_.suspect();
     filled = fill(slots);

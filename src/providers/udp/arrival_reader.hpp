@@ -22,7 +22,7 @@ class ArrivalReader {
   ArrivalReader(const ArrivalReader&) = delete;
 
   /// Cuts `space` into slots of `kLargestArrival`, reads an arrival into each while any wait, and returns the count.
-  std::size_t read(Bytes space, std::span<Arrival> arrivals);
+  std::size_t read(Bytes space, std::span<Arrival> arrivals, bool with_bounces = true);
 
  private:
   /// What a message points to.

@@ -1,9 +1,13 @@
 #include "providers/udp/udp_provider.hpp"
 
+#include <netinet/udp.h>
+#include <deque>
 #include "base/aligned_bytes.hpp"
 #include "providers/udp/arrival_reader.hpp"
 #include "providers/udp/burst_sender.hpp"
+#include "providers/udp/crew.hpp"
 #include "providers/udp/socket.hpp"
+#include "transport/lanes.hpp"
 
 namespace sennit::udp {
 namespace {
@@ -13,7 +17,7 @@ namespace {
 constexpr std::size_t kReceiveSpace = ArrivalReader::kBatch * kLargestArrival;
 constexpr std::size_t kEmptyReadsOfASpin = 3;
 
-class UdpProvider final : public DatagramProvider {
+class UdpProvider final : public DatagramProvider, public Lanes {
  public:
   explicit UdpProvider(const Settings& settings) : socket_(settings) {}
 
@@ -36,12 +40,45 @@ class UdpProvider final : public DatagramProvider {
   }
   int wait_descriptor() const override { return socket_.descriptor(); }
 
+  std::size_t lane_count() const override { return lane_count_; }
+  void run_on_lanes(const std::function<void(std::size_t)>& work) override {
+    while (lanes_.size() < lane_count_)
+      lanes_.emplace_back(socket_, lanes_.empty() ? socket_.descriptor() : socket_.flow_descriptor(lanes_.size()));
+    crew_.run(work);
+  }
+  Bytes staging_of(std::size_t lane) override { return {lanes_[lane].space.get(), kLargestArrival}; }
+  void send_on_lane(std::size_t lane, const Address& to, ConstBytes packets, std::size_t packet_bytes) override {
+    SocketAddress address = SocketAddress::from(to);
+    iovec piece{const_cast<std::byte*>(packets.data()), packets.size()};
+    alignas(cmsghdr) std::byte control[CMSG_SPACE(2)]{};
+    cmsghdr note{};
+    note.cmsg_len = CMSG_LEN(2), note.cmsg_level = SOL_UDP, note.cmsg_type = UDP_SEGMENT;
+    std::memcpy(control, &note, sizeof note);
+    store(control + CMSG_LEN(0), static_cast<std::uint16_t>(packet_bytes));
+    const msghdr message{&address, address.size(), &piece, 1, control, sizeof control, 0};
+    ::sendmsg(lanes_[lane].descriptor, &message, 0);
+  }
+  bool receive_on_lane(std::size_t lane, Arrival& arrival) override {
+    return lanes_[lane].reader.read(staging_of(lane), {&arrival, 1}, lane == 0) != 0;
+  }
+
  private:
+  struct Lane {
+    Lane(const Socket& socket, int sending) : reader(socket), descriptor(sending) {}
+    ArrivalReader reader;
+    int descriptor;
+    AlignedBytes space = make_aligned_bytes(kLargestArrival);
+  };
+
   Socket socket_;
   BurstSender sender_{socket_};
   ArrivalReader reader_{socket_};
   std::size_t empty_reads_ = 0;
   AlignedBytes space_ = make_aligned_bytes(kReceiveSpace);
+  const std::size_t lane_count_ =
+      std::getenv("LANES") ? std::clamp<std::size_t>(std::atoi(std::getenv("LANES")), 1, kMost) : 1;
+  std::deque<Lane> lanes_;
+  Crew crew_{lane_count_};
 };
 
 }  // namespace

@@ -49,6 +49,15 @@ std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_
   return count;
 }
 
+void PacketInput::Run::take_placed(const wire::SessionPacket& train, std::size_t packets) {
+  if (!active_.session->usable()) return;
+  if (!is_recent(train)) return refuse_old(train.header);
+  sample_.packets += packets;
+  sample_.leading += packets - 1;
+  last_timestamp_ = active_.in.saw_timestamp(train.header.timestamp, arrived_);
+  take_data(train, last_timestamp_);
+}
+
 void PacketInput::Run::deliver(ConstBytes bytes) {
   if (!reader_.read(bytes)) rx_.sessions_.abort(active_.peer, Errc::protocol_error);
 }
@@ -79,6 +88,7 @@ void PacketInput::Run::refuse_old(const wire::Header& header) {
 
 void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
   Reassembly& reassembly = active_.in.reassembly;
+  rx_.last_data_session = packet.header.session_id;
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
   const wire::Offset total = reassembly.total(), in_order = reassembly.in_order();

@@ -20,6 +20,7 @@ namespace sennit::reliable {
 class PacketInput {
  public:
   class Run;
+  std::uint64_t last_data_session = 0;
 
   PacketInput(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
               PacketProtection& protection, PagePool& pages, SentRecords& records, ProofOfLife& proof_of_life,
@@ -66,6 +67,8 @@ class PacketInput::Run {
   Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now);
 
   void take(Bytes packet);
+  /// Takes in a train whose bytes a lane has verified and put in their place.
+  void take_placed(const wire::SessionPacket& train, std::size_t packets);
   /// Takes in as many of the next packets as form a train with the one that was taken last, if that came in order and
   /// left no gap. They can tell nothing that it did not, so they only add their bytes. Returns how many it took.
   std::size_t take_train(ConstBytes packets, std::size_t packet_bytes);

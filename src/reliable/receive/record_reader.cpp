@@ -26,7 +26,7 @@ std::size_t RecordReader::read_payload(ConstBytes bytes) {
   if (filled_ == 0) landing_ = client_.landing(peer_);
   SENNIT_ASSERT(filled_ < landing_.size);
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
-  if (landing_.data != nullptr) {
+  if (landing_.data != nullptr && landing_.data + filled_ != bytes.data()) {
     prefetch_for_writing_ahead({landing_.data, landing_.size}, filled_, size);
     std::memcpy(landing_.data + filled_, bytes.data(), size);
   }

@@ -18,6 +18,7 @@
 #include "paths/path.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "sennit/statistics.hpp"
+#include "transport/lanes.hpp"
 #include "wire/checksum.hpp"
 
 namespace sennit::reliable {
@@ -35,6 +36,7 @@ class PacketBuilder {
   PacketBuilder(const PacketBuilder&) = delete;
   PacketBuilder& operator=(const PacketBuilder&) = delete;
 
+  Lanes* lanes() const { return lanes_; }
   const ProviderLimits& limits() const { return limits_; }
 
   /// Starts a packet of at most `packet_bytes`, which include the departure's envelope. False if there is no room until
@@ -107,6 +109,7 @@ class PacketBuilder {
   void retire(std::size_t bursts);
 
   DatagramProvider& provider_;
+  Lanes* lanes_ = Lanes::of(provider_);
   Statistics& statistics_;
   ProviderLimits limits_;
   std::size_t burst_room_;  ///< The bytes of staging memory that one burst may need, including a trailing ACK packet.

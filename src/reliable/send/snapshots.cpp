@@ -33,7 +33,7 @@ Snapshots::Pointer Snapshots::take(ConstBytes payload) {
 }
 
 Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead_bytes, std::size_t packet_bytes,
-                                            const wire::Header& header) {
+                                            const wire::Header& header, bool leave_to_lanes) {
   const std::size_t packet_payload = packet_bytes - wire::Header::kBytes;
   const std::size_t count = (payload.size() - lead_bytes) / packet_payload;
   Pointer snapshot = allocate(payload.size() + count * wire::Header::kBytes + kCacheLine);
@@ -42,7 +42,7 @@ Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead
   const Bytes train{start, count * packet_bytes};
 
   snapshot->lead = copy_to(snapshot->memory.get(), payload.first(lead_bytes));
-  wire::write_train(train, packet_bytes, header, payload.data() + lead_bytes);
+  if (!leave_to_lanes) wire::write_train(train, packet_bytes, header, payload.data() + lead_bytes);
   snapshot->tail = copy_to(start + train.size(), payload.subspan(lead_bytes + count * packet_payload));
   snapshot->train = train;
   snapshot->packet_bytes = packet_bytes;
@@ -50,10 +50,21 @@ Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead
 }
 
 void Snapshots::give_back(Pointer snapshot) {
+  if (snapshot->is_wide) return wide_.push_back(std::move(snapshot));
   if (snapshot->is_block && spare_.size() < kMostSpareBlocks) spare_.push_back(std::move(snapshot));
 }
 
 Snapshots::Pointer Snapshots::allocate(std::size_t size) {
+  if (size > kBlockBytes) {
+    if (wide_.empty()) {
+      wide_.push_back(std::make_unique<Snapshot>());
+      wide_.back()->memory = std::make_unique_for_overwrite<std::byte[]>(18 * kBlockBytes);
+      wide_.back()->is_wide = true;
+    }
+    Pointer snapshot = std::move(wide_.back());
+    wide_.pop_back();
+    return snapshot;
+  }
   const bool is_block = size > kBlockBytes / 2 && size <= kBlockBytes;
   if (is_block && !spare_.empty()) {
     Pointer snapshot = std::move(spare_.back());

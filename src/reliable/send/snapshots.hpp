@@ -16,6 +16,7 @@ namespace sennit::reliable {
 struct Snapshot {
   std::unique_ptr<std::byte[]> memory;
   bool is_block = false;  ///< Whether `memory` has room for a whole burst, and so can be used again.
+  bool is_wide = false;
   ConstBytes lead, train, tail;
   std::size_t packet_bytes = 0;  ///< The size of each packet of `train`.
 
@@ -32,14 +33,14 @@ class Snapshots {
   Pointer take(ConstBytes payload);
   /// After its first `lead_bytes`, the payload is cut into as many packets as it fills. The first has this header.
   Pointer take_as_train(ConstBytes payload, std::size_t lead_bytes, std::size_t packet_bytes,
-                        const wire::Header& header);
+                        const wire::Header& header, bool leave_to_lanes = false);
   /// This never allocates.
   void give_back(Pointer snapshot);
 
  private:
   Pointer allocate(std::size_t size);
 
-  std::vector<Pointer> spare_;
+  std::vector<Pointer> spare_, wide_;
 };
 
 }  // namespace sennit::reliable

@@ -1,5 +1,7 @@
 #include "reliable/send/transmitter.hpp"
 
+#include <atomic>
+
 #include "base/assert.hpp"
 #include "wire/cursor.hpp"
 
@@ -39,6 +41,11 @@ class Transmitter::Turn {
   /// checksum. Returns whether it sent any.
   bool send_train();
   bool may_send_trains() const;
+  bool is_for_lanes(std::size_t bytes) const {
+    return bytes >= Lanes::kLeastBytes && tx_.packet_builder_.lanes() != nullptr;
+  }
+  /// Sends the whole packets that `data` fills. They are built at `kept`, unless that is null.
+  void send_on_lanes(ConstBytes data, std::byte* kept);
   wire::Header train_header(wire::Offset offset);
   /// Gives `changing_` its snapshot. One that is a train holds packets of this turn.
   void take_snapshot(bool as_train);
@@ -209,10 +216,53 @@ void Transmitter::Turn::take_snapshot(bool as_train) {
   const wire::Offset begin = record.end() - record.payload.size();
   const std::size_t lead_bytes = payload_ - (begin - out_.sent()) % payload_;
   built_offset_ = begin + lead_bytes;
-  record.snapshot =
-      snapshots.take_as_train(record.payload, lead_bytes, active_.mtu.packet_bytes(), train_header(built_offset_));
+  const bool wide = is_for_lanes(record.payload.size());
+  record.snapshot = snapshots.take_as_train(record.payload, lead_bytes, active_.mtu.packet_bytes(),
+                                            train_header(built_offset_), wide);
   record.lent = true;
   built_ = record.snapshot->train;
+  if (!wide) return;
+  const Bytes train{const_cast<std::byte*>(built_.data()), built_.size()};
+  const ConstBytes data = record.payload.subspan(lead_bytes);
+  while (out_.sent() < built_offset_ &&
+         (send_train() || send_packet({out_.sent(), out_.sent() + payload_}, Carries::new_data, false)))
+    sent_new_data_ = true;
+  built_ = {};
+  if (jammed_) return wire::write_train(train, active_.mtu.packet_bytes(), train_header(built_offset_), data.data());
+  send_on_lanes(data, train.data());
+}
+
+void Transmitter::Turn::send_on_lanes(ConstBytes data, std::byte* kept) {
+  Lanes& lanes = *tx_.packet_builder_.lanes();
+  const std::size_t packet_bytes = active_.mtu.packet_bytes(), packets = data.size() / payload_;
+  const std::size_t in_burst = std::min<std::size_t>(64, ProviderLimits::most_burst_bytes / packet_bytes),
+                    bursts = (packets + in_burst - 1) / in_burst;
+  const auto packets_of = [&](std::size_t burst) { return std::min(in_burst, packets - burst * in_burst); };
+  std::array<wire::Timestamp, Lanes::kMost> timestamps{};
+  for (std::size_t lane = 0; lane < lanes.lane_count(); ++lane) timestamps[lane] = out_.next_timestamp(now_, lane);
+  std::vector<std::size_t> lane_of(bursts);
+  std::atomic<std::size_t> claimed = 0;
+  tx_.packet_builder_.flush();
+  lanes.run_on_lanes([&](std::size_t lane) {
+    for (std::size_t burst; (burst = claimed++) < bursts;) {
+      const std::size_t first = burst * in_burst;
+      const Bytes train{kept ? kept + first * packet_bytes : lanes.staging_of(lane).data(),
+                        packets_of(burst) * packet_bytes};
+      wire::write_train(
+          train, packet_bytes,
+          {.session_id = active_.ids.outgoing, .offset = out_.sent() + first * payload_, .timestamp = timestamps[lane]},
+          &data[first * payload_]);
+      lanes.send_on_lane(lane, departure_.to, train, packet_bytes);
+      lane_of[burst] = lane;
+    }
+  });
+  for (std::size_t burst = 0; burst < bursts; ++burst)
+    out_.sent_new(packets_of(burst) * payload_, timestamps[lane_of[burst]]);
+  tx_.statistics_.packets_sent += packets;
+  tx_.statistics_.bytes_sent += packets * packet_bytes;
+  packets_ += packets;
+  timestamp_ = 0;
+  sent_new_data_ = true;
 }
 
 bool Transmitter::Turn::send_train() {
@@ -228,6 +278,7 @@ bool Transmitter::Turn::send_train() {
   } else {
     const auto [data, key] = out_.stream.piece_at(offset);
     if (key || data.size() < payload_) return false;
+    if (is_for_lanes(data.size())) return send_on_lanes(data, nullptr), true;
     const Bytes train = tx_.packet_builder_.add_packets(departure_, packet_bytes, data.size() / payload_);
     count = train.size() / packet_bytes;
     if (count != 0) wire::write_train(train, packet_bytes, train_header(offset), data.data());

@@ -68,7 +68,12 @@ void TxScheduler::serve_ready_list(Time now) {
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kPeersInSlice && ready_list_.has_bulk() && (i == 0 ? !packet_builder_.full() : has_room()); ++i) {
     ActiveSession& active = *ready_list_.next_bulk();
-    give_turn(active, packets_in_turn(active), now);
+    const bool wide =
+        packet_builder_.lanes() != nullptr && client_.backlog(active.peer).bytes >= 2 * Lanes::kLeastBytes;
+    give_turn(
+        active,
+        packets_in_turn(active) * (wide ? Lanes::kBurstsInTurn * (active.out.loss_detector.striped() ? 2 : 1) : 1),
+        now);
   }
 }
 
