@@ -215,7 +215,8 @@ class ReliableTransport final : public Transport {
   }
 
   std::size_t read_arrivals(Time now) {
-    const std::size_t count = provider_.receive(arrivals_);
+    const std::size_t count =
+        provider_.receive(std::span(arrivals_).first(lane_input_.ran_lately(now) ? 1 : arrivals_.size()));
     if (count != 0) sessions_.read_age_clock(now);
     return count;
   }

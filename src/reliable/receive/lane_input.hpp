@@ -23,6 +23,9 @@ class LaneInput {
   /// Returns whether anything was taken in.
   bool run(Time now) { return lanes_ != nullptr && share(now); }
 
+  /// Whether the next arrival is likely to begin a record that lanes could share.
+  bool ran_lately(Time now) const { return now < ran_at_ + std::chrono::milliseconds(2); }
+
  private:
   struct Placed {
     wire::Header header;
@@ -39,13 +42,15 @@ class LaneInput {
   [[gnu::noinline]] bool share(Time now) {
     const std::uint64_t id = input_.last_data_session;
     ActiveSession* active = sessions_.active_for(id);
-    if (active == nullptr || !active->session->usable() || active->in.position.payload_left < Lanes::kLeastBytes)
+    if (active == nullptr || !active->session->usable() ||
+        active->in.position.payload_left < ProviderLimits::most_burst_bytes)
       return false;
     const Landing landing = client_.landing(active->peer);
     if (landing.data == nullptr) return false;
     const Bytes room{landing.data, std::min<std::size_t>(landing.size, active->in.position.payload_left)};
     const wire::Offset begin = active->in.reassembly.in_order();
     active->in.striped = true;
+    ran_at_ = now;
 
     std::atomic<std::size_t> stops = 0;
     for (Found& found : found_) found.placed.clear(), found.other.bytes = {};
@@ -104,6 +109,7 @@ class LaneInput {
                               std::min(arrival.at.value_or(now), now)});
   }
 
+  Time ran_at_{};
   Lanes* lanes_;
   TransportClient& client_;
   Sessions& sessions_;
