@@ -14,13 +14,17 @@ bool overlap(ConstBytes a, ConstBytes b) {
 
 }  // namespace
 
-SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_t payload_room,
-                             Pool<SentRecord>& pool) {
+SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool,
+                             Snapshots& snapshots) {
   SentRecord& record = pool.take();
   OutRecord out{.header = &record.head[wire::kRecordPrefixBytes]};
   if (!client.next_record(peer, payload_room, out)) {
     pool.give_back(record);
     return nullptr;
+  }
+  if (out.changing) {
+    record.snapshot = snapshots.take(out.payload);
+    out.payload = {record.snapshot.bytes.get(), out.payload.size()};
   }
   append(record, out);
   return &record;
@@ -39,11 +43,6 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   record.begin = end_;
   record.payload = out.payload;
   record.loan = out.loan;
-  if (out.changing) {
-    record.snapshot = std::make_unique_for_overwrite<std::byte[]>(out.payload.size());
-    std::ranges::copy(out.payload, record.snapshot.get());
-    record.payload = {record.snapshot.get(), out.payload.size()};
-  }
   record.draws_response = out.draws_response;
   record.key.reset();
   record.lent = record.lost = false;
@@ -55,8 +54,8 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
 void SendStream::lose(std::uint64_t loan) {
   for (SentRecord* record = records_.front(); record; record = record->hook.next) {
     if (record->loan != loan) continue;
-    record->snapshot = std::make_unique<std::byte[]>(record->payload.size());
-    record->payload = {record->snapshot.get(), record->payload.size()};
+    record->snapshot = {std::make_unique<std::byte[]>(record->payload.size())};
+    record->payload = {record->snapshot.bytes.get(), record->payload.size()};
     record->key.reset();
     record->lost = true;
     filler_end_ = std::max(filler_end_, record->end());

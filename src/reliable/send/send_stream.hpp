@@ -9,12 +9,12 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <memory>
 #include <optional>
 
 #include "base/assert.hpp"
 #include "base/intrusive_list.hpp"
 #include "base/pool.hpp"
+#include "reliable/send/snapshots.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "transport/transport.hpp"
 #include "wire/session_packet.hpp"
@@ -28,7 +28,7 @@ struct SentRecord {
   ConstBytes payload;
   std::uint64_t loan = 0;
   /// A private copy of the payload, if that is `changing`, so that a retransmission has the same bytes.
-  std::unique_ptr<std::byte[]> snapshot;
+  Snapshot snapshot;
   /// The provider's key for the payload's memory, while the device may read the payload without a copy.
   std::optional<MemoryKey> key;
   /// Whether the payload was ever given to the device without a copy, so that the device may still be reading it.
@@ -52,7 +52,8 @@ class SendStream {
   std::size_t record_count() const { return record_count_; }
 
   /// Asks the client for a record and appends it. Null if it has none.
-  SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool);
+  SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool,
+                   Snapshots& snapshots);
 
   /// Appends a record that is only a header, of which `kMaxRecordHeader` bytes may be read.
   void push(ConstBytes header, Pool<SentRecord>& pool);
@@ -86,7 +87,7 @@ class SendStream {
     }
   }
 
-  /// Drops the records that end by this offset, calling `retire(record)` for each first.
+  /// Drops the records that end by this offset, calling `retire(record)` for each first, which takes its snapshot.
   template <class Retire>
   void acknowledge(wire::Offset offset, Pool<SentRecord>& pool, Retire retire) {
     acknowledged_ = std::max(acknowledged_, offset);
@@ -96,7 +97,6 @@ class SendStream {
       SENNIT_ASSERT(record_count_ != 0 && record.end() <= end_);
       --record_count_;
       retire(record);
-      record.snapshot.reset();
       pool.give_back(record);
     }
   }

@@ -18,11 +18,11 @@ class SentRecords {
   }
   /// Asks the client for a record and appends it to the stream. Returns null if the client has none.
   SentRecord* pull(SendStream& stream, TransportClient& client, PeerIndex peer, std::size_t payload_room) {
-    return stream.pull(client, peer, payload_room, pool_);
+    return stream.pull(client, peer, payload_room, pool_, snapshots_);
   }
   /// Lets the device read the record's payload in place, if that lies in registered memory and does not change.
   void lend_to_device(SentRecord& record) const {
-    if (record.snapshot) return;
+    if (record.snapshot.bytes) return;
     record.key = device_buffers_.key_for(record.payload);
     record.lent = record.key.has_value();
   }
@@ -33,7 +33,10 @@ class SentRecords {
 
   /// Takes back the stream's records that end by this offset.
   void acknowledge(SendStream& stream, wire::Offset offset) {
-    stream.acknowledge(offset, pool_, [&](const SentRecord& record) { device_buffers_.retire(record); });
+    stream.acknowledge(offset, pool_, [&](SentRecord& record) {
+      if (record.snapshot.bytes) snapshots_.give_back(std::move(record.snapshot));
+      device_buffers_.retire(record);
+    });
   }
 
   DeviceBuffers& device_buffers() { return device_buffers_; }
@@ -45,6 +48,7 @@ class SentRecords {
 
   DeviceBuffers device_buffers_;
   Pool<SentRecord> pool_;
+  Snapshots snapshots_;
 };
 
 }  // namespace sennit::reliable
