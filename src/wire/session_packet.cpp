@@ -77,13 +77,17 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   return true;
 }
 
+unsigned flags_of(const Header& header) {
+  return unsigned(Kind::session) | (header.has_ack ? kHasAck : 0) | (header.retransmission ? kRetransmission : 0) |
+         (header.has_hello ? kHasHello : 0) | (header.is_filler ? kFiller : 0);
+}
+
 }  // namespace
 
 void write_header(std::byte* to, const Header& header) {
   Writer(to + kChecksumBytes)
       .put<8>(header.session_id)
-      .put<1>(unsigned(Kind::session) | (header.has_ack ? kHasAck : 0) | (header.retransmission ? kRetransmission : 0) |
-              (header.has_hello ? kHasHello : 0) | (header.is_filler ? kFiller : 0))
+      .put<1>(flags_of(header))
       .put<kOffsetBytes>(header.offset)
       .put<kTimestampBytes>(header.timestamp);
 }
@@ -140,6 +144,24 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   ack.packet_bytes = packet_bytes;
   ack.sent = turn.offset + data_bytes;
   write_ack(to + Header::kBytes, ack, turn.offset);
+}
+
+[[gnu::flatten]] void write_train(Bytes to, std::size_t packet_bytes, Header header, const std::byte* data) {
+  const std::size_t payload = packet_bytes - Header::kBytes;
+  // All headers come first. To read one straight after writing it, the processor would wait for the whole copy before.
+  for (std::size_t at = 0; at < to.size(); at += packet_bytes, header.offset += payload) write_header(&to[at], header);
+  for (std::size_t at = 0; at < to.size(); at += packet_bytes, data += payload) {
+    Checksum checksum;
+    checksum.add(to.subspan(at, Header::kBytes).subspan(kChecksumBytes));
+    store(&to[at], checksum.add_copy({data, payload}, &to[at + Header::kBytes]).value());
+  }
+}
+
+bool is_intact_with_header(ConstBytes packet, const Header& header) {
+  Reader reader(&packet[kChecksumBytes]);
+  return reader.get<8>() == header.session_id && reader.get<1>() == flags_of(header) &&
+         reader.get<kOffsetBytes>() == (header.offset & kMostIn<kOffsetBytes>) &&
+         reader.get<kTimestampBytes>() == (header.timestamp & kMostIn<kTimestampBytes>) && checksum_holds(packet);
 }
 
 ConstBytes detach_hello(Bytes& packet) {

@@ -68,6 +68,17 @@ void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std
   start_packet(departure);
 }
 
+Bytes PacketBuilder::add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most) {
+  SENNIT_ASSERT(departure.envelope.empty() && most != 0);
+  if (!begin_packet(departure, packet_bytes)) return {};
+  Draft& burst = waiting_.back();
+  const std::size_t count = std::min(most, burst.most_packets - burst.packets), size = count * packet_bytes;
+  burst.packets += count;
+  burst.bytes += size;
+  waiting_bytes_ += size;
+  return {extend(size), size};
+}
+
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
   if (waiting_.empty()) return false;
   const Draft& last = waiting_.back();

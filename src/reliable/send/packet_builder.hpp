@@ -43,6 +43,9 @@ class PacketBuilder {
   /// Starts a packet that is no larger than `least_packet_bytes`, straight after one from `begin_packet` or a refusal
   /// of the next. Room for that is always kept, so that no amount of data can shut out the ACK frame that ends it.
   void begin_trailing_packet(const paths::Departure& departure, std::size_t packet_bytes);
+  /// Adds up to `most` whole packets of `packet_bytes` without an envelope, and returns them for the caller to fill in.
+  /// They end with their burst. There are none if there is no room until the provider has taken some.
+  Bytes add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most);
   /// Lengthens the packet by `size` bytes, and returns them for the caller to fill in.
   std::byte* extend(std::size_t size);
   /// Adds bytes to a packet that will get no checksum.

@@ -58,21 +58,27 @@ class SendStream {
   /// Appends a record that is only a header, of which `kMaxRecordHeader` bytes may be read.
   void push(ConstBytes header, Pool<SentRecord>& pool);
 
+  struct Piece {
+    ConstBytes bytes;
+    std::optional<MemoryKey> key;  ///< As in `SentRecord`.
+  };
+  /// The bytes from this offset to the end of the head or payload that it lies in.
+  Piece piece_at(wire::Offset offset) {
+    SENNIT_ASSERT(records_.front()->begin <= offset && offset < end_);
+    if (cursor_ == nullptr) cursor_ = records_.front();
+    while (offset < cursor_->begin) cursor_ = cursor_->hook.previous;
+    while (offset >= cursor_->end()) cursor_ = cursor_->hook.next;
+    const std::size_t skip = offset - cursor_->begin;
+    if (skip < cursor_->head_size) return {ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip), {}};
+    return {cursor_->payload.subspan(skip - cursor_->head_size), cursor_->key};
+  }
   /// Calls `take(bytes, key)` for each piece of the range, in order.
   template <class Take>
   void read(wire::Range range, Take take) {
-    if (range.size() == 0) return;
-    SENNIT_ASSERT(records_.front()->begin <= range.begin && range.end <= end_);
-    if (cursor_ == nullptr) cursor_ = records_.front();
-    while (range.begin < cursor_->begin) cursor_ = cursor_->hook.previous;
     while (range.size() != 0) {
-      while (range.begin >= cursor_->end()) cursor_ = cursor_->hook.next;
-      const std::size_t skip = range.begin - cursor_->begin;
-      const bool in_head = skip < cursor_->head_size;
-      const ConstBytes rest = in_head ? ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip)
-                                      : cursor_->payload.subspan(skip - cursor_->head_size);
+      const auto [rest, key] = piece_at(range.begin);
       const ConstBytes piece = rest.first(std::min<std::uint64_t>(rest.size(), range.size()));
-      take(piece, in_head ? std::nullopt : cursor_->key);
+      take(piece, key);
       range.begin += piece.size();
     }
   }
@@ -115,7 +121,7 @@ class SendStream {
   void append(SentRecord& record, const OutRecord& out);
 
   IntrusiveList<SentRecord, &SentRecord::hook> records_;
-  /// The record in which the last `read` ended, where the next begins its search. Null once that is acknowledged.
+  /// The record of the last piece, where the search for the next begins. Null once that is acknowledged.
   SentRecord* cursor_ = nullptr;
   wire::Offset acknowledged_;
   wire::Offset end_;

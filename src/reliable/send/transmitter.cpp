@@ -35,6 +35,10 @@ class Transmitter::Turn {
   bool can_go_on() const;
   void send_retransmissions();
   void send_new_data();
+  /// Sends the next new bytes as a train, if they are in the midst of a payload and need nothing but a copy and a
+  /// checksum. Returns whether it sent any.
+  bool send_train();
+  void count_packets(std::size_t count);
   /// Whether the next ACK frame is a padded probe or answer.
   bool pads() const { return active_.padding.pads(); }
   /// Whether the range ends the turn's data, and leaves room for the ACK frame in its packet.
@@ -170,6 +174,7 @@ void Transmitter::Turn::send_retransmissions() {
 
 void Transmitter::Turn::send_new_data() {
   while (out_.sent() < out_.stream.end()) {
+    if (send_train()) continue;
     wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
     const bool is_filler = out_.stream.has_filler_from(range.begin) && out_.stream.cut_at_filler(range);
     // A probe that is overdue travels alone, in case only packets of the least size get through.
@@ -177,6 +182,32 @@ void Transmitter::Turn::send_new_data() {
     if (!send_packet(range, Carries::new_data, ends_turn, is_filler)) return;
     sent_new_data_ = true;
   }
+}
+
+bool Transmitter::Turn::send_train() {
+  const std::size_t packet_bytes = active_.mtu.packet_bytes();
+  const wire::Offset offset = out_.sent();
+  const bool is_bare = !tx_.protection_.encrypts() && hello_.empty() && departure_.envelope.empty();
+  SENNIT_ASSERT(!is_bare || wire::Header::kBytes + payload_ == packet_bytes);
+  if (!is_bare || jammed_ || out_.stream.end() - offset < payload_ || out_.stream.has_filler_from(offset)) return false;
+  const auto [data, key] = out_.stream.piece_at(offset);
+  if (key || data.size() < payload_) return false;
+  const Bytes train = tx_.packet_builder_.add_packets(departure_, packet_bytes, data.size() / payload_);
+  jammed_ = train.empty();
+  if (jammed_) return false;
+  const std::size_t count = train.size() / packet_bytes;
+  count_packets(count);
+  out_.sent_new(count * payload_, timestamp_);
+  wire::write_train(train, packet_bytes,
+                    {.session_id = active_.ids.outgoing, .offset = offset, .timestamp = timestamp_}, data.data());
+  sent_new_data_ = true;
+  return true;
+}
+
+void Transmitter::Turn::count_packets(std::size_t count) {
+  packets_ += count;
+  // Not taken earlier, since turns that find no room come faster than the clock ticks, and would run ahead of it.
+  if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
 }
 
 bool Transmitter::Turn::ack_fits_after(wire::Range range) const {
@@ -200,9 +231,7 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
     jammed_ = true;
     return false;
   }
-  ++packets_;
-  // Not taken earlier, since turns that find no room come faster than the clock ticks, and would run ahead of it.
-  if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
+  count_packets(1);
   if (carries == Carries::retransmission) {
     out_.sent_retransmission(range.size(), timestamp_);
   } else if (carries == Carries::new_data && range.size() != 0) {
