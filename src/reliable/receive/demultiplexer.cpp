@@ -65,6 +65,9 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
     if (input) {
       if (arrival.ecn_marked) input->saw_ecn_mark();
       input->take(packet);
+      const std::size_t more = input->take_train(rest, packet_bytes);
+      statistics_.packets_received += more;
+      rest = rest.subspan(more * packet_bytes);
     } else if (wire::is_about_exit(packet)) {
       exit_proofs_.take(packet);
     } else {

@@ -11,6 +11,7 @@ PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
       now_(now) {}
 
 void PacketInput::Run::take(Bytes packet) {
+  train_.reset();
   if (!active_.session->usable() || !rx_.protection_.unseal(packet, *active_.session, active_.packet_numbers)) return;
   wire::SessionPacket parsed;
   const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent(), wire::timestamp_of(now_)};
@@ -26,6 +27,30 @@ void PacketInput::Run::take(Bytes packet) {
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_, parsed.data.empty());
+}
+
+std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_bytes) {
+  if (!train_) return 0;
+  wire::Header next = *std::exchange(train_, std::nullopt);
+  const wire::Offset begin = next.offset;
+  std::size_t count = 0;
+  for (; packets.size() >= packet_bytes && active_.session->usable();
+       packets = packets.subspan(packet_bytes), ++count) {
+    const ConstBytes packet = packets.first(packet_bytes), data = packet.subspan(wire::Header::kBytes);
+    if (!wire::is_intact_with_header(packet, next)) break;
+    deliver(data);
+    next.offset += data.size();
+  }
+  active_.in.reassembly.pass(next.offset - begin);
+  sample_.new_bytes += next.offset - begin;
+  sample_.packets += count;
+  sample_.leading += count;
+  if (wire::wraps({begin, next.offset})) ++rx_.statistics_.offset_wraps;
+  return count;
+}
+
+void PacketInput::Run::deliver(ConstBytes bytes) {
+  if (!reader_.read(bytes)) rx_.sessions_.abort(active_.peer, Errc::protocol_error);
 }
 
 bool PacketInput::Run::is_recent(const wire::SessionPacket& packet) {
@@ -62,9 +87,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
     if (end > reassembly.in_order() + active_.in.position.payload_left) return schedule_ack(AckUrgency::now);
     reader_.lose_payload();
   }
-  const auto kept = reassembly.add(offset, packet.data, rx_.pages_, [&](ConstBytes bytes) {
-    if (!reader_.read(bytes)) rx_.sessions_.abort(active_.peer, Errc::protocol_error);
-  });
+  const auto kept = reassembly.add(offset, packet.data, rx_.pages_, [&](ConstBytes bytes) { deliver(bytes); });
   if (reassembly.in_order() != in_order) rx_.proof_of_life_.note_progress(active_, now_);
   sample_.new_bytes += reassembly.total() - total;
   if (!packet.header.retransmission && offset >= highest) ++sample_.leading;
@@ -91,6 +114,9 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
     active_.in.saw_reordered(timestamp, arrived_);
     if (reassembly.ranges().empty()) active_.in.suspects_overflow = false;
     schedule_ack(AckUrgency::soon);  // The sender may have heard of the gap, and is about to retransmit it.
+  } else if (reassembly.ranges().empty() && !packet.header.has_ack && !rx_.protection_.encrypts()) {
+    train_ = {
+        .session_id = packet.header.session_id, .offset = reassembly.in_order(), .timestamp = packet.header.timestamp};
   }
   if (wire::wraps({offset, offset + packet.data.size()})) ++rx_.statistics_.offset_wraps;
 }

@@ -66,6 +66,9 @@ class PacketInput::Run {
   Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now);
 
   void take(Bytes packet);
+  /// Takes in as many of the next packets as form a train with the one that was taken last, if that came in order and
+  /// left no gap. They can tell nothing that it did not, so they only add their bytes. Returns how many it took.
+  std::size_t take_train(ConstBytes packets, std::size_t packet_bytes);
   /// Call if a switch has marked the run's packets with ECN's "congestion experienced".
   void saw_ecn_mark() { sample_.ecn_marked = true; }
   void finish();
@@ -75,6 +78,7 @@ class PacketInput::Run {
   bool is_recent(const wire::SessionPacket& packet);
   void refuse_old(const wire::Header& header);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
+  void deliver(ConstBytes bytes);
   /// Acts on the ACK frame of a packet with this timestamp. `alone` is true if the packet holds no stream bytes.
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
   void obey(wire::AckRequest ack_request);
@@ -96,6 +100,8 @@ class PacketInput::Run {
 
   CongestionSample sample_;  ///< What the run's valid packets show about congestion, added up until `finish`.
   wire::Timestamp last_timestamp_ = 0;
+  /// The header that would continue a train, if the last packet was new data, in order, without an ACK frame.
+  std::optional<wire::Header> train_;
   AckUrgency urgency_ = AckUrgency::none;
   bool saw_ack_frame_ = false;
   /// Whether an ACK in this run echoed a new timestamp and proved the peer alive, as the short path requires.
