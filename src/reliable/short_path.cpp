@@ -40,7 +40,9 @@ bool ShortPath::pull_all(ActiveSession& active, std::size_t room) {
   // A record's head comes on top of its payload, and is smaller than the least useful grant.
   while (stream.end() + kLeastUsefulGrant <= end) {
     const std::size_t payload_room = end - stream.end() - (kLeastUsefulGrant - 1);
-    if (records_.pull(stream, client_, active.peer, payload_room) == nullptr) break;
+    SentRecord* record = records_.pull(stream, client_, active.peer, payload_room);
+    if (record == nullptr) break;
+    if (record->changing) record->snapshot = records_.snapshots().take(record->payload);
     if (!active.session->usable()) break;
     if (client_.backlog(active.peer).bytes == 0) return true;
   }

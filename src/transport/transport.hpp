@@ -42,7 +42,7 @@ struct OutRecord {
   /// only if there is no payload.
   std::uint64_t loan = 0;
   /// Whether the payload lies in a region that may be written meanwhile. The transport must then copy it before
-  /// it asks for another record or returns, and never read it again.
+  /// it offers room for another payload or returns, and never read it again.
   bool changing = false;
   /// Whether the peer's client will respond to this record at once, so that an ACK can be piggybacked on the response.
   bool draws_response = false;

@@ -34,10 +34,10 @@ std::optional<MemoryKey> DeviceBuffers::key_for(ConstBytes payload) const {
   return inside ? std::optional(registration.key) : std::nullopt;
 }
 
-void DeviceBuffers::retire(const SentRecord& record) {
+void DeviceBuffers::retire(SentRecord& record) {
   if (record.loan == 0) return;
   if (record.lent && !packet_builder_.finished(packet_builder_.ticket())) {
-    waiting_.push_back({packet_builder_.ticket(), record.loan, std::nullopt});
+    waiting_.push_back({packet_builder_.ticket(), record.loan, std::nullopt, std::move(record.snapshot)});
   } else {
     client_.released(record.loan);
   }
@@ -45,7 +45,7 @@ void DeviceBuffers::retire(const SentRecord& record) {
 
 void DeviceBuffers::settle() {
   while (!waiting_.empty() && packet_builder_.finished(waiting_.front().ticket)) {
-    const Waiting done = waiting_.front();
+    const Waiting done = std::move(waiting_.front());
     SENNIT_ASSERT((done.loan != 0) != done.key.has_value());
     waiting_.pop_front();
     if (done.key) provider_.deregister_memory(*done.key);

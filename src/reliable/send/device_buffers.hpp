@@ -31,8 +31,8 @@ class DeviceBuffers {
   std::optional<MemoryKey> key_for(ConstBytes payload) const;
 
   /// Call when a record has been acknowledged or abandoned. Its payload goes back to the client once the device has
-  /// finished reading it.
-  void retire(const SentRecord& record);
+  /// finished reading it. If that is not yet, its snapshot is taken away, and kept until then.
+  void retire(SentRecord& record);
   /// Releases the payloads and deregisters the keys that the device has finished with since the last call.
   void settle();
   bool waiting() const { return !waiting_.empty(); }
@@ -46,6 +46,7 @@ class DeviceBuffers {
     PacketBuilder::Ticket ticket;
     std::uint64_t loan;  ///< The client's handle of a payload to release when the device is done, or 0 for none.
     std::optional<MemoryKey> key;  ///< The provider's key to deregister when the device is done, if any.
+    Snapshots::Pointer snapshot{};
   };
 
   DatagramProvider& provider_;

@@ -68,15 +68,34 @@ void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std
   start_packet(departure);
 }
 
-Bytes PacketBuilder::add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most) {
+std::size_t PacketBuilder::count_in(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most) {
   SENNIT_ASSERT(departure.envelope.empty() && most != 0);
-  if (!begin_packet(departure, packet_bytes)) return {};
+  if (!begin_packet(departure, packet_bytes)) return 0;
   Draft& burst = waiting_.back();
   const std::size_t count = std::min(most, burst.most_packets - burst.packets), size = count * packet_bytes;
   burst.packets += count;
   burst.bytes += size;
   waiting_bytes_ += size;
-  return {extend(size), size};
+  return count;
+}
+
+Bytes PacketBuilder::add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most) {
+  const std::size_t size = count_in(departure, packet_bytes, most) * packet_bytes;
+  return size == 0 ? Bytes{} : Bytes{extend(size), size};
+}
+
+std::size_t PacketBuilder::lend_packets(const paths::Departure& departure, std::size_t packet_bytes,
+                                        ConstBytes packets) {
+  const std::size_t count = count_in(departure, packet_bytes, packets.size() / packet_bytes);
+  if (count == 0) return 0;
+  packets = packets.first(count * packet_bytes);
+  if (limits_.needs_registration || !has_room_to_lend()) {
+    add_plain(packets);
+  } else {
+    if (pieces_.back().bytes.empty()) pieces_.pop_back();
+    pieces_.push_back({packets, {}});
+  }
+  return count;
 }
 
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
@@ -140,9 +159,8 @@ std::byte* PacketBuilder::extend(std::size_t size) {
 }
 
 void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
-  // A lent piece must leave room for the staged one that follows it. A packet for a relay is hashed in one piece.
-  if (key && relay_key_ == nullptr && bytes.size() >= kLeastLentBytes &&
-      pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces) {
+  // A packet for a relay is hashed in one piece.
+  if (key && relay_key_ == nullptr && bytes.size() >= kLeastLentBytes && has_room_to_lend()) {
     sum_staged();
     checksum_.add(bytes);
     pieces_.push_back({bytes, *key});

@@ -46,6 +46,8 @@ class PacketBuilder {
   /// Adds up to `most` whole packets of `packet_bytes` without an envelope, and returns them for the caller to fill in.
   /// They end with their burst. There are none if there is no room until the provider has taken some.
   Bytes add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most);
+  /// Likewise adds some of these finished packets, and returns how many. They must stay until their burst has finished.
+  std::size_t lend_packets(const paths::Departure& departure, std::size_t packet_bytes, ConstBytes packets);
   /// Lengthens the packet by `size` bytes, and returns them for the caller to fill in.
   std::byte* extend(std::size_t size);
   /// Adds bytes to a packet that will get no checksum.
@@ -94,6 +96,10 @@ class PacketBuilder {
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
   void start_packet(const paths::Departure& departure);
+  /// Counts up to `most` whole packets into a burst, and returns how many.
+  std::size_t count_in(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most);
+  /// Whether the last burst has room for a lent piece, and for the staged one that follows it.
+  bool has_room_to_lend() const { return pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces; }
   void sum_staged();
   [[gnu::noinline]] bool offer();
   /// Records that the device has finished every burst that it took, except the last `held`.

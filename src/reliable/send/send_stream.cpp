@@ -14,17 +14,13 @@ bool overlap(ConstBytes a, ConstBytes b) {
 
 }  // namespace
 
-SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool,
-                             Snapshots& snapshots) {
+SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_t payload_room,
+                             Pool<SentRecord>& pool) {
   SentRecord& record = pool.take();
   OutRecord out{.header = &record.head[wire::kRecordPrefixBytes]};
   if (!client.next_record(peer, payload_room, out)) {
     pool.give_back(record);
     return nullptr;
-  }
-  if (out.changing) {
-    record.snapshot = snapshots.take(out.payload);
-    out.payload = {record.snapshot.bytes.get(), out.payload.size()};
   }
   append(record, out);
   return &record;
@@ -43,6 +39,7 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   record.begin = end_;
   record.payload = out.payload;
   record.loan = out.loan;
+  record.changing = out.changing;
   record.draws_response = out.draws_response;
   record.key.reset();
   record.lent = record.lost = false;
@@ -54,8 +51,11 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
 void SendStream::lose(std::uint64_t loan) {
   for (SentRecord* record = records_.front(); record; record = record->hook.next) {
     if (record->loan != loan) continue;
-    record->snapshot = {std::make_unique<std::byte[]>(record->payload.size())};
-    record->payload = {record->snapshot.bytes.get(), record->payload.size()};
+    SENNIT_ASSERT(!record->changing);
+    auto filler = std::make_unique<Snapshot>();
+    filler->memory = std::make_unique<std::byte[]>(record->payload.size());
+    filler->lead = {filler->memory.get(), record->payload.size()};
+    record->snapshot = std::move(filler);
     record->key.reset();
     record->lost = true;
     filler_end_ = std::max(filler_end_, record->end());

@@ -27,19 +27,26 @@ struct SentRecord {
   wire::Offset begin = 0;
   ConstBytes payload;
   std::uint64_t loan = 0;
-  /// A private copy of the payload, if that is `changing`, so that a retransmission has the same bytes.
-  Snapshot snapshot;
+  /// What is read in place of the payload, if that is `changing` or `lost`.
+  Snapshots::Pointer snapshot;
   /// The provider's key for the payload's memory, while the device may read the payload without a copy.
   std::optional<MemoryKey> key;
   /// Whether the payload was ever given to the device without a copy, so that the device may still be reading it.
   bool lent = false;
   bool draws_response = false;
-  bool lost = false;  ///< Whether the payload's memory has gone, so that `payload` is filler.
+  /// As in `OutRecord`. Whoever has pulled such a record must give it a snapshot.
+  bool changing = false;
+  bool lost = false;  ///< Whether the payload's memory has gone, so that filler is sent.
   /// The bytes in use in `head`. It is not a single byte, because g++ would then copy heads with a slow loop.
   std::uint32_t head_size = 0;
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
 
   wire::Offset end() const { return begin + head_size + payload.size(); }
+  /// The payload's bytes from the `skip`th on, as far as they are contiguous.
+  ConstBytes payload_from(std::size_t skip) const {
+    SENNIT_ASSERT(snapshot || !changing);
+    return snapshot ? snapshot->from(skip) : payload.subspan(skip);
+  }
 };
 
 class SendStream {
@@ -52,8 +59,7 @@ class SendStream {
   std::size_t record_count() const { return record_count_; }
 
   /// Asks the client for a record and appends it. Null if it has none.
-  SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool,
-                   Snapshots& snapshots);
+  SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool);
 
   /// Appends a record that is only a header, of which `kMaxRecordHeader` bytes may be read.
   void push(ConstBytes header, Pool<SentRecord>& pool);
@@ -70,7 +76,7 @@ class SendStream {
     while (offset >= cursor_->end()) cursor_ = cursor_->hook.next;
     const std::size_t skip = offset - cursor_->begin;
     if (skip < cursor_->head_size) return {ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip), {}};
-    return {cursor_->payload.subspan(skip - cursor_->head_size), cursor_->key};
+    return {cursor_->payload_from(skip - cursor_->head_size), cursor_->key};
   }
   /// Calls `take(bytes, key)` for each piece of the range, in order.
   template <class Take>
@@ -83,13 +89,14 @@ class SendStream {
     }
   }
 
-  /// Copies the last `size` bytes of the stream to `to`. They must begin at the start of a record.
+  /// Copies the last `size` bytes of the stream to `to`. They must begin at the start of a record, and
+  /// hold no train.
   void copy_last(std::size_t size, std::byte* to) const {
     for (const SentRecord* record = records_.back(); size != 0; record = record->hook.previous) {
       size -= record->head_size + record->payload.size();
       std::memcpy(to + size, record->head.data(), record->head_size);
       if (!record->payload.empty())
-        std::memcpy(to + size + record->head_size, record->payload.data(), record->payload.size());
+        std::memcpy(to + size + record->head_size, record->payload_from(0).data(), record->payload.size());
     }
   }
 

@@ -18,11 +18,11 @@ class SentRecords {
   }
   /// Asks the client for a record and appends it to the stream. Returns null if the client has none.
   SentRecord* pull(SendStream& stream, TransportClient& client, PeerIndex peer, std::size_t payload_room) {
-    return stream.pull(client, peer, payload_room, pool_, snapshots_);
+    return stream.pull(client, peer, payload_room, pool_);
   }
   /// Lets the device read the record's payload in place, if that lies in registered memory and does not change.
   void lend_to_device(SentRecord& record) const {
-    if (record.snapshot.bytes) return;
+    if (record.changing) return;
     record.key = device_buffers_.key_for(record.payload);
     record.lent = record.key.has_value();
   }
@@ -34,11 +34,12 @@ class SentRecords {
   /// Takes back the stream's records that end by this offset.
   void acknowledge(SendStream& stream, wire::Offset offset) {
     stream.acknowledge(offset, pool_, [&](SentRecord& record) {
-      if (record.snapshot.bytes) snapshots_.give_back(std::move(record.snapshot));
       device_buffers_.retire(record);
+      if (record.snapshot) snapshots_.give_back(std::move(record.snapshot));
     });
   }
 
+  Snapshots& snapshots() { return snapshots_; }
   DeviceBuffers& device_buffers() { return device_buffers_; }
 
  private:

@@ -1,46 +1,45 @@
-// Private copies of payloads that may change, which are the replies to reads.
+// Private copies of payloads that may change, which are the replies to reads. A retransmission must have the same bytes
+// as the first transmission, or else reads would not take effect in order.
 //
-// A long read needs one copy for each burst, from when that is sent until it is acknowledged. The heap would give such
-// memory back to the kernel and fault it in again, so blocks are kept, and the one that was used last is used next.
+// Every payload is copied into packets anyway. So where it can, a snapshot holds the payload as a finished train, which
+// is sent from there, and costs no copy of its own. journal/bursts.md has the measurements.
 #pragma once
 
-#include <cstring>
 #include <memory>
 #include <vector>
 
-#include "sennit/datagram_provider.hpp"
+#include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 
+/// The copied bytes are those of `lead`, of the packets of `train`, and of `tail`. Each may be empty.
 struct Snapshot {
-  std::unique_ptr<std::byte[]> bytes;
-  bool is_block = false;  ///< Whether `bytes` has room for a whole burst, and so can be used again.
+  std::unique_ptr<std::byte[]> memory;
+  bool is_block = false;  ///< Whether `memory` has room for a whole burst, and so can be used again.
+  ConstBytes lead, train, tail;
+  std::size_t packet_bytes = 0;  ///< The size of each packet of `train`.
+
+  /// The copied bytes from the `skip`th on, as far as they are contiguous.
+  ConstBytes from(std::size_t skip) const;
 };
 
+/// Lends snapshots. A long read needs one for each burst in flight. The heap would give so much memory back to the
+/// kernel and fault it in again, so some is kept, and what was used last is used next.
 class Snapshots {
  public:
-  Snapshot take(ConstBytes payload) {
-    Snapshot snapshot{nullptr, payload.size() > kBlockBytes / 2 && payload.size() <= kBlockBytes};
-    if (snapshot.is_block) spare_.reserve(kMostSpareBlocks);
-    if (snapshot.is_block && !spare_.empty()) {
-      snapshot = std::move(spare_.back());
-      spare_.pop_back();
-    } else {
-      snapshot.bytes = std::make_unique_for_overwrite<std::byte[]>(snapshot.is_block ? kBlockBytes : payload.size());
-    }
-    std::memcpy(snapshot.bytes.get(), payload.data(), payload.size());
-    return snapshot;
-  }
+  using Pointer = std::unique_ptr<Snapshot>;
+
+  Pointer take(ConstBytes payload);
+  /// After its first `lead_bytes`, the payload is cut into as many packets as it fills. The first has this header.
+  Pointer take_as_train(ConstBytes payload, std::size_t lead_bytes, std::size_t packet_bytes,
+                        const wire::Header& header);
   /// This never allocates.
-  void give_back(Snapshot snapshot) {
-    if (snapshot.is_block && spare_.size() < kMostSpareBlocks) spare_.push_back(std::move(snapshot));
-  }
+  void give_back(Pointer snapshot);
 
  private:
-  static constexpr std::size_t kBlockBytes = ProviderLimits::most_burst_bytes;
-  static constexpr std::size_t kMostSpareBlocks = 32;  // journal/bursts.md
+  Pointer allocate(std::size_t size);
 
-  std::vector<Snapshot> spare_;
+  std::vector<Pointer> spare_;
 };
 
 }  // namespace sennit::reliable

@@ -38,7 +38,11 @@ class Transmitter::Turn {
   /// Sends the next new bytes as a train, if they are in the midst of a payload and need nothing but a copy and a
   /// checksum. Returns whether it sent any.
   bool send_train();
-  void count_packets(std::size_t count);
+  bool may_send_trains() const;
+  wire::Header train_header(wire::Offset offset);
+  /// Gives `changing_` its snapshot. One that is a train holds packets of this turn.
+  void take_snapshot(bool as_train);
+  void take_timestamp();
   /// Whether the next ACK frame is a padded probe or answer.
   bool pads() const { return active_.padding.pads(); }
   /// Whether the range ends the turn's data, and leaves room for the ACK frame in its packet.
@@ -63,6 +67,9 @@ class Transmitter::Turn {
   std::size_t packets_ = 0;
   /// The signed hello that follows each packet of this turn. Empty unless the session's confirmation is pending.
   std::vector<std::byte> hello_;
+  SentRecord* changing_ = nullptr;  ///< The last record with a payload, while that still needs a snapshot.
+  ConstBytes built_;                ///< The packets in that snapshot which have yet to be sent.
+  wire::Offset built_offset_ = 0;   ///< The stream offset of the first of them.
   TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
   bool sent_retransmission_ = false;
@@ -86,6 +93,7 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
     tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests(), now_);
   }
   send_retransmissions();
+  if (changing_ != nullptr) take_snapshot(may_send_trains());
   send_new_data();
   if (!sent_ack_ &&
       (sent_new_data_ || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
@@ -146,9 +154,12 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
     const bool has_urgent_room =
         out_.may_overdraw(lone_payload) && out_.stream.end() - out_.sent() < room + lone_payload;
     if (!has_room && !has_urgent_room) break;
+    if (changing_ != nullptr && client.backlog(active_.peer).bytes == 0) break;
     const std::size_t payload_room = has_room ? end - out_.stream.end() - (kLeastUsefulGrant - 1) : 0;
+    if (changing_ != nullptr && has_room) take_snapshot(false);
     SentRecord* record = tx_.records_.pull(out_.stream, client, active_.peer, payload_room);
     if (record == nullptr) break;
+    if (record->changing) changing_ = record;
     end_.draws_response |= record->draws_response;
     if (!tx_.protection_.encrypts()) tx_.records_.lend_to_device(*record);
   }
@@ -184,29 +195,60 @@ void Transmitter::Turn::send_new_data() {
   }
 }
 
+bool Transmitter::Turn::may_send_trains() const {
+  return !tx_.protection_.encrypts() && hello_.empty() && departure_.envelope.empty() && !jammed_ &&
+         !out_.stream.has_filler_from(out_.sent());
+}
+
+void Transmitter::Turn::take_snapshot(bool as_train) {
+  SentRecord& record = *std::exchange(changing_, nullptr);
+  Snapshots& snapshots = tx_.records_.snapshots();
+  if (!as_train || record.payload.size() < 2 * payload_) {
+    record.snapshot = snapshots.take(record.payload);
+    return;
+  }
+  const wire::Offset begin = record.end() - record.payload.size();
+  const std::size_t lead_bytes = payload_ - (begin - out_.sent()) % payload_;
+  built_offset_ = begin + lead_bytes;
+  record.snapshot =
+      snapshots.take_as_train(record.payload, lead_bytes, active_.mtu.packet_bytes(), train_header(built_offset_));
+  record.lent = true;
+  built_ = record.snapshot->train;
+}
+
 bool Transmitter::Turn::send_train() {
   const std::size_t packet_bytes = active_.mtu.packet_bytes();
   const wire::Offset offset = out_.sent();
-  const bool is_bare = !tx_.protection_.encrypts() && hello_.empty() && departure_.envelope.empty();
-  SENNIT_ASSERT(!is_bare || wire::Header::kBytes + payload_ == packet_bytes);
-  if (!is_bare || jammed_ || out_.stream.end() - offset < payload_ || out_.stream.has_filler_from(offset)) return false;
-  const auto [data, key] = out_.stream.piece_at(offset);
-  if (key || data.size() < payload_) return false;
-  const Bytes train = tx_.packet_builder_.add_packets(departure_, packet_bytes, data.size() / payload_);
-  jammed_ = train.empty();
+  if (out_.stream.end() - offset < payload_ || !may_send_trains()) return false;
+  SENNIT_ASSERT(wire::Header::kBytes + payload_ == packet_bytes);
+  std::size_t count = 0;
+  if (!built_.empty() && offset == built_offset_) {
+    count = tx_.packet_builder_.lend_packets(departure_, packet_bytes, built_);
+    built_ = built_.subspan(count * packet_bytes);
+    built_offset_ += count * payload_;
+  } else {
+    const auto [data, key] = out_.stream.piece_at(offset);
+    if (key || data.size() < payload_) return false;
+    const Bytes train = tx_.packet_builder_.add_packets(departure_, packet_bytes, data.size() / payload_);
+    count = train.size() / packet_bytes;
+    if (count != 0) wire::write_train(train, packet_bytes, train_header(offset), data.data());
+  }
+  jammed_ = count == 0;
   if (jammed_) return false;
-  const std::size_t count = train.size() / packet_bytes;
-  count_packets(count);
+  packets_ += count;
   out_.sent_new(count * payload_, timestamp_);
-  wire::write_train(train, packet_bytes,
-                    {.session_id = active_.ids.outgoing, .offset = offset, .timestamp = timestamp_}, data.data());
   sent_new_data_ = true;
   return true;
 }
 
-void Transmitter::Turn::count_packets(std::size_t count) {
-  packets_ += count;
-  // Not taken earlier, since turns that find no room come faster than the clock ticks, and would run ahead of it.
+wire::Header Transmitter::Turn::train_header(wire::Offset offset) {
+  take_timestamp();
+  return {.session_id = active_.ids.outgoing, .offset = offset, .timestamp = timestamp_};
+}
+
+// Not done before a packet is built, since turns that find no room come faster than the clock ticks, and would run
+// ahead of it.
+void Transmitter::Turn::take_timestamp() {
   if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
 }
 
@@ -231,7 +273,8 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
     jammed_ = true;
     return false;
   }
-  count_packets(1);
+  ++packets_;
+  take_timestamp();
   if (carries == Carries::retransmission) {
     out_.sent_retransmission(range.size(), timestamp_);
   } else if (carries == Carries::new_data && range.size() != 0) {
