@@ -3,7 +3,7 @@
 #include "messaging/matching/tag_matcher.hpp"
 #include "messaging/rma/initiator.hpp"
 #include "messaging/rma/responder.hpp"
-#include "messaging/transfer/rendezvous_sender.hpp"
+#include "messaging/transfer/message_sender.hpp"
 #include "messaging/transfer/requests.hpp"
 
 namespace sennit::messaging {
@@ -36,7 +36,7 @@ struct Mechanisms {
   PeerStates peer_states;
   ControlMessages control_messages;
   Requests requests;
-  RendezvousSender sender;
+  MessageSender sender;
   Initiator initiator;
   TagMatcher matcher;
   Responder responder;

@@ -23,7 +23,7 @@ bool next_in_lane(Mechanisms& mechanisms, PeerState& peer_state, std::size_t roo
       return mechanisms.responder.replies().next_record(peer_state, room, record);
     default:
       const Stage lane = peer_state.lane == kRendezvousSmall ? Stage::rendezvous_small : Stage::rendezvous_large;
-      return RendezvousSender::next_rendezvous_data(peer_state, lane, message_room(room, record), record);
+      return MessageSender::next_rendezvous_data(peer_state, lane, message_room(room, record), record);
   }
 }
 
@@ -79,7 +79,7 @@ Backlog backlog_of(const PeerState& peer_state) {
   }
   Backlog backlog =
       backlog_with(peer_state, control_messages,
-                   peer_state.owed_bytes + RendezvousSender::backlog(peer_state) + Initiator::backlog(peer_state));
+                   peer_state.owed_bytes + MessageSender::backlog(peer_state) + Initiator::backlog(peer_state));
   backlog.reply_bytes = Initiator::next_read_bytes(peer_state);
   return backlog;
 }

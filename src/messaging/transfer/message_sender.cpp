@@ -1,4 +1,4 @@
-#include "messaging/transfer/rendezvous_sender.hpp"
+#include "messaging/transfer/message_sender.hpp"
 
 #include "base/assert.hpp"
 #include "sennit/limits.hpp"
@@ -45,8 +45,7 @@ RecordKind kind_for(const Request& request, bool whole) {
 
 }  // namespace
 
-Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
-                              bool injected) {
+Status MessageSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options, bool injected) {
   if (options.buffered && !injected) {
     if (const std::optional<Status> status = send_buffered(to, tag, data, options)) return *status;
   }
@@ -58,9 +57,9 @@ Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, con
   return post({Operation::send, to, pieces.first(1), options}, tag);
 }
 
-Status RendezvousSender::post_pieces(const Requests::Draft& draft, Tag tag) { return post(draft, tag); }
+Status MessageSender::post_pieces(const Requests::Draft& draft, Tag tag) { return post(draft, tag); }
 
-inline Status RendezvousSender::post(const Requests::Draft& draft, Tag tag) {
+inline Status MessageSender::post(const Requests::Draft& draft, Tag tag) {
   const auto describe = [&](Request& request) {
     request.untagged = draft.options.untagged;
     request.tag = draft.options.untagged ? 0 : tag;
@@ -74,7 +73,7 @@ inline Status RendezvousSender::post(const Requests::Draft& draft, Tag tag) {
 
 // Control messages go first, as they would if the transport pulled. They are mostly the delivery ACK of the message
 // that this one answers.
-inline bool RendezvousSender::send_now(PeerState& peer_state, Request& request) {
+inline bool MessageSender::send_now(PeerState& peer_state, Request& request) {
   const bool queued = (peer_state.requests.queued_bytes | peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0 ||
                       peer_state.control_messages.block_count > 1;
   if (queued || peer_state.held || peer_state.header_only || peer_state.aborted || request.buffer.pieces != 0 ||
@@ -96,8 +95,8 @@ inline bool RendezvousSender::send_now(PeerState& peer_state, Request& request) 
 
 // A buffered send is an inject and an immediate completion. Where there is no room for the copy it is an ordinary send,
 // since `try_again` would make a nonblocking MPI send wait for its receiver.
-std::optional<Status> RendezvousSender::send_buffered(PeerIndex to, Tag tag, const ConstIoVec& data,
-                                                      const SendOptions& options) {
+std::optional<Status> MessageSender::send_buffered(PeerIndex to, Tag tag, const ConstIoVec& data,
+                                                   const SendOptions& options) {
   std::size_t size = 0;
   for (const ConstBytes& piece : data.pieces()) size += piece.size();
   if (size > Limits::buffered_bytes || options.fence || !requests_.has_room_to_buffer(to, size)) return std::nullopt;
@@ -124,14 +123,14 @@ std::optional<Status> RendezvousSender::send_buffered(PeerIndex to, Tag tag, con
   return status;
 }
 
-std::uint64_t RendezvousSender::backlog(const PeerState& peer_state) {
+std::uint64_t MessageSender::backlog(const PeerState& peer_state) {
   const std::uint64_t queued = peer_state.requests.queued_bytes;
   if (!peer_state.header_only && !peer_state.held) return queued;
   return std::min(queued, kTypicalHeader * peer_state.requests.pending[0]) +
          kTypicalHeader * HeldSends::answers_due(peer_state);
 }
 
-bool RendezvousSender::next_candidate(PeerState& peer_state, OutRecord& record) {
+bool MessageSender::next_candidate(PeerState& peer_state, OutRecord& record) {
   if (HeldSends::answers_due(peer_state) == 0) return false;
   if (Request* request = held_.next_candidate(peer_state)) {
     request->moved = 0;
@@ -144,7 +143,7 @@ bool RendezvousSender::next_candidate(PeerState& peer_state, OutRecord& record) 
 }
 
 // The first branch is a shortcut for the commonest message, and does just what `next_any_message` would.
-bool RendezvousSender::next_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
+bool MessageSender::next_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
   Request* request = peer_state.requests[Stage::queued].front();
   if (request == nullptr || peer_state.streaming || peer_state.held || request->buffer.size > kInlineBytes ||
       request->buffer.pieces != 0 || request->disowned) {
@@ -158,7 +157,7 @@ bool RendezvousSender::next_message(PeerState& peer_state, std::size_t room, Out
   return true;
 }
 
-bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
+bool MessageSender::next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
   if (Request* request = peer_state.streaming) {
     begin_header(record, RecordKind::eager);
     peer_state.owed_bytes -= attach_next(*request, eager_size(*request), room, record);
@@ -183,8 +182,8 @@ bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room,
   return true;
 }
 
-[[gnu::always_inline]] inline void RendezvousSender::announce(Request& request, std::uint8_t flags, std::size_t room,
-                                                              OutRecord& record) {
+[[gnu::always_inline]] inline void MessageSender::announce(Request& request, std::uint8_t flags, std::size_t room,
+                                                           OutRecord& record) {
   const std::size_t size = Requests::next_size(request, request.until, room);
   const bool whole = size == request.buffer.size;
   flags |= (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0);
@@ -196,7 +195,7 @@ bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room,
   Requests::attach(request, size, record);
 }
 
-bool RendezvousSender::next_rendezvous_data(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record) {
+bool MessageSender::next_rendezvous_data(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record) {
   Request* request = peer_state.requests[lane].front();
   if (request == nullptr || request == peer_state.streaming) return false;
   begin_header(record, RecordKind::rendezvous_data);
@@ -206,7 +205,7 @@ bool RendezvousSender::next_rendezvous_data(PeerState& peer_state, Stage lane, s
   return true;
 }
 
-bool RendezvousSender::answer(PeerState& peer_state, Request& request, Status status) {
+bool MessageSender::answer(PeerState& peer_state, Request& request, Status status) {
   if (request.stage == Stage::rendezvous_small || request.stage == Stage::rendezvous_large) return false;
   if (request.stage == Stage::held) held_.remove(peer_state, request);
   if (&request == peer_state.streaming) cut_eager_part(peer_state);
@@ -215,7 +214,7 @@ bool RendezvousSender::answer(PeerState& peer_state, Request& request, Status st
   return true;
 }
 
-bool RendezvousSender::take(PeerState& peer_state, const ClearToSend& control_message) {
+bool MessageSender::take(PeerState& peer_state, const ClearToSend& control_message) {
   Request* request = requests_.find(peer_state, control_message.id);
   if (request == nullptr || (request->stage != Stage::announced && request->stage != Stage::held)) return false;
   if (control_message.from >= control_message.until || control_message.until > request->buffer.size) return false;
@@ -235,26 +234,26 @@ bool RendezvousSender::take(PeerState& peer_state, const ClearToSend& control_me
   return true;
 }
 
-bool RendezvousSender::take(PeerState& peer_state, const HoldMessages& control_message) {
+bool MessageSender::take(PeerState& peer_state, const HoldMessages& control_message) {
   if (!held_.take(peer_state, control_message)) return false;
   if (peer_state.streaming && peer_state.streaming->stage == Stage::held) cut_eager_part(peer_state);
   return true;
 }
 
-bool RendezvousSender::take(PeerState& peer_state, const EagerAdvice& control_message) {
+bool MessageSender::take(PeerState& peer_state, const EagerAdvice& control_message) {
   peer_state.header_only = control_message.header_only != 0;
   return true;
 }
 
 // Called only when the peer has shown that it is skipping the rest of the eager part.
-void RendezvousSender::cut_eager_part(PeerState& peer_state) {
+void MessageSender::cut_eager_part(PeerState& peer_state) {
   Request& request = *std::exchange(peer_state.streaming, nullptr);
   SENNIT_ASSERT(request.moved <= request.until && request.until - request.moved <= peer_state.owed_bytes);
   peer_state.owed_bytes -= request.until - request.moved;
   request.until = request.moved;
 }
 
-void RendezvousSender::session_ended(PeerState& peer_state) {
+void MessageSender::session_ended(PeerState& peer_state) {
   held_.end(peer_state);
   peer_state.streaming = nullptr;
   peer_state.header_only = false;

@@ -20,10 +20,10 @@ namespace sennit::messaging {
 ///
 /// Methods that take a control message return false if it is malformed. Those that make a record return false if there
 /// is none.
-class RendezvousSender {
+class MessageSender {
  public:
-  RendezvousSender(PeerStates& peer_states, ControlMessages& control_messages, Completions& completions,
-                   Statistics& statistics, Requests& requests, const Settings& settings)
+  MessageSender(PeerStates& peer_states, ControlMessages& control_messages, Completions& completions,
+                Statistics& statistics, Requests& requests, const Settings& settings)
       : peer_states_(peer_states),
         control_messages_(control_messages),
         completions_(completions),
