@@ -51,9 +51,16 @@ class Side final : public test::Mailbox, public TransportClient {
   std::size_t unfinished_sends() override { return device_stalled ? ~std::size_t{0} : 0; }
   std::size_t receive(std::span<Arrival> arrivals) override {
     if (incoming.empty()) return 0;
-    deliver(source, std::move(incoming.front()), std::exchange(next_bounced, false));
-    incoming.pop_front();
-    return Mailbox::receive(arrivals);
+    const std::size_t packet_bytes = incoming.front().size();
+    Packet merged;
+    do {
+      merged.insert(merged.end(), incoming.front().begin(), incoming.front().end());
+      incoming.pop_front();
+    } while (merges && !incoming.empty() && incoming.front().size() == packet_bytes);
+    deliver(source, std::move(merged), std::exchange(next_bounced, false));
+    const std::size_t count = Mailbox::receive(arrivals);
+    if (merges) arrivals.front().packet_bytes = packet_bytes;
+    return count;
   }
 
   Backlog backlog(PeerIndex /*peer*/) const override { return {unsent, false, reply_bytes}; }
@@ -63,6 +70,11 @@ class Side final : public test::Mailbox, public TransportClient {
     record.header[0] = std::byte{1};
     record.header_size = 1;
     record.payload = test::stream_bytes(sent_, size);
+    if (changes_payloads) {
+      std::ranges::copy(record.payload, changing_.begin());
+      record.payload = std::span(changing_).first(size);
+      record.changing = true;
+    }
     record.loan = ++loans_out + loans_back;
     sent_ += size;
     unsent -= size;
@@ -104,11 +116,13 @@ class Side final : public test::Mailbox, public TransportClient {
   std::uint32_t reply_bytes = 0;  ///< What it says that its bytes will draw.
   bool waiting = false;
   bool next_bounced = false;  ///< The next packet that comes in is one of ours, returned by ICMP.
+  bool merges = false;        ///< Whether packets of one size that come together are one arrival.
   bool device_stalled = false;
   bool aborts_next_session = false;  ///< Whether it will call `abort` from within `session_ended`, once.
   bool keeps_backlog_at_lapse = false;
   bool met_new_incarnation = false;
-  bool checks_bytes = true;  ///< It can check the stream of one sender only.
+  bool changes_payloads = false;  ///< Whether each payload overwrites the one before it.
+  bool checks_bytes = true;       ///< It can check the stream of one sender only.
 
  private:
   static constexpr std::size_t kLargestRecord = 20000;
@@ -119,6 +133,7 @@ class Side final : public test::Mailbox, public TransportClient {
   }
 
   std::array<std::byte, 3000> landing_{};
+  std::array<std::byte, kLargestRecord> changing_{};
   std::uint64_t sent_ = 0;
 };
 
