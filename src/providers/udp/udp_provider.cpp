@@ -5,6 +5,7 @@
 #include "providers/udp/burst_sender.hpp"
 #include "providers/udp/socket.hpp"
 
+static const int kOff = std::getenv("OFF") ? std::atoi(std::getenv("OFF")) : 0;
 namespace sennit::udp {
 namespace {
 
@@ -26,7 +27,7 @@ class UdpProvider final : public DatagramProvider {
   [[gnu::flatten]] std::size_t receive(std::span<Arrival> arrivals) override {
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
     const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;
-    const std::size_t count = reader_.read({space_.get(), spinning ? kLargestArrival : kReceiveSpace}, arrivals);
+    const std::size_t count = reader_.read({space_.get(), spinning ? kLargestArrival : kOff & 8 ? 2 * kLargestArrival : kReceiveSpace}, arrivals);
     empty_reads_ = count == 0 ? empty_reads_ + 1 : 0;
     return count;
   }

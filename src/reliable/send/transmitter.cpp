@@ -3,6 +3,7 @@
 #include "base/assert.hpp"
 #include "wire/cursor.hpp"
 
+static const int kOff = std::getenv("OFF") ? std::atoi(std::getenv("OFF")) : 0;
 namespace sennit::reliable {
 namespace {
 
@@ -93,7 +94,7 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
     tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests(), now_);
   }
   send_retransmissions();
-  if (changing_ != nullptr) take_snapshot(may_send_trains());
+  if (changing_ != nullptr) take_snapshot(!(kOff & 4) && may_send_trains());
   send_new_data();
   if (!sent_ack_ &&
       (sent_new_data_ || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
@@ -196,7 +197,7 @@ void Transmitter::Turn::send_new_data() {
 }
 
 bool Transmitter::Turn::may_send_trains() const {
-  return !tx_.protection_.encrypts() && hello_.empty() && departure_.envelope.empty() && !jammed_ &&
+  return !(kOff & 1) && !tx_.protection_.encrypts() && hello_.empty() && departure_.envelope.empty() && !jammed_ &&
          !out_.stream.has_filler_from(out_.sent());
 }
 
