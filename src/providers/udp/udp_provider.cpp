@@ -5,7 +5,26 @@
 #include "providers/udp/burst_sender.hpp"
 #include "providers/udp/socket.hpp"
 
-static const int kOff = std::getenv("OFF") ? std::atoi(std::getenv("OFF")) : 0;
+#include <cstdio>
+int kOff = 0;
+static struct Tally {
+  double bytes[5]{};
+  ~Tally() { if (bytes[0] > 1e7) std::fprintf(stderr, "T %g %g %g %g %g\n", bytes[0], bytes[1], bytes[2], bytes[3], bytes[4]); }
+  // Both processes switch together every 10 ms. Only whole cycles of a running stream are counted.
+  double cycle[5]{}; long current = 0; int busy = 0;
+  void add(double size) {
+    const long slice = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(10);
+    if (slice / 5 != current) {
+      const bool whole = cycle[0] > 1e6 && cycle[4] > 1e6;
+      if (whole && ++busy > 1) for (int i = 0; i < 5; ++i) bytes[i] += cycle[i];
+      for (double& each : cycle) each = 0;
+      current = slice / 5;
+    }
+    const int mode = (slice % 5 * (1 + current % 4) + current) % 5;
+    cycle[mode] += size;
+    kOff = "\7\6\4\0\10"[mode];
+  }
+} tally;
 namespace sennit::udp {
 namespace {
 
@@ -28,6 +47,9 @@ class UdpProvider final : public DatagramProvider {
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
     const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;
     const std::size_t count = reader_.read({space_.get(), spinning ? kLargestArrival : kOff & 8 ? 2 * kLargestArrival : kReceiveSpace}, arrivals);
+    double size = 0;
+    for (const Arrival& arrival : arrivals.first(count)) size += arrival.bytes.size();
+    tally.add(size);
     empty_reads_ = count == 0 ? empty_reads_ + 1 : 0;
     return count;
   }

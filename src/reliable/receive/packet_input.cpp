@@ -1,6 +1,6 @@
 #include "reliable/receive/packet_input.hpp"
 
-static const int kOff = std::getenv("OFF") ? std::atoi(std::getenv("OFF")) : 0;
+extern int kOff;
 namespace sennit::reliable {
 
 PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)

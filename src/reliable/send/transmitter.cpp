@@ -3,7 +3,7 @@
 #include "base/assert.hpp"
 #include "wire/cursor.hpp"
 
-static const int kOff = std::getenv("OFF") ? std::atoi(std::getenv("OFF")) : 0;
+extern int kOff;
 namespace sennit::reliable {
 namespace {
 
