@@ -5,6 +5,7 @@
 #include "wire/cursor.hpp"
 #include "wire/hello.hpp"
 
+extern int kOff;
 namespace sennit::wire {
 namespace {
 
@@ -154,7 +155,9 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
     Checksum checksum;
     checksum.add(to.subspan(at, Header::kBytes).subspan(kChecksumBytes));
     store(&to[at], checksum.add_copy({data, payload}, &to[at + Header::kBytes]).value());
+    if (kOff & 32) __builtin_prefetch(data + 16384, 0, 2);
   }
+  if (kOff & 128) for (int i = 0; i < 48; ++i) __builtin_prefetch(data + 4096 + i * 64, 0, 2);
 }
 
 bool is_intact_with_header(ConstBytes packet, const Header& header) {

@@ -22,7 +22,7 @@ static struct Tally {
     }
     const int mode = (slice % 5 * (1 + current % 4) + current) % 5;
     cycle[mode] += size;
-    kOff = "\7\6\4\0\10"[mode];
+    kOff = mode == 0 ? 0 : 8 << mode;
   }
 } tally;
 namespace sennit::udp {
@@ -42,13 +42,17 @@ class UdpProvider final : public DatagramProvider {
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return socket_.path_packet_bytes(to); }
   ProviderDrops drops() const override { return {.by_kernel = socket_.drops()}; }
 
-  [[gnu::flatten]] std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
+  [[gnu::flatten]] std::size_t send(std::span<const Burst> bursts) override { sent_ = bursts[0].pieces.size() > 1 || bursts[0].pieces[0].bytes.size() > 60000; return sender_.send(bursts); }
+  bool sent_ = false, streaming_ = false; int skipped_ = 0;
   [[gnu::flatten]] std::size_t receive(std::span<Arrival> arrivals) override {
+    if (std::exchange(sent_, false) && (kOff & 16) && empty_reads_ != 0 && ++skipped_ % 4 != 0) return 0;
+    if ((kOff & 64) && streaming_ && empty_reads_ != 0) for (auto until = std::chrono::steady_clock::now() + std::chrono::microseconds(3); std::chrono::steady_clock::now() < until;);
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
     const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;
     const std::size_t count = reader_.read({space_.get(), spinning ? kLargestArrival : kOff & 8 ? 2 * kLargestArrival : kReceiveSpace}, arrivals);
     double size = 0;
     for (const Arrival& arrival : arrivals.first(count)) size += arrival.bytes.size();
+    if (count != 0) streaming_ = size > 60000;
     tally.add(size);
     empty_reads_ = count == 0 ? empty_reads_ + 1 : 0;
     return count;
