@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 
+#include "link/grant_clock.hpp"
 #include "link/roster.hpp"
 #include "link/shared_words.hpp"
 #include "sennit/address.hpp"
@@ -39,6 +40,9 @@ struct RemoteMachine {
   SharedTime pinged_at;                    ///< When any process of ours last checked its port against this machine.
   SharedTime ponged_at;                    ///< When the latest such ping left that has been answered,
   std::atomic<std::uint16_t> ponged_port;  ///< and by whom.
+
+  Relaxed<Duration> min_rtt;  ///< The shortest round trip of any session with it since `min_rtt_turn`, or 0.
+  SharedTime min_rtt_turn;
 };
 
 /// What another machine has said of the process at one of its ports.
@@ -71,6 +75,8 @@ struct MachineState {
   SharedTime wake_turn;                       ///< When the sleepers of the roster were last woken.
   SharedTime spot_turn;                       ///< As in `RemoteMachine`, towards all machines together.
   SharedTime probe_turn;                      ///< See `reliable::ProbePacer`.
+  std::array<GrantClock, 4> grant_clocks;  ///< One for each `reliable::Distance` but the local.
+  std::atomic<std::uint64_t> loss_tally;  ///< See `reliable::LossySender`.
   Roster roster;
   SharedTable<RemoteMachine, 16'384> machines;
   SharedTable<RemoteProcess, 131'072> processes;

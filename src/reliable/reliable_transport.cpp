@@ -260,7 +260,9 @@ class ReliableTransport final : public Transport {
   ProbePacer pacer_{peers_, network_, *machine_, options_.job_size, options_.settings.peer_timeout};
   ReadLag read_lag_{options_.settings.peer_timeout};
   CongestionControl congestion_{packet_builder_.limits().packet_bytes, most_in_flight(packet_builder_.limits())};
-  GrantScheduler grants_{congestion_.cwnd(), packet_builder_.limits().packet_bytes - protection_.overhead_bytes()};
+  const std::size_t packet_payload_ = packet_builder_.limits().packet_bytes - protection_.overhead_bytes();
+  GrantPacer grant_pacer_{machine_->grant_clocks, packet_payload_};
+  GrantScheduler grants_{congestion_.cwnd(), packet_payload_, &grant_pacer_};
   ReadyList ready_list_;
   PagePool pages_{options_.settings.reorder_bytes};
 
@@ -311,7 +313,7 @@ class ReliableTransport final : public Transport {
                                 ready_list_,      statistics_,    tracer_};
 
   // Receiving.
-  CongestionMonitor congestion_monitor_{congestion_, network_, read_lag_, pacer_.queues(), statistics_, tracer_};
+  CongestionMonitor congestion_monitor_{congestion_, grant_pacer_, *machine_, most_in_flight(packet_builder_.limits()), network_, read_lag_, pacer_.queues(), statistics_, tracer_};
   PacketInput packet_input_{client_,  sessions_,      active_sessions_, protection_, pages_,
                             records_, proof_of_life_, hellos_,          paths_,      congestion_monitor_,
                             grants_,  network_,       ready_list_,      statistics_, tracer_};

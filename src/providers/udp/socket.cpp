@@ -122,7 +122,8 @@ void Socket::bind(std::uint16_t port) {
 std::size_t Socket::size_buffers(std::size_t wanted_bytes) {
   const int bytes = static_cast<int>(std::min<std::size_t>(wanted_bytes, INT_MAX / 2));
   set_option(descriptor(), SOL_SOCKET, SO_SNDBUF, bytes);
-  set_option(descriptor(), SOL_SOCKET, SO_RCVBUF, bytes);
+  // With CAP_NET_ADMIN the size is not bounded by net.core.rmem_max.
+  if (!set_option(descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, bytes)) set_option(descriptor(), SOL_SOCKET, SO_RCVBUF, bytes);
   return read_option(descriptor(), SOL_SOCKET, SO_RCVBUF);
 }
 

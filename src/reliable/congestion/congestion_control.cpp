@@ -2,12 +2,13 @@
 
 #include <utility>
 
+#include "reliable/congestion/xv.hpp"
+
 namespace sennit::reliable {
 namespace {
 
-// Packets that took this much longer than they could have met a queue. The packets of a burst also wait for each other.
+// Packets that took this much longer than they could have met a queue.
 constexpr Duration kQueueDelay = std::chrono::microseconds(50);
-constexpr Duration kDelayPerPacket = std::chrono::microseconds(5);
 // Hundreds of times what a fast port's queue holds. See journal/collapse.md.
 constexpr Duration kLongQueue = std::chrono::milliseconds(50);
 
@@ -21,8 +22,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   }
   cwnd_.set_draining(probe_rtt_.draining(classifier_.heavy_loss(), sample.min_rtt, now));
 
-  const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) >
-                         kQueueDelay + static_cast<int>(sample.packets) * kDelayPerPacket;
+  const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) > sample.noticeable_delay();
   // Granted bytes count as in flight while their sender waits for its core, so the window must cover that wait too. A
   // queue that is short beside it shows no bottleneck.
   const bool at_bottleneck = met_queue && *sample.queueing_delay > sample.lag / kQueuesInLag;
@@ -35,10 +35,12 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   if (waited > kLongQueue) cwnd_.on_long_queue(sample.new_bytes);
   // A queue that overflows cannot grow, so with loss a far shorter one shows overload.
   saw_overload_ |= waited > kLongQueue / (sample.missing != 0 ? 10 : 1);
-  const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
-  const bool may_have_met_queue = met_queue || (incast && !sample.queueing_delay);
+  bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
+  const bool may_have_met_queue = met_queue || sample.met_common_queue || (incast && !sample.queueing_delay);
   suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, may_have_met_queue);
-  return (overflowed || sample.ecn_marked) && cwnd_.on_congestion();
+  if (XV(SAME, 0) && sample.filled_gap && sample.leading == 0) overflowed |= std::exchange(suspects_overflow, false);
+  saw_congestion_ = overflowed || sample.ecn_marked;
+  return saw_congestion_ && cwnd_.on_congestion();
 }
 
 }  // namespace sennit::reliable

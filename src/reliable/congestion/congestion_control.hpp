@@ -11,9 +11,9 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <utility>
 
+#include "reliable/congestion/congestion_sample.hpp"
 #include "reliable/congestion/congestion_window.hpp"
 #include "reliable/congestion/loss_classifier.hpp"
 #include "reliable/congestion/probe_rtt.hpp"
@@ -21,34 +21,9 @@
 
 namespace sennit::reliable {
 
-/// A queue counts as short beside a wait for a core that is this many times as long.
-inline constexpr int kQueuesInLag = 4;
-
-/// What a run of packets that arrived together from one sender shows about the path.
-struct CongestionSample {
-  std::size_t packets = 0;
-  std::size_t new_bytes = 0;
-  /// The packets that were first transmissions and advanced the stream's highest offset. Only the loss of such a packet
-  /// shows as a new gap.
-  std::size_t leading = 0;
-  std::size_t missing = 0;      ///< The packets that are missing in the gaps which this run has revealed.
-  std::size_t longest_gap = 0;  ///< The most packets that are missing in a row in those gaps.
-  /// How long the run waited in the network's queues. Empty until the session has its first RTT sample.
-  std::optional<Duration> queueing_delay;
-  /// The age of our bytes that the run acknowledges, if the peer is still taking in their burst. A burst has one
-  /// timestamp, so no RTT sample shows the queue that it makes.
-  Duration burst_delay{};
-  Duration min_rtt = kForever;  ///< The shortest round trip that the endpoint has seen to any peer.
-  Duration lag{};  ///< How long ACKs are being delayed because processes, here or at the peers, wait for a core.
-  /// Whether a retransmission filled a gap, which proves that the gap was loss and not reordering.
-  bool filled_gap = false;
-  bool ecn_marked = false;
-  bool local = false;  ///< Whether the sender is on this machine.
-};
-
 class CongestionControl {
  public:
-  /// The window never exceeds `most_bytes`, which is what the provider's receive queue can hold.
+  /// `most_bytes` is what the provider's receive queue can hold.
   CongestionControl(std::size_t packet_bytes, std::size_t most_bytes) : cwnd_(packet_bytes, most_bytes) {}
 
   /// Takes in a sample, and returns whether the window was reduced. `suspects_overflow` is a flag of the sender's
@@ -57,6 +32,8 @@ class CongestionControl {
 
   /// Whether a packet since the last call has shown that this machine is sent far more than it can take.
   bool take_overload() { return std::exchange(saw_overload_, false); }
+  /// Whether the last sample bore an ECN mark or confirmed an overflow, even if the window was not reduced again.
+  bool saw_congestion() const { return saw_congestion_; }
   CongestionWindow& cwnd() { return cwnd_; }
   double random_loss() const { return classifier_.random_loss(); }
 
@@ -68,6 +45,7 @@ class CongestionControl {
   Duration baseline_ = kForever;
   /// Whether the latest packets whose queueing delay was known had waited at a bottleneck.
   bool queue_stands_ = false;
+  bool saw_congestion_ = false;
   bool saw_overload_ = false;  ///< What `take_overload` will return.
 };
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include "link/machine_state.hpp"
 #include "reliable/congestion/congestion_control.hpp"
+#include "reliable/congestion/grant_pacer.hpp"
+#include "reliable/congestion/path_room.hpp"
 #include "reliable/congestion/read_lag.hpp"
 #include "reliable/loss/queue_watch.hpp"
 #include "reliable/session/active_session.hpp"
@@ -11,9 +14,9 @@ namespace sennit::reliable {
 /// Measures the queueing delay of what arrives, and passes it to congestion control with the gaps and ECN marks.
 class CongestionMonitor {
  public:
-  CongestionMonitor(CongestionControl& control, NetworkEstimates& network, const ReadLag& read_lag, QueueWatch& queues,
+  CongestionMonitor(CongestionControl& control, GrantPacer& pacer, link::MachineState& machine, std::size_t queue_bytes, NetworkEstimates& network, const ReadLag& read_lag, QueueWatch& queues,
                     Statistics& statistics, Tracer tracer)
-      : control_(control),
+      : control_(control), pacer_(pacer), machine_(machine), path_room_(queue_bytes),
         network_(network),
         read_lag_(read_lag),
         queues_(queues),
@@ -21,11 +24,20 @@ class CongestionMonitor {
         tracer_(tracer) {}
 
   /// Takes in a run of the session's packets. The last of them bore the timestamp `sent`. Completes the `sample`.
-  void observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived, bool incast,
+  void observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived, const GrantScheduler& grants,
                Time now);
 
  private:
+  void measure_delay(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived, bool incast, Time now);
+  /// Judges the losses of a sender whose path loses far more than the others', and takes them out of the `sample`.
+  /// Returns the random loss of that path, or 0 for any other sender.
+  double set_aside_own_losses(ReceiveState& stream, CongestionSample& sample, Time now);
+
   CongestionControl& control_;
+  GrantPacer& pacer_;
+  link::MachineState& machine_;
+  PathRoom path_room_;
+  std::uint64_t machine_gaps_ = 0;
   NetworkEstimates& network_;
   const ReadLag& read_lag_;
   QueueWatch& queues_;

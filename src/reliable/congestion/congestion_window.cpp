@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "reliable/congestion/xv.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -24,12 +25,12 @@ constexpr double kPacketsWhenQueued = 0.5;
 CongestionWindow::CongestionWindow(std::size_t packet_bytes, std::size_t most_bytes)
     : packet_bytes_(static_cast<double>(packet_bytes)),
       least_(kLeastPackets * packet_bytes_),
-      most_(std::max(least_, static_cast<double>(most_bytes))),
-      window_(std::clamp(kInitialWindow, least_, most_)) {}
+      queue_bytes_(std::max(least_, static_cast<double>(most_bytes))),
+      window_(std::clamp(XV(IW, kInitialWindow), least_, most_)) {}
 
 void CongestionWindow::on_arrival(bool local) {
   before_local_ = std::min(before_local_, window_);
-  if (!local) window_ = std::exchange(before_local_, most_);
+  if (!local) window_ = std::exchange(before_local_, kUnbounded);
 }
 
 void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incast) {
@@ -38,7 +39,7 @@ void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incas
     recovery_left_ -= size;
     return;
   }
-  if (growth_left_ <= 0 || draining_) return;
+  if (growth_left_ <= 0 || draining_ || window_ >= most_) return;
   growth_left_ -= size;
   const bool near_last = !incast && window_ > reduced_from_ * kReduction && window_ < reduced_from_ / kReduction;
   const double without_queue = reduced_from_ == 0 ? 1 : near_last ? kGrowthNearLastReduction : kGrowth;
@@ -53,12 +54,12 @@ void CongestionWindow::on_stall(std::size_t bytes) {
 }
 
 void CongestionWindow::on_long_queue(std::size_t bytes) {
-  window_ = std::max(least_, window_ - static_cast<double>(bytes));
+  window_ = std::max(least_, std::min(window_, most_) - static_cast<double>(bytes));
 }
 
 bool CongestionWindow::on_congestion() {
   if (recovery_left_ > 0) return false;
-  recovery_left_ = reduced_from_ = window_;
+  recovery_left_ = reduced_from_ = window_ = std::min(window_, most_);
   window_ = std::max(least_, window_ * kReduction * (window_ > kLargeWindow ? kReduction : 1));
   SENNIT_ASSERT(least_ <= window_ && window_ <= reduced_from_);
   return true;

@@ -6,10 +6,12 @@
 // It grows only while senders ask for more than it allows (RFC 7661). Packets from this machine's own processes cross
 // no link, so what they have added to it is never offered to other machines.
 //
-// Invariant: it stays between a few packets and what the provider's receive queue holds.
+// Invariant: it stays between a few packets and what the provider's receive queue and the path hold together.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <limits>
 
 namespace sennit::reliable {
 
@@ -17,7 +19,11 @@ class CongestionWindow {
  public:
   CongestionWindow(std::size_t packet_bytes, std::size_t most_bytes);
 
-  std::size_t window() const { return static_cast<std::size_t>(draining_ ? least_ : window_); }
+  std::size_t window() const { return static_cast<std::size_t>(draining_ ? least_ : std::min(window_, most_)); }
+  /// The part of the window that can wait in the provider's receive queue, however long nobody reads.
+  std::size_t unattended() const { return std::min(window(), static_cast<std::size_t>(queue_bytes_)); }
+  /// Lets the window exceed the receive queue by `bytes`. See path_room.hpp.
+  void set_path_room(std::size_t bytes) { most_ = queue_bytes_ + static_cast<double>(bytes); }
   /// While draining, `window` returns the minimum, so that queues empty. Afterwards it returns to its earlier size.
   void set_draining(bool draining) { draining_ = draining; }
 
@@ -39,12 +45,15 @@ class CongestionWindow {
   void on_long_queue(std::size_t bytes);
 
  private:
+  static constexpr double kUnbounded = std::numeric_limits<double>::infinity();
+
   double packet_bytes_;
   double least_;
-  double most_;
+  double queue_bytes_;
+  double most_ = queue_bytes_;
   double window_;
-  /// The least that the window has been since packets began to come from this machine alone, or else `most_`.
-  double before_local_ = most_;
+  /// The least that the window has been since packets began to come from this machine alone, or else infinite.
+  double before_local_ = kUnbounded;
   /// How many more arriving bytes may grow the window. Refilled whenever a sender wants more than its grant.
   double growth_left_ = 0;
   /// The bytes granted before the last reduction that have yet to arrive or be lost. While it is positive the window

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "reliable/congestion/xv.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -45,10 +46,10 @@ std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
   // A little more, so that a backlog that was counted a little short still fits.
   const std::uint64_t wanted = credit.demand - credit.limit + 2 * kLeastUsefulGrant;
   // One busy sender must not hold the whole window while others could use it.
-  const std::uint64_t share = queue_.size() > (credit.place != 0 ? 1 : 0) ? contested_share() : cwnd_.window();
+  const std::uint64_t share = std::min<std::uint64_t>(queue_.size() > (credit.place != 0 ? 1 : 0) ? contested_share() : cwnd_.window(), credit.own_window);
   const std::uint64_t room =
       std::min(share - std::min<std::uint64_t>(share, credit.counted), credit.ceiling - credit.limit);
-  return room >= std::min(wanted, quantum()) ? std::min(wanted, room) : 0;
+  return room >= std::min({wanted, quantum(), std::uint64_t{credit.own_window / 2}}) ? std::min(wanted, room) : 0;
 }
 
 bool GrantScheduler::uncount(const Credit& credit) {
@@ -69,7 +70,7 @@ void GrantScheduler::update(Credit& credit) {
     in_flight_ += credit.counted;
   }
 
-  if (credit.wants_more()) cwnd_.on_limited();
+  if (credit.wants_more() && (paced_until_ == kNever || !XV(NOGROW, 1))) cwnd_.on_limited();
   if (credit.place != 0 || worth_granting(credit) == 0) return;
   credit.place = granted_ + std::min(credit.demand - credit.limit, kLargestSizeRanked) * kSizeWeight;
   queue_.push_back({credit.place, &credit});
@@ -93,21 +94,32 @@ std::uint64_t GrantScheduler::free_window(Time now) {
 }
 
 Credit* GrantScheduler::grant_next(Time now) {
+  paced_until_ = kNever;
   for (; !queue_.empty(); leave_queue()) {
     Credit& credit = *queue_.front().credit;
     const std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
     if (worth == 0) continue;
     const std::uint64_t free = free_window(now);
-    if (free < std::min(worth, quantum())) {
+    if (free < std::min(worth, quantum()) || (pacer_ && credit.distance != Distance::local && !pacer_->has_room(credit.distance, in_flight_, now))) {
       blocked_since_ = std::min(blocked_since_, now);
       return nullptr;
     }
     blocked_since_ = kNever;
 
     std::uint64_t bytes = std::min(worth, free);
+    const bool paced = pacer_ != nullptr && credit.distance != Distance::local && XV(PACE, 1);
+    if (paced) bytes = pacer_->draw(credit.distance, bytes, now);
+    if (bytes == 0) {
+      paced_until_ = pacer_->due();
+      return nullptr;
+    }
+    const bool cut_short = bytes < std::min(worth, free);
     // The slack beyond the demand is not in flight, and without it the last few bytes would need a grant of their own.
     if (credit.limit + bytes >= credit.demand) bytes = worth;
     if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
+    // The sender's ACK frame would otherwise trail each of these small grants as a packet of its own.
+    if (cut_short && credit.limit + bytes < credit.demand) bytes -= XV(FIT, 32);
+    if (paced) pacer_->spend(bytes);
     if (credit.write_offs != write_offs_) credit.counted = 0;  // With a new grant it counts again.
     SENNIT_ASSERT(bytes != 0 && credit.active && !credit.stalled && credit.limit + bytes <= credit.ceiling);
     credit.limit += bytes;
@@ -123,7 +135,9 @@ Credit* GrantScheduler::grant_next(Time now) {
 wire::Offset GrantScheduler::announce(Credit& credit) const {
   if (credit.active && !credit.wants_more()) {
     SENNIT_ASSERT(senders_ != 0);
-    const std::uint64_t share = cwnd_.window() / senders_ / (queue_.empty() ? 1 : 2);
+    std::uint64_t window = std::min<std::uint64_t>(cwnd_.unattended(), credit.own_window);
+    if (pacer_ != nullptr && credit.distance != Distance::local) window = std::min(window, pacer_->own_share());
+    const std::uint64_t share = window / senders_ / (queue_.empty() ? 1 : 2);
     const wire::Offset granted = std::min(credit.limit, credit.demand + 2 * kLeastUsefulGrant);
     credit.limit = std::max(granted, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));
   }

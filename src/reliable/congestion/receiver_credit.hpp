@@ -15,6 +15,8 @@
 #include <vector>
 
 #include "reliable/congestion/congestion_window.hpp"
+#include "reliable/congestion/grant_pacer.hpp"
+#include "reliable/congestion/waiting_list.hpp"
 #include "transport/peer_table.hpp"
 #include "wire/session_packet.hpp"
 
@@ -41,6 +43,9 @@ struct Credit {
   bool active = false;  ///< Whether the sender has sent data or asked for a grant, and so gets a share of the window.
   /// Whether the sender has left its grant unused through several timeouts, so that it no longer counts as in flight.
   bool stalled = false;
+  Distance distance = Distance::site;
+  /// The window of a sender that has a congestion control of its own. See lossy_sender.hpp.
+  std::uint32_t own_window = UINT32_MAX;
 
   /// The bytes that are granted, within the reported backlog and not yet received.
   std::uint64_t expected() const;
@@ -49,12 +54,15 @@ struct Credit {
 
 class GrantScheduler {
  public:
-  GrantScheduler(CongestionWindow& cwnd, std::size_t packet_payload) : cwnd_(cwnd), packet_(packet_payload) {}
+  /// Without a `pacer`, grants are bounded by the window alone.
+  GrantScheduler(CongestionWindow& cwnd, std::size_t packet_payload, GrantPacer* pacer = nullptr) : cwnd_(cwnd), packet_(packet_payload), pacer_(pacer) {}
 
   /// Call after changing the credit's demand, arrivals, ceiling or `stalled`.
   void update(Credit& credit);
   /// Raises the limit of the next sender in the queue, if the window allows, and returns its credit.
   Credit* grant_next(Time now);
+  /// When `grant_next` must be called again even if nothing arrives.
+  Time next_deadline() const { return !queue_.empty() ? paced_until_ : turned_away_.empty() ? kNever : Time{}; }
   /// Returns the limit to tell the sender now. For an active sender whose backlog is covered, first resets the
   /// pre-granted part to its current share, which may lower the limit.
   wire::Offset announce(Credit& credit) const;
@@ -66,6 +74,9 @@ class GrantScheduler {
   /// Whether so many senders are queued for a grant that this counts as an incast.
   bool incast() const { return queue_.size() >= kIncastSenders; }
   std::size_t waiting() const { return queue_.size(); }
+  bool idle() const { return queue_.empty() && turned_away_.empty(); }
+  std::size_t in_flight() const { return in_flight_; }
+  WaitingList& turned_away() { return turned_away_; }
 
  private:
   static constexpr std::size_t kIncastSenders = 32;
@@ -90,6 +101,9 @@ class GrantScheduler {
 
   CongestionWindow& cwnd_;
   std::size_t packet_;
+  GrantPacer* pacer_;
+  Time paced_until_ = kNever;
+  WaitingList turned_away_;
   /// The senders that wait for a grant, as a heap by `place`. An entry whose place differs from its credit's is stale.
   std::vector<Waiter> queue_;
   /// The total of all bytes ever granted. A sender's place in the queue starts from it, so earlier senders come first.

@@ -1,5 +1,7 @@
 #include "reliable/receive/packet_input.hpp"
 
+#include "reliable/congestion/xv.hpp"
+
 namespace sennit::reliable {
 
 PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
@@ -83,6 +85,8 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
     note_gap(active_.in.widen_gap(highest, offset));
     rx_.tracer_.trace(TraceEvent::gap, active_.peer, offset - highest);
   } else if (packet.header.retransmission) {
+    // A lost tail can be repaired before any gap has shown it. Where grants are small, most losses are tails.
+    if (offset == highest && XV(TAIL, 0)) note_gap(active_.in.widen_gap(highest, offset + packet.data.size()));
     sample_.filled_gap = true;
     rx_.network_.saw_loss();
     active_.in.saw_gap_repaired();
@@ -116,6 +120,7 @@ void PacketInput::Run::note_gap(std::uint64_t bytes) {
   const std::size_t payload = active_.session->packet_bytes - rx_.protection_.overhead_bytes();
   const std::size_t packets = (bytes + payload - 1) / payload;
   sample_.missing += packets;
+  sample_.gaps += packets != 0 ? 1 : 0;
   sample_.longest_gap = std::max(sample_.longest_gap, packets);
 }
 
@@ -201,7 +206,7 @@ void PacketInput::Run::finish() {
   active_.confirmation.peer_heard();
 
   sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
-  rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_.incast(), now_);
+  rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_, now_);
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.
   // Where lanes make gaps of their own, the end of each burst is.
   const bool is_evidence = !active_.in.striped || saw_ack_frame_;
@@ -210,7 +215,12 @@ void PacketInput::Run::finish() {
 
   active_.in.acks.schedule(urgency_, now_);
   active_.in.time_gap(now_);
-  if (rx_.active_sessions_.too_many_wait() && active_.in.turn_away()) ++rx_.statistics_.requests_turned_away;
+  if (const std::uint64_t asked = rx_.active_sessions_.too_many_wait() ? active_.in.turn_away() : 0) {
+    ++rx_.statistics_.requests_turned_away;
+    rx_.grants_.turned_away().add(active_.peer, asked);
+  } else if (active_.in.credit.wants_more()) {
+    rx_.grants_.turned_away().remove(active_.peer);
+  }
   active_.in.settle(sample_.new_bytes != 0, rx_.grants_);
   active_.in.expect(sample_.new_bytes != 0, active_.out.rtt().pto(), now_);
   rx_.ready_list_.mark_ready(active_);

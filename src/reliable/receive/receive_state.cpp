@@ -74,12 +74,12 @@ void ReceiveState::invite(std::uint64_t bytes, GrantScheduler& grants) {
   settle(false, grants);
 }
 
-bool ReceiveState::turn_away() {
+std::uint64_t ReceiveState::turn_away() {
   // Having sent something unasked makes a sender active, but gives it no claim to a place.
   const bool being_served = credit.active && (credit.place != 0 || credit.expected() != 0);
-  if (being_served || !credit.wants_more()) return false;
-  credit.demand = credit.limit;
-  return true;
+  if (being_served || !credit.wants_more()) return 0;
+  const wire::Offset demand = std::exchange(credit.demand, credit.limit);
+  return demand - std::min(demand, reassembly.highest());
 }
 
 void ReceiveState::settle(bool progressed, GrantScheduler& grants) {

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <memory>
+
+#include "reliable/congestion/congestion_control.hpp"
+#include "reliable/congestion/lossy_sender.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
 #include "reliable/loss/ack_policy.hpp"
 #include "reliable/loss/network_estimates.hpp"
@@ -30,6 +34,8 @@ class ReceiveState {
   AckSchedule acks;
   /// Whether a gap in this stream looked like a full queue. The window is reduced if a retransmission then fills it.
   bool suspects_overflow = false;
+  LossySender lossy_sender;
+  std::unique_ptr<CongestionControl> own_control;  ///< Null unless the sender loses far more than the others.
   /// Whether the peer may send this stream over several adapters, so that gaps need not mean loss.
   bool striped = false;
 
@@ -55,9 +61,8 @@ class ReceiveState {
   std::uint64_t widen_gap(wire::Offset highest, wire::Offset end);
   /// Queues a grant for a reply of `bytes` that we are about to ask for, so that the peer need not request one.
   void invite(std::uint64_t bytes, GrantScheduler& grants);
-  /// Drops the peer's request for a grant unless it is being served, and returns whether it did. The peer will ask
-  /// again.
-  bool turn_away();
+  /// Drops the peer's request for a grant unless it is being served, and returns how many bytes it had asked for, or else 0.
+  std::uint64_t turn_away();
   /// Brings the peer's credit up to date after a run of packets. `progressed` is true if they brought new bytes.
   void settle(bool progressed, GrantScheduler& grants);
 

@@ -26,7 +26,7 @@ Coalescing::Plan TxScheduler::make_plan(Time now, Moment moment, bool arrivals_f
 }
 
 bool TxScheduler::idle() const {
-  return ready_list_.empty() && grants_.waiting() == 0 && packet_builder_.idle() && retry_at_ == kNever &&
+  return ready_list_.empty() && grants_.idle() && packet_builder_.idle() && retry_at_ == kNever &&
          !device_buffers_.waiting();
 }
 
@@ -42,7 +42,7 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   const ActiveSession* held = ready_list_.first_held();
   const bool keeps_holding = held && holding_acks_ && moment == Moment::posting && held->ack_hold.may_last(now);
   if (!keeps_holding) ready_list_.release_held();
-  if (grants_.waiting() != 0) issue_grants(now);
+  if (!grants_.idle()) issue_grants(now);
 
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
   const std::uint64_t packets_sent = statistics_.packets_sent;
@@ -74,12 +74,13 @@ void TxScheduler::serve_ready_list(Time now) {
 
 Time TxScheduler::next_deadline() const {
   const bool has_work = !ready_list_.empty() || !packet_builder_.empty();
-  return has_work && !jammed_ ? Time{} : retry_at_;
+  return has_work && !jammed_ ? Time{} : std::min(retry_at_, grants_.next_deadline());
 }
 
 bool TxScheduler::has_room() const { return !packet_builder_.full() && packet_builder_.waiting_bytes() < kSliceBytes; }
 
 void TxScheduler::issue_grants(Time now) {
+  if (!grants_.turned_away().empty()) active_sessions_.call_back(now);
   while (const Credit* credit = grants_.grant_next(now)) {
     ActiveSession& active = active_sessions_.of(credit->peer, now);
     active.in.acks.schedule(AckUrgency::now, now);

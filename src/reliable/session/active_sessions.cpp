@@ -48,6 +48,15 @@ ActiveSession& ActiveSessions::open(PeerIndex peer, const wire::Hello& hello, Ti
   return of(peer, now);
 }
 
+void ActiveSessions::call_back(Time now) {
+  // Half of the places are left for newcomers, and for those that have been served and are about to be reclaimed.
+  while (grants_.waiting() <= most_waiters_ / 2) {
+    const auto request = grants_.turned_away().take_first();
+    if (!request) return;
+    if (sessions_[request->peer].usable()) of(request->peer, now).in.invite(request->bytes, grants_);
+  }
+}
+
 bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
   const Session& session = sessions_[peer];
   if (session.state != Session::State::open || (session.active != nullptr && session.active->heard_at_)) return false;

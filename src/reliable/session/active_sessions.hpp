@@ -40,6 +40,8 @@ class ActiveSessions {
   bool scarce() const { return pool_.lent() > grants_.waiting() + most_waiters_ / 4; }
   /// Whether so many senders are queued for a grant that a newcomer must be turned away.
   bool too_many_wait() const { return grants_.waiting() >= most_waiters_; }
+  /// Queues grants for senders that were turned away, as far as there is room for them now.
+  void call_back(Time now);
   /// Whether a packet from this peer may be taken in. When far too many sessions are active, further ones are activated
   /// only at a fixed rate. That rate is not zero, since dead peers may be holding the rest.
   bool admits(PeerIndex peer, Time now) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "reliable/congestion/xv.hpp"
 #include "sim/world/violation.hpp"
 
 namespace sennit::sim {
@@ -82,6 +83,7 @@ Arrival Socket::next_arrival() {
   Packet& first = take();
   const std::size_t packet_bytes = first.bytes.size();
   const auto continues = [&](const Packet& next) {
+    if (XV(GRO, 0) && (next.arrived - first.arrived).count() > 1e3 * XV(GRO, 0)) return false;
     return next.from == first.from && next.flow == first.flow && next.rail == first.rail &&
            next.ecn_marked == first.ecn_marked && !first.bounced && !next.bounced && !next.bytes.empty() &&
            next.bytes.size() <= packet_bytes && packets_[taken_ - 1]->bytes.size() == packet_bytes &&
@@ -91,7 +93,7 @@ Arrival Socket::next_arrival() {
   return {.from = world_.topology().address_of(first.from, first.bounced ? 0 : first.flow, first.rail),
           .bytes = taken_ - start == 1 ? first.bytes : merge(std::span(packets_).subspan(start, taken_ - start)),
           .packet_bytes = packet_bytes,
-          .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt,
+          .at = options_.stamps ? std::optional(options_.clock.read(XV(LAST, 0) ? packets_[taken_ - 1]->arrived : first.arrived)) : std::nullopt,
           .bounced = first.bounced,
           .ecn_marked = first.ecn_marked,
           .adapter = first.rail};

@@ -1,0 +1,65 @@
+#include "reliable/congestion/policer.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+// All from journal/pacing.md. An interval is long enough to measure both loss and goodput.
+constexpr std::uint64_t kPacketsInInterval = 1024;
+constexpr int kRoundTripsInInterval = 4;
+constexpr double kHeavyLoss = 0.08, kLightLoss = kHeavyLoss / 4;
+constexpr double kTrialRate = 7.0 / 8, kGrowth = 33.0 / 32;
+constexpr std::uint32_t kIntervalsBeforeTrial = 4, kMostFailedTrials = 5;
+
+}  // namespace
+
+bool Policer::on_arrival(const CongestionSample& sample, bool met_queue, Time arrived) {
+  const Time last = state_.busy_until.get();
+  if (arrived > last && state_.busy_until.replace(last, sample.more_to_come ? arrived : Time{}) && last != Time{})
+    state_.busy.add(arrived - last);
+  state_.bytes.add(sample.new_bytes);
+  if (!met_queue) state_.lost.add(sample.missing);
+  if (state_.sent.add(sample.leading + sample.missing) < kPacketsInInterval) return false;
+  const Time began = state_.began_at.get();
+  if (arrived - began <= kRoundTripsInInterval * sample.path_rtt || !state_.began_at.replace(began, arrived)) return false;
+
+  const double loss = static_cast<double>(state_.lost.take()) / static_cast<double>(state_.sent.take() + 1);
+  // Goodput is measured over all the lossy intervals in a row, since repairs come in later ones than their gaps.
+  const std::chrono::duration<double> busy = std::max(state_.busy.get(), Duration(1));
+  const bool began_trial = end_interval(loss, static_cast<double>(state_.bytes.get()) / busy.count());
+  if (state_.lossy_intervals.get() <= 1) {
+    state_.busy.set({});
+    state_.bytes.set(0);
+  }
+  return began_trial;
+}
+
+bool Policer::end_interval(double loss, double goodput) {
+  const double limit = state_.limit.get();
+  if (limit == 0) {
+    state_.lossy_intervals.set(loss > kHeavyLoss ? state_.lossy_intervals.get() + 1 : 0);
+    if (state_.lossy_intervals.get() < kIntervalsBeforeTrial << (2 * state_.failed_trials.get())) return false;
+    state_.suspected_rate.set(goodput);
+  } else if (const std::uint32_t left = state_.trial_left.get(); left != 0) {
+    state_.trial_left.set(left - 1);
+    if (left > 1) return false;
+    const bool failed = loss > kLightLoss;
+    state_.failed_trials.set(failed ? std::min(state_.failed_trials.get() + 1, kMostFailedTrials) : 0);
+    if (failed) state_.limit.set(0);
+    return false;
+  } else if (loss <= kLightLoss) {
+    // The further the limit is past the suspected rate, the likelier it is that the loss ended by chance.
+    const double suspected = state_.suspected_rate.get();
+    state_.limit.set(limit > 2 * suspected ? 0 : std::max(limit * kGrowth, limit + (limit - suspected) / 4));
+    return false;
+  }
+  begin_trial();
+  return true;
+}
+
+void Policer::begin_trial() {
+  state_.lossy_intervals.set(0);
+  state_.trial_left.set(2);  // The first still has the losses of what was granted before.
+  state_.limit.set(kTrialRate * state_.suspected_rate.get());
+}
+
+}  // namespace sennit::reliable
