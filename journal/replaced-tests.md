@@ -4,7 +4,7 @@ For 0.5, the 369 folders of `tests/bugs` became scenarios and tests, `tests/prom
 A language model, which had written none of this, compared 06e6643e with 82ff80d9. No person has checked its review.
 
 The simulator's sweeps of seeds now share them among four processes, with the same seeds and limits. Under the address sanitizer and load, two had passed ctest's ten minutes,
-and one seed its minute of processor time. That led to `-O2` for the sanitizers, to no stacks for allocations in those tests, and to `Membership` keeping its digests.
+and one seed its minute of processor time. That led to `-O2` for the sanitizers and to `Membership` keeping its digests. Recording no stacks for allocations was tried too, but a reviewer showed that it turns the leak check off.
 
 ## What was read, and what was only counted
 

@@ -10,9 +10,9 @@
 #include "sim/survival/large_recovery.hpp"
 #include "sim/survival/survival_run.hpp"
 
-// Under the address sanitizer, recording a stack for each allocation took a third of a run's time, and brought the
+// Under the address sanitizer, recording a long stack for each allocation took a third of a run's time, and brought the
 // slowest seed near to being taken for a hang. A report still has the whole stack of the faulty access.
-extern "C" const char* __asan_default_options() { return "malloc_context_size=0"; }
+extern "C" const char* __asan_default_options() { return "malloc_context_size=4"; }
 
 namespace sennit::sim {
 namespace {
