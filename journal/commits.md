@@ -20,7 +20,16 @@ Survivors and replacements load a commit by the same code, so what a replacement
 
 A module's attribute of an unknown class, such as a configuration, cannot be sent without pickles. To refuse all would refuse most real models, and to skip them would hide a counter. So each commit hashes a pickle of it,
 which is never loaded, and refuses one that has changed. At first an object that could not be pickled was skipped whole, and a review showed that a log file then hid a counter beside it. Now only the file or lock itself is skipped.
-That review also forgot to put a scheduler into `State`, which is now refused. Closures and the state of hooks, such as PowerSGD's, are not looked into.
+That review also forgot to put a scheduler into `State`, which is now refused. 
+Three things at first gave other weights without an error, and were only warned of.
+
+| | now | not chosen |
+|---|---|---|
+| the closure of a function that a module holds | Its containers and tensors are restored in place. A variable that has been bound anew is refused. | |
+| the state of a communication hook | It is refused once it has changed, unless `State` holds it. | To restore PowerSGD's. It goes by the numbers of buckets, which a new wrapper lays out differently in its first step. |
+| a loader that draws from the global generator, in an epoch that is resumed | The commit is refused if anything else has used that generator. | To repeat the draw from a saved state. After an epoch's last batch, one loop makes an empty iterator and another the next epoch's, and the two look alike. A seed that draws nothing would change a run without faults. |
+
+Modules' hooks are still not looked into. One that only observes, as for a log, cannot be told from one that acts, and most only observe. Nor is a draw in a loader's worker seen.
 
 The first state is still one rank's, but only its `state_dict`s and values: a module may hold its rank's number.
 

@@ -25,12 +25,15 @@ other machines ends the wait. Its history is the same as that of the rank which 
 
 So a job of two machines still does not outlive a loss of power at the first: it waits. Nothing on that disk can show that it is the latest.
 
-The file's name is signed with its inode and time of birth, so a folder that is restored from a copy on the same boot proves nothing. A hard link, or a snapshot of the file system that is rolled back without a reboot, would pass.
+The file's name is signed with its inode and time of birth, so a folder that is restored from a copy on the same boot proves nothing. The file itself at first passed if it came back under an old name, by a hard link or because its folder had been moved away and back.
+A rank that finds its file moved or linked now gives it a length, through its descriptor, and only an empty file is a record. A container that starts again from a snapshot has the same kernel and the same inodes,
+so the boot's id now includes the birth of /dev/shm, which a logout empties but does not make anew. What would still pass is a file system that is rolled back beneath a system that keeps running.
+A second copy in memory would refuse that, but would have to stay for good, or else be lost at every logout.
 A vacant port alone is no proof for a file, since two network namespaces may share a folder and an address. So the rank holds a lock on it.
 A forked child at first inherited that lock, and so hid its parent's exit.
 
 A rank that cannot make a file goes on without. One that could neither rename nor remove its file at first left the job, so a read-only disk and one kill made two failures. It now voids the file by a mark in /dev/shm,
-and a reader trusts only a file that it can rename. A stale file would still pass if the disk became writable again on the same boot, and the reader had another /dev/shm.
+and a reader trusts only a file that it can rename. A reader with another /dev/shm cannot see that mark, and so trusts no such file.
 
 ## Tests
 

@@ -57,10 +57,24 @@ void remove_old_jobs() {
   }
 }
 
+/// Tells a file from every other that the system has had, even with the same name and contents.
+std::string identity_of(int folder, const char* name) {
+  struct statx facts{};
+  statx(folder, name, AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts);
+  return fmt::format("{} {}.{}", facts.stx_ino, facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
+}
+
+/// A container shares the kernel's boot, but gets a new /dev/shm whenever it starts, as from a snapshot.
 std::string boot_id() {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return id;
+  return id.empty() ? id : id + identity_of(AT_FDCWD, "/dev/shm");
+}
+
+/// Each view has one name, so a file with more has been linked under a name that may be stale.
+bool has_one_name(const FileDescriptor& file) {
+  struct stat facts{};
+  return fstat(file.get(), &facts) == 0 && facts.st_nlink == 1;
 }
 
 /// Any name gives some record. Only its signature shows whether it is one.
@@ -85,11 +99,7 @@ ViewRecords::ViewRecords(const Secret& job_key, std::string_view job_name)
 fs::path ViewRecords::path_of(const Record& record, const FileDescriptor& file) const {
   const std::string name = fmt::format("{:x}", fmt::join(std::bit_cast<Words>(record), "-"));
   std::string covered = name;
-  if (record.is_final == 0) {
-    struct statx facts{};
-    statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts);
-    covered += fmt::format(" {} {} {}.{}", boot_, facts.stx_ino, facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
-  }
+  if (record.is_final == 0) covered += fmt::format(" {} {}", boot_, identity_of(file.get(), ""));
   return folder_ / fmt::format("{}-{:x}", name, key_.derive("view record 1", {std::as_bytes(std::span(covered))}));
 }
 
@@ -107,9 +117,14 @@ void ViewRecords::keep(const Record& record) {
   if (!own_file_) make_own_file();
   if (!own_file_) return;
   fs::path path = path_of(record, own_file_);
-  if (std::rename(own_path_.c_str(), path.c_str()) == 0) return own_path_.swap(path);
-  const bool is_stale = unlink(own_path_.c_str()) != 0 && errno != ENOENT;
-  if (is_stale && mknod(void_mark_of(own_path_).c_str(), S_IFREG, 0) != 0)
+  if (std::rename(own_path_.c_str(), path.c_str()) == 0) {
+    own_path_.swap(path);
+    if (has_one_name(own_file_)) return;
+  }
+  // This voids the file under every name that it has, wherever it has been moved.
+  const bool is_void = ftruncate(own_file_.get(), 1) == 0;
+  const bool is_gone = unlink(own_path_.c_str()) == 0;
+  if (!is_void && !is_gone && mknod(void_mark_of(own_path_).c_str(), S_IFREG, 0) != 0)
     throw_system_error("replace " + own_path_.string());
   own_file_ = {};
 }
@@ -140,7 +155,8 @@ std::vector<ViewRecords::Ended> ViewRecords::ended(std::optional<membership::Slo
 std::vector<Record> ViewRecords::final_records(std::optional<membership::Slot> slot) const {
   std::vector<Record> records;
   for (auto& [path, record] : ended(slot)) {
-    if (access(void_mark_of(path).c_str(), F_OK) == 0) continue;
+    std::error_code error;
+    if (fs::file_size(path, error) != 0 || access(void_mark_of(path).c_str(), F_OK) == 0) continue;
     // What we cannot rename, its process may have been unable to keep up to date.
     if (std::exchange(record.is_final, 1) == 0 && std::rename(path.c_str(), path_of(record, {}).c_str()) != 0) continue;
     records.push_back(record);

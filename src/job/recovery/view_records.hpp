@@ -6,7 +6,8 @@
 //
 // A missing record proves nothing, but a stale one would let two sides go on. So the name is signed together with the
 // identity of the file and of this boot, and neither a copy nor a disk that has been rolled back can pass. For that
-// reason no write needs to be synced. Once the words are final they can never be stale, and are signed for good.
+// reason no write needs to be synced. A file that has been moved or linked elsewhere is voided by giving it a length.
+// Once the words are final they can never be stale, and are signed for good.
 // journal/proof-on-disk.md has the alternatives.
 #pragma once
 
@@ -54,7 +55,7 @@ class ViewRecords {
 
   const Secret key_;
   const std::filesystem::path folder_;
-  const std::string boot_;  ///< The kernel's id of this boot, or empty if it gives none.
+  const std::string boot_;  ///< The id of this boot of the machine or container, or empty if there is none.
   FileDescriptor own_file_;
   std::filesystem::path own_path_;
 };

@@ -1,10 +1,12 @@
 """What a state is once a commit has been put back into it, or into a replacement's, and which states are refused."""
 
 import collections
+import contextlib
 import copy
 import dataclasses
 import datetime
 import functools
+import itertools
 import logging
 import pickle
 import random
@@ -13,16 +15,19 @@ import types
 import unittest
 from collections.abc import Callable
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import torch
 from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks.powerSGD_hook import PowerSGDState
 from torch.nn.utils import prune
 from torch.utils.data import DataLoader
 
 from sennit.torch import State, survive
 from sennit.torch._commits import Commits
 from sennit.torch._inventory import Inventory
+from sennit.torch._lost_state import LostState
 from sennit.torch._storages import StorageWriter, View
 
 
@@ -263,6 +268,18 @@ class Restoring(unittest.TestCase):
         model(torch.ones(1)).backward()
         self.assertEqual(calls, ["early"] * 2)
 
+    def test_what_a_modules_function_encloses_is_restored_in_place(self) -> None:
+        def with_closure() -> State:
+            def scale(inputs: int) -> float:
+                calls.append(inputs)
+                return float(total.add_(inputs)) * len(calls) + state.step
+
+            calls: list[int] = []
+            total, state = torch.zeros(1), model_with(scale=scale)
+            return state
+
+        self.assertEqual(taken(with_closure(), with_closure(), lambda state: state.model.scale(2)).model.scale(3), 10)
+
     def test_the_loop_may_copy_its_state(self) -> None:
         (state := State(noise=1.0))._commits = lambda: None
         for each in pickle.loads(pickle.dumps(state)), copy.deepcopy(state):
@@ -308,6 +325,48 @@ class Refusing(unittest.TestCase):
             own, other = model_with(count=Slotted(before)), model_with(count=Slotted(before))
             with self.assertRaisesRegex(TypeError, "`state.model.count`.*get_extra_state"):
                 taken(own, other, lambda state: setattr(state.model.count, "held", after))
+
+    def test_so_is_a_closure_whose_variable_has_changed(self) -> None:
+        def counting() -> State:
+            def count() -> None:
+                nonlocal calls
+                calls += 1
+
+            calls = 0
+            return model_with(count=count)
+
+        self.assertRaisesRegex(TypeError, "count", taken, counting(), counting(), lambda state: state.model.count())
+
+    def test_so_is_an_epoch_whose_loader_would_draw_again(self) -> None:
+        def commit_amid(batches: int, draws: bool, **options: Any) -> None:
+            with (lost := LostState(lambda _: False)).watching():
+                for _ in itertools.islice(DataLoader(range(3), **options), batches):
+                    torch.rand(int(draws))
+                    lost.check()
+                lost.check()
+
+        for workers in 0, 1:
+            commit_amid(3, draws=False, num_workers=workers)
+            commit_amid(3, draws=True, num_workers=workers, shuffle=True, generator=torch.Generator())
+            self.assertRaisesRegex(RuntimeError, "generator=", commit_amid, 1, draws=True, num_workers=workers)
+            self.assertRaisesRegex(RuntimeError, "generator=", commit_amid, 1, False, num_workers=workers, shuffle=True)
+
+    def test_so_is_a_communication_hook_whose_state_has_changed(self) -> None:
+        inventory = Inventory({"residuals": (kept := {})}, False)
+        for state, change, is_refused in (
+            (None, lambda _: None, False),
+            (kept, lambda state: state.update(first=torch.ones(1)), False),
+            ({}, lambda state: state.update(first=torch.ones(1)), True),
+            (Slotted(torch.ones(1)), lambda state: state.held.add_(1), True),
+            (PowerSGDState(None), lambda state: setattr(state, "iter", 1), True),
+        ):
+            with mock.patch.object(wrapper := nn.parallel.DistributedDataParallel, "register_comm_hook"):
+                with (lost := LostState(inventory.restores)).watching():
+                    wrapper.register_comm_hook(None, state, print)
+            lost.check()
+            change(state)
+            with self.assertRaisesRegex(TypeError, "hook") if is_refused else contextlib.nullcontext():
+                lost.check()
 
     def test_a_resource_beside_it_hides_no_change(self) -> None:
         own, other = (model_with(count=Slotted([sys.stdout])) for _ in range(2))

@@ -10,6 +10,7 @@ import torch
 
 from ..checkpoint import Checkpoint, Restored
 from ._inventory import Inventory
+from ._lost_state import LostState
 from ._storages import StorageWriter
 from ._wrappers import Wrappers
 
@@ -33,6 +34,7 @@ class Commits:
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._resumed: Restored | None = None  # The commit that this call began with, until `restore` or `commit`.
         self._may_restore = True
+        self.lost_state = LostState(lambda value: any(each.restores(value) for each in self._inventories.values()))
         self._uncommitted_steps: int | None = 0  # None once the loop has committed, in this call or an earlier one.
 
     def go_back(self) -> bool:
@@ -52,6 +54,7 @@ class Commits:
 
     def commit(self) -> None:
         self._resumed, self._may_restore = None, False
+        self.lost_state.check()
         self.save()
         self._uncommitted_steps = None
 
@@ -65,6 +68,8 @@ class Commits:
                     "make it before calling `survive`, or leave `wait_for_replacements` out"
                 )
             self._inventories["made"] = Inventory(made_by_train, self._inventories["state"].allow_pickle)
+        else:
+            self.lost_state.checks_loaders = False
         resumed, self._resumed, self._may_restore = self._resumed, None, False
         if resumed is not None:
             self._load(resumed)

@@ -46,6 +46,10 @@ class Inventory:
         for each in found:
             self._originals[each.path], self._marks[each.path] = each.value, _mark_of(each, self._paths)
 
+    def restores(self, value: Any) -> bool:
+        """Whether that object is put back in place."""
+        return id(value) in self._paths and kinds.kind_of(value) is not kinds.OPAQUE
+
     def drop_later_hooks(self) -> None:
         """A replacement lacks them, and the next call of `train` would add them a second time."""
         for each in self._originals.values():

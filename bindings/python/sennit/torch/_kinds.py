@@ -20,6 +20,7 @@ import torch
 
 from .. import _values
 from .._hash_tables import check_for_dict
+from ._state import State
 
 Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
 
@@ -345,7 +346,7 @@ class Fingerprint(pickle.Pickler):
         if isinstance(value, (type, types.FunctionType)):
             self.is_picklable &= "<" not in value.__qualname__
             line = value.__code__.co_firstlineno if isinstance(value, types.FunctionType) else 0
-            return f"{value.__module__} {value.__qualname__} {line}"
+            return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, _cells_of(value))]
         if isinstance(value, torch.Tensor) or type(value) in _GENERATORS or hasattr(type(value), "load_state_dict"):
             self.parts.append(value)
             return "part"
@@ -354,6 +355,25 @@ class Fingerprint(pickle.Pickler):
             self.has_hidden_state |= not _is_resource(value)
             return type(value).__name__
         return None
+
+    def _enclosed(self, cell: types.CellType) -> Any:
+        """Stands for one variable of a closure. What can change in place is a part, and so is restored."""
+        try:
+            value = cell.cell_contents
+        except ValueError:  # It has no value yet.
+            return None
+        if isinstance(value, State):
+            return None
+        if kind_of(value) in (None, FROZEN):
+            return value
+        self.parts.append(value)
+        return "part"
+
+
+def _cells_of(function: Any) -> tuple[types.CellType, ...]:
+    """torch's own closures hold caches, such as those of a compiled function."""
+    is_torchs = getattr(function, "__globals__", {}).get("__name__", "").startswith("torch.")
+    return () if is_torchs or isinstance(function, type) else function.__closure__ or ()
 
 
 class Opaque(Kind):

@@ -84,7 +84,7 @@ def survive(
                 commits.save()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             state._commits = commits
-            with _unspecialized_scripts(), wrappers.watching():
+            with _unspecialized_scripts(), wrappers.watching(), commits.lost_state.watching():
                 result = train(state)
             job.finish()
             return result

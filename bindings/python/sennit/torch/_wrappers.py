@@ -26,6 +26,16 @@ class Record(NamedTuple):
     apart: tuple[int, ...]  # Those whose gradients lie outside the buckets, and so are averaged with other last bits.
 
 
+@contextlib.contextmanager
+def replaced(owner: type, name: str, method: Any) -> Iterator[None]:
+    original = getattr(owner, name)
+    setattr(owner, name, method)
+    try:
+        yield
+    finally:
+        setattr(owner, name, original)
+
+
 class Wrappers:
     """Serves one call of `train`. Its tables of wrappers go by the `id` of the model's first parameter."""
 
@@ -55,11 +65,8 @@ class Wrappers:
             self._latest[key], self._unreduced[key] = wrapper, _track_unreduced(wrapper)
             self._update_awaited()
 
-        setattr(DistributedDataParallel, "__init__", construct)  # noqa: B010
-        try:
+        with replaced(DistributedDataParallel, "__init__", construct):
             yield
-        finally:
-            setattr(DistributedDataParallel, "__init__", original)  # noqa: B010
 
     def records(self) -> tuple[Record, ...]:
         return *self._awaited.values(), *(_record_of(each, self._unreduced[key]) for key, each in self._latest.items())

@@ -98,6 +98,23 @@ time.sleep(100)' $ports >>"$log" &
       has 1 "recover ended as $2"
     )sh"},
 
+    // The very file of an old view comes back.
+    {.name = "old_record_proves_nothing", .cases = {"linked", "moved"}, .seconds = 60, .script = kTwoMachines + R"sh(
+      for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
+      control await 30 3 joined
+      folder=/var/tmp/sennit-$EUID
+      if [[ $1 == linked ]]; then control cp -al $folder /var/tmp/old; else control mv $folder /var/tmp/old; fi
+      netlab cut 0
+      control await 30 2 'went on with 2'
+      lose_first
+      rm -rf $folder
+      control mv /var/tmp/old $folder
+      netlab heal
+      start 0 -n 3 -- sleep 100
+      await 60 1 'went on with 1|recover ended'
+      has 1 "recover ended as timed_out"
+    )sh"},
+
     {.name = "forked_child_hides_no_record", .seconds = 15, .script = kTwoMachines + R"sh(
       by_hand() { RANK=$1 WORLD_SIZE=2 MASTER_ADDR=h0 netlab on $1 saver forks >>"$log" 2>&1 & }
       by_hand 0; by_hand 1
