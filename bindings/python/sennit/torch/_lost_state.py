@@ -38,7 +38,7 @@ class LostState:
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
-        iterate, register = DataLoader.__iter__, DistributedDataParallel.register_comm_hook
+        iterate, register = DataLoader.__iter__, vars(DistributedDataParallel)["register_comm_hook"]
 
         def note_epoch(loader: Any) -> Any:
             before = torch.get_rng_state()
