@@ -23,7 +23,8 @@ typedef struct sennit_named_buffer {
 typedef struct sennit_restored {
   uint64_t version; /* 0 if nothing was ever saved. */
   int parts;        /* How many ranks the job had then. */
-  int part;         /* The one that this rank got. It is its rank unless the job has shrunk since. */
+  int part;         /* The one that this rank got. It is its rank unless the job has shrunk since, or -1 for a rank
+                       that was added. */
   int inherited_count;
   const int* inherited; /* Parts of ranks that are gone for good, and fall to this one. Valid until the next restore. */
 } sennit_restored;

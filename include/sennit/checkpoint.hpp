@@ -76,10 +76,13 @@ struct Protection {
 
 /// What `restore` found. A *part* is what one rank saved, and has the number that the rank had then.
 struct Restored {
+  static constexpr int kNoPart = -1;
+
   /// The version's number as `save` returned it, or 0 if nothing was ever saved. The same on every rank.
   std::uint64_t version = 0;
   int parts = 0;  ///< How many ranks the job had when the version was saved.
-  /// The part that filled this rank's buffers. It is `Job::rank` unless the job has shrunk since the save.
+  /// The part that filled this rank's buffers. It is `Job::rank` unless the job has shrunk since the save. If the job
+  /// is larger than it was then, the further ranks get `kNoPart`, and their buffers stay as they are.
   int part = 0;
   /// Parts whose ranks the job has lost for good. Each is listed by exactly one rank, which can `read` it.
   std::vector<int> inherited;

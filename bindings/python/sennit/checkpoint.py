@@ -32,7 +32,8 @@ class Restored(dict[str, Any]):
     parts = 0
     """How many ranks the job had then."""
     part = 0
-    """The rank whose values these are. It is `job.rank` unless the job has shrunk since."""
+    """The rank whose values these are. It is `job.rank` unless the job has shrunk since. In a job that is larger now,
+    the further ranks get -1 and no values."""
     inherited: dict[int, dict[str, Any]]
     """The values of ranks that the job has lost for good. Each such rank is listed by exactly one survivor."""
 
@@ -100,7 +101,7 @@ class Checkpoint:
         restored = Restored()
         restored.version, restored.parts, restored.part, inherited = self._core.restore(arrays)
         restored.inherited = {part: self._values_of(part, {}) for part in inherited}
-        if restored:
+        if restored and restored.part >= 0:
             restored.update(self._values_of(restored.part, into))
         return restored
 

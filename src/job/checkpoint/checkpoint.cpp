@@ -216,7 +216,7 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
   state_->throw_if_refused(restore);
   if (restore.restored()) {
     std::vector<int> parts = restore.restored().inherited;
-    parts.push_back(restore.restored().part);
+    if (restore.restored().part != Restored::kNoPart) parts.push_back(restore.restored().part);
     for (const int part : parts) state_->readable.emplace(part, BufferIndex(state_->buffers_of(part)));
   }
   return restore.restored();

@@ -77,7 +77,7 @@ bool Procedure::end_opening() {
       opening_.size_bytes <= kMostCopyBytes && opening_.has_a_bad_list <= seat_.placement.size());
   check_name();
   if (done_) return false;
-  require_of_peers(store_.is_possible(opening_.vote, seat_.placement.size(), seat_.first_size));
+  require_of_peers(store_.is_possible(opening_.vote, seat_.first_size));
   store_.follow(opening_.vote);
   if (opening_.saves != 0 && opening_.restores != 0) {
     refuse(Errc::invalid_argument,

@@ -8,7 +8,8 @@ namespace {
 
 constexpr Rank kNobody = UINT32_MAX;
 
-/// For each rank, the part that it or its predecessor saved. Ranks and parts are both in the order of their slots.
+/// For each rank, the part that it or its predecessor saved. Ranks and parts are in the same order, and ranks that were
+/// added since come last.
 std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<const Holding> holdings) {
   std::vector<bool> is_orphan(parts);
   for (const Holding& holding : holdings) {
@@ -18,7 +19,7 @@ std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<
   for (Part part = 0; part < parts; ++part) {
     if (!is_orphan[part]) own.push_back(part);
   }
-  require_of_peers(own.size() == ranks);
+  require_of_peers(own.size() <= ranks);
   return own;
 }
 

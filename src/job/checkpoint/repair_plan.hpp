@@ -23,6 +23,7 @@ struct RepairPlan {
 
   std::vector<Part> lost;  ///< The parts with no intact copy. If there is one, the rest of the plan is empty.
   /// For each rank, the part that fills its buffers. They ascend, since ranks close up in order when the job shrinks.
+  /// The list ends before the ranks that have no part.
   std::vector<Part> own_part;
   std::vector<Rank> reader;  ///< For each part, the rank whose own it is, or else the one that inherits it.
   /// The copies to send. After these every reader has a copy, and every part has the full protection.

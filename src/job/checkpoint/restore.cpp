@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace sennit::checkpoint {
 namespace {
@@ -68,10 +69,11 @@ void Restore::exchange_sizes() {
   Version& version = store_.committed();
   const RepairPlan plan(seat_.placement, version.parts, all_holdings());
   if (!plan.lost.empty()) return refuse_for_loss(plan.lost);
-  const Part own = plan.own_part[seat_.rank];
-  restored_ = {version.number, static_cast<int>(version.parts), static_cast<int>(own), {}};
+  const int own = seat_.rank < plan.own_part.size() ? static_cast<int>(plan.own_part[seat_.rank]) : Restored::kNoPart;
+  restored_ = {version.number, static_cast<int>(version.parts), own, {}};
   for (Part part = 0; part < version.parts; ++part) {
-    if (plan.reader[part] == seat_.rank && part != own) restored_.inherited.push_back(static_cast<int>(part));
+    if (plan.reader[part] == seat_.rank && std::cmp_not_equal(part, own))
+      restored_.inherited.push_back(static_cast<int>(part));
   }
 
   for (const RepairPlan::Move& move : plan.moves) {
@@ -137,6 +139,7 @@ void Restore::fill_buffers() {
                   fmt::format("cannot restore version {} of {}: {}", restored_.version, store_.title(),
                               misfit().value_or(fmt::format("the buffers of rank {} do not fit", misfit_at - 1))));
   }
+  if (restored_.part == Restored::kNoPart) return finish();
   const BufferIndex saved = own_buffers();
   for (const NamedBuffer& buffer : buffers_) buffer.take(saved.find(buffer.name()).value());
   finish();
@@ -158,6 +161,7 @@ BufferIndex Restore::own_buffers() const {
 }
 
 std::optional<std::string> Restore::misfit() const {
+  if (restored_.part == Restored::kNoPart) return std::nullopt;
   const BufferIndex saved = own_buffers();
   for (const NamedBuffer& buffer : buffers_) {
     const std::optional<ConstBytes> bytes = saved.find(buffer.name());

@@ -38,13 +38,13 @@ Vote Store::vote() const {
   return {.latest = word_of(committed_), .knows_history = knows_history_ || !ledger_->may_be_saved(name_hash_)};
 }
 
-bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const {
+bool Store::is_possible(const Vote& result, std::uint32_t most_parts) const {
   if (result.latest == word_of(committed_) || (candidate_.number != 0 && result.latest == word_of(candidate_)))
     return true;
   // Only a rank that has no version can be without the latest.
   const std::uint64_t number = result.latest >> kPartsBits, parts = result.latest % (1U << kPartsBits);
   return committed_.number == 0 && number != 0 && number != candidate_.number && number < UINT64_MAX >> kPartsBits &&
-         parts >= ranks && parts <= most_parts;
+         parts != 0 && parts <= most_parts;
 }
 
 void Store::follow(const Vote& result) {

@@ -42,8 +42,8 @@ class Store {
   NameFault claim_name();
 
   Vote vote() const;
-  /// Whether true votes can have this result, in a job that has shrunk to `ranks` from `most_parts`.
-  bool is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const;
+  /// Whether true votes can have this result, in a job whose versions have at most `most_parts`.
+  bool is_possible(const Vote& result, std::uint32_t most_parts) const;
   void follow(const Vote& result);
   /// Whether version 0 really means that nothing was saved, and not that all ranks which would know are gone. Valid
   /// after `follow`.

@@ -68,6 +68,13 @@ TEST(Placement, Among8000RanksEachKeepsAnEqualShareAndEachMachineHearsFromAFew) 
   }
 }
 
+TEST(RepairPlan, RanksThatWereAddedGetNoPart) {
+  const std::vector addresses{Address::ipv4(1, 1), Address::ipv4(2, 1), Address::ipv4(3, 1)};
+  const RepairPlan plan(Placement(addresses, 1), 2, std::vector<Holding>{{0, 0}, {0, 1}, {1, 0}, {1, 1}});
+  EXPECT_EQ(plan.own_part, (std::vector<Part>{0, 1}));
+  EXPECT_TRUE(plan.moves.empty());
+}
+
 TEST(RepairPlan, MovesOnlyWhatTheLostMachineHeld) {
   const Placement placement(in_blocks(1000, 8), 1);
   const RepairPlan plan(placement, 8000, holdings_without(placement.holders(), {16, 17, 18, 19, 20, 21, 22, 23}));
