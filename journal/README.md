@@ -64,6 +64,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [routes.md](routes.md): one order of messages for a peer that two transports can reach.
 - [progress.md](progress.md): the lock, the polling and the sleeping.
 - [waiting.md](waiting.md): why a waiting thread yields its core before it sleeps.
+- [top.md](top.md): how `sennit top` reaches every machine, and finds the slowest.
 - [takeover.md](takeover.md): how the progress thread learns that the application has left the library.
 - [requests.md](requests.md): request handles that cost the completion queue nothing.
 

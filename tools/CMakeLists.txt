@@ -8,7 +8,8 @@ target_compile_definitions(sennit_commands PRIVATE SENNIT_VERSION="${PROJECT_VER
 cmake_path(ABSOLUTE_PATH SENNIT_PLUGIN_DIR BASE_DIRECTORY ${CMAKE_INSTALL_PREFIX} OUTPUT_VARIABLE plugin_dir)
 file(RELATIVE_PATH to_plugin ${CMAKE_INSTALL_FULL_BINDIR} ${plugin_dir})
 set_source_files_properties(sennit/mpirun/mpirun.cpp PROPERTIES COMPILE_DEFINITIONS SENNIT_PLUGIN_FROM_PROGRAMS="${to_plugin}")
-target_link_libraries(sennit_commands PUBLIC sennit_internal sennit_night CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(sennit_commands PUBLIC sennit_internal sennit_night CLI11::CLI11 nlohmann_json::nlohmann_json
+                                             PkgConfig::libevent)
 
 add_executable(sennit_tool)
 target_link_libraries(sennit_tool PRIVATE sennit_commands)

@@ -30,6 +30,7 @@ requirements:
     - fmt
     - isa-l
     - nlohmann_json
+    - libevent
     - openssl
     - pybind11
     - python

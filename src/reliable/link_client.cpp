@@ -24,8 +24,22 @@ link::MachineLink::Options LinkClient::link_options() const {
 
 std::optional<wire::Heartbeat> LinkClient::verify(ConstBytes packet) {
   std::optional<wire::Heartbeat> heartbeat = wire::verify_heartbeat(packet, provider_.address(), options_.job_key);
-  if (!heartbeat) ++(wire::checksum_holds(packet) ? statistics_.dropped_foreign : statistics_.dropped_corrupt);
+  if (!heartbeat) count_dropped(packet);
   return heartbeat;
+}
+
+void LinkClient::take_survey(ConstBytes packet, Duration lag, Time now) {
+  const auto queue = [this](std::vector<std::byte> reply, const Address& to) {
+    const bool fits = reply.size() + wire::Envelope::kBytes <= packet_builder_.limits().packet_bytes;
+    // Heartbeats must always find room.
+    if (fits && unsent_.size() < kMostUnsent / 2) unsent_.push_back({std::move(reply), to, false});
+  };
+  if (!options_.on_survey || !options_.on_survey(packet, lag, queue, now)) count_dropped(packet);
+  send_unsent(now);
+}
+
+void LinkClient::count_dropped(ConstBytes packet) {
+  ++(wire::checksum_holds(packet) ? statistics_.dropped_foreign : statistics_.dropped_corrupt);
 }
 
 void LinkClient::send(const wire::Heartbeat& heartbeat, const Address& to, bool is_overdue, Time now) {
@@ -36,10 +50,12 @@ void LinkClient::send(const wire::Heartbeat& heartbeat, const Address& to, bool 
 
 void LinkClient::send_unsent(Time now) {
   for (; !unsent_.empty() && !packet_builder_.full(); unsent_.pop_front()) {
-    const auto& [heartbeat, to, is_overdue] = unsent_.front();
+    const auto& [packet, to, is_overdue] = unsent_.front();
     const paths::Departure departure = paths_.depart(to, {.is_probe = is_overdue}, now);
     const std::size_t least_bytes = ProviderLimits::least_packet_bytes - departure.envelope.size();
-    if (!packet_builder_.send_or_drop(departure, wire::sign(heartbeat, to, options_.job_key, least_bytes))) return;
+    const auto* heartbeat = std::get_if<wire::Heartbeat>(&packet);
+    const auto bytes = heartbeat ? wire::sign(*heartbeat, to, options_.job_key, least_bytes) : std::get<1>(packet);
+    if (!packet_builder_.send_or_drop(departure, bytes)) return;
   }
 }
 

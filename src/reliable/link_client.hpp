@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <variant>
 
 #include "link/machine_link.hpp"
 #include "paths/paths.hpp"
@@ -26,6 +27,8 @@ class LinkClient final : public link::MachineLink::Client {
   link::MachineLink::Options link_options() const;
   /// Decodes a heartbeat that has arrived, or counts it as dropped.
   [[gnu::noinline]] std::optional<wire::Heartbeat> verify(ConstBytes packet);
+  /// Hands a packet of `sennit top` on, and sends the replies as it does heartbeats.
+  [[gnu::noinline]] void take_survey(ConstBytes packet, Duration lag, Time now);
 
   /// Call when a packet has lain unread for long, or more peers are owed an answer than one pass serves.
   void note_behind() { behind_ = true; }
@@ -41,10 +44,12 @@ class LinkClient final : public link::MachineLink::Client {
 
  private:
   struct Unsent {
-    wire::Heartbeat heartbeat;
+    std::variant<wire::Heartbeat, std::vector<std::byte>> packet;  ///< A heartbeat is padded to suit its path.
     Address to;
     bool is_overdue;
   };
+
+  void count_dropped(ConstBytes packet);
 
   const Options& options_;
   const DatagramProvider& provider_;

@@ -23,6 +23,7 @@ enum class Kind : std::uint8_t {
   exit_query,    ///< Asks the witness at a vacant address for an exit notice.
   envelope = 8,  ///< Belongs to the paths layer, and may hold a packet of any other kind.
   heartbeat,     ///< Belongs to the machine link.
+  survey = 11,   ///< Between `sennit top` and a machine.
 };
 
 /// Every packet starts with a checksum of the rest (4 bytes), an id (8) and a byte whose low bits are its kind.

@@ -48,7 +48,8 @@ void define(CLI::App& command) {
   command.callback([=] {
     std::vector<Inspection> endpoints;
     for (const std::string& report : observe::query_stat_channels(pid->as<pid_t>(), kPatience)) {
-      read(json::parse(report), endpoints);
+      const json whole = json::parse(report);
+      read(whole.is_array() ? whole : whole.at("endpoints"), endpoints);  // The first is of version 0.4.
     }
     if (*as_json) return fmt::print("{}", to_json(endpoints));
     if (*as_metrics) return fmt::print("{}", to_prometheus(endpoints));

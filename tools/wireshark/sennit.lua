@@ -10,7 +10,7 @@ local SESSION, HELLO, DISMISSAL, EXIT_NOTICE, EXIT_QUERY, ENVELOPE, HEARTBEAT = 
 local EXIT_BYTES = 61
 
 local KINDS = { [0] = "session", "hello", "no-session", "refusal", "dismissal", "translated", [EXIT_NOTICE] = "exit notice",
-  [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope", [HEARTBEAT] = "heartbeat" }
+  [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope", [HEARTBEAT] = "heartbeat", [11] = "survey" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }

@@ -126,15 +126,20 @@ Inspection inspect(Stack& stack) {
 }
 
 Progress::SideTask Inspector::side_task() {
-  const auto inspect_all = [this](Progress& progress) {
-    const std::scoped_lock locked(progress);
+  const auto report = [this](Progress& progress) {
     std::vector<Inspection> all;
-    all.reserve(stacks_.size());
-    for (Stack* stack : stacks_) all.push_back(inspect(*stack));
-    return all;
+    std::string invitation;
+    {
+      const std::scoped_lock locked(progress);
+      for (Stack* stack : stacks_) {
+        all.push_back(inspect(*stack));
+        if (invitation.empty()) invitation = stack->surveyor().invitation();
+      }
+    }
+    return fmt::format(R"({{"endpoints": {}{}{}}})", to_json(all), invitation.empty() ? "" : R"(, "survey": )",
+                       invitation);
   };
-  return {channel_.descriptor(),
-          [=, this](Progress& progress) { channel_.answer([&] { return to_json(inspect_all(progress)); }); }};
+  return {channel_.descriptor(), [=, this](Progress& progress) { channel_.answer([&] { return report(progress); }); }};
 }
 
 }  // namespace sennit::fabric

@@ -140,7 +140,8 @@ void Stack::open_datagrams() {
       .witness_key = peers_->domain().fabric->key(),
       .on_meeting = on_meeting,
       .on_obstacle = [this](const Address& peer, Obstacle obstacle) { met_obstacle(peer, obstacle); },
-      .on_bounce = on_bounce};
+      .on_bounce = on_bounce,
+      .on_survey = std::bind_front(&Surveyor::take, &surveyor_)};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
   register_with_witnesses();

@@ -11,6 +11,7 @@
 #include "fabric/stack/machine_memory.hpp"
 #include "fabric/stack/port.hpp"
 #include "fabric/stack/router.hpp"
+#include "fabric/stack/surveyor.hpp"
 #include "messaging/messenger.hpp"
 #include "observe/endpoint_observer.hpp"
 
@@ -31,6 +32,7 @@ class Stack {
   const observe::EndpointObserver& observer() const { return observer_; }
   /// The transport over datagrams, or null if there is none or it has been stopped.
   const Transport* datagrams() const { return datagrams_.get(); }
+  const Surveyor& surveyor() const { return surveyor_; }
   const Statistics& statistics();
   std::string name_of(PeerIndex peer) const;
 
@@ -140,6 +142,7 @@ class Stack {
   std::optional<Registration> registration_;
   std::shared_ptr<const MachineMemory> machine_state_;
   std::optional<MachineMemory> path_notes_;
+  Surveyor surveyor_{*this};
   std::unique_ptr<shm::LocalTransport> shm_;
   std::unique_ptr<Transport> datagrams_;
   std::optional<PolledTransport> polled_shm_, polled_datagrams_;

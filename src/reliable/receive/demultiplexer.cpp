@@ -1,5 +1,7 @@
 #include "reliable/receive/demultiplexer.hpp"
 
+#include "wire/survey.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -83,6 +85,8 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
       exit_proofs_.take(packet);
     } else if (wire::is_heartbeat(packet)) {
       if (const auto heartbeat = link_client_.verify(packet)) link_.take(*heartbeat, arrived, now);
+    } else if (wire::is_survey(packet)) {
+      link_client_.take_survey(packet, now - arrived, now);
     } else {
       handshake_.take(*from, packet, arrived_bytes, now);
     }

@@ -28,6 +28,7 @@ class Sennit(CMakePackage):
     depends_on("pkgconfig", type="build")
     depends_on("cli11@2.1:", type="build")
     depends_on("nlohmann-json@3.11:", type="build")
+    depends_on("libevent@2.1:")
     depends_on("pmix@4:")
     depends_on("fmt@9:")
     depends_on("isa-l")

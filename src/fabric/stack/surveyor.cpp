@@ -1,0 +1,86 @@
+#include "fabric/stack/surveyor.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/launcher_rank.hpp"
+#include "fabric/progress/progress_thread.hpp"
+#include "fabric/stack/stack.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A program that waits or polls reads a packet sooner than this, even if it has to be woken.
+constexpr Duration kPromptRead = 250us;
+constexpr std::size_t kPendingOfAKind = 64;
+
+bool is_librarys_own(const Stack& stack) { return stack.port().options().buffers_outlast_exit; }
+
+}  // namespace
+
+bool Surveyor::answers() const { return !is_librarys_own(stack_) && stack_.datagrams() != nullptr; }
+
+Secret Surveyor::key() const { return wire::survey_key_of(stack_.peers().domain().fabric->key()); }
+
+bool Surveyor::take(ConstBytes packet, Duration lag, const Send& send, Time now) {
+  const Secret survey_key = key();
+  const std::optional<wire::Survey> survey = wire::verify_survey(packet, stack_.port().address(), survey_key);
+  if (survey && answers()) {
+    const auto sign_and_send = [&](const wire::Survey& reply, const Address& to) {
+      send(wire::sign(reply, to, survey_key), to);
+    };
+    desk().take(*survey, [&] { return sample(lag); }, sign_and_send, now);
+  }
+  return survey.has_value();
+}
+
+std::string Surveyor::invitation() const {
+  if (!answers()) return "";
+  const Port& port = stack_.port();
+  const PortRange& range = port.settings().port_range;
+  return fmt::format(R"({{"address": "{}", "uses_tcp": {}, "ports": [{}, {}, {}], "key": [{}]}})",
+                     port.address().to_string(), port.provider_name() == "tcp", range.first, range.last, range.reserved,
+                     fmt::join(std::bit_cast<std::array<std::uint8_t, sizeof(Digest)>>(key().bytes()), ","));
+}
+
+observe::SurveyDesk& Surveyor::desk() {
+  if (desk_) return *desk_;
+  const Address& own = stack_.port().address();
+  memory_ = stack_.peers().domain().fabric->machine_memory(key().derive("samples 1", {bytes_of(own.ip)}),
+                                                           sizeof(observe::SampleBoard) / sizeof(std::uint64_t));
+  auto* board = reinterpret_cast<observe::SampleBoard*>(memory_->words().data());
+  if (board == nullptr) board = (own_board_ = std::make_unique<observe::SampleBoard>()).get();
+  return desk_.emplace(*board, own, stack_.peers(), unguessable_number());
+}
+
+// The collectives have an endpoint of their own, which is part of the same rank.
+wire::RankSample Surveyor::sample(Duration lag) const {
+  wire::RankSample sample{.rank = launcher_rank().value_or(wire::RankSample::kUnknownRank),
+                          .is_waiting = !ProgressThread::is_current() && lag < kPromptRead};
+  std::size_t others = 0;
+  Duration youngest = Duration::max();
+  for (Stack* stack : stack_.peers().domain().inspector.stacks()) {
+    if (stack != &stack_ && !is_librarys_own(*stack)) continue;
+    if (stack != &stack_ && others < sample.other_ports.size())
+      sample.other_ports[others++] = stack->port().address().port;
+    const Statistics& statistics = stack->statistics();
+    sample.bytes_sent += statistics.bytes_sent;
+    sample.bytes_received += statistics.bytes_received;
+    sample.shm_bytes_sent += statistics.shm_bytes_sent;
+    sample.packets_sent += statistics.packets_sent;
+    sample.retransmissions += statistics.retransmissions;
+    Gauges gauges;
+    if (stack->datagrams() != nullptr) stack->datagrams()->measure(gauges);
+    if (stack == &stack_ || sample.rtt_us == 0) sample.rtt_us = static_cast<std::uint32_t>(gauges.rtt_us);
+    // An older operation may be a receive that is posted for good.
+    for (const messaging::Pending& pending : stack->messenger().pending(kPendingOfAKind)) {
+      if (pending.unexpected || pending.peer == messaging::kAnySource || pending.age >= youngest) continue;
+      youngest = pending.age;
+      sample.waits_for = stack->peers().table().address_of(pending.peer);
+    }
+  }
+  return sample;
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,55 @@
+// An endpoint's part in `sennit top`. Whichever rank is asked answers for its whole machine, with the samples that the
+// ranks there left in shared memory after the last question. Then it calls on them to take new ones. So a job that
+// nobody looks at does nothing, and no rank waits for another. docs/internals/survey.md describes the whole.
+#pragma once
+
+#include <functional>
+
+#include "base/random.hpp"
+#include "base/rate_limit.hpp"
+#include "link/shared_words.hpp"
+#include "paths/directory.hpp"
+#include "wire/survey.hpp"
+
+namespace sennit::observe {
+
+/// The latest sample of each rank of a machine. It starts as zeros, and may lie in shared memory.
+class SampleBoard {
+ public:
+  void post(const wire::RankSample& sample, Time now);
+  /// Nothing if that port has posted none, or is in the midst of it.
+  std::optional<wire::RankSample> read(std::uint16_t port);
+
+ private:
+  using Words = std::array<std::uint64_t, sizeof(wire::RankSample) / sizeof(std::uint64_t)>;
+  struct Place {
+    std::array<std::atomic<std::uint64_t>, std::tuple_size_v<Words>> words;
+    std::atomic<std::uint64_t> checksum;
+  };
+
+  link::SharedTable<Place, 4096> places_;
+};
+
+class SurveyDesk {
+ public:
+  using Send = std::function<void(const wire::Survey& survey, const Address& to)>;
+
+  SurveyDesk(SampleBoard& board, const Address& own, const paths::Directory& directory, std::uint64_t seed)
+      : board_(board), own_(own), directory_(directory), random_(seed) {}
+
+  /// Call with each survey that has been verified. `sample` describes this rank, and is called at most once.
+  void take(const wire::Survey& survey, const std::function<wire::RankSample()>& sample, const Send& send, Time now);
+
+ private:
+  std::vector<std::uint16_t> neighbours_for(const wire::Survey& question) const;
+  std::vector<Address> draw_contacts();
+
+  SampleBoard& board_;
+  const Address own_;
+  const paths::Directory& directory_;
+  Random random_;
+  /// It bounds what a replayed survey can cost, and is enough for several people to look at once.
+  RateLimit surveys_{std::chrono::milliseconds(50), 8};
+};
+
+}  // namespace sennit::observe

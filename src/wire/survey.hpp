@@ -1,0 +1,64 @@
+// What `sennit top` asks a machine, and what that answers. docs/internals/survey.md describes the exchange.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/secret.hpp"
+#include "sennit/address.hpp"
+#include "wire/packet.hpp"
+
+namespace sennit::wire {
+
+/// One rank, at the moment when it was asked. Its bytes travel as they are.
+struct RankSample {
+  static constexpr std::int32_t kUnknownRank = -1;
+
+  // Totals since the rank's endpoints were opened.
+  std::uint64_t bytes_sent = 0, bytes_received = 0, shm_bytes_sent = 0, packets_sent = 0, retransmissions = 0;
+  std::uint32_t rtt_us = 0;
+  std::int32_t rank = kUnknownRank;  ///< The one that its launcher gave it.
+  std::uint16_t round = 0;           ///< That of the question which it was taken for.
+  std::uint16_t port = 0;            ///< That of the application's endpoint.
+  /// Those of the library's own endpoints beside it, or 0.
+  std::array<std::uint16_t, 4> other_ports{};
+  std::uint16_t is_waiting = 0;  ///< 1 if the program was in a wait or a poll, and had a core.
+  Address waits_for;             ///< The peer of its latest pending operation, or one with port 0.
+
+  bool operator==(const RankSample&) const = default;
+};
+static_assert(std::has_unique_object_representations_v<RankSample>);
+
+struct Survey {
+  /// What QUIC takes any path to carry (RFC 9000, section 14).
+  static constexpr std::size_t kMostBytes = 1200;
+  // An answer or a question with so many fits into that.
+  static constexpr std::size_t kMostSamples = 12, kMostContacts = 8, kMostPorts = 512;
+
+  enum class Purpose : std::uint8_t {
+    question,
+    exploration,  ///< A question that also asks for ranks and machines of which the asker may not know.
+    call,         ///< From the rank that was asked to its neighbours: take a sample.
+    answer,
+  };
+
+  Purpose purpose = Purpose::question;
+  std::uint16_t round = 0;
+  Address from{};
+  std::vector<std::uint16_t> ports{};  ///< The ranks that the asker knows on that machine.
+  std::vector<RankSample> samples{};
+  std::vector<Address> contacts{};  ///< Ranks on other machines.
+
+  bool operator==(const Survey&) const = default;
+};
+
+inline bool is_survey(ConstBytes packet) { return packet.size() >= kPrefixBytes && kind_of(packet) == Kind::survey; }
+
+/// The key that signs surveys. It is the same in every epoch, and lets its holder do nothing else.
+Secret survey_key_of(const Secret& job_key);
+/// Encodes a survey that only the endpoint at `to` accepts.
+std::vector<std::byte> sign(const Survey& survey, const Address& to, const Secret& survey_key);
+/// Returns nothing unless the packet is a survey of this version, and was signed for `to` with this key.
+std::optional<Survey> verify_survey(ConstBytes packet, const Address& to, const Secret& survey_key);
+
+}  // namespace sennit::wire

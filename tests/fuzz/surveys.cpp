@@ -1,0 +1,52 @@
+// Any bytes at all as a survey, then any that a holder of the key has signed, and those into a rank's desk.
+#include <memory>
+
+#include "harness/target.hpp"
+#include "observe/survey_desk.hpp"
+
+namespace sennit::fuzz {
+namespace {
+
+using wire::Survey;
+
+const Secret kKey = Secret::from_text("key");
+const Address kOwn = Address::ipv4(0x0a000000, 1);
+constexpr std::size_t kSignatureBytes = 16;
+
+struct Ranks final : paths::Directory {
+  std::size_t count() const override { return 60; }
+  bool contains(const Address& /*address*/) const override { return true; }
+  void for_each(const std::function<void(const Address&)>& visit) const override {
+    for (std::uint16_t rank = 0; rank < count(); ++rank) visit(Address::ipv4(0x0a000000 + rank % 3, rank));
+  }
+};
+
+}  // namespace
+
+void attack(Input input) {
+  const auto board = std::make_unique<observe::SampleBoard>();
+  const Ranks ranks;
+  observe::SurveyDesk desk(*board, kOwn, ranks, 1);
+  for (Time now(std::chrono::hours(1)); !input.empty(); now += std::chrono::milliseconds(input.get())) {
+    board->post({.port = input.get()}, now);
+    const ConstBytes body = input.bytes(input.get());
+    Data packet(body.begin(), body.end());
+    if (packet.size() < wire::kPrefixBytes) continue;
+    wire::add_checksum(packet);
+    require(!wire::verify_survey(packet, kOwn, kKey), "nothing is taken without the key");
+
+    const Digest signature = kKey.sign(
+        "sennit survey", {bytes_of(kWireVersion), bytes_of(kOwn), std::span(packet).subspan(wire::kChecksumBytes)});
+    packet.insert(packet.end(), signature.begin(), signature.begin() + kSignatureBytes);
+    wire::add_checksum(packet);
+    const std::optional<Survey> survey = wire::verify_survey(packet, kOwn, kKey);
+    if (!survey) continue;
+    const auto check = [&](const Survey& reply, const Address& to) {
+      require(to == survey->from || to.ip == kOwn.ip, "only the asker and neighbours are sent anything");
+      require(wire::verify_survey(wire::sign(reply, to, kKey), to, kKey) == reply, "a reply reads as it was written");
+    };
+    desk.take(*survey, [] { return wire::RankSample{}; }, check, now);
+  }
+}
+
+}  // namespace sennit::fuzz

@@ -1,0 +1,34 @@
+// `sennit top` beside real jobs.
+#include "scenario/scenario.hpp"
+
+static const sennit::test::Scenarios kTable{
+    // The third of four machines sleeps in every step.
+    {.name = "top_names_slow_machine", .cases = {"udp", "tcp"}, .seconds = 10, .cores = 2, .script = R"sh(
+      lab 4 clean
+      export SENNIT_PORT=20000-20099
+      machines 4 7000 60 -n 8 --providers shm,$1 -- sh -c \
+        'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 2 ? 200 : 0))'
+      sees_all() { logged netlab on 1 sennit top --once --job 'my night'; (($(count '^my night: 8 ranks on 4 machines') == 1)); }
+      must within 30 sees_all
+      has 1 "The slowest machine is $(netlab addr 2)\.\$"
+    )sh"},
+
+    {.name = "top_serves_metrics_on_loopback", .seconds = 10, .script = R"sh(
+      SENNIT_JOB_NAME=dusk job 60 -n 3 -- sennit night --survive --steps 100000 --step-bytes 20KB --sleep-ms 20 &
+      fetch() { logged "$python" -c 'import urllib.request as web; print(web.urlopen("http://127.0.0.1:9464/metrics").read().decode())'; }
+      are_up() { fetch && (($(count '^sennit_rank_up\{job="dusk",machine="[0-9.]+",rank="[012]".* 1$') == $1)); }
+      within 30 sennit top --listen ' 9464' &
+      must within 30 are_up 3
+      is "$(ss -Hltn | awk '{ print $4 }')" 127.0.0.1:9464
+      kill -STOP $(pgrep -n -f '^sennit night')
+      must within 5 are_up 2
+    )sh"},
+
+    {.name = "top_says_what_is_wrong", .script = R"sh(
+      logged sennit top; has 1 'no rank of yours runs on this machine'
+      logged sennit top $$; has 1 'has no Sennit domain open'
+      job 60 -n 2 -- sennit night --steps 100000 --step-bytes 20KB --sleep-ms 20 &
+      refuses_place() { logged sennit top --listen nowhere; (($(count 'takes a port, such as 9464') == 1)); }
+      must within 30 refuses_place
+    )sh"},
+};

@@ -1,0 +1,190 @@
+#include "top/job_view.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/random.hpp"
+
+namespace sennit::tool {
+namespace {
+
+using wire::RankSample;
+using wire::Survey;
+
+/// A sample is taken after one question, and comes back with the answer to the next. It is judged a round after that.
+constexpr std::uint64_t kRoundsLate = 2;
+/// One lost packet must not make a rank look silent.
+constexpr std::uint64_t kRoundsUntilSilent = kRoundsLate + 2;
+/// A rank that has left is shown as silent for about as long as the job takes to write it off.
+constexpr std::uint64_t kRoundsUntilForgotten = 4 * JobView::kRoundsShown;
+/// Exploring takes a rank time in proportion to the job, so it is done only at first and then in every so many rounds.
+constexpr std::uint64_t kRoundsPerExploration = 4;
+
+/// A total starts again in each epoch.
+double growth(std::uint64_t before, std::uint64_t now) { return double(now >= before ? now - before : now); }
+
+double share(double part, double whole) { return whole > 0 ? part / whole : 0; }
+
+}  // namespace
+
+bool JobView::is_silent(const Rank& rank) const { return round_ - rank.heard_in > kRoundsUntilSilent; }
+
+std::vector<JobView::Question> JobView::next_round(Time now) {
+  ++round_;
+  if (asked_at_.size() == kRoundsLate) {
+    Round& round = shown_.emplace_back();
+    tally(round, asked_at_.front());
+    blame(round);
+    asked_at_.pop_front();
+    if (shown_.size() > kRoundsShown) shown_.pop_front();
+  }
+  asked_at_.push_back(now);
+  std::erase_if(ranks_, [&](const auto& rank) { return round_ - rank.second.heard_in > kRoundsUntilForgotten; });
+
+  std::vector<Question> questions;
+  for (auto rank = ranks_.begin(); rank != ranks_.end(); rank = ranks_.upper_bound({rank->first.ip, 0xffff})) {
+    const bool explores = round_ < kRoundsPerExploration || round_ % kRoundsPerExploration == 0;
+    questions.push_back(question_for(machine_of(rank->first), explores));
+  }
+  return questions;
+}
+
+// The ranks take turns, so that each has the same small cost. If none is known to be well, any may be again.
+JobView::Question JobView::question_for(const Address& machine, bool explores) const {
+  Survey survey{.purpose = explores ? Survey::Purpose::exploration : Survey::Purpose::question,
+                .round = static_cast<std::uint16_t>(round_),
+                .from = own_};
+  std::vector<std::uint16_t> well;
+  for (auto rank = ranks_.lower_bound(machine); rank != ranks_.end() && rank->first.ip == machine.ip; ++rank) {
+    if (survey.ports.size() < Survey::kMostPorts) survey.ports.push_back(rank->first.port);
+    if (round_ - rank->second.heard_in <= kRoundsLate) well.push_back(rank->first.port);
+  }
+  const std::vector<std::uint16_t>& choices = well.empty() ? survey.ports : well;
+  return {survey, {machine.ip, choices[mix(round_) % choices.size()]}};
+}
+
+std::vector<JobView::Question> JobView::take(const Survey& answer) {
+  if (answer.purpose != Survey::Purpose::answer) return {};
+  answered_in_ = round_;
+  for (const RankSample& sample : answer.samples) {
+    const std::uint16_t age = static_cast<std::uint16_t>(round_) - sample.round;
+    if (age > kRoundsLate || age >= round_) continue;
+    Rank& rank = ranks_[{answer.from.ip, sample.port}];
+    rank.latest = sample, rank.heard_in = round_ - age;
+  }
+  std::vector<Question> questions;
+  for (const Address& contact : answer.contacts) {
+    const auto next = ranks_.lower_bound(machine_of(contact));
+    const bool is_new = next == ranks_.end() || next->first.ip != contact.ip;
+    ranks_.try_emplace(contact, Rank{.heard_in = round_});
+    if (is_new) questions.push_back(question_for(machine_of(contact), true));
+  }
+  return questions;
+}
+
+void JobView::tally(Round& round, Time taken_at) {
+  for (auto& [address, rank] : ranks_) {
+    Tally& tally = round[machine_of(address)];
+    if (!rank.latest || rank.latest == rank.judged) continue;
+    const RankSample& sample = *rank.latest;
+    ++tally.samples;
+    tally.waiting += sample.is_waiting != 0;
+    if (sample.is_waiting != 0 && sample.waits_for.port != 0 && sample.waits_for.ip != address.ip)
+      ++tally.waited_for[machine_of(sample.waits_for)];
+    if (const std::optional<RankSample> before = std::exchange(rank.judged, sample)) {
+      const double seconds = to_seconds(taken_at - rank.judged_at);
+      tally.sent += share(growth(before->bytes_sent, sample.bytes_sent), seconds);
+      tally.received += share(growth(before->bytes_received, sample.bytes_received), seconds);
+      tally.shared += share(growth(before->shm_bytes_sent, sample.shm_bytes_sent), seconds);
+      tally.packets += growth(before->packets_sent, sample.packets_sent);
+      tally.retransmissions += growth(before->retransmissions, sample.retransmissions);
+    }
+    rank.judged_at = taken_at;
+  }
+}
+
+// Each rank waits for at most one other, so every chain ends in a ring. A rank that does not wait is a ring of one.
+void JobView::blame(Round& round) const {
+  std::map<Address, std::size_t> numbers;  // Of the rank that owns each port.
+  std::vector<const std::pair<const Address, Rank>*> ranks;
+  for (const auto& rank : ranks_) {
+    if (!rank.second.latest && !is_silent(rank.second)) continue;
+    for (const std::uint16_t port : rank.second.latest.value_or(RankSample{}).other_ports)
+      numbers.try_emplace({rank.first.ip, port}, ranks.size());
+    numbers[rank.first] = ranks.size();
+    ranks.push_back(&rank);
+  }
+  const std::size_t unknown = ranks.size();  // What a rank waits for if it names no peer.
+  std::vector<std::size_t> next(unknown + 1, unknown), waiters(unknown + 1);
+  for (std::size_t number = 0; number < unknown; ++number) {
+    const Rank& rank = ranks[number]->second;
+    if (is_silent(rank) || rank.latest->is_waiting == 0) {
+      next[number] = number;
+    } else if (const auto awaited = numbers.find(rank.latest->waits_for); awaited != numbers.end()) {
+      next[number] = awaited->second;
+    }
+    ++waiters[next[number]];
+  }
+  // Kahn's algorithm hands each chain's weight on, and leaves only the rings.
+  std::vector<double> weights(unknown + 1, 1);
+  std::vector<std::size_t> ends;
+  for (std::size_t number = 0; number < unknown; ++number) {
+    if (waiters[number] == 0) ends.push_back(number);
+  }
+  while (!ends.empty()) {
+    const std::size_t number = ends.back();
+    ends.pop_back();
+    weights[next[number]] += std::exchange(weights[number], 0);
+    if (--waiters[next[number]] == 0 && next[number] != unknown) ends.push_back(next[number]);
+  }
+  for (std::size_t number = 0; number < unknown; ++number)
+    round[machine_of(ranks[number]->first)].blame += weights[number] / double(unknown);
+}
+
+std::vector<MachineRow> JobView::machines() const {
+  std::map<Address, MachineRow> rows;
+  for (const RankRow& rank : ranks()) {
+    MachineRow& row = rows[machine_of(rank.address)];
+    ++row.ranks;
+    row.silent_ranks += rank.is_silent;
+    row.rtt_us += rank.sample.rtt_us;
+    if (unsigned(rank.sample.rank) < unsigned(row.lowest_rank)) row.lowest_rank = rank.sample.rank;
+  }
+  std::vector<MachineRow> sorted;
+  for (auto& [machine, row] : rows) {
+    Tally sum;
+    for (const Round& round : shown_) {
+      const auto found = round.find(machine);
+      if (found == round.end()) continue;
+      const Tally& tally = found->second;
+      sum.sent += tally.sent, sum.received += tally.received, sum.shared += tally.shared;
+      sum.packets += tally.packets, sum.retransmissions += tally.retransmissions;
+      sum.samples += tally.samples, sum.waiting += tally.waiting, sum.blame += tally.blame;
+      for (const auto& [other, times] : tally.waited_for) sum.waited_for[other] += times;
+    }
+    const auto rounds = double(shown_.size());
+    row.machine = machine;
+    row.sent_per_second = share(sum.sent, rounds);
+    row.received_per_second = share(sum.received, rounds);
+    row.shared_per_second = share(sum.shared, rounds);
+    row.loss = share(sum.retransmissions, sum.packets);
+    row.rtt_us /= double(row.ranks);
+    row.waiting = share(sum.waiting, sum.samples);
+    row.blame = share(sum.blame, rounds);
+    const auto most = std::ranges::max_element(sum.waited_for, {}, [](const auto& each) { return each.second; });
+    if (most != sum.waited_for.end()) row.waits_for = most->first;
+    sorted.push_back(row);
+  }
+  std::ranges::stable_sort(sorted, std::greater{}, &MachineRow::blame);
+  return sorted;
+}
+
+std::vector<RankRow> JobView::ranks() const {
+  std::vector<RankRow> rows;
+  for (const auto& [address, rank] : ranks_) {
+    if (rank.latest || is_silent(rank)) rows.push_back({address, rank.latest.value_or(RankSample{}), is_silent(rank)});
+  }
+  return rows;
+}
+
+}  // namespace sennit::tool

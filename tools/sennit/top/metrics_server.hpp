@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+struct event_base;
+struct evhttp;
+
+namespace sennit::tool {
+
+/// Serves `/metrics` over HTTP. It has no thread, and never blocks.
+class MetricsServer {
+ public:
+  /// `where` is PORT, which means loopback, or ADDRESS:PORT. Throws `Error`.
+  MetricsServer(const std::string& where, std::function<std::string()> metrics);
+  MetricsServer(const MetricsServer&) = delete;
+  MetricsServer& operator=(const MetricsServer&) = delete;
+
+  void serve_what_is_ready();
+
+ private:
+  std::function<std::string()> metrics_;
+  std::unique_ptr<event_base, void (*)(event_base*)> events_;
+  std::unique_ptr<evhttp, void (*)(evhttp*)> http_;
+};
+
+}  // namespace sennit::tool
