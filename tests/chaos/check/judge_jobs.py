@@ -7,7 +7,9 @@ import os
 from types import SimpleNamespace
 
 from check import judge_taps
-from check.verdict import NEVER, SECOND, long_outages, overdue, separates
+from check.verdict import NEVER, SECOND, Verdict, long_outages, overdue, separates
+
+Event = SimpleNamespace
 
 
 def read_logs(folder):
@@ -361,8 +363,35 @@ def causes(events, truth, verdict):
     )
 
 
+def judge_loss(loss: Event, safe: Event | None, entries: dict[int, list[Event]], verdict: Verdict) -> None:
+    """A restore is a collective, so each rank of its epoch has logged its entry by the time that one has the answer.
+    Whoever took part in the `safe` save or restore, and is not among those, has failed."""
+    present = {entry.process for entry in entries[loss.epoch] if entry.at < loss.at}
+    verdict.check(33, len(present) == entries[loss.epoch][0].size, lambda _: f"it ended before all had begun: {loss}")
+    hosts = {entry.host for entry in entries[safe.epoch] if entry.process not in present} if safe else set()
+    spare = safe.spare if safe else 0
+    verdict.totals[f"checkpoints lost with {len(hosts)} machines failed and {spare} to spare"] += 1
+    verdict.check(
+        46, len(hosts) > spare, lambda _: f"lost in epoch {loss.epoch}, though only hosts {hosts} failed since {safe}"
+    )
+
+
+def protection(events: list[Event], verdict: Verdict) -> None:
+    """The library's own word on how many machines may fail is not taken on trust."""
+    copies = {start.process: start.copies for start in only(events, "started") if hasattr(start, "copies")}
+    hosts = {epoch: {entry.host for entry in log} for epoch, log in grouped(only(events, "entered"), "epoch").items()}
+    each(
+        verdict,
+        46,
+        [event for event in only(events, "saved", "restored") if event.stamp],
+        lambda event: event.spare == min(copies[event.process], len(hosts[event.epoch]) - 1),
+        "it is not protected as its copies and machines allow",
+    )
+
+
 def checkpoints(events, verdict):
     """A stamp names a step and its epoch, and grows with both."""
+    protection(events, verdict)
     digests = {(save.stamp, save.part): save.digest for save in only(events, "saves")}
     entries, saved = grouped(only(events, "entered"), "epoch"), only(events, "saved")
     returned = only(events, "saved", "restored")
@@ -381,15 +410,7 @@ def checkpoints(events, verdict):
             f"it differs from {first}",
         )
         if first.what == "data_lost":
-            verdict.totals["checkpoints lost"] += 1
-            alive = {event.process for event in events if event.epoch >= epoch}
-            hosts = {entry.host for entry in entries[safe.epoch] if entry.process not in alive} if safe else set()
-            whole = len(entries[epoch]) == entries[epoch][0].size  # else we cannot tell who was there
-            verdict.check(
-                46,
-                not whole or (safe and len(hosts) > safe.spare),
-                lambda _: f"lost in epoch {epoch}, though only hosts {hosts} failed since {safe}",
-            )
+            judge_loss(first, safe, entries, verdict)
             continue
         answers = only(answers, "restored")
         each(

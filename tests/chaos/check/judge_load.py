@@ -38,6 +38,7 @@ class Record(judge_jobs.Record):
             self.report = subprocess.run(check, stdout=subprocess.PIPE, text=True, check=False).stdout
             if not self.report.endswith(("no violation\n", "PROMISES BROKEN\n")):
                 raise RuntimeError(f"`sennit chaos check` came to no verdict:\n{self.report}")
+        self.endings = [fault["ending"] for fault in self.truth["faults"] if "ending" in fault]
 
 
 def judge(record: Record, verdict: Verdict) -> None:
@@ -45,6 +46,7 @@ def judge(record: Record, verdict: Verdict) -> None:
     if not record.report:
         judge_jobs.judge(record, verdict)
         verdict.check(45, bool(judge_jobs.only(record.events, "saved")), lambda _: "no step succeeded")
+    judge_jobs.each(verdict, 19, record.endings * bool(record.report), lambda _: False, "it ended by itself")
     for what, count in re.findall(r"^(faults|operations): (\d+)", record.report, re.MULTILINE):
         verdict.totals[what] += int(count)
     for name, times, example in re.findall(
@@ -59,5 +61,6 @@ def report(folder: str) -> bool:
     """Prints the verdict on one load in full, and returns whether every promise held."""
     record, verdict = Record(folder), Verdict()
     judge(record, verdict)
+    print("".join(f"{ending}\n" for ending in record.endings), end="")
     print(record.report or verdict.table(), end="")
     return not +verdict.broken

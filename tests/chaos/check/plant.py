@@ -1,7 +1,7 @@
 """Plants one error at a time in a copy of a true record. The judge must then find more violations of that promise."""
 
 import numpy as np
-from check.judge_jobs import only
+from check.judge_jobs import Record, only
 from check.verdict import SECOND, Verdict
 from clients.record import (
     BUFFERED,
@@ -261,6 +261,11 @@ def hide_kill(record):
         failure.at += 11 * SECOND
 
 
+def lose_restores(record: Record) -> None:
+    for restore in only(record.events, "restored"):
+        restore.what = "data_lost" if restore.stamp else restore.what
+
+
 JOBS = [
     (32, "a wrong sum", edit("called", right=0)),
     (33, "a call begins after it has ended elsewhere", edit("calls", at=2**61)),
@@ -271,6 +276,8 @@ JOBS = [
     (44, "a recovery has no cause", forget_faults),
     (45, "a rank does not finish", edit("finished", what="nothing")),
     (46, "a restore goes back", edit("restored", stamp=-1)),
+    (46, "data is lost with no more machines than it can spare", lose_restores),
+    (46, "a save has too few copies", edit("saved", spare=0)),
     (47, "a restore has other bytes", edit("restored", parts=[[0, 0]])),
 ]
 EXITS = [

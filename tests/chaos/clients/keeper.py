@@ -97,7 +97,7 @@ def main() -> None:
 
 
 signal.signal(signal.SIGUSR1, interrupt)
-note("started")
+note("started", copies=int(sys.argv[2]))
 try:
     main()
 except sennit.Error as error:

@@ -143,7 +143,7 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>
 
 int main(int, char** argv) try {
   std::signal(SIGUSR1, [](int) { asked_to_leave = 1; });
-  note("started");
+  note("started", "'copies':%s", argv[1]);
   sennit::Job job = sennit::Job::join({.survive = true});
   sennit::Checkpoint checkpoint(job, {.copies = std::stoi(argv[1])});
   std::optional<Field> field;

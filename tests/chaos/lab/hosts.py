@@ -74,6 +74,12 @@ def send_signal(pids, number):
             os.kill(pid, number)
 
 
+def memory_kills() -> int:
+    """How many processes the kernel has killed for lack of memory."""
+    with open("/proc/vmstat") as counters:
+        return int(dict(map(str.split, counters))["oom_kill"])
+
+
 class Lab:
     """Unless SENNIT_PROVIDERS is set, host 3 uses `direct`, the others `udp`, and a host's processes share memory."""
 
@@ -101,6 +107,7 @@ class Lab:
         self.truth = {"faults": [], "overload": [], "loss": loss, "wall_clock": time.time_ns() - now()}
         self.rules, self.lock, self.threads = [], threading.Lock(), []
         self.started, self.errors, self.is_up = [], [], True
+        self.earlier_memory_kills = memory_kills()
         self.netlab("up", hosts, profile)
         self.netlab("loss", loss)
         threading.Thread(target=self.watch_machine, daemon=True).start()
@@ -164,6 +171,13 @@ class Lab:
                 bear_children_beside("self")
         self.started.append(process)
         return process
+
+    def tell_ending(self, status: int) -> str:
+        """Says how a process ended, since one that is killed cannot."""
+        if status >= 0:
+            return f"exited with status {status}"
+        text, kills = f"died of signal {-status} ({signal.strsignal(-status)})", memory_kills() - self.earlier_memory_kills
+        return text + f"; the kernel had killed {kills} processes for lack of memory" * (-status == signal.SIGKILL)
 
     def echo(self):
         """From now on some packets come again, or only, up to 20 s late."""

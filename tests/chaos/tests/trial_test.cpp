@@ -226,7 +226,7 @@ INSTANTIATE_TEST_SUITE_P(
         Mutant{"fails-everything", "no-needless-failure", "--faults 0 --seconds 10 --rate 2000"},
         Mutant{"gives-up-soon", "no-needless-failure", "--script 0:pause:8:3.5 --rate 2000", "SENNIT_PEER_TIMEOUT=2s"},
         Mutant{"tries-for-ever", "progress", "--faults 0 --seconds 20 --rate 2000"},
-        Mutant{"crashes", "no-crash", kNoFaults}, Mutant{"exits", "no-crash", kNoFaults},
+        Mutant{"crashes", "no-crash", kNoFaults}, Mutant{"exits", "exited with status.*no-crash", kNoFaults},
         Mutant{"loses-its-record", "P1-delivered", kNoFaults}, Mutant{"corrupts-tiny", "P1-delivered", kNoFaults},
         Mutant{"loses-empty-messages", "P1-delivered", kOneRestart},
         Mutant{"sends-tiny-twice", "P1-not-twice", kNoFaults}, Mutant{"reorders-tiny", "P2-ordered", kNoFaults},

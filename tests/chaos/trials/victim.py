@@ -76,7 +76,8 @@ class Victim:
         # No instruction of a process runs once SIGKILL is sent, but its memory takes a while to free.
         fault = self.load.fault(0, send, lambda: None, kind="kill", lives=[self.name])
         if process.wait() not in (0, -number) or had_ended:
-            print(f"the worker at rank {self.rank} ended with status {process.returncode}")
+            fault["ending"] = f"the worker at rank {self.rank} {self.load.tell_ending(process.returncode)}"
+            fault["ending"] += "" if had_ended else f", after the lab had sent it {signal.Signals(number).name}"
             self.write_down("crash", fault)
         time.sleep(absence)
         fault["inner"][1] = fault["outer"][1] = now()
