@@ -39,7 +39,9 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   saw_overload_ |= waited > kLongQueue / (sample.missing != 0 ? 10 : 1);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
   const bool may_have_met_queue = met_queue || sample.met_common_queue || (incast && !sample.queueing_delay);
-  suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, may_have_met_queue);
+  // Lone packets seldom meet a queue, so heavy random loss would seem lighter than it is if theirs were left out.
+  const std::size_t missing = sample.missing + (classifier_.heavy_loss() ? sample.repaired_tails : 0);
+  suspects_overflow |= classifier_.observe(sample.leading, missing, sample.longest_gap, may_have_met_queue);
   saw_congestion_ = overflowed || sample.ecn_marked;
   return saw_congestion_ && cwnd_.on_congestion();
 }

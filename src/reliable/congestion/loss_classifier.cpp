@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace sennit::reliable {
 namespace {
@@ -26,7 +27,8 @@ void LossClassifier::learn(double arrived, double missing) {
 bool LossClassifier::observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue) {
   const auto good = static_cast<double>(arrived), bad = static_cast<double>(missing);
   const bool too_long = too_long_for_chance(longest_gap);
-  if (!met_queue) {
+  const bool last_met_queue = arrived + missing != 0 ? std::exchange(last_met_queue_, met_queue) : met_queue;
+  if (!(heavy_loss() ? last_met_queue : met_queue)) {
     learn(good, too_long ? 1 : bad);
     return too_long;
   }
@@ -35,10 +37,11 @@ bool LossClassifier::observe(std::size_t arrived, std::size_t missing, std::size
   const double for_loss = std::log(overflowing / own), for_arrival = std::log((1 - overflowing) / (1 - own));
   // An overflow may have begun at the longest gap, whatever came before it.
   evidence_ = std::max(evidence_ + good * for_arrival + bad * for_loss, static_cast<double>(longest_gap) * for_loss);
-  // Where a little is lost at random, chance often puts four losses close together.
-  const bool doubtful = random_loss_ > kLeastLoss / 3 && own < kLossOfOverflow;
-  if (!too_long && evidence_ < kEnoughEvidence * (doubtful ? 3 : 1)) return false;
-  evidence_ = 0;
+  // Where anything is lost at random, chance often puts losses close together.
+  const double enough = kEnoughEvidence * (random_loss_ > kLeastLoss / 3 ? 3 : 1);
+  if (!too_long && evidence_ < enough) return false;
+  // Under heavy loss that takes hundreds of packets, so an overflow that goes on need not be proved again in full.
+  evidence_ = own < kLossOfOverflow ? 0 : std::min(evidence_, enough - kEnoughEvidence);
   return true;
 }
 

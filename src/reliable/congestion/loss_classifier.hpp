@@ -6,6 +6,10 @@
 // several close together, and at 30% dozens. A gap too long for chance counts whatever the delay, since some queues are
 // too short to measure.
 //
+// A run's own delay depends on its gaps: the more of a burst is lost, the later in it the first arrival stands. Under
+// heavy loss that alone would show an overflow every few hundred packets, so the run before then says whether there is
+// a queue. See journal/heavy-loss.md.
+//
 // Invariant: packets that met a queue never change the estimate of random loss.
 #pragma once
 
@@ -33,6 +37,7 @@ class LossClassifier {
   double weight_ = 128;
   /// The log-likelihood ratio that recent losses come from an overflow and not from chance. Reset when it is enough.
   double evidence_ = 0;
+  bool last_met_queue_ = false;  ///< Of the last run in which any packet arrived or was missing.
 };
 
 }  // namespace sennit::reliable

@@ -106,6 +106,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
     note_gap(active_.in.widen_gap(highest, offset));
     rx_.tracer_.trace(TraceEvent::gap, active_.peer, offset - highest);
   } else if (packet.header.retransmission) {
+    if (active_.in.widen_gap(highest, offset + packet.data.size()) != 0) ++sample_.repaired_tails;
     sample_.filled_gap = true;
     rx_.network_.saw_loss();
     active_.in.saw_gap_repaired();
