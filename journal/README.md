@@ -30,6 +30,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
 - [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
 - [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
+- [heavy-loss.md](heavy-loss.md): why 30% of random loss was taken for a full queue.
 - [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
 - [plain-keys.md](plain-keys.md): why Python's plain data refuses keys with their own hash or comparison.
 - [plain-recovery.md](plain-recovery.md): `recover` without `survive`, and the rule for counters.

@@ -21,8 +21,8 @@ No job had over 16 ranks, so none shared a table or gave a ring back.
 
 67 trials had 1,286 faults and 12 million operations. None lost data or gave a wrong answer. Twelve broke another promise, in the first three ways below.
 
-- **Open: accesses stand still at 30% loss.** In `lossy` with seed 389891, reads and writes of healthy pairs wait for over 5 s outside their faults, and then succeed.
-  That broke promise 24 in 5 runs of 5 with the pacer, and in 1 of 4 before it. So the first guess, that the pacer is the cause, was too simple. The cause is not known.
+- **Since fixed: accesses stand still at 30% loss.** In `lossy` with seed 389891, reads and writes of healthy pairs wait for over 5 s outside their faults, and then succeed.
+  That broke promise 24 in 5 runs of 5 with the pacer, and in 1 of 4 before it. So the first guess, that the pacer is the cause, was too simple. [heavy-loss.md](heavy-loss.md) has the cause.
 - **Open: a worker ended without a word.** It was in `workers` with seed 36477, at about the start of a pause. It recorded no fatal signal and printed nothing, so it may have been killed from outside. The lab now prints the status of such a worker.
 - **Fixed: a minority waited for ever within a range of ports,** in 5 runs of 5 with 16 ports, and in 0 of 2 with 100. A replacement's socket had taken the dead monitor's port,
   so no witness could give its words. A machine that was launched again might also never hear of the job. After the fix, 34 faults on three fresh seeds were all survived.

@@ -109,7 +109,7 @@ The change of timing also showed an older fault. On overloaded cores, one seed i
 It showed another too. A sender went on sparing a root that was behind while that machine's word no longer counted for it, and gave the root up without having asked it. Asking once half of the deadline is spent cured that,
 but made 999 senders overwhelm a root that needs 6 ms for a packet. So it asks only if the word is fresh and still does not count.
 
-## Still open
+## Slow accesses at 30% loss
 
-`sennit chaos trials --seed 389891 lossy` finds reads and writes that take over 5 s at 30% loss. On a loaded machine it did so in one run of four before the pacer, and in five of six with it. The cause is not known.
-In the run that passed, windows stayed at 15 to 90 KB, and hardly any sample had a policer's limit. The night at 30% loss takes 0.22 to 0.46 s with the pacer, and 0.30 to 0.45 without.
+`sennit chaos trials --seed 389891 lossy` found reads and writes that took over 5 s: on a loaded machine in one run of four before the pacer, and in five of six with it. [heavy-loss.md](heavy-loss.md) has the cause.
+The night at 30% loss takes 0.22 to 0.46 s with the pacer, and 0.30 to 0.45 without.

@@ -176,7 +176,10 @@ class Lab:
         """Says how a process ended, since one that is killed cannot."""
         if status >= 0:
             return f"exited with status {status}"
-        text, kills = f"died of signal {-status} ({signal.strsignal(-status)})", memory_kills() - self.earlier_memory_kills
+        text, kills = (
+            f"died of signal {-status} ({signal.strsignal(-status)})",
+            memory_kills() - self.earlier_memory_kills,
+        )
         return text + f"; the kernel had killed {kills} processes for lack of memory" * (-status == signal.SIGKILL)
 
     def echo(self):

@@ -72,6 +72,18 @@ TEST(Incast, RandomLossIsNotTakenForCongestion) {
   EXPECT_GE(figures["goodput_percent"], 70);
 }
 
+// Each burst makes a queue of its own, which its later packets meet. See journal/heavy-loss.md.
+TEST(Incast, HeavyRandomLossLetsTheWindowGrowOnALongPath) {
+  ScenarioOptions scenario{.loss = 0.3};
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 4 << 20;
+  constexpr int kRuns = 6;
+  double sum = 0;
+  for (scenario.seed = 1; scenario.seed <= kRuns; ++scenario.seed)
+    sum += run_incast(scenario, {.senders = 6, .message_bytes = 16 << 20})["goodput_percent"];
+  EXPECT_GE(sum / kRuns, 37);
+}
+
 TEST(Incast, FillsABottleneckInMidNetwork) {
   const IncastOptions options{.senders = 64, .receivers = 8, .message_bytes = 1 << 20, .trunk_gbit = 10};
   EXPECT_GE(run_incast({}, options)["goodput_percent"], 85);
