@@ -31,9 +31,17 @@ int sennit_checkpoint_open(sennit_job* job, int copies, sennit_checkpoint** chec
 }
 
 int sennit_checkpoint_open_named(sennit_job* job, const char* name, int copies, sennit_checkpoint** checkpoint) {
+  return sennit_checkpoint_open_on_disk(job, name, copies, nullptr, 1, checkpoint);
+}
+
+int sennit_checkpoint_open_on_disk(sennit_job* job, const char* name, int copies, const char* folder, int disk_every,
+                                   sennit_checkpoint** checkpoint) {
   *checkpoint = nullptr;
   return guarded([&] {
-    const CheckpointOptions options{.copies = copies, .name = name != nullptr ? name : ""};
+    const CheckpointOptions options{.copies = copies,
+                                    .name = name != nullptr ? name : "",
+                                    .folder = folder != nullptr ? folder : "",
+                                    .disk_every = disk_every};
     *checkpoint = new sennit_checkpoint{Checkpoint(job->joined(), options)};
   });
 }
@@ -59,12 +67,23 @@ int sennit_checkpoint_end_save(sennit_checkpoint* checkpoint, uint64_t* version)
   });
 }
 
+int sennit_checkpoint_flush(sennit_checkpoint* checkpoint, uint64_t* version) {
+  return guarded([&] {
+    const std::uint64_t durable = checkpoint->checkpoint.flush();
+    if (version != nullptr) *version = durable;
+  });
+}
+
+int sennit_checkpoint_durable(const sennit_checkpoint* checkpoint, uint64_t* version) {
+  return guarded([&] { *version = checkpoint->checkpoint.durable(); });
+}
+
 int sennit_checkpoint_restore(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
                               sennit_restored* restored) {
   return guarded([&] {
-    const auto& [version, parts, part, inherited] = checkpoint->restored =
+    const auto& [version, parts, part, inherited, from_disk] = checkpoint->restored =
         checkpoint->checkpoint.restore(checkpoint->list(buffers, count));
-    *restored = {version, parts, part, static_cast<int>(inherited.size()), inherited.data()};
+    *restored = {version, parts, part, static_cast<int>(inherited.size()), from_disk ? 1 : 0, inherited.data()};
   });
 }
 

@@ -1,4 +1,4 @@
-/* Checkpoints in memory, in C. They are those of the C++ `Checkpoint`, and keep its rules: see sennit/checkpoint.hpp.
+/* Checkpoints, in C. They are those of the C++ `Checkpoint`, and keep its rules: see sennit/checkpoint.hpp.
  * Saving and restoring are collectives of the whole job. If one returns an error for which `sennit_is_peer_failure`
  * holds, call `sennit_recover` and then `sennit_checkpoint_restore`. */
 #ifndef SENNIT_CHECKPOINT_H
@@ -26,6 +26,7 @@ typedef struct sennit_restored {
   int part;         /* The one that this rank got. It is its rank unless the job has shrunk since, or -1 for a rank
                        that was added. */
   int inherited_count;
+  int from_disk;        /* 1 if memory had no complete version, and otherwise 0. */
   const int* inherited; /* Parts of ranks that are gone for good, and fall to this one. Valid until the next restore. */
 } sennit_restored;
 
@@ -33,6 +34,9 @@ typedef struct sennit_restored {
 int sennit_checkpoint_open(sennit_job* job, int copies, sennit_checkpoint** checkpoint);
 /* For a job with several checkpoints, each of which needs a name of its own. Null or "" is the name of the above. */
 int sennit_checkpoint_open_named(sennit_job* job, const char* name, int copies, sennit_checkpoint** checkpoint);
+/* Each version whose number is a multiple of `disk_every` is also written to `folder`, in the background. */
+int sennit_checkpoint_open_on_disk(sennit_job* job, const char* name, int copies, const char* folder, int disk_every,
+                                   sennit_checkpoint** checkpoint);
 void sennit_checkpoint_close(sennit_checkpoint* checkpoint);
 
 /* `version` may be null. */
@@ -41,6 +45,11 @@ int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buf
 /* The same in two halves. Between them the buffers may change, and the copies travel while the caller computes. */
 int sennit_checkpoint_begin_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count);
 int sennit_checkpoint_end_save(sennit_checkpoint* checkpoint, uint64_t* version);
+
+/* A collective that waits until the latest version is durable on disk. `version` may be null. */
+int sennit_checkpoint_flush(sennit_checkpoint* checkpoint, uint64_t* version);
+/* The latest version that this job has made durable, or 0, without waiting. Fails if the last write has failed. */
+int sennit_checkpoint_durable(const sennit_checkpoint* checkpoint, uint64_t* version);
 
 /* Each buffer must have the size that was saved. Leave out those whose size you do not know, and read them afterwards.
  * Every rank gets SENNIT_DATA_LOST if too much has failed. */

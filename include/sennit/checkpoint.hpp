@@ -1,4 +1,5 @@
-// Checkpoints in memory: a job's data outlives its ranks and machines. docs/checkpoints.md is the guide.
+// Checkpoints: in memory a job's data outlives its ranks and machines, and on disk the job itself.
+// docs/checkpoints.md is the guide.
 #pragma once
 
 #include <string>
@@ -65,6 +66,12 @@ struct CheckpointOptions {
   /// Tells this checkpoint from the job's others, so a job with only one needs none. Every rank gives the same. A save
   /// or a restore is refused while another checkpoint of that name is in use.
   std::string name{};
+  /// If given, versions are also written there in the background, and a later job restores them. It may be one folder
+  /// for all, or one on each machine's own disk, which then gets the copies too. It is made if need be.
+  std::string folder{};
+  /// Only each version whose number is a multiple of this is written, and any that is flushed. Every rank gives the
+  /// same.
+  int disk_every = 1;
 };
 
 /// How much may fail between one `save` or `restore` and the next: any `machines` machines, or any `ranks` processes.
@@ -86,16 +93,18 @@ struct Restored {
   int part = 0;
   /// Parts whose ranks the job has lost for good. Each is listed by exactly one rank, which can `read` it.
   std::vector<int> inherited;
+  /// Whether memory had no complete version, so that this is the latest on disk. Rank r then has part r.
+  bool from_disk = false;
 
   explicit operator bool() const { return version != 0; }
 };
 
 /// Keeps the latest version of every rank's buffers in the memory of other ranks, on other machines.
 ///
-/// `save`, `begin_save`, `end_save` and `restore` are collectives of the whole job, and count among the calls of
-/// `Job::world`. They throw `PeerFailed` as those do: call `Job::recover`, and then `restore`. If `on_wait` throws, or
-/// memory runs out, the call fails on every rank, and so do all others until the next epoch.
-/// Only one thread at a time may use a checkpoint.
+/// `save`, `begin_save`, `end_save`, `flush` and `restore` are collectives of the whole job, and count among the calls
+/// of `Job::world`. They throw `PeerFailed` as those do: call `Job::recover`, and then `restore`. If `on_wait` throws,
+/// or memory runs out, the call fails on every rank, and so do all others until the next epoch. Only one thread at a
+/// time may use a checkpoint.
 class SENNIT_API Checkpoint {
  public:
   /// Sends nothing. The job must stay where it is while the checkpoint is used. Make it outside the loop that recovers,
@@ -103,11 +112,13 @@ class SENNIT_API Checkpoint {
   explicit Checkpoint(Job& job, const CheckpointOptions& options = {});
   Checkpoint(Checkpoint&&) noexcept;
   Checkpoint& operator=(Checkpoint&&) noexcept;
-  /// Discards what was saved, and frees the name. If a save was begun and not ended, it fails on every rank.
+  /// Waits for the writes to disk, discards what is in memory, and frees the name. If a save was begun and not ended,
+  /// it fails on every rank.
   ~Checkpoint();
 
   /// Saves every rank's buffers as the next version, and returns its number, from 1. Names and sizes may differ between
-  /// ranks and versions. Once it has returned on any rank, no `restore` gives an earlier version.
+  /// ranks and versions. Once it has returned on any rank, no `restore` gives an earlier version
+  /// from memory. The first save takes the folder over, and throws if that has a version which `restore` has not met.
   std::uint64_t save(const NamedBuffers& buffers, const OnWait& on_wait = {});
   /// Does the first half of `save`. When it returns the buffers may change, and copies of them travel while the caller
   /// computes. The version counts only from `end_save`, which any other of these calls makes first if need be.
@@ -115,6 +126,14 @@ class SENNIT_API Checkpoint {
   /// Completes the save that `begin_save` began, and returns its version. Returns 0 if none is under way, as after a
   /// recovery, which abandons it.
   std::uint64_t end_save(const OnWait& on_wait = {});
+
+  /// Waits until the latest version is *durable*, and returns it, or 0 if there is none. From then on every job with
+  /// this folder restores that version or a later one, even after a power cut. If it cannot be written, as on a full
+  /// disk, every rank throws, and the last durable version stays.
+  std::uint64_t flush(const OnWait& on_wait = {});
+  /// The latest version that this job has made durable, or 0. It is no collective, and does not wait. If the last write
+  /// has failed, it throws why.
+  std::uint64_t durable() const;
 
   /// Fills the buffers from the latest complete version, and makes new copies for those that were lost. If nothing was
   /// ever saved the result is false, and the caller must set its state to that of the start.

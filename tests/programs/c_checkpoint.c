@@ -1,4 +1,5 @@
-/* Saves twice, loses rank 1, and restores. With an argument nobody replaces that rank. */
+/* Saves twice, loses rank 1, and restores. With an argument nobody replaces that rank.
+ * With "disk FOLDER" it restores from there instead, and stores one more version. */
 #include <sennit/checkpoint.h>
 #include <signal.h>
 #include <stdio.h>
@@ -17,6 +18,27 @@ static void require_text(const sennit_checkpoint* checkpoint, int part) {
   REQUIRE(size == (size_t)part + 1 && memcmp(data, text, size) == 0);
 }
 
+static int use_disk(const char* folder) {
+  sennit_job* job = NULL;
+  sennit_checkpoint* checkpoint = NULL;
+  sennit_restored restored;
+  uint64_t flushed = 0, durable = 0;
+  const sennit_named_buffer buffer = {"text", text, sizeof text};
+  REQUIRE(sennit_join_surviving(&job, 60) == SENNIT_OK);
+  REQUIRE(sennit_checkpoint_open_on_disk(job, NULL, 1, folder, 0, &checkpoint) == SENNIT_INVALID_ARGUMENT);
+  REQUIRE(sennit_checkpoint_open_on_disk(job, NULL, 1, folder, 10, &checkpoint) == SENNIT_OK);
+  REQUIRE(sennit_checkpoint_restore(checkpoint, &buffer, 1, &restored) == SENNIT_OK);
+  if (restored.from_disk) printf("version %d from disk\n", (int)restored.version);
+  REQUIRE(sennit_checkpoint_save(checkpoint, &buffer, 1, NULL) == SENNIT_OK);
+  REQUIRE(sennit_checkpoint_durable(checkpoint, &durable) == SENNIT_OK && durable == 0);
+  REQUIRE(sennit_checkpoint_flush(checkpoint, &flushed) == SENNIT_OK);
+  REQUIRE(sennit_checkpoint_durable(checkpoint, &durable) == SENNIT_OK && durable == flushed);
+  printf("version %d is durable\n", (int)durable);
+  sennit_checkpoint_close(checkpoint);
+  sennit_leave(job);
+  return 0;
+}
+
 int main(int count, char** arguments) {
   sennit_job* job = NULL;
   sennit_checkpoint* checkpoint = NULL;
@@ -24,7 +46,7 @@ int main(int count, char** arguments) {
   uint64_t version = 0;
   int value = 0, machines = -1, ranks = -1;
   sennit_named_buffer buffers[] = {{"value", &value, sizeof value}, {"text", text, 0}};
-  (void)arguments;
+  if (count > 2) return use_disk(arguments[2]);
   REQUIRE(sennit_join_surviving(&job, 60) == SENNIT_OK && sennit_checkpoint_open(job, 1, &checkpoint) == SENNIT_OK);
   REQUIRE(sennit_checkpoint_protection(checkpoint, &machines, &ranks) == SENNIT_OK && machines == 0 && ranks == 1);
   if (sennit_epoch(job) == 0) {

@@ -1,8 +1,9 @@
-"""Checkpoints in memory: a job's data outlives its ranks and machines."""
+"""Checkpoints: in memory a job's data outlives its ranks and machines, and on disk the job itself."""
 
 from __future__ import annotations
 
 import contextlib
+import os
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
@@ -36,6 +37,8 @@ class Restored(dict[str, Any]):
     the further ranks get -1 and no values."""
     inherited: dict[int, dict[str, Any]]
     """The values of ranks that the job has lost for good. Each such rank is listed by exactly one survivor."""
+    from_disk = False
+    """Whether memory had no complete version, so that this is the latest on disk."""
 
     def __bool__(self) -> bool:
         return self.version != 0
@@ -55,16 +58,29 @@ class Checkpoint:
 
     Saving and restoring are collectives of the whole job, and block. NumPy arrays, `bytes` and `bytearray`s are copied
     straight from their memory. Any other value must be plain data, unless every rank gives `allow_pickle`, and so lets
-    the others run code in it. A job that uses several checkpoints at once gives each a `name`. See
+    the others run code in it. A job that uses several checkpoints at once gives each a `name`. With a `folder`,
+    every `disk_every`-th version is also written there in the background, and a later job restores it. See
     sennit/checkpoint.hpp for the rules.
     """
 
     # `allow_pickle` takes instances of any class, and encodes long lists in C; that gain in speed was not measured. It
-    # is off because loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key
-    # may run code in this process. See journal/bugs/suspected-torch.md.
-    def __init__(self, job: Job, copies: int = 1, *, name: str = "", allow_pickle: bool = False):
+    # is off because loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key,
+    # and whoever can write to the folder, may run code in this process.
+    # See journal/bugs/suspected-torch.md.
+    def __init__(
+        self,
+        job: Job,
+        copies: int = 1,
+        *,
+        name: str = "",
+        allow_pickle: bool = False,
+        folder: str | os.PathLike[str] | None = None,
+        disk_every: int = 1,
+    ):
         self._job, self._allow_pickle = job, allow_pickle
-        self._core = _core.Checkpoint(job._core, copies, name)
+        self._core = _core.Checkpoint(
+            job._core, copies, name, b"" if folder is None else os.fsencode(folder), disk_every
+        )
 
     @guarded
     def save(self, /, **values: Any) -> int:
@@ -90,6 +106,15 @@ class Checkpoint:
         return self._core.end_save()
 
     @guarded
+    def flush(self) -> int:
+        """Waits until the latest version is durable, and returns it. Every rank raises if it cannot be written."""
+        return self._core.flush()
+
+    def durable(self) -> int:
+        """The latest version that this job has made durable, or 0, without waiting. Raises if the last write failed."""
+        return self._core.durable()
+
+    @guarded
     def restore(self, /, **into: Any) -> Restored:
         """The latest complete version. Arrays come back as new ones, except those that you give here under their names,
         which must be C-contiguous and of the saved dtype and shape.
@@ -99,14 +124,14 @@ class Checkpoint:
             if any(memoryview(memory).readonly for _, memory in arrays):
                 raise InvalidArgument("a checkpoint cannot be restored into read-only memory")
         restored = Restored()
-        restored.version, restored.parts, restored.part, inherited = self._core.restore(arrays)
+        restored.version, restored.parts, restored.part, inherited, restored.from_disk = self._core.restore(arrays)
         restored.inherited = {part: self._values_of(part, {}) for part in inherited}
         if restored and restored.part >= 0:
             restored.update(self._values_of(restored.part, into))
         return restored
 
     def close(self) -> None:
-        """Discards what was saved, and frees the name. Dropping the last reference does the same."""
+        """Waits for the disk, discards what is in memory, and frees the name. So does dropping the last reference."""
         self._core.close()
 
     @property

@@ -9,10 +9,11 @@ using Arrays = std::vector<std::pair<std::string, py::object>>;
 
 class CheckpointHandle {
  public:
-  CheckpointHandle(EndpointHandle& job, int copies, const std::string& name)
+  CheckpointHandle(EndpointHandle& job, int copies, const std::string& name, const std::string& folder, int disk_every)
       : job_(job),
-        checkpoint_(std::make_unique<ProcessBound<Checkpoint>>((InUse(job), job.job()),
-                                                               CheckpointOptions{.copies = copies, .name = name})) {}
+        checkpoint_(std::make_unique<ProcessBound<Checkpoint>>(
+            (InUse(job), job.job()),
+            CheckpointOptions{.copies = copies, .name = name, .folder = folder, .disk_every = disk_every})) {}
   ~CheckpointHandle() { GilReleased(), checkpoint_.reset(); }
 
   /// Throws `Error` if another thread is in a call, or in `recover`.
@@ -63,13 +64,19 @@ std::uint64_t end_save(CheckpointHandle& self) {
   });
 }
 
+std::uint64_t flush(CheckpointHandle& self) {
+  return self.run({}, Buffer::read, [](Checkpoint& checkpoint, const NamedBuffers&, const OnWait& on_wait) {
+    return checkpoint.flush(on_wait);
+  });
+}
+
 void abort(CheckpointHandle& self) {
   self.run({}, Buffer::read, [](Checkpoint& checkpoint, const NamedBuffers&, const OnWait&) { checkpoint.abort(); });
 }
 
 auto restore(CheckpointHandle& self, const Arrays& arrays) {
   const Restored restored = self.run(arrays, Buffer::write, std::mem_fn(&Checkpoint::restore));
-  return std::tuple(restored.version, restored.parts, restored.part, restored.inherited);
+  return std::tuple(restored.version, restored.parts, restored.part, restored.inherited, restored.from_disk);
 }
 
 // A copy, since the checkpoint reuses its memory.
@@ -87,9 +94,11 @@ std::pair<int, int> protection(CheckpointHandle& self) {
 
 void define_checkpoints(py::module_& module) {
   py::class_<CheckpointHandle>(module, "Checkpoint")
-      .def(py::init<EndpointHandle&, int, const std::string&>(), py::keep_alive<1, 2>())
+      .def(py::init<EndpointHandle&, int, const std::string&, const std::string&, int>(), py::keep_alive<1, 2>())
       .def("begin_save", &begin_save)
       .def("end_save", &end_save)
+      .def("flush", &flush)
+      .def("durable", [](CheckpointHandle& self) { return self.get().durable(); })
       .def("close", &CheckpointHandle::close)
       .def("abort", &abort)
       .def("restore", &restore)

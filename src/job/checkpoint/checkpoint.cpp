@@ -1,5 +1,5 @@
 // Drives saves and restores in a real job, on the caller's thread. The collectives' own thread moves the copies of a
-// save that was begun.
+// save that was begun, and a `BackgroundWriter` writes them to disk.
 #include "sennit/checkpoint.hpp"
 
 #include <algorithm>
@@ -9,6 +9,10 @@
 #include "base/fork.hpp"
 #include "base/log.hpp"
 #include "base/on_wait.hpp"
+#include "base/typed_text.hpp"
+#include "job/checkpoint/disk/background_writer.hpp"
+#include "job/checkpoint/disk/takeover.hpp"
+#include "job/checkpoint/disk/two_level_restore.hpp"
 #include "job/checkpoint/restore.hpp"
 #include "job/checkpoint/save.hpp"
 #include "job/collectives/runtime.hpp"
@@ -26,6 +30,19 @@ Placement placement_of(Job& job, int copies) {
   return {addresses, copies};
 }
 
+/// The checkpoint's own folder. It is absolute, since the program may change its directory.
+Path folder_of(const CheckpointOptions& options) {
+  std::string typed(trimmed(options.folder));
+  if (typed.empty() || typed.find('\0') != std::string::npos)
+    throw Error(Errc::invalid_argument, "a checkpoint's folder must be a path, or empty for none");
+  if (const char* home = std::getenv("HOME"); home != nullptr && (typed == "~" || typed.starts_with("~/")))
+    typed.replace(0, 1, home);
+  std::error_code error;
+  const Path folder = std::filesystem::absolute(typed, error);
+  if (error) throw Error(Errc::system, fmt::format("cannot find the folder {}: {}", typed, error.message()));
+  return folder / folder_name_of(options.name);
+}
+
 /// All that a checkpoint holds for one epoch, and that goes with it.
 class Epoch {
  public:
@@ -35,6 +52,7 @@ class Epoch {
   Epoch(const Epoch&) = delete;
   // A rank that leaves `main` destroys its checkpoint before its job.
   ~Epoch() {
+    writer.reset();
     if (!save) return;
     collectives::Runtime::leave(group_);
     give_up();
@@ -48,7 +66,8 @@ class Epoch {
   }
 
   /// Advances the procedure until it is done, or until `enough`. If that throws, no collective is left pending.
-  void run(Procedure& procedure, const OnWait& on_wait, const std::function<bool()>& enough = {}) try {
+  template <class Steps>
+  void run(Steps& procedure, const OnWait& on_wait, const std::function<bool()>& enough = {}) try {
     while (!procedure.done() && !(enough && enough())) {
       await_collectives(on_wait);
       procedure.advance();
@@ -61,9 +80,23 @@ class Epoch {
   /// Aborts the checkpoint's group, since the other ranks would otherwise wait for this one's next step.
   void give_up() {
     group_.abort();
+    if (writer) writer->abandon();
     requests_.clear();
     save.reset();
+    writer.reset();
   }
+
+  /// Returns `wait(*writer)`, which no other rank may take for done if it throws.
+  template <class Wait>
+  auto await_writer(Wait wait) try {
+    return wait(*writer);
+  } catch (...) {
+    give_up();
+    throw;
+  }
+
+  /// A new group of all ranks, as a collective.
+  Group another_group(const OnWait& on_wait) { return collectives::Runtime::duplicate(group_, on_wait); }
 
   /// Throws the failure of the checkpoint's group, if it has one.
   void check() { group_.check(); }
@@ -71,6 +104,9 @@ class Epoch {
   const Seat seat;
   std::unique_ptr<Save> save;  ///< The save that is under way, from `begin_save` until `end_save`.
   bool has_saved = false;
+  bool is_whole = false;    ///< Whether a save or restore has shown that the ranks hold every part of the version.
+  bool is_offered = false;  ///< Whether the writer has been given that version.
+  std::unique_ptr<BackgroundWriter> writer;  ///< It exists from the first save or flush of a checkpoint with a folder.
 
  private:
   void await_collectives(const OnWait& on_wait) {
@@ -92,7 +128,11 @@ class Epoch {
 
 struct Checkpoint::State {
   State(Job& its_job, const CheckpointOptions& options)
-      : job(its_job), copies(options.copies), store(its_job.ledger(), options.name) {}
+      : job(its_job),
+        copies(options.copies),
+        store(its_job.ledger(), options.name, options.folder.empty() ? 0 : options.disk_every) {
+    if (!options.folder.empty()) folder.emplace(folder_of(options));
+  }
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
   Epoch& enter(const OnWait& on_wait) {
@@ -109,10 +149,63 @@ struct Checkpoint::State {
     if (!epoch || epoch->seat.epoch != job.epoch()) job.world().abort();
   }
 
-  void throw_if_refused(const Procedure& procedure) {
-    if (!procedure.refusal()) return;
-    if (procedure.names_differ()) epoch.reset();
-    throw_error(procedure.refusal()->code(), procedure.refusal()->what(), {});
+  void throw_if_refused(const std::optional<Error>& refusal, const Procedure& opening) {
+    if (!refusal) return;
+    if (opening.names_differ()) epoch.reset();
+    throw_error(refusal->code(), refusal->what(), {});
+  }
+
+  Site site() { return {files, *folder, epoch->seat, epoch->starter()}; }
+
+  /// Takes the folder over, unless the job has it already, and starts the epoch's writer.
+  void start_writer(const NamedBuffers& buffers, const OnWait& on_wait) {
+    if (!folder || epoch->writer) return;
+    Takeover takeover(site(), store, buffers, read_clock(CLOCK_REALTIME).count());
+    epoch->run(takeover, on_wait);
+    throw_if_refused(takeover.refusal(), takeover.opening());
+    const auto report = [this, log = Log(job.settings()), logs = job.rank() == 0](const std::optional<Error>& error) {
+      const std::scoped_lock lock(write_failure_mutex);
+      if (error && !write_failure && logs) log.write(LogLevel::warn, "{}", error->what());
+      write_failure = error;
+    };
+    try {
+      epoch->writer = std::make_unique<BackgroundWriter>(*folder, epoch->seat, epoch->another_group(on_wait), report);
+    } catch (...) {
+      epoch->give_up();
+      throw;
+    }
+  }
+
+  void offer() {
+    epoch->await_writer([this](BackgroundWriter& writer) { writer.offer(store.committed()); });
+    epoch->is_offered = true;
+  }
+
+  /// Runs a `Restore` or a `TwoLevelRestore`.
+  template <class Kind>
+  Restored restore(Kind& restore, const Procedure& opening, const OnWait& on_wait) {
+    epoch->run(restore, on_wait);
+    if (restore.corrupt_copies() != 0) {
+      Log(job.settings())
+          .write(LogLevel::warn,
+                 "rank {} has dropped {} of its copies of the checkpoint, which were corrupted in memory",
+                 epoch->seat.rank, restore.corrupt_copies());
+    }
+    const Restored& restored = restore.restored();
+    if (!restore.refusal() || restore.refusal()->code() != Errc::invalid_argument) epoch->is_whole = !restore.refusal();
+    if (restored.from_disk) epoch->is_offered = false;
+    throw_if_refused(restore.refusal(), opening);
+    if (restored) {
+      std::vector<int> parts = restored.inherited;
+      if (restored.part != Restored::kNoPart) parts.push_back(restored.part);
+      for (const int part : parts) readable.emplace(part, BufferIndex(buffers_of(part)));
+    }
+    return restored;
+  }
+
+  void require_folder() const {
+    owner.check();
+    if (!folder) throw Error(Errc::invalid_argument, "the checkpoint is only in memory: give it a folder");
   }
 
   void throw_if_given_up() {
@@ -130,6 +223,9 @@ struct Checkpoint::State {
     if (!epoch || !epoch->save) return 0;
     epoch->run(*epoch->save, on_wait);
     epoch->save.reset();
+    epoch->is_whole = true;
+    epoch->is_offered = false;
+    if (folder && store.committed().number % store.disk_every() == 0) offer();
     return store.committed().number;
   }
 
@@ -166,6 +262,10 @@ struct Checkpoint::State {
   Job& job;
   const int copies;
   Store store;
+  KernelFileSystem files;
+  std::optional<Folder> folder;
+  std::mutex write_failure_mutex;
+  std::optional<Error> write_failure;  ///< Why the last write to disk has failed, if it has.
   /// The state for the present epoch. It is destroyed before the store, into which its collectives may be writing.
   std::optional<Epoch> epoch;
   std::optional<std::uint32_t> gave_up_in;  ///< The epoch of the last `give_up`.
@@ -175,6 +275,7 @@ struct Checkpoint::State {
 
 Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options) : state_(make_process_bound<State>(job, options)) {
   if (options.copies < 0) throw Error(Errc::invalid_argument, "a checkpoint cannot have fewer than 0 copies");
+  if (options.disk_every < 1) throw Error(Errc::invalid_argument, "`disk_every` must be 1 or more");
 }
 
 Checkpoint::Checkpoint(Checkpoint&&) noexcept = default;
@@ -189,10 +290,12 @@ std::uint64_t Checkpoint::save(const NamedBuffers& buffers, const OnWait& on_wai
 
 void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) try {
   Epoch& epoch = state_->enter(on_wait);
+  state_->start_writer(buffers, on_wait);
+  if (epoch.writer) epoch.writer->release_written();
   if (!std::exchange(epoch.has_saved, true)) state_->warn_if_exposed();
   auto save = std::make_unique<Save>(state_->store, epoch.seat, epoch.starter(), buffers);
   epoch.run(*save, on_wait, [&] { return save->has_snapshot(); });
-  state_->throw_if_refused(*save);
+  state_->throw_if_refused(save->refusal(), *save);
   epoch.save = std::move(save);
 } catch (const std::bad_alloc&) {
   state_->give_up();
@@ -206,23 +309,47 @@ std::uint64_t Checkpoint::end_save(const OnWait& on_wait) {
 
 Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait) try {
   Epoch& epoch = state_->enter(on_wait);
-  Restore restore(state_->store, epoch.seat, epoch.starter(), buffers);
-  epoch.run(restore, on_wait);
-  if (restore.corrupt_copies() != 0) {
-    Log(state_->job.settings())
-        .write(LogLevel::warn, "rank {} has dropped {} of its copies of the checkpoint, which were corrupted in memory",
-               epoch.seat.rank, restore.corrupt_copies());
+  if (!state_->folder) {
+    Restore restore(state_->store, epoch.seat, epoch.starter(), buffers);
+    return state_->restore(restore, restore, on_wait);
   }
-  state_->throw_if_refused(restore);
-  if (restore.restored()) {
-    std::vector<int> parts = restore.restored().inherited;
-    if (restore.restored().part != Restored::kNoPart) parts.push_back(restore.restored().part);
-    for (const int part : parts) state_->readable.emplace(part, BufferIndex(state_->buffers_of(part)));
-  }
-  return restore.restored();
+  if (epoch.writer) epoch.await_writer([&](BackgroundWriter& writer) { writer.await_rest(on_wait); });
+  TwoLevelRestore restore(state_->site(), state_->store, buffers);
+  Restored restored = state_->restore(restore, restore.opening(), on_wait);
+  for (const std::string& warning : restore.warnings())
+    Log(state_->job.settings()).write(LogLevel::warn, "{}", warning);
+  return restored;
 } catch (const std::bad_alloc&) {
   state_->give_up();
   throw;
+}
+
+std::uint64_t Checkpoint::flush(const OnWait& on_wait) try {
+  state_->require_folder();
+  end_save(on_wait);
+  std::optional<Epoch>& epoch = state_->epoch;
+  if (!epoch) state_->job.world().check();
+  if (!epoch || !epoch->is_whole)
+    throw Error(Errc::invalid_argument,
+                "there is nothing to flush before a save or a restore has returned in this epoch");
+  if (state_->store.committed().number == 0) return 0;
+  state_->start_writer({}, on_wait);
+  const auto await = [&](BackgroundWriter& writer) { return writer.await_last_offer(on_wait); };
+  if (!epoch->is_offered || epoch->await_writer(await)) {
+    state_->offer();
+    if (const std::optional<Error> failure = epoch->await_writer(await)) throw Error(*failure);
+  }
+  return state_->store.committed().number;
+} catch (const std::bad_alloc&) {
+  state_->give_up();
+  throw;
+}
+
+std::uint64_t Checkpoint::durable() const {
+  state_->require_folder();
+  const std::scoped_lock lock(state_->write_failure_mutex);
+  if (state_->write_failure) throw Error(*state_->write_failure);
+  return state_->folder->durable;
 }
 
 void Checkpoint::abort() {

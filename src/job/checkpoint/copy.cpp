@@ -1,5 +1,7 @@
 #include "job/checkpoint/copy.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <isa-l/crc64.h>
 #include <sys/mman.h>
 
@@ -37,7 +39,7 @@ std::uint64_t extend_checksum(std::uint64_t checksum, ConstBytes bytes) {
 Copy::Copy(std::size_t size_bytes) { resize(size_bytes); }
 
 void Copy::resize(std::size_t size_bytes) {
-  if (size_bytes > capacity_bytes_ || size_bytes < capacity_bytes_ / 2) {
+  if (size_bytes > capacity_bytes_ || size_bytes < capacity_bytes_ / 2 || memory_.use_count() != 1) {
     *this = {};
     if (size_bytes > kMostCopyBytes) throw std::bad_alloc();
     // The room to grow costs nothing until it is touched.
@@ -45,13 +47,18 @@ void Copy::resize(std::size_t size_bytes) {
     void* memory = nullptr;
     if (::posix_memalign(&memory, capacity < kHugePage ? kAlignment : kHugePage, capacity) != 0) throw std::bad_alloc();
     if (capacity >= kHugePage) ::madvise(memory, capacity - capacity % kHugePage, MADV_HUGEPAGE);  // Only a hint.
-    memory_.reset(static_cast<std::byte*>(memory));
+    memory_.reset(static_cast<std::byte*>(memory), [](std::byte* bytes) { std::free(bytes); });
     capacity_bytes_ = capacity;
   }
   size_bytes_ = size_bytes;
 }
 
-void Copy::Free::operator()(std::byte* memory) const { std::free(memory); }
+std::string ranks_in_words(std::span<const Part> parts) {
+  constexpr std::size_t kMostNamed = 8;
+  const std::size_t named = std::min(parts.size(), kMostNamed);
+  return fmt::format("rank{} {}{}", parts.size() > 1 ? "s" : "", fmt::join(parts.first(named), ", "),
+                     parts.size() > named ? fmt::format(" and {} more", parts.size() - named) : "");
+}
 
 bool is_intact(ConstBytes copy, std::uint64_t version, Part part) {
   if (!buffers_in(copy)) return false;
@@ -62,6 +69,13 @@ bool is_intact(ConstBytes copy, std::uint64_t version, Part part) {
 }
 
 Slot saver_of(ConstBytes copy) { return load<Header>(copy.data()).saver; }
+
+void set_saver(Bytes copy, Slot saver) {
+  if (saver_of(copy) == saver) return;
+  store(copy.data() + offsetof(Header, saver), saver);
+  const ConstBytes body = copy.first(copy.size() - kChecksumBytes);
+  store(copy.data() + body.size(), extend_checksum(0, body));
+}
 
 std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy) {
   if (copy.size() < sizeof(Header) + kChecksumBytes) return std::nullopt;

@@ -4,7 +4,7 @@
 //   for each buffer: name bytes (8), data bytes (8) | names | data ... | CRC-64 (8)
 //
 // Each buffer's data starts at a multiple of 64 bytes. The checksum comes last, so that the start of a copy can be on
-// its way while the rest is still being written.
+// its way while the rest is still being written. Copies are also stored on disk, so this layout is part of that format.
 #pragma once
 
 #include <map>
@@ -19,6 +19,12 @@ using Rank = std::uint32_t;
 using Part = std::uint32_t;
 /// The number that the launcher gave a member. It stays when the job shrinks, and a replacement has the same.
 using Slot = std::uint32_t;
+/// Stands for the saver of a part that a larger job has left on disk, and that is no rank's own.
+inline constexpr Slot kNoSlot = UINT32_MAX;
+
+/// A version's number and its count of parts share one word in a vote.
+inline constexpr unsigned kPartsBits = 24;
+inline constexpr std::uint64_t kMostParts = (1U << kPartsBits) - 1, kMostVersion = (UINT64_MAX >> kPartsBits) - 1;
 
 /// No process has the addresses for a larger copy. Sums of such sizes do not overflow.
 inline constexpr std::uint64_t kMostCopyBytes = std::uint64_t{1} << 47;
@@ -27,6 +33,9 @@ inline constexpr std::uint64_t kMostCopyBytes = std::uint64_t{1} << 47;
 inline void require_of_peers(bool holds) {
   if (!holds) throw Error(Errc::protocol_error, "what the ranks say about the checkpoint does not fit together");
 }
+
+/// For messages: "rank 3", or "ranks 3, 5" and so on, with a count in place of all but the first few.
+std::string ranks_in_words(std::span<const Part> parts);
 
 struct SavedBuffer {
   std::string_view name;
@@ -38,18 +47,20 @@ class Copy {
   Copy() = default;
   /// Allocates a copy of this size, whose bytes are uninitialised.
   explicit Copy(std::size_t size_bytes);
+  Copy(Copy&&) = default;
+  Copy& operator=(Copy&&) = default;
 
+  /// The same memory, which `resize` then leaves alone. One thread must make and destroy all that share it.
+  Copy share() const { return {*this}; }
   Bytes bytes() const { return {memory_.get(), size_bytes_}; }
   /// Changes the size, and leaves the bytes uninitialised. It keeps the memory if that is about the right size, since
   /// touching new pages costs more than copying to them.
   void resize(std::size_t size_bytes);
 
  private:
-  struct Free {
-    void operator()(std::byte* memory) const;
-  };
+  Copy(const Copy&) = default;
 
-  std::unique_ptr<std::byte, Free> memory_;
+  std::shared_ptr<std::byte> memory_;
   std::size_t size_bytes_ = 0, capacity_bytes_ = 0;
 };
 
@@ -57,6 +68,8 @@ class Copy {
 bool is_intact(ConstBytes copy, std::uint64_t version, Part part);
 /// The slot of the member that saved an intact copy.
 Slot saver_of(ConstBytes copy);
+/// Gives an intact copy another saver, and the checksum to match.
+void set_saver(Bytes copy, Slot saver);
 /// The named buffers in a copy, or nothing if it is malformed. The checksum is not looked at.
 std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy);
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <set>
+#include <utility>
 
 #include "base/device_memory.hpp"
 #include "base/memory_range.hpp"
@@ -19,14 +20,21 @@ Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, s
       placement(std::move(job_placement)),
       first_size(jobs_first_size),
       dropped(std::move(dropped_slots)),
-      slot(rank) {
-  for (const Slot gone : dropped) slot += gone <= slot;
+      slot(slot_of(rank)) {
   const Holders all = placement.holders();
   holders.assign(all[rank].begin() + 1, all[rank].end());
   for (Rank owner = 0; owner < all.size(); ++owner) {
     if (owner != rank && std::ranges::count(all[owner], rank) != 0) owners.push_back(owner);
   }
 }
+
+Slot Seat::slot_of(Rank any) const {
+  Slot its_slot = any;
+  for (const Slot gone : dropped) its_slot += gone <= its_slot;
+  return its_slot;
+}
+
+bool Seat::lacks(Slot any) const { return any == kNoSlot || std::ranges::binary_search(dropped, any); }
 
 void Procedure::advance() {
   if (is_sharing_list_) {
@@ -61,6 +69,8 @@ void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
   opening_.vote = store_.vote();
   opening_.copies = seat_.placement.copies();
   opening_.inverted_copies = ~opening_.copies;
+  opening_.disk_every = store_.disk_every();
+  opening_.inverted_disk_every = ~opening_.disk_every;
   opening_.has_a_bad_list = names.size() != buffers.size() ? seat_.rank + 1 : 0;
   listed_ = store_.ledger().saved();
   opening_.longest_list = listed_.hashes.size();
@@ -77,7 +87,7 @@ bool Procedure::end_opening() {
       opening_.size_bytes <= kMostCopyBytes && opening_.has_a_bad_list <= seat_.placement.size());
   check_name();
   if (done_) return false;
-  require_of_peers(store_.is_possible(opening_.vote, seat_.first_size));
+  require_of_peers(store_.is_possible(opening_.vote, store_.disk_every() != 0 ? kMostParts : seat_.first_size));
   store_.follow(opening_.vote);
   if (opening_.saves != 0 && opening_.restores != 0) {
     refuse(Errc::invalid_argument,
@@ -85,6 +95,9 @@ bool Procedure::end_opening() {
   } else if (opening_.copies != ~opening_.inverted_copies) {
     refuse(Errc::invalid_argument, fmt::format("some ranks ask for {} copies of the checkpoint, and others for {}",
                                                ~opening_.inverted_copies, opening_.copies));
+  } else if (opening_.disk_every != ~opening_.inverted_disk_every) {
+    refuse(Errc::invalid_argument,
+           "either all ranks give the checkpoint a folder, with the same `disk_every`, or none");
   } else if (opening_.has_a_bad_list != 0) {
     refuse(Errc::invalid_argument, fmt::format("rank {} lists two buffers of one name, or a value that cannot be used",
                                                opening_.has_a_bad_list - 1));
@@ -116,6 +129,12 @@ void Procedure::check_name() {
 void Procedure::refuse(Errc code, const std::string& message) {
   refusal_.emplace(code, message);
   finish();
+}
+
+void OpeningOnly::take_step() {
+  if (!std::exchange(has_voted_, true))
+    return start_opening({.saves = call_ == Of::save, .restores = call_ == Of::restore}, buffers_);
+  if (end_opening()) finish();
 }
 
 }  // namespace sennit::checkpoint

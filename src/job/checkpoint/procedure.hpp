@@ -13,10 +13,14 @@ struct Seat {
   Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, std::uint32_t jobs_first_size,
        std::vector<Slot> dropped_slots = {});
 
+  Slot slot_of(Rank any) const;
+  /// Whether no rank has this slot any more.
+  bool lacks(Slot any) const;
+
   std::uint32_t epoch;
   Rank rank;
   Placement placement;
-  std::uint32_t first_size;   ///< The size that the job began with. No version has more parts.
+  std::uint32_t first_size;   ///< The size that the job began with. No version that it saved has more parts.
   std::vector<Slot> dropped;  ///< The slots that the job has gone on without, in ascending order.
   Slot slot;
   std::vector<Rank> holders;  ///< The other ranks that get a copy of what this one saves.
@@ -58,6 +62,7 @@ class Procedure {
     /// How many names this rank's ledger lists, and the inverse of that count with the rank's number as its lower half.
     /// Both are 0 if the ledger has no list.
     std::uint64_t longest_list = 0, shortest_list = 0;
+    std::uint64_t disk_every = 0, inverted_disk_every = 0;  ///< As in `Store`.
   };
 
   void start_opening(Opening own, const NamedBuffers& buffers);
@@ -85,6 +90,22 @@ class Procedure {
   SavedNames listed_;  ///< The ledger's names as of the opening, and then the shortest list of any rank.
   bool done_ = false;
   std::optional<Error> refusal_;
+};
+
+/// The first vote of a save or a restore, and no more. Ranks whose calls do not fit are refused before any uses a disk.
+class OpeningOnly final : public Procedure {
+ public:
+  enum class Of : bool { save, restore };
+
+  OpeningOnly(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers, Of call)
+      : Procedure(store, seat, std::move(start)), buffers_(std::move(buffers)), call_(call) {}
+
+ private:
+  void take_step() override;
+
+  const NamedBuffers buffers_;
+  const Of call_;
+  bool has_voted_ = false;
 };
 
 }  // namespace sennit::checkpoint

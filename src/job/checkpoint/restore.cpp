@@ -1,7 +1,6 @@
 #include "job/checkpoint/restore.hpp"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <utility>
@@ -36,7 +35,7 @@ void Restore::count_holdings() {
   corrupt_copies_ = std::erase_if(
       version.copies, [&](const auto& entry) { return !is_intact(entry.second.bytes(), version.number, entry.first); });
   for (const auto& [part, copy] : version.copies)
-    own_words_.push_back(part | (std::ranges::binary_search(seat_.dropped, saver_of(copy.bytes())) ? kOrphan : 0));
+    own_words_.push_back(part | (seat_.lacks(saver_of(copy.bytes())) ? kOrphan : 0));
 
   counts_.resize(seat_.placement.size());
   counts_[seat_.rank] = static_cast<std::uint32_t>(own_words_.size());
@@ -146,14 +145,11 @@ void Restore::fill_buffers() {
 }
 
 void Restore::refuse_for_loss(std::span<const Part> lost) {
-  constexpr std::size_t kMostNamed = 8;
-  const std::size_t named = std::min(lost.size(), kMostNamed);
-  refuse(Errc::data_lost,
-         fmt::format(
-             "version {} of {} is lost: no intact copy is left of what rank{} {}{} saved; more has "
-             "failed since the last save or restore than `copies` = {} allows",
-             store_.committed().number, store_.title(), lost.size() > 1 ? "s" : "", fmt::join(lost.first(named), ", "),
-             lost.size() > named ? fmt::format(" and {} more", lost.size() - named) : "", seat_.placement.copies()));
+  refuse(
+      Errc::data_lost,
+      fmt::format("version {} of {} is lost: no intact copy is left of what {} saved; more has failed since the last "
+                  "save or restore than `copies` = {} allows",
+                  store_.committed().number, store_.title(), ranks_in_words(lost), seat_.placement.copies()));
 }
 
 BufferIndex Restore::own_buffers() const {

@@ -10,16 +10,15 @@
 namespace sennit::checkpoint {
 namespace {
 
-constexpr unsigned kPartsBits = 24;
-
 std::uint64_t word_of(const Version& version) { return version.number << kPartsBits | version.parts; }
 
 }  // namespace
 
-Store::Store(std::shared_ptr<Ledger> ledger, std::string name)
+Store::Store(std::shared_ptr<Ledger> ledger, std::string name, std::uint64_t disk_every)
     : ledger_(std::move(ledger)),
       name_(std::move(name)),
-      name_hash_(crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(name_.data()), name_.size())) {}
+      name_hash_(crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(name_.data()), name_.size())),
+      disk_every_(disk_every) {}
 
 std::string Store::title() const {
   return name_.empty() ? "the checkpoint" : fmt::format("the checkpoint \"{}\"", name_);
@@ -43,8 +42,8 @@ bool Store::is_possible(const Vote& result, std::uint32_t most_parts) const {
     return true;
   // Only a rank that has no version can be without the latest.
   const std::uint64_t number = result.latest >> kPartsBits, parts = result.latest % (1U << kPartsBits);
-  return committed_.number == 0 && number != 0 && number != candidate_.number && number < UINT64_MAX >> kPartsBits &&
-         parts != 0 && parts <= most_parts;
+  return committed_.number == 0 && number != 0 && number != candidate_.number && number <= kMostVersion && parts != 0 &&
+         parts <= most_parts;
 }
 
 void Store::follow(const Vote& result) {
@@ -68,6 +67,13 @@ Version& Store::new_candidate(std::uint32_t parts) {
 void Store::commit() {
   spare_ = std::exchange(committed_, std::exchange(candidate_, {})).copies;
   knows_history_ = true;
+}
+
+void Store::forget() {
+  claim_->set_saved(true);
+  knows_history_ = false;
+  committed_ = {};
+  candidate_ = {};
 }
 
 Copy Store::allocate(Part part, std::size_t size_bytes) {

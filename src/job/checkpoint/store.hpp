@@ -32,10 +32,12 @@ enum class NameFault : std::uint8_t { none, too_many, in_use };
 class Store {
  public:
   /// All the stores of a process share its ledger.
-  explicit Store(std::shared_ptr<Ledger> ledger, std::string name = {});
+  explicit Store(std::shared_ptr<Ledger> ledger, std::string name = {}, std::uint64_t disk_every = 0);
 
   Ledger& ledger() const { return *ledger_; }
   std::uint64_t name_hash() const { return name_hash_; }
+  /// Each version whose number is a multiple of this goes to disk. It is 0 if the checkpoint has no folder.
+  std::uint64_t disk_every() const { return disk_every_; }
   /// For messages: "the checkpoint", followed by its name if it has one.
   std::string title() const;
   /// Takes the name for as long as this store lasts. `follow` and `new_candidate` need that to have succeeded.
@@ -54,6 +56,8 @@ class Store {
   /// Starts the version after the committed one, with no copies yet.
   Version& new_candidate(std::uint32_t parts);
   void commit();
+  /// Drops every version, to make way for one from disk. Until that is committed, the checkpoint counts as lost.
+  void forget();
   /// Memory for a copy of the candidate. It is taken from the version before last, if that had this part.
   Copy allocate(Part part, std::size_t size_bytes);
 
@@ -62,7 +66,7 @@ class Store {
   std::map<Part, Copy> spare_;  ///< Copies that are of no more use, kept for their memory.
   std::shared_ptr<Ledger> ledger_;
   std::string name_;
-  std::uint64_t name_hash_;
+  std::uint64_t name_hash_, disk_every_;
   std::unique_ptr<Ledger::Claim> claim_;
   bool knows_history_ = false;
 };

@@ -32,6 +32,16 @@ TEST(Python, ACheckpointRestoresArraysAndObjectsWithAReplacementOrWithout) {
   expect_all_ok(python("-n 3 --keep-going", "tests/bindings/python/checkpoints.py shrink || true"), 2);
 }
 
+// The sample must never change: it stands for what users have stored.
+TEST(Python, ACheckpointOnDiskIsRestoredByASmallerJobAndSoIsTheSample) {
+  const ShellResult result = job_script(fmt::format(R"(export PYTHONPATH={}/python OPENBLAS_NUM_THREADS=1; cd {}/tests
+    run() {{ sennit run -n $1 -- /usr/bin/python3 bindings/python/on_disk.py $dir/$2; }}
+    cp -r job/checkpoint/samples/format-1-python $dir/sample; run 3 new && run 2 new && run 1 sample)",
+                                                    SENNIT_BUILD_DIR, SENNIT_SOURCE_DIR));
+  EXPECT_EQ(result.status, 0) << result;
+  EXPECT_EQ(occurrences(result, "restored 1"), 3) << result;
+}
+
 TEST(Python, ACheckpointGoesOnAfterARefresh) {
   expect_all_ok(python("-n 3 --restart 1", "tests/bindings/python/refreshed_checkpoint.py"), 3);
 }

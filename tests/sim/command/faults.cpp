@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sim/faults/seed_sweep.hpp"
+#include "sim/storage/power_cuts.hpp"
 #include "sim/survival/combined_plan.hpp"
 #include "sim/survival/survival_run.hpp"
 
@@ -18,6 +19,7 @@ struct Arguments {
 
   template <class Visit>
   void for_each_mark(const sim::Marks& marks, Visit visit) const {
+    if (name == "power-cuts") return marks.for_each_of_power_cuts(visit);
     const bool survival = name != "faults";
     survival ? marks.for_each_of_survival(visit) : marks.for_each(visit);
     if (name == "checkpoints") marks.for_each_of_checkpoints(visit);
@@ -93,6 +95,11 @@ void define_sim_faults(CLI::App& command) { define_sweep(command, std::make_shar
 void define_sim_survival(CLI::App& command) {
   define_sweep(command,
                std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_survival}, .name = "survival"}));
+}
+
+void define_sim_power_cuts(CLI::App& command) {
+  define_sweep(command,
+               std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_power_cuts}, .name = "power-cuts"}));
 }
 
 void define_sim_checkpoints(CLI::App& command) {

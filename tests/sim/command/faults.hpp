@@ -8,5 +8,6 @@ namespace sennit::tool {
 void define_sim_faults(CLI::App& command);
 void define_sim_survival(CLI::App& command);
 void define_sim_checkpoints(CLI::App& command);
+void define_sim_power_cuts(CLI::App& command);
 
 }  // namespace sennit::tool

@@ -16,6 +16,9 @@ namespace sennit::sim {
 #define SENNIT_CHECKPOINT_MARKS(X) \
   X(saves_returned) X(saves_interrupted) X(saves_returned_only_elsewhere) X(restores_returned) X(restores_interrupted) \
   X(parts_inherited) X(corrupt_copies) X(losses_reported)
+#define SENNIT_POWER_CUT_MARKS(X) \
+  X(versions_called_durable) X(unsynced_changes_lost) X(restores_from_disk) X(restores_past_damage) \
+  X(disk_losses_reported) X(disk_calls_refused) X(jobs_refused_the_folder)
 // clang-format on
 
 struct Marks {
@@ -23,6 +26,7 @@ struct Marks {
   SENNIT_SIM_MARKS(SENNIT_FIELD)
   SENNIT_SURVIVAL_MARKS(SENNIT_FIELD)
   SENNIT_CHECKPOINT_MARKS(SENNIT_FIELD)
+  SENNIT_POWER_CUT_MARKS(SENNIT_FIELD)
 #undef SENNIT_FIELD
   Statistics library;
 
@@ -42,6 +46,13 @@ struct Marks {
   void for_each_of_checkpoints(Visit visit) const {
 #define SENNIT_VISIT(name) visit(#name, name);
     SENNIT_CHECKPOINT_MARKS(SENNIT_VISIT)
+#undef SENNIT_VISIT
+  }
+  /// Calls `visit(name, count)` for those of a run with checkpoints on disk.
+  template <class Visit>
+  void for_each_of_power_cuts(Visit visit) const {
+#define SENNIT_VISIT(name) visit(#name, name);
+    SENNIT_POWER_CUT_MARKS(SENNIT_VISIT)
 #undef SENNIT_VISIT
   }
   /// Calls `visit(name, count)` for those that only a survival run with a `CombinedPlan` is sure to reach.

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "sim/faults/seed_sweep.hpp"
+#include "sim/storage/power_cuts.hpp"
 #include "sim/survival/survival_run.hpp"
 
 int main(int argc, char** argv) {
@@ -11,6 +12,7 @@ int main(int argc, char** argv) {
   const bool suspends = argc > 2 && std::string_view(argv[2]) == "suspensions";
   const auto run = suspends                             ? sennit::sim::run_suspension
                    : checker.starts_with("survival-")   ? sennit::sim::run_survival
+                   : checker.starts_with("disk-")       ? sennit::sim::run_power_cuts
                    : checker.starts_with("checkpoint-") ? sennit::sim::run_checkpoints
                                                         : sennit::sim::run_faults;
   for (std::uint64_t seed = 1; seed <= kMostSeeds; seed += kBatch) {

@@ -37,10 +37,15 @@ class Commits:
         self.lost_state = LostState(lambda value: any(each.restores(value) for each in self._inventories.values()))
         self._uncommitted_steps: int | None = 0  # None once the loop has committed, in this call or an earlier one.
 
-    def go_back(self) -> bool:
+    def go_back(self, ranks: int) -> bool:
         """Gives the state what it held at the last commit. Returns false if there is none."""
         if not (restored := self._checkpoint.restore()):
             return False
+        if restored.parts < ranks or (restored.parts > ranks and not self._may_shrink):
+            raise RuntimeError(
+                f"the commit on disk is of {restored.parts} ranks, and this job has {ranks}: start as many, or give "
+                "`wait_for_replacements` to go on with fewer"
+            )
         self._load(restored)
         if restored.version != _FIRST_VERSION:
             self._resumed, self._uncommitted_steps = restored, None

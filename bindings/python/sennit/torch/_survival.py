@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import os
 import warnings
 from collections.abc import Callable, Iterator
 from datetime import timedelta
@@ -13,7 +14,7 @@ import torch
 import torch.distributed as dist
 
 from ..checkpoint import Checkpoint
-from ..errors import PeerFailed
+from ..errors import Error, PeerFailed
 from ..job import join
 from . import _joining
 from ._commits import Commits, global_generators
@@ -45,6 +46,16 @@ def _unspecialized_scripts() -> Iterator[None]:
         _set_fusion_strategy(before)
 
 
+def _flush(checkpoint: Checkpoint) -> None:
+    """A full disk must not cost the program the model that it has just trained."""
+    try:
+        checkpoint.flush()
+    except PeerFailed:
+        raise
+    except Error as error:
+        warnings.warn(str(error), RuntimeWarning, stacklevel=3)
+
+
 # `allow_pickle` commits a state that holds instances of any class; no gain in speed was measured. It is off because
 # loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key may run code in this
 # process. See journal/bugs/suspected-torch.md.
@@ -56,6 +67,7 @@ def survive(
     timeout: timedelta = dist.default_pg_timeout,
     allow_pickle: bool = False,
     copies: int = 2,
+    folder: str | os.PathLike[str] | None = None,
 ) -> T:
     """Makes the default process group, and returns `train(state)` once every rank's call has returned.
 
@@ -66,6 +78,8 @@ def survive(
     What the state holds must be tensors and plain data, unless every rank gives `allow_pickle`, and so lets the others
     run code in it. Raises `sennit.DataLost` if more than `copies` machines have failed at once and taken a rank's state
     with them, and `sennit.WrittenOff` in a process that the job has gone on without.
+
+    With a `folder`, commits are also written there in the background, and a later job goes on from the last of those.
     """
     if dist.is_initialized() or _joining.has_joined():
         raise RuntimeError(
@@ -75,17 +89,20 @@ def survive(
     inventory.pack(StorageWriter())  # What cannot be committed is refused before any other rank waits for this one.
     job = join(timeout.total_seconds(), survive=True, **_joining.SETTINGS)
     joined, store = _joining.adopt(job, from_launcher=True, survives=True), NoStore()
-    checkpoint, first_state = Checkpoint(job, copies, name="sennit.torch"), FirstState(job, state, allow_pickle)
+    checkpoint = Checkpoint(job, copies, name="sennit.torch", folder=folder)
+    first_state = FirstState(job, state, allow_pickle)
     while True:
         try:
             commits = Commits(checkpoint, inventory, wrappers := Wrappers(), wait_for_replacements is not None)
-            if not commits.go_back():
+            if not commits.go_back(job.size):
                 first_state.share()
                 commits.save()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             state._commits = commits
             with _unspecialized_scripts(), wrappers.watching(), commits.lost_state.watching():
                 result = train(state)
+            if folder is not None:
+                _flush(checkpoint)
             job.finish()
             return result
         except BaseException as error:

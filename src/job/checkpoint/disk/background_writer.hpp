@@ -1,0 +1,66 @@
+// The thread that writes a checkpoint's versions to disk during one epoch, with a group of its own.
+//
+// Every rank offers the same versions in the same order. When all threads are free, they agree on the newest offer that
+// any of them has, and write that. So a save never waits for the disk, and the last offer is always written.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "job/checkpoint/disk/folder.hpp"
+#include "job/checkpoint/procedure.hpp"
+
+namespace sennit::checkpoint {
+
+class BackgroundWriter {
+ public:
+  /// Is called on the thread as each write is decided, with its failure if it has one.
+  using Report = std::function<void(const std::optional<Error>&)>;
+
+  BackgroundWriter(Folder& folder, const Seat& seat, Group group, Report report);
+  /// Waits until the last offer is written, unless `abandon` was called.
+  ~BackgroundWriter();
+
+  /// Shares the version's memory until it is written or passed over.
+  void offer(const Version& version);
+  /// Waits until the last offer is durable, or returns why it is not. Throws if the group has failed.
+  std::optional<Error> await_last_offer(const OnWait& on_wait);
+  /// Waits until the thread has also removed older versions, so that it leaves the `Folder` alone.
+  void await_rest(const OnWait& on_wait);
+  /// Lets go of the versions that have been written, so that the store can use their memory again. The thread does not
+  /// do that itself, since `Copy` counts on one thread doing all sharing.
+  void release_written();
+  /// Fails the group on every rank, and makes the thread end soon.
+  void abandon();
+
+ private:
+  void run();
+  /// Returns the number of the offer that all ranks will write, or 0 if the thread is to end.
+  std::uint64_t choose();
+  void write(std::uint64_t number, const Version& version);
+  void await(const std::uint64_t& reached, const OnWait& on_wait);
+  /// Changes the state under the lock, and wakes whoever waits for it.
+  template <class Change>
+  void change(Change change);
+
+  Folder& folder_;
+  const Seat& seat_;
+  Group group_;
+  const Report report_;
+  std::stop_source abandoned_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<std::uint64_t, Version> offers_;  ///< By their numbers, which count from 1.
+  /// The numbers of the last offer that was made, that the thread has taken, whose write is decided, and that the
+  /// thread is done with.
+  std::uint64_t offered_ = 0, taken_ = 0, decided_ = 0, finished_ = 0;
+  bool is_choosing_ = false;  ///< Whether a vote is under way, so that any offer may be the one to be written.
+  bool is_closing_ = false;
+  std::optional<Error> refusal_;  ///< That of the write which was decided last.
+  std::exception_ptr breakdown_;  ///< What has ended the thread.
+  std::jthread thread_;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,65 @@
+// All that checkpoints ask of a disk. The simulator's model of a power cut stands behind the same calls.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "sennit/buffers.hpp"
+
+namespace sennit::checkpoint {
+
+using Path = std::filesystem::path;
+
+/// Every call throws `std::system_error` if it fails. A change to a folder's names outlives a power cut only after
+/// `sync` of that folder.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  /// Each of these two returns false if the name exists. Of processes that race, exactly one gets true.
+  virtual bool make_folder(const Path& path) = 0;
+  virtual bool make_file(const Path& path) = 0;
+  /// Fills an empty file with both ranges, and syncs it.
+  virtual void write(const Path& path, ConstBytes body, ConstBytes trailer) = 0;
+  virtual void sync(const Path& folder) = 0;
+  /// Changes a name within one folder, in one step.
+  virtual void rename(const Path& from, const Path& to) = 0;
+  /// Removes a file, or a folder with all that it holds. It need not exist.
+  virtual void remove(const Path& path) = 0;
+
+  /// The names in a folder. There are none if it does not exist.
+  virtual std::vector<std::string> list(const Path& folder) = 0;
+  /// The size of a file in bytes, or nothing if it does not exist.
+  virtual std::optional<std::uint64_t> size(const Path& path) = 0;
+  virtual void read(const Path& path, std::uint64_t offset, Bytes into) = 0;
+  /// A number that differs between any two folders of one machine.
+  virtual std::uint64_t identity(const Path& folder) = 0;
+};
+
+class KernelFileSystem final : public FileSystem {
+ public:
+  /// Once a stop is requested, a long `write` soon fails.
+  explicit KernelFileSystem(std::stop_token stop = {}) : stop_(std::move(stop)) {}
+
+  bool make_folder(const Path& path) override;
+  bool make_file(const Path& path) override;
+  void write(const Path& path, ConstBytes body, ConstBytes trailer) override;
+  void sync(const Path& folder) override;
+  void rename(const Path& from, const Path& to) override;
+  void remove(const Path& path) override;
+  std::vector<std::string> list(const Path& folder) override;
+  std::optional<std::uint64_t> size(const Path& path) override;
+  void read(const Path& path, std::uint64_t offset, Bytes into) override;
+  std::uint64_t identity(const Path& folder) override;
+
+ private:
+  /// Writes the start of the bytes, and returns the rest. That is empty unless a call has failed, as `errno` tells.
+  ConstBytes write_some(int file, ConstBytes bytes) const;
+
+  std::stop_token stop_;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,68 @@
+// What a checkpoint's folder holds. docs/internals/checkpoint-format.md defines it, and every later release must read
+// it. That includes the layout of a `Copy`, which is stored as it is.
+#pragma once
+
+#include "job/checkpoint/copy.hpp"
+#include "job/checkpoint/disk/file_system.hpp"
+
+namespace sennit::checkpoint {
+
+inline constexpr std::uint64_t kFormat = 1;
+/// The highest number of a job in a folder. Adding to it does not overflow.
+inline constexpr std::uint64_t kMostJob = UINT64_MAX - (std::uint64_t{1} << 33);
+
+/// Names one attempt to write a version. The later attempt is the greater, and all zero stands for none.
+struct WriteId {
+  std::uint64_t job = 0;  ///< The number with which the job took the folder over.
+  std::uint64_t epoch = 0;
+  std::uint64_t write = 0;  ///< Counts the job's attempts.
+  std::uint64_t version = 0, parts = 0;
+
+  auto operator<=>(const WriteId&) const = default;
+  explicit operator bool() const { return job != 0; }
+  bool is_possible() const;
+};
+
+/// A name in a checkpoint's folder.
+struct Entry {
+  enum class Kind : std::uint8_t {
+    partial,    ///< A folder of parts that are being written.
+    written,    ///< The same folder, once every disk of the job has synced its parts.
+    committed,  ///< The same again, once it is `written` on every disk.
+    mark,       ///< An empty file beside that, so that the loss of either is noticed.
+    discarded,  ///< A `partial` folder that is being removed.
+    claim,      ///< An empty file, by which a job takes the folder over. Its id has only `job`.
+  };
+
+  /// Returns nothing for a name that this format does not have.
+  static std::optional<Entry> parse(const std::string& name);
+  std::string name() const;
+  bool commits() const { return kind == Kind::committed || kind == Kind::mark; }
+
+  WriteId id;
+  Kind kind;
+};
+
+/// The entries of one checkpoint's folder, on one disk.
+struct Listing {
+  Listing() = default;
+  Listing(FileSystem& files, const Path& folder);
+
+  WriteId latest_committed() const;
+  std::uint64_t latest_job() const;
+
+  std::vector<Entry> entries;
+  std::uint64_t later_format = 0;  ///< The highest format of any entry that a later release has made, or 0.
+};
+
+/// The name of the folder that the checkpoint of this name has within the user's.
+std::string folder_name_of(std::string_view checkpoint_name);
+std::string file_name_of(Part part);
+
+/// Fills the part's empty file in the `partial` folder, and syncs it.
+void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy);
+/// Returns the part from the checkpoint's folder, or nothing if its file is missing. Throws `std::system_error` if it
+/// cannot be read, with `bad_message` if it is torn, corrupt or of another write.
+std::optional<Copy> read_part(FileSystem& files, const Path& folder, const WriteId& id, Part part);
+
+}  // namespace sennit::checkpoint

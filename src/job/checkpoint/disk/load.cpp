@@ -1,0 +1,88 @@
+#include "job/checkpoint/disk/load.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace sennit::checkpoint {
+
+using Kind = Collective::Kind;
+
+void Load::read(Part part) {
+  const std::uint64_t before = std::exchange(failure_, 0);
+  attempt([&] {
+    std::optional<Copy> copy = read_part(site_.files, site_.folder.path, id_, part);
+    if (!copy) return;
+    copies_[part] = *std::move(copy);
+    found_[part] = 1;
+  });
+  if (failure_ != 0) damage_ = failure_to(fmt::format("read part {} of version {} in", part, id_.version));
+  failure_ = std::max(failure_, before);
+}
+
+std::vector<Part> Load::missing() const {
+  std::vector<Part> parts;
+  for (Part part = 0; part < id_.parts; ++part) {
+    if (found_[part] == 0) parts.push_back(part);
+  }
+  return parts;
+}
+
+void Load::count(void (Load::*if_complete)(), void (Load::*otherwise)()) {
+  after({Kind::all_reduce, found_, found_, ReduceOp::max},
+        [=, this] { (this->*(missing().empty() ? if_complete : otherwise))(); });
+}
+
+void Load::read_own_share() {
+  found_.resize(id_.parts);
+  for (Part part = site_.seat.rank; part < id_.parts; part += site_.seat.placement.size()) read(part);
+  count(&Load::forget, &Load::find_neighbours);
+}
+
+void Load::find_neighbours() {
+  identities_.resize(site_.seat.placement.size());
+  std::uint64_t& own = identities_[site_.seat.rank];
+  const std::uint64_t before = failure_;  // A new machine has no folder yet.
+  attempt([&] { own = site_.files.identity(site_.folder.path); });
+  failure_ = before;
+  after({Kind::all_gather, {&own, 1}, identities_}, [this] { read_missing(); });
+}
+
+void Load::read_missing() {
+  const Seat& seat = site_.seat;
+  std::size_t neighbours = 0, own_index = 0;
+  for (Rank rank = 0; rank < identities_.size(); ++rank) {
+    if (rank == seat.rank) own_index = neighbours;
+    neighbours += seat.placement.share_machine(rank, seat.rank) && identities_[rank] == identities_[seat.rank];
+  }
+  const std::vector<Part> parts = missing();
+  for (std::size_t index = own_index; index < parts.size(); index += neighbours) read(parts[index]);
+  count(&Load::forget, &Load::refuse_for_loss);
+}
+
+void Load::refuse_for_loss() {
+  after_largest(failure_, [this] {
+    refusal_.emplace(
+        Errc::data_lost,
+        fmt::format("version {} of {} in {} is lost: none of the job's disks has an intact copy of what {} "
+                    "saved{}; `sennit checkpoint verify` tells more",
+                    id_.version, store_.title(), site_.folder.path.string(), ranks_in_words(missing()),
+                    failure_ != 0 ? fmt::format(" ({})", failure_to("read a file in")) : ""));
+  });
+}
+
+void Load::forget() {
+  store_.forget();
+  after({Kind::barrier}, [this] { take_in(); });
+}
+
+void Load::take_in() {
+  const Seat& seat = site_.seat;
+  for (const auto& [part, copy] : copies_)
+    set_saver(copy.bytes(), part < seat.placement.size() ? seat.slot_of(part) : kNoSlot);
+  store_.new_candidate(static_cast<std::uint32_t>(id_.parts)) = {id_.version, static_cast<std::uint32_t>(id_.parts),
+                                                                 std::move(copies_)};
+  after({Kind::barrier}, [this] { store_.commit(); });
+}
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,78 @@
+// The procedures of the disk level are, like `Procedure`, steps with collectives between them. They reach the disk only
+// through `FileSystem`, so the simulator runs them as shipped. docs/internals/checkpoint-format.md has the protocol.
+#pragma once
+
+#include <system_error>
+#include <utility>
+
+#include "job/checkpoint/disk/folder.hpp"
+#include "job/checkpoint/procedure.hpp"
+
+namespace sennit::checkpoint {
+
+/// All that a step may touch.
+struct Site {
+  FileSystem& files;
+  Folder& folder;
+  const Seat& seat;
+  StartCollective start;
+};
+
+class DiskSteps {
+ public:
+  DiskSteps(const DiskSteps&) = delete;
+
+  /// These three are as in `Procedure`.
+  void advance() { std::exchange(next_, nullptr)(); }
+  bool done() const { return !next_; }
+  const std::optional<Error>& refusal() const { return refusal_; }
+
+ protected:
+  /// A step that names no next one is the last.
+  using Step = std::function<void()>;
+
+  DiskSteps(Site site, Step first) : site_(std::move(site)), next_(std::move(first)) {}
+  ~DiskSteps() = default;
+
+  /// Returns to the driver first, which may want to act on what is known so far.
+  void without_waiting(Step next) { next_ = std::move(next); }
+  void after(const Collective& collective, Step next) {
+    next_ = std::move(next);
+    site_.start(collective);
+  }
+  /// Gives each 64-bit field of `words` the largest value that any rank has there.
+  template <class Words>
+  void after_largest(Words& words, Step next) {
+    const Values fields(&words, sizeof words / sizeof(std::uint64_t), element_type_of<std::uint64_t>());
+    after({Collective::Kind::all_reduce, fields, fields, ReduceOp::max}, std::move(next));
+  }
+  /// Runs another procedure to its end first.
+  template <class Inner>
+  void after_all_of(Inner& inner, Step next) {
+    inner.advance();
+    if (inner.done()) return next();
+    next_ = [this, &inner, next = std::move(next)] { after_all_of(inner, next); };
+  }
+
+  /// Calls `work`, and notes its failure in `failure_`, which a vote then shares.
+  template <class Work>
+  void attempt(Work work) try {
+    work();
+  } catch (const std::system_error& error) {
+    failure_ = (std::uint64_t{site_.seat.rank} + 1) << 32 | static_cast<std::uint32_t>(error.code().value());
+  }
+  /// The failure in words: "rank 3 cannot <what> <the folder>: <cause>".
+  std::string failure_to(std::string_view what) const;
+  /// Makes a folder, and those above it.
+  void make_folders(const Path& path) const;
+  Path path_of(const Entry& entry) const { return site_.folder.path / entry.name(); }
+
+  const Site site_;
+  std::uint64_t failure_ = 0;  ///< 0, or a rank's number plus one in the upper half and its `errno` in the lower.
+  std::optional<Error> refusal_;
+
+ private:
+  Step next_;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,64 @@
+#include "job/checkpoint/disk/takeover.hpp"
+
+#include <fmt/core.h>
+
+namespace sennit::checkpoint {
+
+Takeover::Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t wall_time_ns)
+    : DiskSteps(std::move(site),
+                [this] {
+                  after_all_of(opening_, [this] {
+                    refusal_ = opening_.refusal();
+                    if (!refusal_) after_all_of(before_, [this] { choose_number(); });
+                  });
+                }),
+      opening_(store, site_.seat, site_.start, std::move(buffers), OpeningOnly::Of::save),
+      number_(site_.seat.rank == 0 ? wall_time_ns : 0) {}
+
+void Takeover::choose_number() {
+  if (site_.folder.job != 0 || refuse_if_taken(before_)) return;
+  after_largest(number_, [this] { note_number(); });
+}
+
+void Takeover::note_number() {
+  // The clock's low bits still tell this job from one that starts beside it.
+  if (number_ <= before_.latest_job()) number_ = before_.latest_job() + 1 + number_ % UINT32_MAX;
+  // A rank that is written off may make its claim very late. So all know the number first, and will go above it.
+  site_.folder.latest_job = std::min(number_, kMostJob);
+  after({Collective::Kind::barrier}, [this] { claim(); });
+}
+
+void Takeover::claim() {
+  attempt([this] {
+    if (number_ > kMostJob) throw std::system_error(std::make_error_code(std::errc::value_too_large));
+    make_folders(site_.folder.path);
+    site_.files.make_file(path_of({{number_}, Entry::Kind::claim}));
+  });
+  after_largest(failure_, [this] { after_all_of(after_, [this] { conclude(); }); });
+}
+
+void Takeover::conclude() {
+  if (failure_ != 0) {
+    refusal_.emplace(Errc::system, failure_to("write to the checkpoint's folder"));
+  } else if (!refuse_if_taken(after_) && after_.latest_job() > number_) {
+    refusal_.emplace(Errc::invalid_argument,
+                     fmt::format("another job is starting to save to {}: give each job a folder of its own",
+                                 site_.folder.path.string()));
+  }
+  if (refusal_) return attempt([this] { site_.files.remove(path_of({{number_}, Entry::Kind::claim})); });
+  site_.folder.job = number_;
+}
+
+bool Takeover::refuse_if_taken(const Survey& survey) {
+  refusal_ = survey.obstacle();
+  if (!refusal_ && !survey.is_replaceable()) {
+    refusal_.emplace(Errc::invalid_argument,
+                     fmt::format("{} holds version {} of a checkpoint that this job has not restored, and a save would "
+                                 "replace it: call `restore` first, or remove the folder to start afresh, or, if "
+                                 "another job is saving there, give this one a folder of its own",
+                                 site_.folder.path.string(), survey.latest().version));
+  }
+  return refusal_.has_value();
+}
+
+}  // namespace sennit::checkpoint

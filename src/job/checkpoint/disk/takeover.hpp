@@ -1,0 +1,33 @@
+// Makes a job the folder's one writer, before its first save. It holds no lock, which a paused process could keep.
+//
+// The job leaves a claim with a higher number than any before, and then looks again at what is committed. An earlier
+// job commits, and then looks for a higher claim. So either this job sees that commit, and is refused since it did not
+// start from it, or the other sees this claim, and calls nothing durable any more.
+#pragma once
+
+#include "job/checkpoint/disk/survey.hpp"
+
+namespace sennit::checkpoint {
+
+class Takeover final : public DiskSteps {
+ public:
+  /// Rank 0's `wall_time_ns` becomes the job's number, unless the folder has a higher one. So jobs that have shared no
+  /// disk are still in the order of their starts.
+  Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t wall_time_ns);
+
+  const Procedure& opening() const { return opening_; }
+
+ private:
+  void choose_number();
+  void note_number();
+  void claim();
+  void conclude();
+  /// Returns whether it has refused the takeover.
+  bool refuse_if_taken(const Survey& survey);
+
+  OpeningOnly opening_;
+  Survey before_{site_}, after_{site_};
+  std::uint64_t number_;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,77 @@
+#include "job/checkpoint/disk/two_level_restore.hpp"
+
+#include <fmt/core.h>
+
+namespace sennit::checkpoint {
+
+// The survey comes first, so that a replacement which gets a copy also knows whose the folder is.
+TwoLevelRestore::TwoLevelRestore(Site site, Store& store, NamedBuffers buffers)
+    : DiskSteps(std::move(site),
+                [this] {
+                  after_all_of(opening_, [this] {
+                    refusal_ = opening_.refusal();
+                    if (!refusal_) survey([this] { try_memory(); });
+                  });
+                }),
+      store_(store),
+      opening_(store, site_.seat, site_.start, buffers, OpeningOnly::Of::restore),
+      from_memory_(store, site_.seat, site_.start, buffers),
+      from_disk_(store, site_.seat, site_.start, std::move(buffers)) {}
+
+void TwoLevelRestore::survey(Step next) { after_all_of(survey_.emplace(site_), std::move(next)); }
+
+void TwoLevelRestore::try_memory() {
+  after_all_of(from_memory_, [this] {
+    const std::optional<Error>& refusal = from_memory_.refusal();
+    if (refusal ? refusal->code() == Errc::data_lost : !from_memory_.restored()) return try_disk();
+    refusal_ = refusal;
+    restored_ = from_memory_.restored();
+  });
+}
+
+void TwoLevelRestore::try_disk() {
+  const Folder& folder = site_.folder;
+  const WriteId& latest = survey_->latest();
+  // Every disk has every commit, so one that cannot be read matters only if no other has any.
+  if (const std::optional<Error> obstacle = survey_->obstacle()) {
+    if (!latest || obstacle->code() != Errc::system) return void(refusal_ = obstacle);
+    if (site_.seat.rank == 0) warnings_.emplace_back(obstacle->what());
+  }
+  if (folder.job != 0 && latest.job > folder.job) {
+    return refuse_for_loss(fmt::format("a later job has taken {} over", folder.path.string()));
+  }
+  if (folder.durable != 0 && (latest.job != folder.job || latest.version < folder.durable)) {
+    return refuse_for_loss(
+        fmt::format("none of the job's disks has version {} in {}", folder.durable.load(), folder.path.string()));
+  }
+  if (!latest) return void(refusal_ = from_memory_.refusal());
+  after_all_of(load_.emplace(site_, store_, latest), [this] { after_load(); });
+}
+
+void TwoLevelRestore::refuse_for_loss(std::string_view cause) {
+  refusal_.emplace(Errc::data_lost, fmt::format("{} is lost in memory, and {}", store_.title(), cause));
+}
+
+void TwoLevelRestore::after_load() {
+  if (load_->refusal()) {
+    // A job that is still running removes a version once it has committed the next.
+    return survey([this] {
+      if (survey_->latest() > load_->id()) return try_disk();
+      site_.folder.met = std::max(site_.folder.met, load_->id());
+      refusal_ = load_->refusal();
+    });
+  }
+  site_.folder.met = std::max(site_.folder.met, load_->id());
+  if (!load_->damage().empty()) warnings_.push_back(load_->damage() + "; another copy is used");
+  if (from_memory_.refusal() && site_.seat.rank == 0) {
+    warnings_.push_back(
+        fmt::format("{}; going back to version {} on disk", from_memory_.refusal()->what(), load_->id().version));
+  }
+  after_all_of(from_disk_, [this] {
+    refusal_ = from_disk_.refusal();
+    restored_ = from_disk_.restored();
+    restored_.from_disk = true;
+  });
+}
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,38 @@
+// Restores from memory if that has a complete version, and otherwise the latest that is committed on any disk.
+#pragma once
+
+#include "job/checkpoint/disk/load.hpp"
+#include "job/checkpoint/disk/survey.hpp"
+#include "job/checkpoint/restore.hpp"
+
+namespace sennit::checkpoint {
+
+class TwoLevelRestore final : public DiskSteps {
+ public:
+  /// No `Write` of this rank's may be under way.
+  TwoLevelRestore(Site site, Store& store, NamedBuffers buffers);
+
+  const Procedure& opening() const { return opening_; }
+  /// These two are as in `Restore`.
+  const Restored& restored() const { return restored_; }
+  std::size_t corrupt_copies() const { return from_memory_.corrupt_copies(); }
+  /// What is worth a line in this rank's log, though the restore has succeeded.
+  const std::vector<std::string>& warnings() const { return warnings_; }
+
+ private:
+  void survey(Step next);
+  void try_memory();
+  void try_disk();
+  void after_load();
+  void refuse_for_loss(std::string_view cause);
+
+  Store& store_;
+  OpeningOnly opening_;
+  Restore from_memory_, from_disk_;
+  std::optional<Survey> survey_;
+  std::optional<Load> load_;
+  Restored restored_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,156 @@
+#include "job/checkpoint/disk/write.hpp"
+
+#include <fmt/core.h>
+
+namespace sennit::checkpoint {
+
+using Kind = Entry::Kind;
+
+void Write::then(const std::function<void()>& work, void (Write::*next)()) {
+  attempt(work);
+  vote_.has_keeper = is_keeper_;
+  if (is_keeper_ || failure_ != 0) {
+    attempt([this] { vote_.is_overtaken = Listing(site_.files, site_.folder.path).latest_job() > id_.job; });
+  }
+  vote_.failure = failure_;
+  after_largest(vote_, [this, next] {
+    vote_.failure != 0 || vote_.is_overtaken != 0 || vote_.has_keeper == 0 ? refuse() : (this->*next)();
+  });
+}
+
+void Write::refuse() {
+  failure_ = vote_.failure;
+  const std::string lead = fmt::format("version {} of the checkpoint is not durable", id_.version);
+  const std::string folder = site_.folder.path.string();
+  if (vote_.is_overtaken != 0) {
+    refusal_.emplace(Errc::invalid_argument,
+                     fmt::format("{}: a later job has taken {} over; give each job a folder of its own", lead, folder));
+  } else if (failure_ != 0) {
+    refusal_.emplace(Errc::system, fmt::format("{}: {}", lead, failure_to("write it to")));
+  } else {
+    refusal_.emplace(Errc::system, fmt::format("{}: its folder in {} existed already", lead, folder));
+  }
+  if (!is_keeper_ || may_be_committed_) return;
+  for (const Kind kind : {Kind::partial, Kind::written}) attempt([&] { site_.files.remove(path_as(kind)); });
+}
+
+void Write::begin() {
+  Folder& folder = site_.folder;
+  id_ = {folder.job, site_.seat.epoch, ++folder.writes, version_.number, version_.parts};
+  const auto work = [&] {
+    make_folders(folder.path);
+    try {
+      is_keeper_ = site_.files.make_folder(path_as(Kind::partial));
+    } catch (const std::system_error&) {
+      tidy();  // A full disk may have no room even for a folder, and so no keeper.
+      is_keeper_ = site_.files.make_folder(path_as(Kind::partial));
+    }
+    if (is_keeper_) {
+      tidy();
+      site_.files.make_file(path_of({{id_.job}, Kind::claim}));
+    }
+    if (version_.copies.contains(site_.seat.rank))
+      has_own_file_ = site_.files.make_file(path_as(Kind::partial) / file_name_of(site_.seat.rank));
+  };
+  then(work, &Write::write_parts);
+}
+
+void Write::write_parts() {
+  const auto work = [this] {
+    if (has_own_file_) write_copy(site_.seat.rank);
+    for (const auto& [part, copy] : version_.copies) {
+      if (part != site_.seat.rank && site_.files.make_file(path_as(Kind::partial) / file_name_of(part)))
+        write_copy(part);
+    }
+  };
+  then(work, &Write::seal);
+}
+
+void Write::write_copy(Part part) {
+  const ConstBytes copy = version_.copies.at(part).bytes();
+  write_part(site_.files, path_as(Kind::partial) / file_name_of(part), id_, copy);
+  // A copy that was overwritten in memory must not take the place of a good version.
+  if (!is_intact(copy, id_.version, part)) throw std::system_error(std::make_error_code(std::errc::bad_message));
+  own_files_.push_back(path_as(Kind::committed) / file_name_of(part));
+}
+
+void Write::seal() {
+  const auto work = [this] {
+    if (!is_keeper_) return;
+    site_.files.sync(path_as(Kind::partial));
+    site_.files.rename(path_as(Kind::partial), path_as(Kind::written));
+    site_.files.sync(site_.folder.path);
+    if (!site_.folder.is_path_synced) sync_folders_above();
+  };
+  then(work, &Write::commit);
+}
+
+// Whoever made them may have died before it could sync them.
+void Write::sync_folders_above() {
+  for (Path path = site_.folder.path; path.has_relative_path();) {
+    try {
+      site_.files.sync(path = path.parent_path());
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
+    }
+  }
+  site_.folder.is_path_synced = true;
+}
+
+void Write::commit() {
+  may_be_committed_ = true;
+  const auto work = [this] {
+    if (!is_keeper_) return;
+    site_.files.rename(path_as(Kind::written), path_as(Kind::committed));
+    site_.files.make_file(path_as(Kind::mark));
+    site_.files.sync(site_.folder.path);
+  };
+  then(work, &Write::announce);
+}
+
+// A survivor may have voted before a written-off keeper committed, and have gone back to an older version since.
+void Write::announce() {
+  after({Collective::Kind::barrier}, [this] {
+    is_durable_ = true;
+    site_.folder.durable = id_.version;
+    without_waiting([this] { remove_older(); });
+  });
+}
+
+// The files are left to their writers, since one keeper would take minutes over those of a large job.
+void Write::remove_older() {
+  for (const Path& file : std::exchange(site_.folder.own_files, std::move(own_files_)))
+    attempt([&] { site_.files.remove(file); });
+  after({Collective::Kind::barrier}, [this] {
+    if (is_keeper_) tidy();
+  });
+}
+
+// What cannot be removed harms nothing, and is tried again by the next write.
+void Write::tidy() {
+  Listing listing;
+  attempt([&] { listing = Listing(site_.files, site_.folder.path); });
+  const WriteId latest = listing.latest_committed();
+  if (listing.latest_job() > id_.job) return;
+  bool is_latest_synced = latest == id_;
+  for (const Entry& entry : listing.entries) {
+    attempt([&] {
+      if (entry.kind == Kind::claim) {
+        if (entry.id.job < id_.job) site_.files.remove(path_of(entry));
+      } else if (entry.kind == Kind::discarded) {
+        site_.files.remove(path_of(entry));
+      } else if (entry.kind == Kind::partial && entry.id < id_) {
+        // Its keeper may only be paused, and must not seal a folder that has lost files.
+        site_.files.rename(path_of(entry), path_of({entry.id, Kind::discarded}));
+        site_.files.remove(path_of({entry.id, Kind::discarded}));
+      } else if (entry.id < latest) {
+        if (!is_latest_synced) site_.files.sync(site_.folder.path);
+        is_latest_synced = true;
+        site_.files.remove(path_of(entry));
+      }
+    });
+  }
+  failure_ = 0;
+}
+
+}  // namespace sennit::checkpoint
