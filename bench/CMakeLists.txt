@@ -8,6 +8,9 @@ target_link_libraries(delay-line PRIVATE Threads::Threads)
 add_executable(pingpong python/pingpong.cpp)
 target_link_libraries(pingpong PRIVATE Sennit::sennit)
 
+add_executable(faces faces.cpp)
+target_link_libraries(faces PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
+
 add_executable(dense-machine dense_machine.cpp)
 target_link_libraries(dense-machine PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
 
@@ -43,6 +46,7 @@ if(openmpi_FOUND)
   any_mpi_program(mpi-solver mpi_programs/solver.cpp fmt::fmt CLI11::CLI11)
   any_mpi_program(mpi-stencil mpi_programs/stencil.cpp fmt::fmt CLI11::CLI11)
   set_source_files_properties(mpi_programs/stencil.cpp PROPERTIES COMPILE_OPTIONS -O3)
+  any_mpi_program(mpi-accumulate mpi_programs/accumulate.cpp fmt::fmt CLI11::CLI11)
   any_mpi_program(mpi-collectives mpi_programs/collectives.cpp fmt::fmt CLI11::CLI11)
 endif()
 

@@ -37,6 +37,11 @@ class Stencil(Collectives):
         return [contender.program("mpi-stencil")]
 
 
+class Accumulate(Collectives):
+    def command(self, contender):
+        return [contender.program("mpi-accumulate")]
+
+
 class Lammps:
     """4,000 atoms melt for 1,000 steps. The system is chaotic, so one wrong bit would show in the 15 digits printed."""
 
@@ -98,6 +103,7 @@ PROGRAMS = {
     "solver": Solver,
     "stencil": Stencil,
     "collectives": Collectives,
+    "accumulate": Accumulate,
     "lammps": Lammps,
     "gromacs": Gromacs,
     "hpcc": Hpcc,

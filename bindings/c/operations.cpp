@@ -14,6 +14,20 @@ constexpr sennit_options kNoOptions{};
 
 RemoteAddress remote_of(sennit_remote remote) { return {RegionKey{remote.key}, remote.offset}; }
 
+Strides strides_from(const sennit_strides* given) {
+  std::array<Dimension, 4 * Limits::dimensions> dimensions;
+  if (given == nullptr || given->dimension_count > dimensions.size() ||
+      (given->dimension_count != 0 && !given->dimensions))
+    throw Error(Errc::invalid_argument, "the strides are null, or lack their dimensions, or have more than 16");
+  for (size_t i = 0; i < given->dimension_count; ++i)
+    dimensions[i] = {given->dimensions[i].count, given->dimensions[i].stride};
+  return {given->element_size, std::span(dimensions).first(given->dimension_count)};
+}
+
+Accumulation accumulation_of(const sennit_op& op, const sennit_type& type, const sennit_remote* once) {
+  return {narrowed<AtomicOp>(op), narrowed<AtomicType>(type), once ? std::optional(remote_of(*once)) : std::nullopt};
+}
+
 /// The options and the buffer of one call, as C++ takes them.
 class Call {
  public:
@@ -31,7 +45,8 @@ class Call {
             .copy = has(SENNIT_COPY),
             .fence = has(SENNIT_FENCE),
             .more = has(SENNIT_MORE),
-            .buffered = has(SENNIT_BUFFERED)};
+            .buffered = has(SENNIT_BUFFERED),
+            .remote_strides = remote_strides_};
   }
 
   ReceiveOptions receiving() const {
@@ -56,6 +71,21 @@ class Call {
     return use(BufferList<Byte>(std::span(pieces).first(size)));
   }
 
+  /// The same for a strided array. Meanwhile `sending` has the remote strides, if there are any.
+  template <class Byte, class Use>
+  int with_array(typename BufferList<Byte>::Pointer first, const sennit_strides* strides,
+                 const sennit_strides* remote_strides, Use use) {
+    int code = SENNIT_OK;
+    const int refusal = guarded([&] {
+      const Strides local = strides_from(strides);
+      const std::optional<Strides> remote = remote_strides ? std::optional(strides_from(remote_strides)) : std::nullopt;
+      remote_strides_ = remote ? &*remote : nullptr;
+      code = has(SENNIT_PIECES) ? code_of(Errc::invalid_argument) : use(BufferList<Byte>(first, local));
+      remote_strides_ = nullptr;
+    });
+    return refusal != SENNIT_OK ? refusal : code;
+  }
+
   /// Posts by `plain`, or by `with_request` if the caller wants a request.
   template <class... Parameters, class... Arguments>
   int post(Status (Endpoint::*plain)(Parameters...), Request (Endpoint::*with_request)(Parameters...),
@@ -69,6 +99,7 @@ class Call {
 
   Endpoint& endpoint_;
   const sennit_options& options_;
+  const Strides* remote_strides_ = nullptr;
 };
 
 // These two are overloaded for temporaries.
@@ -158,6 +189,15 @@ int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, c
   });
 }
 
+int sennit_accumulate(sennit_endpoint* endpoint, int to, sennit_remote target, sennit_op op, sennit_type type,
+                      const void* data, size_t size, const sennit_remote* once, const sennit_options* options) {
+  const Call call(endpoint, options);
+  return call.with_buffer<const std::byte>(data, size, [&](const ConstIoVec& list) {
+    return call.post(&Endpoint::accumulate, &Endpoint::async_accumulate, Peer(to), remote_of(target), list,
+                     accumulation_of(op, type, once), call.sending());
+  });
+}
+
 int sennit_atomic(sennit_endpoint* endpoint, int to, sennit_remote target, sennit_op op, sennit_type type, size_t count,
                   const void* operand, const void* compare, void* result, void* context) {
   const sennit_options options{.context = context};
@@ -170,4 +210,46 @@ int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, 
   const Call call(endpoint, options);
   const Atomic atomic{narrowed<AtomicOp>(op), narrowed<AtomicType>(type), count, operand, compare, result};
   return call.post(&Endpoint::atomic, &Endpoint::async_atomic, Peer(to), remote_of(target), atomic, call.sending());
+}
+
+int sennit_send_strided(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data,
+                        const sennit_strides* strides, const sennit_options* options) {
+  Call call(endpoint, options);
+  return call.with_array<const std::byte>(data, strides, nullptr, [&](const ConstIoVec& array) {
+    return call.post(kSend, &Endpoint::async_send, Peer(to), tag, array, call.sending());
+  });
+}
+
+int sennit_receive_strided(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer,
+                           const sennit_strides* strides, const sennit_options* options) {
+  Call call(endpoint, options);
+  return call.with_array<std::byte>(buffer, strides, nullptr, [&](const IoVec& array) {
+    return call.post(&Endpoint::receive, &Endpoint::async_receive, Peer(from), tag, array, call.receiving());
+  });
+}
+
+int sennit_read_strided(sennit_endpoint* endpoint, int from, sennit_remote source, const sennit_strides* remote_strides,
+                        void* buffer, const sennit_strides* strides, const sennit_options* options) {
+  Call call(endpoint, options);
+  return call.with_array<std::byte>(buffer, strides, remote_strides, [&](const IoVec& array) {
+    return call.post(&Endpoint::read, &Endpoint::async_read, Peer(from), remote_of(source), array, call.sending());
+  });
+}
+
+int sennit_write_strided(sennit_endpoint* endpoint, int to, sennit_remote target, const sennit_strides* remote_strides,
+                         const void* data, const sennit_strides* strides, const sennit_options* options) {
+  Call call(endpoint, options);
+  return call.with_array<const std::byte>(data, strides, remote_strides, [&](const ConstIoVec& array) {
+    return call.post(kWrite, &Endpoint::async_write, Peer(to), remote_of(target), array, call.sending());
+  });
+}
+
+int sennit_accumulate_strided(sennit_endpoint* endpoint, int to, sennit_remote target,
+                              const sennit_strides* remote_strides, sennit_op op, sennit_type type, const void* data,
+                              const sennit_strides* strides, const sennit_remote* once, const sennit_options* options) {
+  Call call(endpoint, options);
+  return call.with_array<const std::byte>(data, strides, remote_strides, [&](const ConstIoVec& array) {
+    return call.post(&Endpoint::accumulate, &Endpoint::async_accumulate, Peer(to), remote_of(target), array,
+                     accumulation_of(op, type, once), call.sending());
+  });
 }

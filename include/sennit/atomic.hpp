@@ -5,8 +5,11 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <type_traits>
+
+#include "sennit/operation.hpp"
 
 namespace sennit {
 
@@ -58,6 +61,16 @@ struct Atomic {
   void* result = nullptr;  ///< If not null, receives the target's values from before the operation.
   /// In place of `result`: up to `Limits::pieces` ranges that receive those values in turn. The list is copied.
   std::span<const std::span<std::byte>> result_pieces{};
+};
+
+/// How `Endpoint::accumulate` combines its values with the target's.
+struct Accumulation {
+  AtomicOp op = AtomicOp::sum;       ///< Any that neither reads nor compares.
+  std::optional<AtomicType> type{};  ///< The type of the elements, which must be given.
+  /// A *tally*: a `uint64_t` in any region of the same peer, which starts at 0 and counts the elements that are done.
+  /// Accumulates that name the same tally and the same target together update each element at most once, whoever sends
+  /// them. So one that has failed, or whose sender has died, can be repeated until it succeeds.
+  std::optional<RemoteAddress> once{};
 };
 
 }  // namespace sennit

@@ -5,6 +5,8 @@
 #include <span>
 #include <type_traits>
 
+#include "sennit/strides.hpp"
+
 namespace sennit {
 
 using Bytes = std::span<std::byte>;
@@ -20,9 +22,10 @@ template <class Range>
 concept OwningTemporary = PlainRange<Range> && !std::ranges::borrowed_range<Range> &&
                           !std::ranges::borrowed_range<std::ranges::range_value_t<Range>>;
 
-/// A view of the memory of one operation: one range of plain values, or a list of byte ranges (scatter-gather).
-/// The memory must last until the operation completes; the list itself only until the call returns. So a temporary that
-/// owns its values, such as `std::vector<int>(n)`, is refused at compile time, while a temporary span or list is fine.
+/// A view of the memory of one operation: one range of plain values, a list of byte ranges (scatter-gather), or a
+/// strided array. The memory must last until the operation completes; the list or strides only until the call returns.
+/// So a temporary that owns its values, such as `std::vector<int>(n)`, is refused at compile time, while a temporary
+/// span or list is fine.
 template <class Byte>
 class BufferList {
  public:
@@ -45,13 +48,24 @@ class BufferList {
     }
   }
 
+  BufferList(Pointer first, const Strides& strides)
+      : only_(piece_of(first, strides.run_bytes())), strides_(strides.levels().empty() ? nullptr : &strides) {}
+  template <class T>
+    requires std::is_convertible_v<T*, Pointer>
+  BufferList(const Strided<T>& array) : BufferList(array.first, array.strides) {}
+
   template <OwningTemporary Range>
   BufferList(Range&&) = delete;  // It would be gone before the operation ends: name it, or set `.copy = true`.
 
-  /// The byte ranges, in order. There is always at least one, though it may be empty.
+  /// The byte ranges, in order. There is always at least one, though it may be empty. Of a strided array this is
+  /// only the first run.
   std::span<const Piece> pieces() const { return list_.empty() ? std::span<const Piece>(&only_, 1) : list_; }
 
+  /// Null unless this is a strided array of more than one run.
+  const Strides* strides() const { return strides_; }
+
   std::size_t size_bytes() const {
+    if (strides_ != nullptr) return strides_->size_bytes();
     std::size_t total = 0;
     for (const Piece& piece : pieces()) total += piece.size();
     return total;
@@ -62,6 +76,7 @@ class BufferList {
 
   Piece only_;
   std::span<const Piece> list_;
+  const Strides* strides_ = nullptr;
 };
 
 using ConstIoVec = BufferList<const std::byte>;

@@ -177,6 +177,11 @@ class SENNIT_API Endpoint {
   Status write(Peer to, RemoteAddress target, Range&& data, const CopyingOptions& options) {
     return write(to, target, ConstIoVec(data), std::bit_cast<SendOptions>(options));
   }
+  /// A write, of any size, that combines its values with the target's. Each element is updated atomically with respect
+  /// to the other accumulates and atomics that the target's domain serves, but not to the target's own threads.
+  /// One that fails has been applied at most once, to some leading elements: see `Accumulation::once`.
+  Status accumulate(Peer to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                    const SendOptions& options = {});
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options = {});
 
   template <class T>
@@ -199,6 +204,8 @@ class SENNIT_API Endpoint {
                                    const SendOptions& options = {});
   [[nodiscard]] Request async_write(Peer to, RemoteAddress target, const ConstIoVec& data,
                                     const SendOptions& options = {});
+  [[nodiscard]] Request async_accumulate(Peer to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                                         const SendOptions& options = {});
   [[nodiscard]] Request async_atomic(Peer to, RemoteAddress target, const Atomic& update,
                                      const SendOptions& options = {});
 

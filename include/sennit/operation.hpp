@@ -8,6 +8,7 @@
 namespace sennit {
 
 class Counter;
+class Strides;
 
 using Tag = std::uint64_t;
 
@@ -60,6 +61,9 @@ struct BasicSendOptions {
   /// then holds its sender back. Turn it on for a send that must not wait. See
   /// journal/bugs/mpi_sender_grows_with_threads.md.
   bool unlimited_copy = false;
+  /// For a read, write or accumulate: how the remote bytes lie, from the remote address on. They must be as many as the
+  /// buffer's, in a region of one piece that is not sparse. The call copies it.
+  const Strides* remote_strides = nullptr;
 };
 
 using SendOptions = BasicSendOptions<bool>;

@@ -174,6 +174,19 @@ typedef struct sennit_piece {
   size_t size;
 } sennit_piece;
 
+typedef struct sennit_dimension {
+  size_t count;
+  ptrdiff_t stride; /* In bytes. It may be negative. */
+} sennit_dimension;
+
+/* Where the elements of an array lie, from its first on, as `Strides` in sennit/strides.hpp. The dimensions are given
+ * outermost first. With none it is `element_size` contiguous bytes. A call copies it. */
+typedef struct sennit_strides {
+  size_t element_size;
+  size_t dimension_count;
+  const sennit_dimension* dimensions;
+} sennit_strides;
+
 /* For the posting calls that take options. Zero what you do not use; a null pointer means all zero. */
 typedef struct sennit_options {
   void* context;            /* Comes back in the completion. */
@@ -333,12 +346,31 @@ int sennit_read_with(sennit_endpoint* endpoint, int from, sennit_remote source, 
 int sennit_write(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size, void* context);
 int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size,
                       const sennit_options* options);
+/* As `Endpoint::accumulate`: a write of any size that combines its values with the target's. `once` is null, or a
+ * tally, with which repeats of it update no element twice. */
+int sennit_accumulate(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type,
+                      const void* data, size_t size, const sennit_remote* once, const sennit_options* options);
 /* On `count` elements. `operand` and `compare` are copied; `result`, unless null, gets the values from before. */
 int sennit_atomic(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type,
                   size_t count, const void* operand, const void* compare, void* result, void* context);
 int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op,
                        enum sennit_type type, size_t count, const void* operand, const void* compare, void* result,
                        const sennit_options* options);
+
+/* ---- Strided arrays. `remote_strides` is null if the remote bytes are contiguous. */
+
+int sennit_send_strided(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data,
+                        const sennit_strides* strides, const sennit_options* options);
+int sennit_receive_strided(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer,
+                           const sennit_strides* strides, const sennit_options* options);
+int sennit_read_strided(sennit_endpoint* endpoint, int from, sennit_remote source, const sennit_strides* remote_strides,
+                        void* buffer, const sennit_strides* strides, const sennit_options* options);
+int sennit_write_strided(sennit_endpoint* endpoint, int to, sennit_remote target, const sennit_strides* remote_strides,
+                         const void* data, const sennit_strides* strides, const sennit_options* options);
+int sennit_accumulate_strided(sennit_endpoint* endpoint, int to, sennit_remote target,
+                              const sennit_strides* remote_strides, enum sennit_op op, enum sennit_type type,
+                              const void* data, const sennit_strides* strides, const sennit_remote* once,
+                              const sennit_options* options);
 
 /* ---- The completion queue */
 

@@ -26,7 +26,7 @@ Texts texts_of(Errc code) {
                 "when their addresses are inserted");
     SENNIT_CASE(too_large,
                 "an inject or a copied buffer holds at most 16384 bytes, a list 16 pieces, and an atomic 4096 bytes; "
-                "split it, or use a plain send, which may be of any size");
+                "split it, or use a plain send or an accumulate, which may be of any size");
     SENNIT_CASE(truncated, "the receive buffer was smaller than the message; post a larger one, or peek for the size");
     SENNIT_CASE(no_message, "no such message has arrived");
     SENNIT_CASE(canceled, "the operation was canceled, or its endpoint was closed");
@@ -34,7 +34,9 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(out_of_bounds, "the access does not lie within the region; check the offset, size and region base");
     SENNIT_CASE(access_denied, "the region was registered without this right; register it with wider rights");
     SENNIT_CASE(misaligned, "the atomic's target is not aligned to its type; use a multiple of the element's size");
-    SENNIT_CASE(unsupported, "this operation does not exist for this type, as with bitwise atomics on floating point");
+    SENNIT_CASE(unsupported,
+                "this operation does not exist for this type or region, as with bitwise atomics on floating point, or "
+                "strides in a region of several pieces");
     SENNIT_CASE(no_route, "no allowed provider reaches the peer; check its address and SENNIT_PROVIDERS");
     SENNIT_CASE(peer_unreachable,
                 "the peer's process is gone, or it is paused or cut off; check that it runs and, if it is on another "

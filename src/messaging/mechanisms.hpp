@@ -21,7 +21,7 @@ struct Mechanisms {
         control_messages(peer_states, kBlocksOfResponses + settings.receive_queue),
         requests(peer_states, control_messages, buffers, completions, sink, statistics, settings),
         sender(peer_states, control_messages, completions, statistics, requests, settings),
-        initiator(peer_states, statistics, requests),
+        initiator(peer_states, buffers, statistics, requests),
         matcher(peer_states, control_messages, buffers, completions, sink, statistics, settings),
         responder(peer_states, control_messages, buffers, completions, sink, statistics, regions) {}
 

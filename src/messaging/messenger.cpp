@@ -304,6 +304,12 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& da
   return parts_->initiator.write(to, target, data, options, posting == Posting::inject);
 }
 
+Status Messenger::accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                             const SendOptions& options) {
+  if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;
+  return parts_->initiator.accumulate(to, target, data, how, options);
+}
+
 [[gnu::flatten, gnu::hot]] Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic,
                                                     const SendOptions& options, Posting posting) {
   if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;

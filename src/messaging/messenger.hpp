@@ -103,6 +103,8 @@ class Messenger final : public TransportClient {
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);
+  Status accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                    const SendOptions& options);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
                 Posting posting = Posting::normal);
 

@@ -22,6 +22,8 @@ bool plausible(const Failed& control_message) {
     case Errc::out_of_bounds:
     case Errc::access_denied:
     case Errc::misaligned:
+    case Errc::unsupported:
+    case Errc::invalid_argument:
     case Errc::peer_closed:
     case Errc::out_of_resources:
     case Errc::canceled:
@@ -128,6 +130,7 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
     case RecordKind::atomic:
       return take_rma_operation(first_byte, header, payload);
     case RecordKind::rma_more:
+      if (first_byte & kStrided) return take_strides(header, payload);
       return payload.settle(header) && take_rma_payload(first_byte, payload);
     case RecordKind::reply: {
       const auto id = header.take<std::uint32_t>();
@@ -165,17 +168,30 @@ bool RecordInput::take_message(std::uint8_t first_byte, HeaderReader& header, Pa
 bool RecordInput::take_rma_operation(std::uint8_t first_byte, HeaderReader& header, Payload& payload) {
   Responder& responder = mechanisms_.responder;
   const auto access = header.take<RmaFields>();
+  const bool is_strided = (first_byte & kStrided) != 0;
   bool sensible = false;
   if (kind_of(first_byte) == RecordKind::atomic) {
     const auto atomic = header.take<AtomicFields>();
     sensible = payload.settle(header) && responder.atomic_arrived(peer_state_, access, atomic);
   } else if (const auto size = header.take<std::uint64_t>(); kind_of(first_byte) == RecordKind::read) {
-    sensible = payload.settle(header) && responder.read_arrived(peer_state_, access, size);
+    sensible = payload.settle(header) && responder.read_arrived(peer_state_, access, size, is_strided);
   } else {
     const auto data = first_byte & kHasData ? std::optional(header.take<std::uint64_t>()) : std::nullopt;
-    sensible = payload.settle(header) && responder.write_arrived(peer_state_, access, size, data);
+    const auto how = first_byte & kAccumulates ? std::optional(header.take<AccumulateFields>()) : std::nullopt;
+    sensible = payload.settle(header) && responder.write_arrived(peer_state_, access, size, data, how, is_strided);
   }
   return sensible && take_rma_payload(first_byte, payload);
+}
+
+bool RecordInput::take_strides(HeaderReader& header, Payload& payload) {
+  const auto fields = header.take<StridesFields>();
+  std::array<Dimension, Limits::dimensions> dimensions;
+  if (fields.levels > dimensions.size()) return false;
+  for (std::size_t level = fields.levels; level-- != 0;) dimensions[level] = header.take<Dimension>();
+  const std::optional<Strides> strides =
+      Strides::if_valid(fields.run_bytes, std::span(dimensions).first(fields.levels));
+  return payload.settle(header) && payload.size == 0 && strides &&
+         mechanisms_.responder.strides_arrived(peer_state_, *strides);
 }
 
 bool RecordInput::take_rma_payload(std::uint8_t first_byte, const Payload& payload) {
@@ -267,16 +283,48 @@ bool RecordInput::pass_to_sender(HeaderReader& header) {
 bool RecordInput::pour(Into into, std::uint32_t id, const Payload& payload) {
   peer_state_.arrival = {static_cast<std::uint32_t>(payload.size), id, into};
   for (ConstBytes rest = payload.first; !rest.empty();) {
-    const Landing place = landing();
-    const std::size_t size = std::min(place.size, rest.size());
-    if (place.data) copy_bytes(place.data, rest.first(size));
-    landed(size);
-    rest = rest.subspan(size);
+    const Staged where = staged();
+    const Landing direct = where.room == 0 ? landing_in_place() : Landing{nullptr, where.room};
+    const ConstBytes bytes = rest.first(std::min(direct.size, rest.size()));
+    if (direct.data) copy_bytes(direct.data, bytes);
+    if (where.room != 0) place(where, bytes);
+    advance(bytes.size());
+    rest = rest.subspan(bytes.size());
   }
   return true;
 }
 
+RecordInput::Staged RecordInput::find_staged() const {
+  const PeerState::Arrival& arrival = peer_state_.arrival;
+  if (peer_state_.aborted || arrival.left == 0) return {};
+  if (arrival.into == Into::access) return {Responder::is_staged(peer_state_) ? arrival.left : 0};
+  if (arrival.into == Into::reply) {
+    const Request& request = mechanisms_.requests.get(arrival.id);
+    return {request.buffer.is_staged() ? arrival.left : 0, &request.buffer, request.moved};
+  }
+  const Delivery* delivery =
+      arrival.into == Into::eager ? peer_state_.eager_delivery : &mechanisms_.matcher.deliveries().get(arrival.id);
+  if (delivery == nullptr || delivery->parked || !delivery->receive->buffer.is_staged()) return {};
+  return {std::min<std::uint64_t>(arrival.left, RendezvousReceiver::end_of_part(*delivery) - delivery->filled),
+          &delivery->receive->buffer, delivery->start + delivery->filled};
+}
+
+void RecordInput::place(const Staged& where, ConstBytes bytes) {
+  where.buffer ? where.buffer->write(where.offset, bytes) : mechanisms_.responder.place(peer_state_, bytes);
+}
+
 Landing RecordInput::landing() {
+  const std::size_t room = staged().room;
+  if (room == 0) return landing_in_place();
+  return {mechanisms_.buffers.staging()->in.data(), std::min(room, Staging::kInBytes)};
+}
+
+void RecordInput::landed(std::size_t size) {
+  if (const Staged where = staged(); where.room != 0) place(where, {mechanisms_.buffers.staging()->in.data(), size});
+  advance(size);
+}
+
+Landing RecordInput::landing_in_place() {
   const PeerState::Arrival& arrival = peer_state_.arrival;
   if (peer_state_.aborted || arrival.left == 0) return {nullptr, kMaxRecordPayload};
   Bytes place;
@@ -298,7 +346,7 @@ Landing RecordInput::landing() {
   return {place.data(), std::min<std::size_t>(place.size(), arrival.left), arrival.into != Into::access};
 }
 
-void RecordInput::landed(std::size_t size) {
+void RecordInput::advance(std::size_t size) {
   PeerState::Arrival& arrival = peer_state_.arrival;
   if (peer_state_.aborted || arrival.left == 0) return;
   arrival.left -= size;
@@ -330,7 +378,7 @@ void RecordInput::payload_lost() {
   } else {
     mechanisms_.matcher.eager_part_withdrawn(peer_state_);
   }
-  while (arrival.left != 0 && !peer_state_.aborted) landed(landing().size);
+  while (arrival.left != 0 && !peer_state_.aborted) advance(landing().size);
 }
 
 }  // namespace sennit::messaging

@@ -30,6 +30,21 @@ class RecordInput {
     bool settle(const HeaderReader& header);
   };
 
+  /// The next bytes of the payload, if the transport cannot put them in their place. See `Staging`.
+  struct Staged {
+    std::size_t room = 0;            ///< How many of them there may be. 0 if the transport can place them.
+    const Buffer* buffer = nullptr;  ///< The buffer that they go into, or null if they are the responder's.
+    std::uint64_t offset = 0;
+  };
+
+  Staged staged() const { return mechanisms_.buffers.staging() == nullptr ? Staged{} : find_staged(); }
+  [[gnu::noinline]] Staged find_staged() const;
+  [[gnu::noinline]] void place(const Staged& where, ConstBytes bytes);
+  Landing landing_in_place();
+  /// Counts so many bytes of the payload as placed or discarded.
+  void advance(std::size_t size);
+
+  bool take_strides(HeaderReader& header, Payload& payload);
   bool take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first);
   bool take_lone_delivery_ack(ConstBytes header, std::size_t payload_size);
   bool take_record(HeaderReader& header, Payload& payload);

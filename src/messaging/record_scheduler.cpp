@@ -11,19 +11,17 @@ constexpr std::size_t kTurnBytes = 32 << 10;
 
 std::size_t size_of(const OutRecord& record) { return record.header_size + record.payload.size(); }
 
-std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.single_copy_room); }
-
 bool next_in_lane(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
   switch (peer_state.lane) {
     case kMessages:
-      return mechanisms.sender.next_message(peer_state, message_room(room, record), record);
+      return mechanisms.sender.next_message(peer_state, room, record);
     case kRma:
       return Initiator::next_record(peer_state, room, record);
     case kReplies:
       return mechanisms.responder.replies().next_record(peer_state, room, record);
     default:
       const Stage lane = peer_state.lane == kRendezvousSmall ? Stage::rendezvous_small : Stage::rendezvous_large;
-      return MessageSender::next_rendezvous_data(peer_state, lane, message_room(room, record), record);
+      return MessageSender::next_rendezvous_data(peer_state, lane, room, record);
   }
 }
 
@@ -50,8 +48,7 @@ bool next_besides_control(Mechanisms& mechanisms, PeerState& peer_state, std::si
   if (room == 0) return Initiator::next_record(peer_state, 0, record);
   if ((peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0)
     return take_turns(mechanisms, peer_state, room, record);
-  return peer_state.requests.queued_bytes != 0 &&
-         mechanisms.sender.next_message(peer_state, message_room(room, record), record);
+  return peer_state.requests.queued_bytes != 0 && mechanisms.sender.next_message(peer_state, room, record);
 }
 
 // A peer that posts anew for each response that it reads can keep the queue of control messages from ever emptying.

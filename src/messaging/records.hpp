@@ -66,6 +66,11 @@ inline constexpr std::uint8_t kHeaderOnly = 0x80;
 /// Flag of an `eager`, `rendezvous_data`, `write` or `rma_more` record without payload: the rest will never come. See
 /// `Disowning`.
 inline constexpr std::uint8_t kWithdrawn = 0x20;
+/// Flag of a read or write: it has no payload, and the next RMA record is an `rma_more` with this flag, whose header
+/// has the `StridesFields` of the remote bytes.
+inline constexpr std::uint8_t kStrided = 0x40;
+/// Flag of a write: `AccumulateFields` follow its other fields.
+inline constexpr std::uint8_t kAccumulates = 0x80;
 
 enum class ControlMessageKind : std::uint8_t {
   done,
@@ -108,6 +113,20 @@ struct AtomicFields {
   AtomicType type;
   std::uint8_t fetch;
   std::uint16_t count;
+};
+
+struct AccumulateFields {
+  AtomicOp op;
+  AtomicType type;
+  std::uint8_t has_tally;
+  RegionKey tally_key;
+  std::uint64_t tally_offset;
+};
+
+/// Begins the strides. A `Dimension` for each of their levels follows, innermost first.
+struct StridesFields {
+  std::uint64_t run_bytes;
+  std::uint8_t levels;
 };
 
 /// Tells the initiator of request `id` that its message is in the receive's buffer, or that its RMA operation has taken
@@ -209,6 +228,8 @@ struct Adopted {
 };
 
 #pragma pack(pop)
+
+static_assert(1 + sizeof(StridesFields) + Limits::dimensions * sizeof(Dimension) <= kMaxRecordHeader);
 
 constexpr bool draws_response(RecordKind kind) {
   using enum RecordKind;

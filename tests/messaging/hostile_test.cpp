@@ -77,9 +77,23 @@ bool post_anything(Random& random, Node& node, PeerIndex peer, std::deque<Data>&
   return status.ok();
 }
 
-TEST(HostileFuzz, GarbledRecordsBreakNothingAndEveryOperationEndsOnce) {
+bool post_with_terms(Random& random, Node& node, PeerIndex peer, std::deque<Data>& buffers) {
+  Data& buffer = buffers.emplace_back(16 * (1 + random.below(30)));
+  const Strides strides = strides_of<std::uint32_t>({{2, -100}, {buffer.size() / 16, 3}, {2, 1}});
+  const RemoteAddress place{RegionKey{1}, 8 * random.below(100)};
+  const SendOptions options{.remote_strides = random.chance(0.8) ? &strides : nullptr};
+  const Accumulation how{.type = AtomicType::u32, .once = random.chance(0.5) ? std::optional(place + 8) : std::nullopt};
+  const std::uint64_t kind = random.below(3);
+  return (kind == 0   ? node->read(peer, place, buffer, options)
+          : kind == 1 ? node->write(peer, place, buffer, options)
+                      : node->accumulate(peer, place, buffer, how, options))
+      .ok();
+}
+
+template <class Post>
+void garble_records_of(Post post) {
   std::uint64_t rejected = 0;
-  for (std::uint64_t seed = 0; seed < fuzz_runs() && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < fuzz_runs() && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Random random(seed);
     World world(2, {.eager_bytes = 200, .unexpected_bytes = 1000, .unexpected_messages = random.below(8)}, seed);
@@ -91,7 +105,7 @@ TEST(HostileFuzz, GarbledRecordsBreakNothingAndEveryOperationEndsOnce) {
     };
     std::size_t accepted = 0, completed = 0;
     for (int i = 0; i < 600; ++i) {
-      accepted += post_anything(random, world[world.any_node()], world.any_node(), buffers);
+      accepted += post(random, world[world.any_node()], world.any_node(), buffers);
       for (std::uint64_t steps = random.below(12); steps > 0; --steps) world.step();
     }
     for (const PeerIndex node : {kA, kB}) {
@@ -104,6 +118,10 @@ TEST(HostileFuzz, GarbledRecordsBreakNothingAndEveryOperationEndsOnce) {
   }
   EXPECT_GT(rejected, 0U);
 }
+
+TEST(HostileFuzz, GarbledRecordsBreakNothingAndEveryOperationEndsOnce) { garble_records_of(post_anything); }
+
+TEST(HostileFuzz, GarbledStridesAndAccumulatesBreakNothing) { garble_records_of(post_with_terms); }
 
 }  // namespace
 }  // namespace sennit::messaging::test

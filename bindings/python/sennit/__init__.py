@@ -30,7 +30,7 @@ from .errors import (
 )
 from .group import Group
 from .job import Job, ManualLaunch, Recovery, join
-from .memory import OwnedRegion, Region, RemoteAddress
+from .memory import OwnedRegion, Region, RemoteAddress, RemoteArray
 from .peers import Identity, Peers
 from .request import Request
 
@@ -52,6 +52,7 @@ __all__ = [
     "Region",
     "RemoteAccessError",
     "RemoteAddress",
+    "RemoteArray",
     "Request",
     "TimedOut",
     "Truncated",

@@ -184,13 +184,22 @@ class Endpoint:
     def discard(self, claimed: Completion, /) -> Request: ...
     def next_write(self) -> Request: ...
     def read(
-        self, source: int, remote: tuple[int, int], buffer: Any, counter: Counter | None, fence: bool, /
+        self,
+        source: int,
+        remote: tuple[int, int],
+        strides: tuple[int, list[tuple[int, int]]] | None,
+        buffer: Any,
+        counter: Counter | None,
+        fence: bool,
+        /,
     ) -> Request: ...
     def write(
         self,
         to: int,
         remote: tuple[int, int],
+        strides: tuple[int, list[tuple[int, int]]] | None,
         data: Any,
+        accumulation: tuple[Op, Type, tuple[int, int] | None] | None,
         immediate: int | None,
         counter: Counter | None,
         fence: bool,

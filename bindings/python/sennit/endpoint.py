@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import weakref
 from collections.abc import AsyncIterator
@@ -15,12 +16,13 @@ from ._core import Completion, Op, PeerEvent
 from ._loop import change_of, seconds, task_number
 from .counter import Counter, core_of
 from .errors import Closed, error_for
-from .memory import OwnedRegion, Region, RemoteAddress
+from .memory import OwnedRegion, Region, RemoteAddress, RemoteArray
 from .peers import Identity, Peer, Peers, resolve
 from .request import Receive, Request
 
 Buffer = Any
-"""Any C-contiguous object with the buffer protocol, such as a NumPy array, `bytes` or a `bytearray`."""
+"""Any object with the buffer protocol, such as a NumPy array or a view of one, `bytes` or a `bytearray`. Its elements
+travel in C's order. Only a region must be C-contiguous."""
 
 _Self = TypeVar("_Self", bound="Endpoint")
 
@@ -39,6 +41,29 @@ def _as_type(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     if not fits:
         raise error_for("invalid_argument", f"{value} is no {dtype}: give the target's dtype")
     return np.asarray(value, dtype)
+
+
+def _element_type(dtype: np.dtype[Any]) -> _core.Type:
+    element: _core.Type | None = getattr(_core.Type, f"{dtype.kind}{8 * dtype.itemsize}", None)
+    if element is None or not dtype.isnative:
+        raise error_for("unsupported", f"there are no atomics or accumulates on {dtype}")
+    return element
+
+
+def _place(
+    remote: RemoteAddress | RemoteArray, local: Buffer
+) -> tuple[tuple[int, int], tuple[int, list[tuple[int, int]]] | None]:
+    """The address and the strides, as `_core` takes them."""
+    if not isinstance(remote, RemoteArray):
+        return (remote.key, remote.offset), None
+    if isinstance(local, np.ndarray) and (
+        local.dtype != remote.dtype or local.shape not in (remote.shape, (math.prod(remote.shape),))
+    ):
+        raise error_for(
+            "invalid_argument",
+            f"the remote array is {remote.dtype} {remote.shape}, and the local one {local.dtype} {local.shape}",
+        )
+    return (remote.first.key, remote.first.offset), (remote.dtype.itemsize, list(zip(remote.shape, remote.strides)))
 
 
 class Endpoint:
@@ -165,19 +190,21 @@ class Endpoint:
     def read(
         self,
         source: Peer,
-        remote: RemoteAddress,
+        remote: RemoteAddress | RemoteArray,
         buffer: Buffer,
         *,
         counter: Counter | None = None,
         fence: bool = False,
     ) -> Request[Completion]:
-        place = remote.key, remote.offset
-        return Request(self._core, self._core.read(self._number(source), place, buffer, core_of(counter), fence))
+        place, strides = _place(remote, buffer)
+        return Request(
+            self._core, self._core.read(self._number(source), place, strides, buffer, core_of(counter), fence)
+        )
 
     def write(
         self,
         to: Peer,
-        remote: RemoteAddress,
+        remote: RemoteAddress | RemoteArray,
         data: Buffer,
         *,
         immediate: int | None = None,
@@ -185,8 +212,30 @@ class Endpoint:
         fence: bool = False,
     ) -> Request[Completion]:
         """With `immediate`, the target learns of the write from `next_write`."""
-        place = remote.key, remote.offset
-        return Request(self._core, self._core.write(self._number(to), place, data, immediate, core_of(counter), fence))
+        place, strides = _place(remote, data)
+        core = self._core.write(self._number(to), place, strides, data, None, immediate, core_of(counter), fence)
+        return Request(self._core, core)
+
+    def accumulate(
+        self,
+        to: Peer,
+        remote: RemoteAddress | RemoteArray,
+        data: NDArray[Any],
+        op: Op = Op.sum,
+        *,
+        once: RemoteAddress | None = None,
+        immediate: int | None = None,
+        counter: Counter | None = None,
+        fence: bool = False,
+    ) -> Request[Completion]:
+        """A write of any size that combines its values with the target's, whose dtype must be the same. One that fails
+        has been applied to some leading elements. `once` is a uint64 of that peer's, at first 0, which counts the
+        elements that are done: accumulates that name it together update each at most once, so you may repeat them."""
+        data = np.asarray(data)
+        place, strides = _place(remote, data)
+        how = op, _element_type(data.dtype), None if once is None else (once.key, once.offset)
+        core = self._core.write(self._number(to), place, strides, data, how, immediate, core_of(counter), fence)
+        return Request(self._core, core)
 
     def next_write(self) -> Request[Completion]:
         """Ends when a peer's write with `immediate` has landed here. Those that nobody has asked for yet are kept."""
@@ -206,9 +255,7 @@ class Endpoint:
     ) -> Request[Any]:
         """On a NumPy scalar or up to 4 KiB of array, whose dtype must be the target's. Gives the old values."""
         operand = np.asarray(operand, order="C")
-        element = getattr(_core.Type, f"{operand.dtype.kind}{8 * operand.itemsize}", None)
-        if element is None or not operand.dtype.isnative:
-            raise error_for("unsupported", f"there are no atomics on {operand.dtype}")
+        element = _element_type(operand.dtype)
         compared = b"" if compare is None else np.full_like(operand, _as_type(compare, operand.dtype))
         fetched = np.empty_like(operand) if fetch else None
         core = self._core.atomic(

@@ -7,23 +7,34 @@ namespace {
 
 using Self = EndpointHandle;
 using Remote = std::pair<std::uint64_t, std::uint64_t>;
+/// The size of an element, and each dimension's count and stride in bytes.
+using RemoteStrides = std::optional<std::pair<std::size_t, std::vector<std::pair<std::size_t, std::ptrdiff_t>>>>;
 using Immediate = std::optional<std::uint64_t>;
 
 RemoteAddress from_python(Remote remote) { return {RegionKey{remote.first}, remote.second}; }
 
-/// Calls `post(context, bytes, counter)` without the GIL, and throws `Error` if that refuses.
+std::optional<Strides> from_python(const RemoteStrides& given) {
+  if (!given) return std::nullopt;
+  std::vector<Dimension> dimensions;
+  for (const auto& [count, stride] : given->second) dimensions.push_back({count, stride});
+  return Strides(given->first, dimensions);
+}
+
+const Strides* or_null(const std::optional<Strides>& strides) { return strides ? &*strides : nullptr; }
+
+/// Calls `post(context, buffer, counter)` without the GIL, and throws `Error` if that refuses.
 template <class Post>
 std::unique_ptr<Awaitable> start(Self& self, py::handle memory, Buffer::Access access, py::handle counter, Post post) {
   const auto operation = std::make_shared<PendingOperation>();
-  if (memory) operation->buffer = std::make_shared<Buffer>(memory, access);
+  if (memory) operation->buffer = std::make_shared<Buffer>(memory, access, Buffer::strided);
   operation->counter = py::reinterpret_borrow<py::object>(counter);
   Counter* const counted = counter_from(counter);
-  const Bytes bytes = memory ? operation->buffer->bytes() : Bytes{};
+  const Buffer* const buffer = operation->buffer.get();
   self.requests.prepare_to_post();
   const InUse use(self);
   self.requests.expect(operation);
   try {
-    (GilReleased(), post(operation.get(), bytes, counted)).check();
+    (GilReleased(), post(operation.get(), buffer, counted)).check();
   } catch (const Error&) {
     self.requests.forget(*operation);
     operation->buffer.reset();
@@ -46,8 +57,8 @@ std::shared_ptr<Receive> make_receive(Receive::Kind kind, Pattern pattern, py::o
 }
 
 auto send(Self& self, int to, Tag tag, py::handle data, Immediate immediate, py::handle counter, bool fence) {
-  return start(self, data, Buffer::read, counter, [&](void* context, Bytes bytes, Counter* counted) {
-    return self.endpoint().send(Peer(to), tag, bytes,
+  return start(self, data, Buffer::read, counter, [&](void* context, const Buffer* held, Counter* counted) {
+    return self.endpoint().send(Peer(to), tag, held->as<ConstIoVec>(),
                                 {.context = context, .data = immediate, .counter = counted, .fence = fence});
   });
 }
@@ -72,15 +83,15 @@ auto receive_claimed(Self& self, const Completion& claimed, py::object buffer) {
 
 auto discard(Self& self, const Completion& claimed) {
   self.receives.note_discarded([&](const Completion& message) { return message.claim == claimed.claim; });
-  return start(self, {}, Buffer::read, py::none(), [&](void* context, Bytes, Counter*) {
+  return start(self, {}, Buffer::read, py::none(), [&](void* context, const Buffer*, Counter*) {
     return self.endpoint().discard(claimed.claim, {.context = context});
   });
 }
 
 void inject(Self& self, int to, Tag tag, py::handle data) {
-  const Buffer buffer(data, Buffer::read);
+  const Buffer buffer(data, Buffer::read, Buffer::strided);
   self.requests.prepare_to_post();
-  (InUse(self), GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.bytes())).check();
+  (InUse(self), GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.as<ConstIoVec>())).check();
 }
 
 void flush(Self& self, double timeout) {
@@ -89,17 +100,29 @@ void flush(Self& self, double timeout) {
   self.endpoint().flush(timeout_from_seconds(timeout), [&] { released.check_signals(); }).check();
 }
 
-auto read(Self& self, int from, Remote source, py::handle buffer, py::handle counter, bool fence) {
-  return start(self, buffer, Buffer::write, counter, [&](void* context, Bytes bytes, Counter* counted) {
-    return self.endpoint().read(Peer(from), from_python(source), bytes,
-                                {.context = context, .counter = counted, .fence = fence});
+auto read(Self& self, int from, Remote source, const RemoteStrides& layout, py::handle buffer, py::handle counter,
+          bool fence) {
+  const std::optional<Strides> strides = from_python(layout);
+  return start(self, buffer, Buffer::write, counter, [&](void* context, const Buffer* held, Counter* counted) {
+    return self.endpoint().read(
+        Peer(from), from_python(source), held->as<IoVec>(),
+        {.context = context, .counter = counted, .fence = fence, .remote_strides = or_null(strides)});
   });
 }
 
-auto write(Self& self, int to, Remote target, py::handle data, Immediate immediate, py::handle counter, bool fence) {
-  return start(self, data, Buffer::read, counter, [&](void* context, Bytes bytes, Counter* counted) {
-    return self.endpoint().write(Peer(to), from_python(target), bytes,
-                                 {.context = context, .data = immediate, .counter = counted, .fence = fence});
+/// The operation, the type and perhaps the tally of an accumulate.
+using How = std::tuple<AtomicOp, AtomicType, std::optional<Remote>>;
+
+auto write(Self& self, int to, Remote target, const RemoteStrides& layout, py::handle data,
+           const std::optional<How>& how, Immediate immediate, py::handle counter, bool fence) {
+  const std::optional<Strides> strides = from_python(layout);
+  return start(self, data, Buffer::read, counter, [&](void* context, const Buffer* held, Counter* counted) {
+    const SendOptions options{
+        .context = context, .data = immediate, .counter = counted, .fence = fence, .remote_strides = or_null(strides)};
+    if (!how) return self.endpoint().write(Peer(to), from_python(target), held->as<ConstIoVec>(), options);
+    const auto& [op, type, once] = *how;
+    return self.endpoint().accumulate(Peer(to), from_python(target), held->as<ConstIoVec>(),
+                                      {op, type, once ? std::optional(from_python(*once)) : std::nullopt}, options);
   });
 }
 
@@ -110,7 +133,9 @@ auto atomic(Self& self, int to, Remote target, AtomicOp op, AtomicType type, py:
   const Buffer compared(compare, Buffer::read);
   const std::size_t size = operands.bytes().size();
   const auto unless_empty = [](Bytes bytes) { return bytes.empty() ? nullptr : bytes.data(); };
-  return start(self, result, Buffer::write, counter, [&](void* context, Bytes results, Counter* counted) {
+  return start(self, result, Buffer::write, counter, [&](void* context, const Buffer* held, Counter* counted) {
+    if (held->strides() != nullptr) return Status(Errc::invalid_argument);
+    const Bytes results = held->bytes();
     for (const Bytes other : {compared.bytes(), results}) {
       if (!other.empty() && other.size() != size) return Status(Errc::invalid_argument);
     }

@@ -111,7 +111,20 @@ Pattern key_of(const Pattern& pattern) {
 }
 
 std::shared_ptr<Buffer> view_for(const Receive& receive) {
-  return receive.memory ? std::make_shared<Buffer>(receive.memory, Buffer::write) : nullptr;
+  return receive.memory ? std::make_shared<Buffer>(receive.memory, Buffer::write, Buffer::strided) : nullptr;
+}
+
+/// Whether any element of a strided array lies in the range. It descends only into the parts that reach it.
+bool overlaps(const std::byte* lowest, std::size_t run_bytes, std::span<const Dimension> levels, ConstBytes range) {
+  std::size_t extent = run_bytes;
+  for (const Dimension& level : levels) extent += (level.count - 1) * std::abs(level.stride);
+  if (!std::less()(lowest, range.data() + range.size()) || !std::less()(range.data(), lowest + extent)) return false;
+  if (levels.empty()) return true;
+  for (std::size_t i = 0; i < levels.back().count; ++i) {
+    if (overlaps(lowest + i * std::abs(levels.back().stride), run_bytes, levels.first(levels.size() - 1), range))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -137,7 +150,7 @@ void Receives::enter(Receive& receive) {
   }
   receive.room = view ? view->bytes() : Bytes{};
   if (!receive.room.empty()) {
-    if (occupants_of(receive.room).empty()) {
+    if (view->strides() == nullptr && occupants_of(receive.room).empty()) {
       occupants_.emplace(receive.room.data(), &receive);
     } else {
       use_spare(receive, receive.room.size());
@@ -723,9 +736,19 @@ bool Receives::evict(Receive& occupant) {
 bool Receives::copy_from_spare(Receive& receive) {
   if (!receive.spare || !receive.buffer || message_of(receive).empty()) return true;
   const Bytes target = receive.buffer->bytes();
-  if (!std::ranges::all_of(occupants_of(target), [&](Receive* occupant) { return evict(*occupant); })) return false;
+  const Strides* const strides = receive.buffer->strides();
+  const ConstBytes extent = strides ? Bytes(target.data() + strides->lowest_offset(), strides->extent_bytes()) : target;
+  const auto makes_way = [&](Receive* occupant) {
+    return (strides && !overlaps(extent.data(), strides->run_bytes(), strides->levels(), occupant->room)) ||
+           evict(*occupant);
+  };
+  if (!std::ranges::all_of(occupants_of(extent), makes_way)) return false;
   const ConstBytes message = message_of(receive);
-  std::copy_n(message.data(), message.size(), target.data());
+  if (strides != nullptr) {
+    strides->scatter(target.data(), 0, message);
+  } else {
+    std::copy_n(message.data(), message.size(), target.data());
+  }
   return true;
 }
 

@@ -8,7 +8,7 @@
 // - Other receives that could have had its message show nothing until that is back. Then they give back what they have
 //   matched, and are posted again, in their order.
 // - A receive whose buffer holds, or may come to hold, another's unseen message lands in spare memory. It is copied
-//   when it is shown, once the other has been moved to spare memory too.
+//   when it is shown, once the other has been moved to spare memory too. So does any receive into a strided view.
 //
 // A wait may give up at any moment, and a message that goes back must not be older than one that has been shown. So a
 // receive is not shown while an earlier one, its *leader*, has an older message that a wait may still give back. An

@@ -114,6 +114,14 @@ Status Endpoint::write(Peer to, RemoteAddress target, const ConstIoVec& data, co
       to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.write(peer, target, data, options); });
 }
 
+Status Endpoint::accumulate(Peer to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                            const SendOptions& options) {
+  if (has_device_memory(data.pieces())) return Errc::device_memory;
+  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.accumulate(peer, target, data, how, options);
+  });
+}
+
 Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) {
   if (is_device_memory(atomic.operand) || is_device_memory(atomic.compare) || is_device_memory(atomic.result) ||
       has_device_memory(atomic.result_pieces)) {

@@ -72,6 +72,12 @@ Request Endpoint::async_write(Peer to, RemoteAddress target, const ConstIoVec& d
                [&](const SendOptions& routed) { return write(to, target, data, routed); });
 }
 
+Request Endpoint::async_accumulate(Peer to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                                   const SendOptions& options) {
+  return start(state_, {.peer = to, .operation = Operation::write}, options,
+               [&](const SendOptions& routed) { return accumulate(to, target, data, how, routed); });
+}
+
 Request Endpoint::async_atomic(Peer to, RemoteAddress target, const Atomic& update, const SendOptions& options) {
   return start(state_, {.peer = to, .operation = Operation::atomic}, options,
                [&](const SendOptions& routed) { return atomic(to, target, update, routed); });

@@ -63,6 +63,10 @@ class RegionState : public InDomain {
     if (options.rights > Rights::read_write) {
       throw Error(Errc::invalid_argument, "a region's rights can only be to read, to write, both or neither");
     }
+    if (memory.strides() != nullptr) {
+      throw Error(Errc::invalid_argument,
+                  "a region cannot be strided; register the whole array, and let peers give strides");
+    }
     if (options.sparse && memory.pieces().size() != 1) {
       throw Error(Errc::invalid_argument, "a sparse region must be one range of addresses");
     }

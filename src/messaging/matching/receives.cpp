@@ -59,7 +59,8 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
   }
   Receive* receive = slab_.take();
   if (receive == nullptr) return Errc::out_of_resources;
-  if (!buffers_.refer(receive->buffer, buffer.pieces())) {
+  if (!(buffer.strides() ? buffers_.refer(receive->buffer, buffer.pieces()[0].data(), *buffer.strides())
+                         : buffers_.refer(receive->buffer, buffer.pieces()))) {
     slab_.give_back(*receive);
     return Errc::out_of_resources;
   }

@@ -15,7 +15,7 @@ TagMatcher::TagMatcher(PeerStates& peer_states, ControlMessages& control_message
 
 Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
   const bool multi = options.multi_min_free.has_value();
-  if (multi && (!options.untagged || buffer.pieces().size() != 1)) return Errc::invalid_argument;
+  if (multi && (!options.untagged || buffer.pieces().size() != 1 || buffer.strides())) return Errc::invalid_argument;
   Receive* receive = nullptr;
   const Errc refusal = receives_.admit(multi ? Role::multi_receive : Role::receive, buffer, options, true, receive);
   if (refusal != Errc::ok) return refusal;

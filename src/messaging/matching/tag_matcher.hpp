@@ -41,7 +41,7 @@ class TagMatcher {
     }
     Receive* receive = receives_.posted().oldest(peer_state);
     if (receive == nullptr || !receive->pattern.matches(message.envelope) || receive->role != Role::receive ||
-        receive->buffer.pieces != 0 || receive->buffer.size < message.size) [[unlikely]] {
+        receive->buffer.size < message.size) [[unlikely]] {
       return false;
     }
     receiver_.deliver_whole(peer_state, *receive, message, {payload, message.size});

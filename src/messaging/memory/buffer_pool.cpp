@@ -40,6 +40,24 @@ bool BufferPool::copy(Buffer& buffer, std::span<const ConstBytes> pieces, std::s
   return true;
 }
 
+bool BufferPool::copy(Buffer& buffer, const std::byte* first, const Strides& strides) {
+  if (!allocate(buffer, strides.size_bytes())) return false;
+  strides.gather(first, 0, {buffer.data, buffer.size});
+  return true;
+}
+
+bool BufferPool::refer(Buffer& buffer, const std::byte* first, const Strides& strides) {
+  std::byte* block = prepare_staging() ? take(sizeof(StridedMemory)) : nullptr;
+  if (block == nullptr) return false;
+  buffer = Buffer::of(*new (block) StridedMemory{const_cast<std::byte*>(first), strides, staging()});
+  return true;
+}
+
+bool BufferPool::prepare_staging() {
+  if (!staging_) staging_.reset(new (std::nothrow) Staging);
+  return staging_ != nullptr;
+}
+
 std::byte* BufferPool::pop_spare(std::size_t index) {
   std::byte* block = spare_[index];
   spare_[index] = load<std::byte*>(block);

@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <memory>
 
 #include "base/intrusive_list.hpp"
 #include "messaging/memory/buffer.hpp"
@@ -42,10 +43,18 @@ class BufferPool {
     buffer = {writable(pieces[0]).data(), pieces[0].size()};
     return true;
   }
+  [[gnu::noinline]] bool copy(Buffer& buffer, const std::byte* first, const Strides& strides);
+  [[gnu::noinline]] bool refer(Buffer& buffer, const std::byte* first, const Strides& strides);
+
+  /// Makes `staging`, unless it is there. Returns false if memory has run out.
+  bool prepare_staging();
+  /// Null until it is first needed.
+  Staging* staging() const { return staging_.get(); }
 
   void release(const Buffer& buffer) {
     if (buffer.copy) give_back(buffer.data, buffer.size);
-    if (buffer.pieces != 0) give_back(buffer.data, buffer.pieces * sizeof(Bytes));
+    if (buffer.pieces != 0)
+      give_back(buffer.data, buffer.is_strided() ? sizeof(StridedMemory) : buffer.pieces * sizeof(Bytes));
   }
 
  private:
@@ -75,6 +84,7 @@ class BufferPool {
   IntrusiveList<Block, &Block::hook> blocks_;
   std::size_t held_bytes_ = 0;
   std::size_t limit_bytes_;
+  std::unique_ptr<Staging> staging_;
 };
 
 /// The most bytes of a message that travel before it is matched. They must fit one block of the pool.

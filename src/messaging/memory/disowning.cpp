@@ -61,7 +61,7 @@ void Disowning::disown(Request& request) {
     request.result = substitute(request.size());
   } else if (request.operation == Operation::read) {
     redirect(request.buffer);
-  } else if (request.loans != 0 &&
+  } else if (request.loans != 0 && !request.buffer.is_staged() &&
              request.stage != Stage::orphaned) {  // Only a device may still have an orphan's bytes.
     peer_states_.loan_lost(request.peer, make_loan(Lender::request, request.id));
   }

@@ -35,6 +35,8 @@ struct ControlMessageBlock {
 struct Reply {
   ListHook<Reply> hook;
   Buffer result;  ///< The fetched values, for an atomic. Empty for a read, whose bytes come from the region.
+  /// For a strided read, a block of the `BufferPool`. `offset` then stays that of its first element. Otherwise null.
+  Strides* strides = nullptr;
   RegionKey key{};
   std::uint64_t serial = 0;
   std::uint64_t offset = 0;  ///< The offset of the next byte to send, in the region or in `result`.

@@ -1,12 +1,14 @@
 #include "messaging/rma/atomics.hpp"
 
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <type_traits>
 
 #include "base/byte_order.hpp"
-#include "base/default_float_mode.hpp"
+#include "base/prefetch.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -23,7 +25,7 @@ std::optional<T> only_if(bool condition, T value) {
 
 /// The value that the operation stores in the target, or nothing if it leaves the target alone.
 template <class T>
-std::optional<T> updated(AtomicOp op, T old, T operand, T compare) {
+[[gnu::always_inline]] inline std::optional<T> updated(AtomicOp op, T old, T operand, T compare) {
   if constexpr (std::is_integral_v<T>) {
     if (op == AtomicOp::bit_or) return static_cast<T>(old | operand);
     if (op == AtomicOp::bit_and) return static_cast<T>(old & operand);
@@ -74,6 +76,39 @@ void apply_all(AtomicOp op, Bytes target, const std::byte* operand, const std::b
   }
 }
 
+/// Combines a fixed number of elements. With copies that nothing can alias, the compiler makes vectors of them.
+template <class T, AtomicOp kOp, std::size_t kCount>
+[[gnu::always_inline]] inline void combine_block(std::byte* target, const std::byte* values) {
+  std::array<T, kCount> old, operand;
+  std::memcpy(old.data(), target, sizeof old);
+  std::memcpy(operand.data(), values, sizeof operand);
+  for (std::size_t i = 0; i < kCount; ++i) old[i] = updated<T>(kOp, old[i], operand[i], T{}).value_or(old[i]);
+  std::memcpy(target, old.data(), sizeof old);
+}
+
+template <class T, AtomicOp kOp>
+void combine_row(std::byte* first, const Row& row, const std::byte* values) {
+  constexpr std::size_t kVectorBytes = 16;
+  const auto [offset, run_bytes, runs, stride] = row;
+  for (std::ptrdiff_t run = 0; run != static_cast<std::ptrdiff_t>(runs); ++run, values += run_bytes) {
+    std::byte* const target = first + offset + run * stride;
+    std::size_t at = 0;
+    for (; at + kCacheLine <= run_bytes; at += kCacheLine) {
+      prefetch_next_page(target + at);
+#pragma GCC unroll 4
+      for (std::size_t part = 0; part < kCacheLine; part += kVectorBytes)
+        combine_block<T, kOp, kVectorBytes / sizeof(T)>(target + at + part, values + at + part);
+    }
+    for (; at != run_bytes; at += sizeof(T)) combine_block<T, kOp, 1>(target + at, values + at);
+  }
+}
+
+/// The kernels of one type, by operation. That for `read` is never used.
+template <class T>
+constexpr auto kRowKernels = []<std::size_t... kOps>(std::index_sequence<kOps...>) {
+  return std::array{combine_row<T, AtomicOp{kOps}>...};
+}(std::make_index_sequence<static_cast<std::size_t>(AtomicOp::write) + 1>());
+
 }  // namespace
 
 Errc check_atomic(AtomicOp op, AtomicType type, std::size_t count, bool fetch) {
@@ -93,6 +128,20 @@ void apply_atomic(AtomicOp op, AtomicType type, Bytes target, const std::byte* o
   std::optional<DefaultFloatMode> default_mode;
   if (type >= AtomicType::f32) default_mode.emplace();
   kByType[static_cast<std::size_t>(type)](op, target, operand, compare, result);
+}
+
+Errc check_accumulate(AtomicOp op, AtomicType type, std::uint64_t size) {
+  if (const Errc flaw = check_atomic(op, type, 1, false); flaw != Errc::ok) return flaw;
+  return takes_compare(op) || size % size_of(type) != 0 ? Errc::invalid_argument : Errc::ok;
+}
+
+Combiner::Combiner(AtomicOp op, AtomicType type) {
+  static constexpr std::array kByType{
+      kRowKernels<std::int8_t>,  kRowKernels<std::uint8_t>,  kRowKernels<std::int16_t>, kRowKernels<std::uint16_t>,
+      kRowKernels<std::int32_t>, kRowKernels<std::uint32_t>, kRowKernels<std::int64_t>, kRowKernels<std::uint64_t>,
+      kRowKernels<float>,        kRowKernels<double>};
+  kernel_ = kByType[static_cast<std::size_t>(type)][static_cast<std::size_t>(op)];
+  if (type >= AtomicType::f32) default_mode_.emplace();
 }
 
 }  // namespace sennit::messaging

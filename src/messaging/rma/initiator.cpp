@@ -27,6 +27,18 @@ bool reads_bytes(const Request& request) { return request.operation == Operation
 
 std::uint32_t cost_of(const Request& request) { return window_cost(fetches(request) ? request.size() : 0); }
 
+bool owes_strides(const Request& request) { return request.terms != nullptr && request.terms->strides; }
+
+Requests::Draft draft_of_write(PeerIndex to, const ConstIoVec& data, const SendOptions& options, bool injected) {
+  return {.operation = Operation::write,
+          .peer = to,
+          .pieces = data.pieces(),
+          .options = options,
+          .copy = injected || options.copy,
+          .injected = injected,
+          .strides = data.strides()};
+}
+
 std::size_t attach_next(Request& request, std::size_t room, OutRecord& record) {
   const std::size_t size = Requests::next_size(request, request.until, room);
   Requests::attach(request, size, record);
@@ -39,14 +51,46 @@ Status Initiator::read(PeerIndex from, RemoteAddress source, const IoVec& buffer
   if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
   std::array<ConstBytes, Limits::pieces> pieces;
   std::ranges::copy(buffer.pieces(), pieces.begin());
-  return requests_.post({Operation::read, from, std::span(pieces).first(buffer.pieces().size()), options},
-                        [&](Request& request) { aim(request, source); });
+  return post({.operation = Operation::read,
+               .peer = from,
+               .pieces = std::span(pieces).first(buffer.pieces().size()),
+               .options = options,
+               .strides = buffer.strides()},
+              source, buffer.size_bytes());
 }
 
 Status Initiator::write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                         bool injected) {
-  return requests_.post({Operation::write, to, data.pieces(), options, injected || options.copy, injected},
-                        [&](Request& request) { aim(request, target); });
+  return post(draft_of_write(to, data, options, injected), target, data.size_bytes());
+}
+
+Status Initiator::accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                             const SendOptions& options) {
+  if (!how.type) return Errc::invalid_argument;
+  const std::size_t size = data.size_bytes();
+  if (const Errc flaw = check_accumulate(how.op, *how.type, size); flaw != Errc::ok) return flaw;
+  const RemoteAddress tally = how.once.value_or(RemoteAddress{});
+  return post(draft_of_write(to, data, options, false), target, size,
+              AccumulateFields{how.op, *how.type, how.once.has_value(), tally.key, tally.offset});
+}
+
+Status Initiator::post(const Requests::Draft& draft, RemoteAddress address, std::size_t size,
+                       const std::optional<AccumulateFields>& accumulation) {
+  const Strides* const strides = draft.options.remote_strides;
+  if (strides != nullptr && strides->size_bytes() != size) return Errc::invalid_argument;
+  const bool is_strided = strides != nullptr && !strides->levels().empty();
+  std::byte* block = nullptr;
+  if (is_strided || accumulation) {
+    block = buffers_.take(sizeof(AccessTerms));
+    if (block == nullptr) return Errc::out_of_resources;
+  }
+  const Status status = requests_.post(draft, [&](Request& request) {
+    aim(request, address);
+    if (block)
+      request.terms = new (block) AccessTerms{accumulation, is_strided ? std::optional(*strides) : std::nullopt};
+  });
+  if (block != nullptr && !status.ok()) buffers_.give_back(block, sizeof(AccessTerms));
+  return status;
 }
 
 Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
@@ -55,7 +99,7 @@ Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomi
   const bool fetch = atomic.result != nullptr || !scattered.empty();
   if (const Errc flaw = check_atomic(atomic.op, atomic.type, atomic.count, fetch); flaw != Errc::ok) return flaw;
   if ((takes_operand(atomic.op) && !atomic.operand) || (takes_compare(atomic.op) && !atomic.compare) ||
-      (injected && fetch)) {
+      (injected && fetch) || options.remote_strides != nullptr) {
     return Errc::invalid_argument;
   }
   if (scattered.size() > Limits::pieces) return Errc::too_large;
@@ -107,10 +151,14 @@ bool Initiator::next_record(PeerState& peer_state, std::size_t room, OutRecord& 
     peer_state.window_used += cost_of(*request);
     peer_state.requests.reads_under_way += reads_bytes(*request) ? 1 : 0;
   }
-  const bool is_withdrawn = request->disowned && request->operation == Operation::write;
-  peer_state.requests.rma_bytes -=
-      is_withdrawn ? Requests::withdraw(*request, request->until, record) : attach_next(*request, room, record);
-  if (request->moved == request->until) {
+  if (request->terms != nullptr && (!request->handed || owes_strides(*request))) [[unlikely]] {
+    write_terms(*request, record);
+  } else if (request->disowned && request->operation == Operation::write) {
+    peer_state.requests.rma_bytes -= Requests::withdraw(*request, request->until, record);
+  } else {
+    peer_state.requests.rma_bytes -= attach_next(*request, room, record);
+  }
+  if (request->moved == request->until && !owes_strides(*request)) {
     peer_state.requests.rma_bytes -= kTypicalHeader;
     request->moved = 0;
     Requests::move(peer_state, *request, Stage::awaiting);
@@ -131,6 +179,20 @@ void Initiator::write_fields(const Request& request, OutRecord& record) {
   append(record, access);
   append(record, request.buffer.size);
   if (has_data) append(record, request.data);
+}
+
+// Strides do not fit behind the other fields, and so have the second record to themselves.
+void Initiator::write_terms(Request& request, OutRecord& record) {
+  AccessTerms& terms = *request.terms;
+  if (terms.strides) record.header[0] |= std::byte{kStrided};
+  if (!std::exchange(request.handed, true)) {
+    if (!terms.accumulation) return;
+    record.header[0] |= std::byte{kAccumulates};
+    append(record, *terms.accumulation);
+  } else if (const std::optional<Strides> strides = std::exchange(terms.strides, {})) {
+    append(record, StridesFields{strides->run_bytes(), static_cast<std::uint8_t>(strides->levels().size())});
+    for (const Dimension& level : strides->levels()) append(record, level);
+  }
 }
 
 bool Initiator::answer(PeerState& peer_state, Request& request, Status status) {

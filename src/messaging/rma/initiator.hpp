@@ -17,11 +17,13 @@ namespace sennit::messaging {
 /// Methods that take a peer's response return false, or null, if it is malformed.
 class Initiator {
  public:
-  Initiator(PeerStates& peer_states, Statistics& statistics, Requests& requests)
-      : peer_states_(peer_states), statistics_(statistics), requests_(requests) {}
+  Initiator(PeerStates& peer_states, BufferPool& buffers, Statistics& statistics, Requests& requests)
+      : peer_states_(peer_states), buffers_(buffers), statistics_(statistics), requests_(requests) {}
 
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options, bool injected);
+  Status accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
+                    const SendOptions& options);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options, bool injected);
   /// Posts an empty read beyond the end of any region. The peer's library refuses it without the application's
   /// knowledge, which proves that the session is with an incarnation that was alive after this call.
@@ -46,11 +48,16 @@ class Initiator {
   void landed(PeerState& peer_state, Request& request, std::size_t size);
 
  private:
+  /// Posts a read or write of `size` bytes.
+  Status post(const Requests::Draft& draft, RemoteAddress address, std::size_t size,
+              const std::optional<AccumulateFields>& accumulation = {});
   static Request* sendable(const PeerState& peer_state);
   static void write_fields(const Request& request, OutRecord& record);
+  static void write_terms(Request& request, OutRecord& record);
   void finish(PeerState& peer_state, Request& request, Status status);
 
   PeerStates& peer_states_;
+  BufferPool& buffers_;
   Statistics& statistics_;
   Requests& requests_;
 };

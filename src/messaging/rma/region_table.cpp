@@ -19,6 +19,11 @@ Errc Region::check(std::uint64_t offset, std::uint64_t length, Rights needed) co
   return probe(at(offset).first(std::min(length, kLongestProbe)), for_writing) ? Errc::ok : Errc::out_of_bounds;
 }
 
+Errc Region::check(std::uint64_t offset, const Strides& strides, Rights needed) const {
+  const Errc flaw = check_range(offset + strides.lowest_offset(), strides.extent_bytes(), needed);
+  return flaw == Errc::ok && pieces.size() != 1 ? Errc::unsupported : flaw;
+}
+
 Bytes Region::at(std::uint64_t offset) const {
   offset -= base;
   if (probe == nullptr) return piece_at(pieces, offset);

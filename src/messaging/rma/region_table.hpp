@@ -40,6 +40,27 @@ struct Region {
   Errc check_range(std::uint64_t offset, std::uint64_t length, Rights needed) const;
   /// The contiguous bytes from `offset`, which must be within bounds, to the end of the piece that contains it.
   Bytes at(std::uint64_t offset) const;
+  /// As `check`, for an array whose first element is at `offset`. It is `unsupported` unless the region is one piece.
+  Errc check(std::uint64_t offset, const Strides& strides, Rights needed) const;
+
+  /// Calls `visit(piece, bytes_before_it)` for each contiguous part of a range that is within bounds.
+  template <class Visit>
+  void for_each_piece(std::uint64_t offset, std::uint64_t length, Visit visit) const {
+    for (std::uint64_t done = 0; done < length;) {
+      Bytes piece = at(offset + done);
+      piece = piece.first(std::min<std::uint64_t>(piece.size(), length - done));
+      visit(piece, done);
+      done += piece.size();
+    }
+  }
+  /// Whether each such part begins and ends at a multiple of `element_bytes`, which is a power of two.
+  bool is_aligned(std::uint64_t offset, std::uint64_t length, std::size_t element_bytes) const {
+    std::uintptr_t ends = 0;
+    for_each_piece(offset, length, [&](Bytes piece, std::uint64_t) {
+      ends |= reinterpret_cast<std::uintptr_t>(piece.data()) | piece.size();
+    });
+    return (ends & (element_bytes - 1)) == 0;
+  }
 };
 
 /// The regions of one domain, shared by its endpoints. While it is being changed, none of their messengers may run.

@@ -6,11 +6,15 @@
 
 namespace sennit::messaging {
 
-void Replies::add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial) {
-  Reply* reply = add(peer_state, access.id, size, {});
+void Replies::add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial,
+                       const Strides* strides) {
+  std::byte* block = strides != nullptr && buffers_.prepare_staging() ? buffers_.take(sizeof(Strides)) : nullptr;
+  Reply* reply = strides == nullptr || block != nullptr ? add(peer_state, access.id, size, {}) : nullptr;
   if (reply == nullptr) {
+    if (block != nullptr) buffers_.give_back(block, sizeof(Strides));
     return control_messages_.answer(peer_state, Failed{access.id, Errc::out_of_resources, Outcome::did_not_happen});
   }
+  if (block != nullptr) reply->strides = new (block) Strides(*strides);
   reply->key = access.key;
   reply->serial = serial;
   reply->offset = access.offset;
@@ -41,14 +45,14 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
   const Region* region = is_read ? regions_.find(reply->key, reply->serial) : nullptr;
   if (is_read && region == nullptr) return cut_short(peer_state, *reply, regions_.refusal_of(reply->key), record);
 
-  ConstBytes bytes = is_read ? region->at(reply->offset) : reply->result.at(reply->offset);
-  bytes = bytes.first(std::min({bytes.size(), reply->left, room, kChunkBytes}));
+  // The region's owner may be writing on another core, so the processor too must take the reads in order.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  const std::size_t most = std::min({reply->left, room, kChunkBytes});
+  const ConstBytes bytes = is_read ? next_bytes(*region, *reply, most) : reply->result.at(reply->offset).first(most);
   if (is_read && region->probe != nullptr) [[unlikely]] {
     const Errc flaw = region->check(reply->offset, bytes.size(), Rights::read);
     if (flaw != Errc::ok) return cut_short(peer_state, *reply, flaw, record);
   }
-  // The region's owner may be writing on another core, so the processor too must take the reads in order.
-  std::atomic_thread_fence(std::memory_order_acquire);
   begin_header(record, RecordKind::reply);
   append(record, reply->request);
   if (bytes.size() <= kInlineBytes) {
@@ -61,11 +65,20 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
     ++reply->loans;
   }
   reply->begun = true;
-  reply->offset += bytes.size();
+  if (reply->strides == nullptr) reply->offset += bytes.size();
   reply->left -= bytes.size();
   peer_state.owed_bytes -= bytes.size();
   if (reply->left == 0) unlist(peer_state, *reply);
   return true;
+}
+
+ConstBytes Replies::next_bytes(const Region& region, const Reply& read, std::size_t most) const {
+  const Bytes piece = region.at(read.offset);
+  if (read.strides == nullptr) return piece.first(std::min(piece.size(), most));
+  StridedMemory memory{piece.data(), *read.strides, buffers_.staging()};
+  const Buffer array = Buffer::of(memory);
+  const std::uint64_t position = array.size - read.left;
+  return array.payload(position, std::min(array.longest_payload(position), most));
 }
 
 bool Replies::cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record) {
@@ -109,6 +122,7 @@ void Replies::unlist(PeerState& peer_state, Reply& reply) {
 void Replies::retire(Reply& reply) {
   if (reply.result.size == 0 && reply.left == 0 && !reply.lost) sink_.accessed(RemoteAccess::read, nullptr);
   buffers_.release(reply.result);
+  if (reply.strides != nullptr) buffers_.give_back(reinterpret_cast<std::byte*>(reply.strides), sizeof(Strides));
   slab_.give_back(reply);
 }
 

@@ -24,8 +24,10 @@ class Replies {
         statistics_(statistics),
         regions_(regions) {}
 
-  /// Queues the reply to a read of at least one byte, whose key, range and rights have been checked.
-  void add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial);
+  /// Queues the reply to a read of at least one byte, whose key, range and rights have been checked. `strides` is
+  /// null if its bytes are contiguous.
+  void add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial,
+                const Strides* strides);
   /// Queues the reply to a fetching atomic. Returns where to put its `size` bytes of result, or null if memory has run
   /// out.
   std::byte* add_result(PeerState& peer_state, std::uint32_t request, std::size_t size);
@@ -40,6 +42,8 @@ class Replies {
 
  private:
   Reply* add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result);
+  /// The next bytes of a read, and at most `most` of them.
+  ConstBytes next_bytes(const Region& region, const Reply& read, std::size_t most) const;
   bool cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record);
   void unlist(PeerState& peer_state, Reply& reply);
   void retire(Reply& reply);

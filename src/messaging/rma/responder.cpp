@@ -9,59 +9,94 @@ namespace {
 
 std::size_t vector_bytes(const AtomicFields& atomic) { return atomic.count * size_of(atomic.type); }
 
-/// Calls `visit(piece, bytes_before_it)` for each contiguous part of a range that is within bounds.
-template <class Visit>
-void for_each_piece(const Region& region, std::uint64_t offset, std::size_t size, Visit visit) {
-  for (std::size_t done = 0; done < size;) {
-    Bytes piece = region.at(offset + done);
-    piece = piece.first(std::min(piece.size(), size - done));
-    visit(piece, done);
-    done += piece.size();
-  }
+Accumulator::Target target_of(const Region& region, const IncomingRma& write) {
+  return {region, write.access.offset, write.strides ? &*write.strides : nullptr};
 }
 
 Errc check(const Region& region, const RmaFields& access, const AtomicFields& atomic) {
   const Rights rights = !takes_operand(atomic.op) ? Rights::read : atomic.fetch ? Rights::read_write : Rights::write;
-  Errc flaw = region.check(access.offset, vector_bytes(atomic), rights);
+  const Errc flaw = region.check(access.offset, vector_bytes(atomic), rights);
   if (flaw != Errc::ok) return flaw;
-  for_each_piece(region, access.offset, vector_bytes(atomic), [&](Bytes piece, std::size_t) {
-    const std::uintptr_t both_ends = reinterpret_cast<std::uintptr_t>(piece.data()) | piece.size();
-    if ((both_ends & (size_of(atomic.type) - 1)) != 0) flaw = Errc::misaligned;
-  });
-  return flaw;
+  return region.is_aligned(access.offset, vector_bytes(atomic), size_of(atomic.type)) ? Errc::ok : Errc::misaligned;
 }
 
 }  // namespace
 
-bool Responder::read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size) {
+bool Responder::read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size, bool is_strided) {
   if (!admits(peer_state, 1)) return false;
+  if (!is_strided) {
+    serve_read(peer_state, access, size, nullptr);
+    return true;
+  }
+  IncomingRma* read = begin(peer_state, access, size);
+  if (read != nullptr) read->strides_due = IncomingRma::StridesDue::for_read;
+  return read != nullptr;
+}
+
+void Responder::serve_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, const Strides* strides) {
   const Region* region = regions_.find(access.key);
+  if (region == nullptr) return refuse(peer_state, access.id, regions_.refusal_of(access.key));
   // A sparse region is probed only as the reply leaves, since a whole window of long reads can arrive at once.
-  const Errc flaw = region ? region->check_range(access.offset, size, Rights::read) : regions_.refusal_of(access.key);
+  const Errc flaw = strides ? region->check(access.offset, *strides, Rights::read)
+                            : region->check_range(access.offset, size, Rights::read);
   if (flaw != Errc::ok) {
     refuse(peer_state, access.id, flaw);
   } else if (size == 0) {
     control_messages_.answer(peer_state, Done{access.id});
     sink_.accessed(RemoteAccess::read, nullptr);
   } else {
-    replies_.add_read(peer_state, access, size, region->serial);
+    replies_.add_read(peer_state, access, size, region->serial, strides);
+  }
+}
+
+bool Responder::write_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size,
+                              std::optional<std::uint64_t> data, const std::optional<AccumulateFields>& accumulation,
+                              bool is_strided) {
+  if (accumulation && check_accumulate(accumulation->op, accumulation->type, size) != Errc::ok) return false;
+  if (!admits(peer_state, 1)) return false;
+  IncomingRma* write = begin(peer_state, access, size);
+  if (write == nullptr) return false;
+  write->data = data;
+  if (accumulation) write->accumulator.emplace(*accumulation);
+  if (is_strided) {
+    write->strides_due = IncomingRma::StridesDue::for_write;
+  } else {
+    start_write(peer_state, *write);
   }
   return true;
 }
 
-bool Responder::write_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size,
-                              std::optional<std::uint64_t> data) {
-  if (!admits(peer_state, 1)) return false;
-  IncomingRma* write = begin(peer_state, access, size);
-  if (write == nullptr) return false;
-  const Region* region = regions_.find(access.key);
-  if (write->status.ok())
-    write->status = region ? region->check(access.offset, size, Rights::write) : regions_.refusal_of(access.key);
-  if (data && write->status.ok() && sink_.completions_piled_up()) write->status = Errc::out_of_resources;
-  write->serial = region ? region->serial : 0;
-  write->data = data;
-  if (size == 0) landed(peer_state, 0);
+bool Responder::strides_arrived(PeerState& peer_state, const Strides& strides) {
+  using enum IncomingRma::StridesDue;
+  IncomingRma* incoming = peer_state.incoming;
+  if (incoming == nullptr || incoming->strides_due == no || strides.size_bytes() != incoming->size ||
+      incoming->size == 0)
+    return false;
+  if (std::exchange(incoming->strides_due, no) == for_read) {
+    serve_read(peer_state, incoming->access, incoming->size, &strides);
+    end(peer_state);
+  } else {
+    incoming->strides = strides;
+    start_write(peer_state, *incoming);
+  }
   return true;
+}
+
+void Responder::start_write(PeerState& peer_state, IncomingRma& write) {
+  const RmaFields& access = write.access;
+  const Region* region = regions_.find(access.key);
+  const auto flaw = [&] {
+    if (region == nullptr) return regions_.refusal_of(access.key);
+    const Errc found = write.strides ? region->check(access.offset, *write.strides, Rights::write)
+                                     : region->check(access.offset, write.size, Rights::write);
+    if (found != Errc::ok) return found;
+    if ((write.data && sink_.completions_piled_up()) || (is_staged(peer_state) && !buffers_.prepare_staging()))
+      return Errc::out_of_resources;
+    return write.accumulator ? write.accumulator->begin(regions_, target_of(*region, write), write.size) : Errc::ok;
+  };
+  if (goes_on(peer_state)) write.status = flaw();
+  write.serial = region ? region->serial : 0;
+  if (write.size == 0) landed(peer_state, 0);
 }
 
 bool Responder::atomic_arrived(PeerState& peer_state, const RmaFields& access, const AtomicFields& atomic) {
@@ -71,6 +106,7 @@ bool Responder::atomic_arrived(PeerState& peer_state, const RmaFields& access, c
   IncomingRma* incoming = begin(peer_state, access, size);
   if (incoming == nullptr) return false;
   incoming->atomic = atomic;
+  if (regions_.suspended()) bytes_lost(peer_state);
   if (!buffers_.allocate(incoming->operands, size)) incoming->status = Errc::out_of_resources;
   if (size == 0) landed(peer_state, 0);
   return true;
@@ -84,22 +120,44 @@ IncomingRma* Responder::begin(PeerState& peer_state, const RmaFields& access, st
     incoming.size = size;
     incoming.arrived = 0;
     incoming.atomic.reset();
+    incoming.strides_due = IncomingRma::StridesDue::no;
+    incoming.strides.reset();
+    incoming.accumulator.reset();
     incoming.operands = {};
     incoming.status = with_lost_bytes_.contains(peer_state.peer) ? Errc::canceled : Errc::ok;
-    if (regions_.suspended()) bytes_lost(peer_state);
   } else {
     peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   }
   return peer_state.incoming;
 }
 
+bool Responder::goes_on(const PeerState& peer_state) {
+  if (regions_.suspended()) bytes_lost(peer_state);
+  return peer_state.incoming->status.ok();
+}
+
+void Responder::place(const PeerState& peer_state, ConstBytes bytes) {
+  IncomingRma& write = *peer_state.incoming;
+  if (!goes_on(peer_state)) return;
+  const Region* region = regions_.find(write.access.key, write.serial);
+  if (region == nullptr) return (void)cut_short(write, regions_.refusal_of(write.access.key));
+  if (write.accumulator) {
+    const Errc flaw = write.accumulator->apply(regions_, target_of(*region, write), write.arrived, bytes);
+    if (flaw != Errc::ok) cut_short(write, flaw);
+  } else if (write.strides) {
+    write.strides->scatter(region->at(write.access.offset).data(), write.arrived, bytes);
+  }
+}
+
 Bytes Responder::landing(const PeerState& peer_state) {
   IncomingRma& incoming = *peer_state.incoming;
-  if (regions_.suspended()) bytes_lost(peer_state);
-  if (!incoming.status.ok()) return {};
+  if (!goes_on(peer_state)) return {};
   if (incoming.atomic) return incoming.operands.at(incoming.arrived);
   const Region* region = regions_.find(incoming.access.key, incoming.serial);
   if (region == nullptr) return cut_short(incoming, regions_.refusal_of(incoming.access.key));
+  if (incoming.strides) [[unlikely]] {
+    return run_at(region->at(incoming.access.offset).data(), *incoming.strides, incoming.arrived);
+  }
   const std::uint64_t offset = incoming.access.offset + incoming.arrived;
   const Bytes place = region->at(offset);
   if (region->probe == nullptr) [[likely]] {
@@ -165,7 +223,7 @@ void Responder::finish_atomic(PeerState& peer_state, const IncomingRma& incoming
     if (result == nullptr) return refuse(peer_state, access.id, Errc::out_of_resources);
   }
   const std::byte* operands = incoming.operands.data;
-  for_each_piece(*region, access.offset, size, [&](Bytes piece, std::size_t at) {
+  region->for_each_piece(access.offset, size, [&](Bytes piece, std::size_t at) {
     apply_atomic(atomic.op, atomic.type, piece, takes_operand(atomic.op) ? operands + at : nullptr,
                  takes_compare(atomic.op) ? operands + size + at : nullptr, result ? result + at : nullptr);
   });

@@ -7,6 +7,7 @@
 #include "messaging/completions.hpp"
 #include "messaging/memory/buffer_pool.hpp"
 #include "messaging/peers/peer_states.hpp"
+#include "messaging/rma/accumulator.hpp"
 #include "messaging/rma/region_table.hpp"
 #include "messaging/rma/replies.hpp"
 #include "messaging/sink.hpp"
@@ -15,8 +16,10 @@
 
 namespace sennit::messaging {
 
-/// A peer's write or atomic whose bytes are coming.
+/// A peer's write or atomic whose bytes are coming, or its read or write whose strides are.
 struct IncomingRma {
+  enum class StridesDue : std::uint8_t { no, for_read, for_write };
+
   RmaFields access{};
   std::uint64_t size = 0;
   std::uint64_t arrived = 0;
@@ -24,6 +27,9 @@ struct IncomingRma {
   std::uint64_t serial = 0;
   std::optional<std::uint64_t> data;
   std::optional<AtomicFields> atomic;
+  StridesDue strides_due = StridesDue::no;
+  std::optional<Strides> strides;
+  std::optional<Accumulator> accumulator;
   Buffer operands;  ///< For an atomic, a copy of its operands and compare values, kept until all have come.
   /// The error that the operation will be answered with, or ok. After an error its remaining bytes are discarded.
   Status status;
@@ -49,15 +55,24 @@ class Responder {
         regions_(regions),
         replies_(peer_states, control_messages, buffers, sink, statistics, regions) {}
 
-  bool read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size);
+  bool read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size, bool is_strided);
   bool write_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size,
-                     std::optional<std::uint64_t> data);
+                     std::optional<std::uint64_t> data, const std::optional<AccumulateFields>& accumulation,
+                     bool is_strided);
+  bool strides_arrived(PeerState& peer_state, const Strides& strides);
   bool atomic_arrived(PeerState& peer_state, const RmaFields& access, const AtomicFields& atomic);
 
   /// How many bytes of the peer's present write or atomic have yet to arrive. 0 if none is under way.
   static std::uint64_t expected(const PeerState& peer_state) {
-    return peer_state.incoming ? peer_state.incoming->size - peer_state.incoming->arrived : 0;
+    const IncomingRma* incoming = peer_state.incoming;
+    return incoming && incoming->strides_due == IncomingRma::StridesDue::no ? incoming->size - incoming->arrived : 0;
   }
+  /// Whether the next bytes of the peer's write must be given to `place`, since they have no `landing`.
+  static bool is_staged(const PeerState& peer_state) {
+    const IncomingRma& write = *peer_state.incoming;
+    return write.status.ok() && (write.accumulator || (write.strides && Staging::is_needed_for(*write.strides)));
+  }
+  void place(const PeerState& peer_state, ConstBytes bytes);
   /// Where to copy the next bytes of the peer's write or atomic. Empty if they are to be discarded.
   Bytes landing(const PeerState& peer_state);
   void landed(PeerState& peer_state, std::size_t size);
@@ -76,6 +91,11 @@ class Responder {
     return !peer_state.incoming && peer_state.control_messages.answers + peer_state.reply_cost + cost <= kRmaWindow;
   }
   IncomingRma* begin(PeerState& peer_state, const RmaFields& access, std::uint64_t size);
+  void serve_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, const Strides* strides);
+  /// Checks a write of which all but the bytes are known.
+  void start_write(PeerState& peer_state, IncomingRma& write);
+  /// Whether the peer's write or atomic may go on. If not, it has been cut short.
+  bool goes_on(const PeerState& peer_state);
   /// Has the rest of the write discarded, and returns the empty landing that says so.
   Bytes cut_short(IncomingRma& write, Errc reason);
   void finish_write(PeerState& peer_state, const IncomingRma& write);

@@ -32,13 +32,19 @@ RecordKind kind_for(const Request& request, bool whole) {
   }
 }
 
+/// How many of the message's bytes before `until` the record can take. Packed ones must not be lent for a single copy.
+std::size_t next_size(const Request& request, std::uint64_t until, std::size_t room, const OutRecord& record) {
+  const bool may_lend_more = room != 0 && !request.buffer.is_staged();
+  return Requests::next_size(request, until, may_lend_more ? std::max(room, record.single_copy_room) : room);
+}
+
 /// Gives the record the message's next bytes before `until`, or withdraws them all. Returns how many that settles.
 [[gnu::always_inline]] inline std::uint64_t attach_next(Request& request, std::uint64_t until, std::size_t room,
                                                         OutRecord& record) {
   if (request.disowned) [[unlikely]] {
     return Requests::withdraw(request, until, record);
   }
-  const std::size_t size = Requests::next_size(request, until, room);
+  const std::size_t size = next_size(request, until, room, record);
   Requests::attach(request, size, record);
   return size;
 }
@@ -49,6 +55,9 @@ Status MessageSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const 
   if (options.buffered && !injected) {
     if (const std::optional<Status> status = send_buffered(to, tag, data, options)) return *status;
   }
+  if (data.strides() != nullptr) [[unlikely]] {
+    return post_strided(to, tag, data, options, injected);
+  }
   const std::span<const ConstBytes> pieces = data.pieces();
   const bool copy = injected || options.copy;
   if (pieces.size() != 1) return post_pieces({Operation::send, to, pieces, options, copy, injected}, tag);
@@ -58,6 +67,21 @@ Status MessageSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const 
 }
 
 Status MessageSender::post_pieces(const Requests::Draft& draft, Tag tag) { return post(draft, tag); }
+
+// A small array is packed at once, so that it can take the short path. Its caller has not asked for that copy, which
+// therefore takes no room from injects.
+Status MessageSender::post_strided(PeerIndex to, Tag tag, const ConstIoVec& data, SendOptions options, bool injected) {
+  const bool is_asked_for = injected || options.copy;
+  options.unlimited_copy |= !is_asked_for;
+  return post({.operation = Operation::send,
+               .peer = to,
+               .pieces = data.pieces(),
+               .options = options,
+               .copy = is_asked_for || data.size_bytes() <= Limits::inject_bytes,
+               .injected = injected,
+               .strides = data.strides()},
+              tag);
+}
 
 inline Status MessageSender::post(const Requests::Draft& draft, Tag tag) {
   const auto describe = [&](Request& request) {
@@ -97,8 +121,7 @@ inline bool MessageSender::send_now(PeerState& peer_state, Request& request) {
 // since `try_again` would make a nonblocking MPI send wait for its receiver.
 std::optional<Status> MessageSender::send_buffered(PeerIndex to, Tag tag, const ConstIoVec& data,
                                                    const SendOptions& options) {
-  std::size_t size = 0;
-  for (const ConstBytes& piece : data.pieces()) size += piece.size();
+  const std::size_t size = data.size_bytes();
   if (size > Limits::buffered_bytes || options.fence || !requests_.has_room_to_buffer(to, size)) return std::nullopt;
 
   SendOptions detached = options;
@@ -110,7 +133,8 @@ std::optional<Status> MessageSender::send_buffered(PeerIndex to, Tag tag, const 
                               .options = detached,
                               .copy = true,
                               .injected = true,
-                              .buffered = true},
+                              .buffered = true,
+                              .strides = data.strides()},
                              tag);
   if (!status.ok()) return status;
   Completion completion{.context = options.context,
@@ -184,7 +208,7 @@ bool MessageSender::next_any_message(PeerState& peer_state, std::size_t room, Ou
 
 [[gnu::always_inline]] inline void MessageSender::announce(Request& request, std::uint8_t flags, std::size_t room,
                                                            OutRecord& record) {
-  const std::size_t size = Requests::next_size(request, request.until, room);
+  const std::size_t size = next_size(request, request.until, room, record);
   const bool whole = size == request.buffer.size;
   flags |= (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0);
   begin_header(record, kind_for(request, whole), flags);

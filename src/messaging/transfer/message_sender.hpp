@@ -54,6 +54,8 @@ class MessageSender {
  private:
   Status post(const Requests::Draft& draft, Tag tag);
   [[gnu::noinline]] Status post_pieces(const Requests::Draft& draft, Tag tag);
+  [[gnu::noinline, gnu::flatten]] Status post_strided(PeerIndex to, Tag tag, const ConstIoVec& data,
+                                                      SendOptions options, bool injected);
   /// The short path: a message that has nothing to queue behind leaves from its post, if the transport can take it.
   bool send_now(PeerState& peer_state, Request& request);
   /// Copies the message and reports success at once. Returns nothing if it cannot, and it must then be sent as usual.

@@ -64,8 +64,7 @@ Delivery* RendezvousReceiver::find_rendezvous(const PeerState& peer_state, std::
 }
 
 Bytes RendezvousReceiver::landing(const Delivery& delivery) {
-  const std::uint64_t eager = delivery.message.eager;
-  const std::uint64_t end = delivery.filled < eager ? std::min(eager, delivery.wanted) : delivery.wanted;
+  const std::uint64_t end = end_of_part(delivery);
   if (delivery.parked) [[unlikely]] {
     return {delivery.parked + (delivery.filled - delivery.parked_from), end - delivery.filled};
   }

@@ -61,6 +61,11 @@ class RendezvousReceiver {
   Delivery* find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
   Delivery& get(std::uint32_t id) const { return slab_.in_slot(slot_of(id)); }
 
+  /// Where the part of the message that is arriving ends: the eager part, or else the rest.
+  static std::uint64_t end_of_part(const Delivery& delivery) {
+    const std::uint64_t eager = delivery.message.eager;
+    return delivery.filled < eager ? std::min(eager, delivery.wanted) : delivery.wanted;
+  }
   static Bytes landing(const Delivery& delivery);
   void landed(PeerState& peer_state, Delivery& delivery, std::size_t size);
 

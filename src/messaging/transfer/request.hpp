@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/intrusive_list.hpp"
 #include "messaging/matching/envelope.hpp"
@@ -31,6 +32,12 @@ enum CopyQuota : std::uint8_t { kMessageCopies, kRmaCopies, kBufferedCopies, kCo
 
 /// Why the library tests that a peer is alive: the application has told of a restart, or only an answer is wanted.
 enum class Ping : std::uint8_t { no, for_restart, for_answer };
+
+/// What a read or write has to tell its target besides the address and the size.
+struct AccessTerms {
+  std::optional<AccumulateFields> accumulation;
+  std::optional<Strides> strides;  ///< Those of the remote bytes, until they have been sent.
+};
 
 /// A send, read, write or atomic of ours, from posting to completion.
 struct Request {
@@ -69,6 +76,7 @@ struct Request {
   Counter* counter = nullptr;
   /// The bytes to send or to read into. For an atomic: its operands, its compare values, and any list of result pieces.
   Buffer buffer;
+  AccessTerms* terms = nullptr;  ///< A block of the `BufferPool`, or null. It is null while the request is not lent.
   /// The bytes sent so far; or, once a read or atomic is in `Stage::awaiting`, the bytes received.
   std::uint64_t moved = 0;
   /// The offset in `buffer` up to which it may be sent for now. A clear-to-send raises it beyond the eager part.

@@ -49,6 +49,14 @@ inline std::size_t Requests::copy_cost(CopyQuota quota, const Request& request) 
   return copy_cost(quota, request.injected, request.buffer.copy ? request.buffer.size : 0, request.unlimited_copy);
 }
 
+inline bool Requests::take_buffer(Buffer& buffer, const Draft& draft, std::size_t copy_size) {
+  if (draft.strides != nullptr) [[unlikely]] {
+    const std::byte* first = draft.pieces[0].data();
+    return draft.copy ? buffers_.copy(buffer, first, *draft.strides) : buffers_.refer(buffer, first, *draft.strides);
+  }
+  return draft.copy ? buffers_.copy(buffer, draft.pieces, copy_size) : buffers_.refer(buffer, draft.pieces);
+}
+
 Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
   if (completions_.closing()) return Errc::closed;
   if (halted_ && draft.operation == Operation::send) return Errc::try_again;
@@ -59,6 +67,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   std::size_t copy_size = 0;
   if (draft.copy) {
     for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
+    if (draft.strides != nullptr) copy_size = draft.strides->size_bytes();
   }
   if (draft.pieces.size() > Limits::pieces || (copy_size > Limits::inject_bytes && !draft.buffered))
     return Errc::too_large;
@@ -80,8 +89,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   Request* request = slab_.take();
   if (request == nullptr) return Errc::out_of_resources;
   request->buffer = {};
-  if (!(draft.copy ? buffers_.copy(request->buffer, draft.pieces, copy_size)
-                   : buffers_.refer(request->buffer, draft.pieces))) {
+  if (!take_buffer(request->buffer, draft, copy_size)) {
     slab_.give_back(*request);
     return Errc::out_of_resources;
   }
@@ -333,6 +341,9 @@ void Requests::complete(Request& request) {
   places_[request.is_rma()].give_back(1);
   copies_[quota].give_back(copy_cost(quota, request));
   buffers_.release(request.buffer);
+  if (request.terms != nullptr) [[unlikely]] {
+    buffers_.give_back(reinterpret_cast<std::byte*>(std::exchange(request.terms, nullptr)), sizeof(AccessTerms));
+  }
   slab_.give_back(request);
 }
 

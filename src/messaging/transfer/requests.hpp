@@ -40,6 +40,7 @@ class Requests {
     bool injected = false;
     Ping ping = Ping::no;  ///< Whether it is a ping, which passes fences and full queues, and has no completion.
     bool buffered = false;
+    const Strides* strides = nullptr;  ///< If not null, the one piece is the first run of an array with these.
   };
 
   Requests(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers, Completions& completions,
@@ -95,7 +96,8 @@ class Requests {
   /// How many of the request's unsent bytes before offset `end` can go into one record that has `room` for payload.
   static std::size_t next_size(const Request& request, std::uint64_t end, std::size_t room) {
     const std::uint64_t left = end - request.moved;
-    return left <= kInlineBytes ? left : std::min({left, room, kChunkBytes, request.buffer.at(request.moved).size()});
+    return left <= kInlineBytes ? left
+                                : std::min({left, room, kChunkBytes, request.buffer.longest_payload(request.moved)});
   }
   /// Adds the request's next `size` bytes to a record whose fields are written: inside the header if they are few, else
   /// as a loan.
@@ -104,7 +106,8 @@ class Requests {
       request.buffer.read(request.moved, {record.header + record.header_size, size});
       record.header_size += size;
     } else {
-      record.payload = request.buffer.at(request.moved).first(size);
+      record.payload = request.buffer.payload(request.moved, size);
+      record.changing = request.buffer.is_staged();
       record.loan = make_loan(Lender::request, request.id);
       ++request.loans;
     }
@@ -171,6 +174,7 @@ class Requests {
   /// How many bytes of the quota a request takes.
   std::size_t copy_cost(CopyQuota quota, bool injected, std::size_t copy_size, bool unlimited = false) const;
   std::size_t copy_cost(CopyQuota quota, const Request& request) const;
+  bool take_buffer(Buffer& buffer, const Draft& draft, std::size_t copy_size);
   Errc admit(PeerState& peer_state, const Draft& draft, Request*& admitted);
   [[gnu::noinline]] void start_or_fence(PeerState& peer_state, Request& request);
   void start(PeerState& peer_state, Request& request);

@@ -37,6 +37,35 @@ class CEndpoints : public testing::TestWithParam<std::string> {
   sennit_completion done{};
 };
 
+TEST_P(CEndpoints, ColumnsAreWrittenAccumulatedReadAndSent) {
+  using Grid = std::array<std::array<int, 3>, 2>;
+  Grid near{{{1, 2, 3}, {4, 5, 6}}}, far{};
+  const sennit_dimension rows{2, sizeof near[0]};
+  const sennit_strides column{sizeof(int), 1, &rows}, without_dimensions{sizeof(int), 1, nullptr};
+  sennit_region *region = nullptr, *tally = nullptr;
+  ASSERT_OK(sennit_register(server, &far, sizeof far, SENNIT_READABLE | SENNIT_WRITABLE, &region));
+  ASSERT_OK(sennit_allocate(server, 8, SENNIT_WRITABLE, &tally));
+  const sennit_remote remote = sennit_region_remote(region), once = sennit_region_remote(tally);
+  const auto finish = [&](int posted) {
+    return posted != SENNIT_OK ? posted : sennit_next(client, &done, kPatienceSeconds);
+  };
+  ASSERT_OK(finish(sennit_write_strided(client, to_server, remote, &column, &near[0][2], &column, nullptr)));
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_OK(finish(
+        sennit_accumulate(client, to_server, remote, SENNIT_SUM, SENNIT_I32, &near, sizeof near, &once, nullptr)));
+  }
+  ASSERT_OK(finish(sennit_accumulate_strided(client, to_server, remote, &column, SENNIT_PRODUCT, SENNIT_I32,
+                                             &near[0][1], &column, nullptr, nullptr)));
+  EXPECT_EQ(far, (Grid{{{8, 2, 3}, {50, 5, 6}}}));
+  ASSERT_OK(finish(sennit_read_strided(client, to_server, remote, &column, &near[0][1], &column, nullptr)));
+  ASSERT_OK(sennit_receive_strided(server, SENNIT_ANY_PEER, 1, &far[0][2], &column, nullptr));
+  ASSERT_OK(finish(sennit_send_strided(client, to_server, 1, &near[0][1], &column, nullptr)));
+  EXPECT_EQ(far, (Grid{{{8, 2, 8}, {50, 5, 50}}}));
+  EXPECT_EQ(sennit_send_strided(client, to_server, 1, &near, nullptr, nullptr), SENNIT_INVALID_ARGUMENT);
+  EXPECT_EQ(sennit_send_strided(client, to_server, 1, &near, &without_dimensions, nullptr), SENNIT_INVALID_ARGUMENT);
+  sennit_deregister(region), sennit_deregister(tally);
+}
+
 TEST_P(CEndpoints, AWaitForAllThatTimesOutKeepsEveryResult) {
   sennit_request* requests[2] = {};
   for (sennit_request*& request : requests) {

@@ -10,6 +10,11 @@ ShellResult python(const std::string& launch_options, const std::string& file_an
                            SENNIT_BUILD_DIR, launch_options, SENNIT_SOURCE_DIR, file_and_arguments));
 }
 
+TEST(Python, ViewsAreBuffersAndTargets) {
+  const ShellResult result = python("-n 1", "tests/bindings/python/views.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Python, TheBlockingExampleRuns) {
   const ShellResult result = python("-n 3", "examples/python/blocking.py");
   EXPECT_EQ(occurrences(result, "the table sums to 2025"), 3) << result;

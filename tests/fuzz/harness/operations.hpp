@@ -55,6 +55,7 @@ class Operations {
         case 10: return poster.write(peer, target(), buffer, sending);
         case 11: return poster.atomic(peer, target(), atomic_on(buffer, input), sending);
         case 12: poster.cancel(reinterpret_cast<void*>(posted_ - 1 - flags % 8)); break;
+        case 15: return post_strided(input, poster, peer, target(), buffer, sending);
         default: inject(poster, peer, tag, buffer);
       }
       // clang-format on
@@ -67,6 +68,22 @@ class Operations {
 
  private:
   static constexpr std::uint32_t kMulti = 1;  ///< The label of a multi-receive.
+
+  /// Strided receives are left to the messaging layer's own fuzz test, since `completed` compares contiguous bytes.
+  template <class Poster, class Name>
+  static Status post_strided(Input& input, Poster& poster, Name peer, RemoteAddress target, Data& buffer,
+                             SendOptions options) {
+    const std::size_t run = 1 + input.below(16), runs = buffer.size() / (run + 1);
+    const Strides local(run, std::array{Dimension{runs, static_cast<std::ptrdiff_t>(run + 1)}});
+    const Strides remote(run, std::array{Dimension{runs, static_cast<std::ptrdiff_t>(input.get()) - 128}});
+    if (input.flag()) options.remote_strides = &remote;
+    const unsigned kind = input.below(4);
+    if (kind == 0) return poster.read(peer, target, {buffer.data(), local}, options);
+    if (kind == 1) return poster.write(peer, target, {buffer.data(), local}, options);
+    Accumulation how{AtomicOp(input.below(20)), AtomicType(input.below(11))};
+    if (kind == 2) how.once = RemoteAddress{RegionKey{input.below(kRegions + 1)}, input.number()};
+    return poster.accumulate(peer, target, {buffer.data(), local}, how, options);
+  }
 
   static std::size_t size_from(Input& input);
   /// Every message of one size has the same bytes.

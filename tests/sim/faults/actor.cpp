@@ -112,6 +112,10 @@ Status Actor::submit_outgoing(Op& op, RemoteAddress remote) {
   if (op.kind == Operation::atomic) {
     const std::vector<std::uint64_t> addends(op.access->cells, 1ULL << (8 * op.lane));
     void* result = op.buffer.size() > 0 ? op.buffer.bytes().data() : nullptr;
+    if (result == nullptr && !op.injected && op.id % 2 == 0) {
+      options.copy = true;
+      return messenger.accumulate(peer, remote, addends, {.type = AtomicType::u64}, options);
+    }
     const Atomic add{.count = addends.size(), .operand = addends.data(), .result = result};
     return messenger.atomic(peer, remote, add, options, posting);
   }
