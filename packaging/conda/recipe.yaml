@@ -11,7 +11,7 @@ build:
   script:
     - >-
       cmake -S . -B conda-build -G Ninja $CMAKE_ARGS -DCMAKE_INSTALL_PREFIX="$PREFIX" -DCMAKE_INSTALL_LIBDIR=lib
-      -DSENNIT_PLUGIN=ON -DSENNIT_PYTHON=ON -DPython_EXECUTABLE="$PYTHON"
+      -DSENNIT_FORTRAN=OFF -DSENNIT_PLUGIN=ON -DSENNIT_PYTHON=ON -DPython_EXECUTABLE="$PYTHON"
       -DSENNIT_PYTHON_DIR="$(realpath --relative-to "$PREFIX" "$SP_DIR")"
     - cmake --build conda-build --parallel "$CPU_COUNT"
     - cmake --install conda-build --strip

@@ -52,6 +52,7 @@ def compile_into(staging: Path, build: Path) -> None:
         "-G",
         "Ninja",
         "-DSENNIT_TESTS=OFF",
+        "-DSENNIT_FORTRAN=OFF",
         "-DSENNIT_PYTHON=ON",
         f"-DPython_EXECUTABLE={sys.executable}",
         "-DSENNIT_PYTHON_DIR=.",

@@ -1,0 +1,350 @@
+// The procedures of sennit.f90. Each turns Fortran's array descriptors into arguments of the C interface.
+// An optional argument that is absent is a null pointer.
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "ISO_Fortran_binding.h"
+#include "sennit/checkpoint.h"
+#include "sennit/group.h"
+
+namespace {
+
+using Array = const CFI_cdesc_t;
+
+struct Completion {
+  int peer, tag, error;
+  std::int64_t bytes;
+};
+
+struct Checkpoint {
+  sennit_checkpoint* handle = nullptr;
+  std::list<std::string> names;
+  std::vector<sennit_named_buffer> buffers;
+};
+
+thread_local std::string last_error;
+
+void require(bool condition, const char* remedy) {
+  if (!condition) throw std::invalid_argument(remedy);
+}
+
+/// Runs `call()`, which returns an error code, and hands that to the program as `stat=` would.
+template <class Call>
+void report(int* error, Call call) {
+  int code = SENNIT_OK;
+  try {
+    code = call();
+    if (code != SENNIT_OK) last_error = sennit_last_error();
+  } catch (const std::invalid_argument& mistake) {
+    code = SENNIT_INVALID_ARGUMENT;
+    last_error = mistake.what();
+  } catch (const std::bad_alloc&) {
+    code = SENNIT_OUT_OF_RESOURCES;
+    last_error = "out of memory";
+  }
+  if (error != nullptr) {
+    *error = code;
+  } else if (code != SENNIT_OK) {
+    std::fprintf(stderr, "sennit: %s\n", last_error.c_str());
+    std::exit(1);  // NOLINT(concurrency-mt-unsafe): as Fortran's own ERROR STOP does.
+  }
+}
+
+template <class Handle>
+Handle* opened(Handle* const* handle) {
+  require(*handle != nullptr, "the job has not been joined, or the checkpoint opened, or it has been closed");
+  return *handle;
+}
+
+/// An array's strides. Fortran's first index runs fastest, and C's last.
+class Layout {
+ public:
+  explicit Layout(Array& array) : strides_{array.elem_len, static_cast<std::size_t>(array.rank), dimensions_.data()} {
+    for (int i = 0; i < array.rank; ++i) {
+      require(array.dim[i].extent != -1 || i != array.rank - 1,
+              "an assumed-size array has no size: pass a section of it, such as a(1:n)");
+      dimensions_[array.rank - 1 - i] = {static_cast<std::size_t>(std::max<CFI_index_t>(array.dim[i].extent, 0)),
+                                         array.dim[i].sm};
+    }
+  }
+  Layout(const Layout&) = delete;
+
+  const sennit_strides* strides() const { return &strides_; }
+  std::size_t count() const {
+    std::size_t count = 1;
+    for (std::size_t i = 0; i < strides_.dimension_count; ++i) count *= dimensions_[i].count;
+    return count;
+  }
+
+ private:
+  std::array<sennit_dimension, CFI_MAX_RANK> dimensions_{};
+  sennit_strides strides_;
+};
+
+/// The number of elements of an array that must be contiguous.
+std::size_t contiguous_count(Array& array) {
+  const std::size_t count = Layout(array).count();
+  auto expected = static_cast<CFI_index_t>(array.elem_len);
+  for (int i = 0; count != 0 && i < array.rank; expected *= array.dim[i++].extent)
+    require(array.dim[i].extent == 1 || array.dim[i].sm == expected,
+            "this call takes only contiguous data: pass a whole array");
+  return count;
+}
+
+std::size_t contiguous_bytes(Array& array) { return contiguous_count(array) * array.elem_len; }
+
+int type_of(Array& array) {
+  constexpr std::array<std::pair<CFI_type_t, int>, 8> kTypes{{{CFI_type_int8_t, SENNIT_I8},
+                                                              {CFI_type_int16_t, SENNIT_I16},
+                                                              {CFI_type_int32_t, SENNIT_I32},
+                                                              {CFI_type_int64_t, SENNIT_I64},
+                                                              {CFI_type_float, SENNIT_F32},
+                                                              {CFI_type_double, SENNIT_F64},
+                                                              {CFI_type_float_Complex, SENNIT_COMPLEX64},
+                                                              {CFI_type_double_Complex, SENNIT_COMPLEX128}}};
+  const auto* found = std::ranges::find(kTypes, array.type, &std::pair<CFI_type_t, int>::first);
+  require(found != kTypes.end(), "only integers, reals and complex numbers of kinds up to 8 can be combined");
+  return found->second;
+}
+
+sennit_op op_of(int op) {
+  require(op >= 0 && op <= SENNIT_AVERAGE, "there is no such operation: give one such as SENNIT_SUM");
+  return static_cast<sennit_op>(op);
+}
+
+/// The remote elements of a read, write or accumulate.
+class Target {
+ public:
+  Target(sennit_remote remote, Array* section, Array* array) : first_(remote) {
+    require((section == nullptr) == (array == nullptr), "give both a section and its array, or neither");
+    if (section == nullptr || layout_.emplace(*section).count() == 0) return;
+    const std::uintptr_t offset =
+        reinterpret_cast<std::uintptr_t>(section->base_addr) - reinterpret_cast<std::uintptr_t>(array->base_addr);
+    require(offset < contiguous_bytes(*array), "the section is no part of the array: it must have no vector subscript");
+    first_.offset += offset;
+  }
+
+  sennit_remote first() const { return first_; }
+  const sennit_strides* strides() const { return layout_ ? layout_->strides() : nullptr; }
+
+ private:
+  sennit_remote first_;
+  std::optional<Layout> layout_;
+};
+
+Completion to_fortran(const sennit_completion& done) {
+  return {done.peer, static_cast<int>(done.tag), done.error, static_cast<std::int64_t>(done.size)};
+}
+
+/// Calls `post(options)`, and waits for the operation unless the program takes its request.
+template <class Post>
+void operate(sennit_request** request, Completion* completion, int* error, Post post) {
+  report(error, [&] {
+    sennit_request* own = nullptr;
+    sennit_options options{};
+    options.request = request != nullptr ? request : &own;
+    const int refusal = post(&options);
+    if (refusal != SENNIT_OK || request != nullptr) return refusal;
+    sennit_completion done{};
+    const int code = sennit_request_wait(&own, &done, SENNIT_FOREVER);
+    if (completion != nullptr) *completion = to_fortran(done);
+    return code;
+  });
+}
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+void sennit_fortran_last_error(Array* text) {
+  const std::span room(static_cast<char*>(text->base_addr), text->elem_len);
+  std::ranges::fill(room, ' ');
+  last_error.copy(room.data(), room.size());
+}
+
+int sennit_fortran_blames_peer(int error) { return sennit_is_peer_failure(error); }
+
+void sennit_fortran_join(sennit_job** job, bool surviving, int* error) {
+  constexpr double kTimeoutSeconds = 120;  // As `JobOptions::timeout`.
+  report(error, [&] { return (surviving ? sennit_join_surviving : sennit_join)(job, kTimeoutSeconds); });
+}
+
+void sennit_fortran_leave(sennit_job** job) {
+  if (*job != nullptr) sennit_leave(std::exchange(*job, nullptr));
+}
+
+int sennit_fortran_rank(sennit_job* const* job) { return *job != nullptr ? sennit_rank(*job) : -1; }
+int sennit_fortran_size(sennit_job* const* job) { return *job != nullptr ? sennit_size(*job) : -1; }
+
+void sennit_fortran_send(sennit_job* const* job, int to, int tag, Array* data, sennit_request** request, int* error) {
+  operate(request, nullptr, error, [&](const sennit_options* options) {
+    return sennit_send_strided(opened(job), to, tag, data->base_addr, Layout(*data).strides(), options);
+  });
+}
+
+void sennit_fortran_receive(sennit_job* const* job, int from, int tag, Array* buffer, sennit_request** request,
+                            Completion* completion, int* error) {
+  operate(request, completion, error, [&](const sennit_options* options) {
+    return sennit_receive_strided(opened(job), from, tag, buffer->base_addr, Layout(*buffer).strides(), options);
+  });
+}
+
+void sennit_fortran_wait(Array* requests, Array* completions, int* error) {
+  report(error, [&] {
+    const std::size_t count = contiguous_count(*requests);
+    require(completions == nullptr || contiguous_count(*completions) == count, "give one completion for each request");
+    std::vector<sennit_completion> done(completions != nullptr ? count : 0);
+    const int code =
+        sennit_request_wait_all(static_cast<sennit_request**>(requests->base_addr), static_cast<int>(count),
+                                done.empty() ? nullptr : done.data(), SENNIT_FOREVER);
+    if (completions != nullptr)
+      std::ranges::transform(done, static_cast<Completion*>(completions->base_addr), to_fortran);
+    return code;
+  });
+}
+
+void sennit_fortran_register(sennit_job* const* job, Array* array, sennit_region** region, sennit_remote* remote,
+                             int* error) {
+  report(error, [&] {
+    const int code = sennit_register(opened(job), array->base_addr, contiguous_bytes(*array),
+                                     SENNIT_READABLE | SENNIT_WRITABLE, region);
+    if (code == SENNIT_OK) *remote = sennit_region_remote(*region);
+    return code;
+  });
+}
+
+void sennit_fortran_deregister(sennit_region** region) { sennit_deregister(std::exchange(*region, nullptr)); }
+
+void sennit_fortran_read(sennit_job* const* job, int from, const sennit_remote* remote, Array* buffer, Array* section,
+                         Array* array, sennit_request** request, int* error) {
+  operate(request, nullptr, error, [&](const sennit_options* options) {
+    const Target source(*remote, section, array);
+    return sennit_read_strided(opened(job), from, source.first(), source.strides(), buffer->base_addr,
+                               Layout(*buffer).strides(), options);
+  });
+}
+
+void sennit_fortran_write(sennit_job* const* job, int to, const sennit_remote* remote, Array* data, Array* section,
+                          Array* array, sennit_request** request, int* error) {
+  operate(request, nullptr, error, [&](const sennit_options* options) {
+    const Target target(*remote, section, array);
+    return sennit_write_strided(opened(job), to, target.first(), target.strides(), data->base_addr,
+                                Layout(*data).strides(), options);
+  });
+}
+
+void sennit_fortran_accumulate(sennit_job* const* job, int to, const sennit_remote* remote, Array* data, const int* op,
+                               const sennit_remote* once, Array* section, Array* array, sennit_request** request,
+                               int* error) {
+  operate(request, nullptr, error, [&](const sennit_options* options) {
+    const Target target(*remote, section, array);
+    const sennit_op combining = op != nullptr ? op_of(*op) : SENNIT_SUM;
+    int type = type_of(*data);
+    require(section == nullptr || section->type == data->type, "the section and the data differ in type or kind");
+    if (type >= SENNIT_COMPLEX64) {
+      require(combining == SENNIT_SUM, "an accumulate can only add complex numbers");
+      type = type == SENNIT_COMPLEX64 ? SENNIT_F32 : SENNIT_F64;
+    }
+    return sennit_accumulate_strided(opened(job), to, target.first(), target.strides(), combining,
+                                     static_cast<sennit_type>(type), data->base_addr, Layout(*data).strides(), once,
+                                     options);
+  });
+}
+
+void sennit_fortran_fetch_add(sennit_job* const* job, int to, const sennit_remote* remote, std::int64_t addend,
+                              std::int64_t* before, int* error) {
+  operate(nullptr, nullptr, error, [&](const sennit_options* options) {
+    return sennit_atomic_with(opened(job), to, *remote, SENNIT_SUM, SENNIT_I64, 1, &addend, nullptr, before, options);
+  });
+}
+
+void sennit_fortran_barrier(sennit_job* const* job, int* error) {
+  report(error, [&] { return sennit_barrier(opened(job)); });
+}
+
+void sennit_fortran_broadcast(sennit_job* const* job, Array* values, int root, int* error) {
+  report(error, [&] {
+    return sennit_group_broadcast(sennit_world(opened(job)), values->base_addr, contiguous_bytes(*values), SENNIT_U8,
+                                  root, nullptr);
+  });
+}
+
+void sennit_fortran_all_reduce(sennit_job* const* job, Array* values, int op, int* error) {
+  report(error, [&] {
+    return sennit_group_all_reduce(sennit_world(opened(job)), values->base_addr, values->base_addr,
+                                   contiguous_count(*values), type_of(*values), op_of(op), nullptr);
+  });
+}
+
+void sennit_fortran_all_gather(sennit_job* const* job, Array* mine, Array* all, int* error) {
+  report(error, [&] {
+    const std::size_t size = contiguous_bytes(*mine);
+    require(contiguous_bytes(*all) >= size * sennit_size(opened(job)), "`all` needs room for every rank's data");
+    return sennit_all_gather(*job, mine->base_addr, size, all->base_addr);
+  });
+}
+
+void sennit_fortran_recover(sennit_job* const* job, double seconds, int* error) {
+  int lost = 0;
+  report(error, [&] { return sennit_recover(opened(job), seconds, nullptr, &lost); });
+}
+
+void sennit_fortran_finish(sennit_job* const* job, int* error) {
+  report(error, [&] { return sennit_finish(opened(job)); });
+}
+
+void sennit_fortran_checkpoint_open(sennit_job* const* job, Checkpoint** checkpoint, int copies, int* error) {
+  report(error, [&] {
+    auto made = std::make_unique<Checkpoint>();
+    const int code = sennit_checkpoint_open(opened(job), copies, &made->handle);
+    if (code == SENNIT_OK) *checkpoint = made.release();
+    return code;
+  });
+}
+
+void sennit_fortran_checkpoint_add(Checkpoint* const* checkpoint, Array* name, Array* array, int* error) {
+  report(error, [&] {
+    Checkpoint& own = *opened(checkpoint);
+    std::string& text = own.names.emplace_back(static_cast<const char*>(name->base_addr), name->elem_len);
+    text.erase(text.find_last_not_of(' ') + 1);
+    own.buffers.push_back({text.c_str(), array->base_addr, contiguous_bytes(*array)});
+    return SENNIT_OK;
+  });
+}
+
+void sennit_fortran_checkpoint_save(Checkpoint* const* checkpoint, std::uint64_t* version, int* error) {
+  report(error, [&] {
+    const Checkpoint& own = *opened(checkpoint);
+    return sennit_checkpoint_save(own.handle, own.buffers.data(), own.buffers.size(), version);
+  });
+}
+
+void sennit_fortran_checkpoint_restore(Checkpoint* const* checkpoint, std::uint64_t* version, int* error) {
+  report(error, [&] {
+    const Checkpoint& own = *opened(checkpoint);
+    sennit_restored restored{};
+    const int code = sennit_checkpoint_restore(own.handle, own.buffers.data(), own.buffers.size(), &restored);
+    if (version != nullptr) *version = restored.version;
+    return code;
+  });
+}
+
+void sennit_fortran_checkpoint_close(Checkpoint** checkpoint) {
+  const std::unique_ptr<Checkpoint> own(std::exchange(*checkpoint, nullptr));
+  if (own) sennit_checkpoint_close(own->handle);
+}
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -1,0 +1,285 @@
+! The Fortran interface: see docs/fortran.md. It keeps the promises of sennit/sennit.h, which calls.cpp calls for it.
+!
+! Data is a scalar, an array or an array section of any type. A call that fails sets `error` and returns, or else, if it
+! has no `error`, prints the cause and ends the process. An operation that is given a `request` returns at once, and its
+! data must be ASYNCHRONOUS and last until `sennit_wait`. Without one it returns when it has ended.
+module sennit
+  use, intrinsic :: iso_c_binding
+  implicit none (type, external)
+
+  ! The error codes, from SENNIT_OK on, and the operations, from SENNIT_SUM on, as in sennit.h.
+  include "enumerations.inc"
+  integer(c_int), parameter :: SENNIT_ANY_PEER = -huge(0_c_int)
+
+  type, bind(c) :: sennit_job
+    type(c_ptr), private :: handle = c_null_ptr
+  end type
+  type, bind(c) :: sennit_request
+    type(c_ptr), private :: handle = c_null_ptr
+  end type
+  type, bind(c) :: sennit_region
+    type(c_ptr), private :: handle = c_null_ptr
+  end type
+  type, bind(c) :: sennit_checkpoint
+    type(c_ptr), private :: handle = c_null_ptr
+  end type
+
+  ! A place in a peer's registered memory. Send it to whoever should have access. The offset is in bytes.
+  type, bind(c) :: sennit_remote
+    integer(c_int64_t) :: key = 0, offset = 0
+  end type
+
+  type, bind(c) :: sennit_completion
+    integer(c_int) :: peer = 0, tag = 0, error = 0
+    integer(c_int64_t) :: bytes = 0
+  end type
+
+  interface
+    ! Lets pending operations finish, and leaves the job.
+    subroutine sennit_leave(job) bind(c, name="sennit_fortran_leave")
+      import
+      type(sennit_job), intent(inout) :: job
+    end subroutine
+
+    ! Ranks are numbered from 0.
+    integer(c_int) function sennit_rank(job) bind(c, name="sennit_fortran_rank")
+      import
+      type(sennit_job), intent(in) :: job
+    end function
+
+    integer(c_int) function sennit_size(job) bind(c, name="sennit_fortran_size")
+      import
+      type(sennit_job), intent(in) :: job
+    end function
+
+    ! A send ends only once its data is in the matching receive's buffer, so post receives first.
+    subroutine sennit_send(job, to, tag, data, request, error) bind(c, name="sennit_fortran_send")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), value :: to
+      integer(c_int), value :: tag
+      type(*), intent(in), asynchronous :: data(..)
+      type(sennit_request), intent(out), optional :: request
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! `completion` is set only if there is no `request`.
+    subroutine sennit_receive(job, from, tag, buffer, request, completion, error) &
+        bind(c, name="sennit_fortran_receive")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), value :: from
+      integer(c_int), value :: tag
+      type(*), intent(inout), asynchronous :: buffer(..)
+      type(sennit_request), intent(out), optional :: request
+      type(sennit_completion), intent(out), optional :: completion
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! Waits for a request, or all of an array, and gives the first error. An unused one counts as a success.
+    subroutine sennit_wait(requests, completions, error) bind(c, name="sennit_fortran_wait")
+      import
+      type(sennit_request), intent(inout) :: requests(..)
+      type(sennit_completion), intent(inout), optional :: completions(..)
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! Opens a contiguous array to peers that have `remote`. It must be VOLATILE or ASYNCHRONOUS, and stay allocated
+    ! until `sennit_deregister`.
+    subroutine sennit_register(job, array, region, remote, error) bind(c, name="sennit_fortran_register")
+      import
+      type(sennit_job), intent(in) :: job
+      type(*), intent(inout), asynchronous :: array(..)
+      type(sennit_region), intent(out) :: region
+      type(sennit_remote), intent(out) :: remote
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_deregister(region) bind(c, name="sennit_fortran_deregister")
+      import
+      type(sennit_region), intent(inout) :: region
+    end subroutine
+
+    ! In these three the remote elements are contiguous, unless you name them by a `section` of an `array` of your own
+    ! that has the shape of the peer's. Neither of those is touched.
+    subroutine sennit_read(job, from, remote, buffer, section, array, request, error) &
+        bind(c, name="sennit_fortran_read")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), value :: from
+      type(sennit_remote), intent(in) :: remote
+      type(*), intent(inout), asynchronous :: buffer(..)
+      type(*), intent(in), optional :: section(..), array(..)
+      type(sennit_request), intent(out), optional :: request
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_write(job, to, remote, data, section, array, request, error) bind(c, name="sennit_fortran_write")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), value :: to
+      type(sennit_remote), intent(in) :: remote
+      type(*), intent(in), asynchronous :: data(..)
+      type(*), intent(in), optional :: section(..), array(..)
+      type(sennit_request), intent(out), optional :: request
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! `op` is SENNIT_SUM unless you give it. `once` is a tally, an integer(8) of that peer's which starts at 0.
+    ! Accumulates that name it together update each element at most once. It counts a complex number as two.
+    subroutine sennit_accumulate(job, to, remote, data, op, once, section, array, request, error) &
+        bind(c, name="sennit_fortran_accumulate")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), value :: to
+      type(sennit_remote), intent(in) :: remote
+      type(*), intent(in), asynchronous :: data(..)
+      integer(c_int), intent(in), optional :: op
+      type(sennit_remote), intent(in), optional :: once
+      type(*), intent(in), optional :: section(..), array(..)
+      type(sennit_request), intent(out), optional :: request
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_fetch_add(job, to, remote, addend, before, error) bind(c, name="sennit_fortran_fetch_add")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), value :: to
+      type(sennit_remote), intent(in) :: remote
+      integer(c_int64_t), value :: addend
+      integer(c_int64_t), intent(out) :: before
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! The collectives are of the whole job, and take contiguous data.
+    subroutine sennit_barrier(job, error) bind(c, name="sennit_fortran_barrier")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_broadcast(job, values, root, error) bind(c, name="sennit_fortran_broadcast")
+      import
+      type(sennit_job), intent(in) :: job
+      type(*), intent(inout) :: values(..)
+      integer(c_int), value :: root
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_all_reduce(job, values, op, error) bind(c, name="sennit_fortran_all_reduce")
+      import
+      type(sennit_job), intent(in) :: job
+      type(*), intent(inout) :: values(..)
+      integer(c_int), value :: op
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_all_gather(job, mine, all, error) bind(c, name="sennit_fortran_all_gather")
+      import
+      type(sennit_job), intent(in) :: job
+      type(*), intent(in) :: mine(..)
+      type(*), intent(inout) :: all(..)
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! Waits so many seconds for replacements, or for ever if that is negative, and goes on without the missing.
+    subroutine sennit_recover(job, seconds, error) bind(c, name="sennit_fortran_recover")
+      import
+      type(sennit_job), intent(in) :: job
+      real(c_double), value :: seconds
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! Ends a surviving job. If it fails, recover and go on.
+    subroutine sennit_finish(job, error) bind(c, name="sennit_fortran_finish")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! `copies` other ranks keep a copy of each rank's data.
+    subroutine sennit_checkpoint_open(job, checkpoint, copies, error) bind(c, name="sennit_fortran_checkpoint_open")
+      import
+      type(sennit_job), intent(in) :: job
+      type(sennit_checkpoint), intent(out) :: checkpoint
+      integer(c_int), value :: copies
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! Adds contiguous data to what is saved and restored. It must be VOLATILE, and stay allocated.
+    subroutine sennit_checkpoint_add(checkpoint, name, array, error) bind(c, name="sennit_fortran_checkpoint_add")
+      import
+      type(sennit_checkpoint), intent(in) :: checkpoint
+      character(kind=c_char, len=*), intent(in) :: name
+      type(*), intent(inout), asynchronous :: array(..)
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_checkpoint_save(checkpoint, version, error) bind(c, name="sennit_fortran_checkpoint_save")
+      import
+      type(sennit_checkpoint), intent(in) :: checkpoint
+      integer(c_int64_t), intent(out), optional :: version
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! `version` is 0 if nothing was ever saved.
+    subroutine sennit_checkpoint_restore(checkpoint, version, error) bind(c, name="sennit_fortran_checkpoint_restore")
+      import
+      type(sennit_checkpoint), intent(in) :: checkpoint
+      integer(c_int64_t), intent(out), optional :: version
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_checkpoint_close(checkpoint) bind(c, name="sennit_fortran_checkpoint_close")
+      import
+      type(sennit_checkpoint), intent(inout) :: checkpoint
+    end subroutine
+  end interface
+
+contains
+
+  ! With `surviving`, the job goes on when ranks fail, once the others have called `sennit_recover`.
+  subroutine sennit_join(job, surviving, error)
+    type(sennit_job), intent(out) :: job
+    logical, intent(in), optional :: surviving
+    integer(c_int), intent(out), optional :: error
+    logical(c_bool) :: survives
+    interface
+      subroutine join_job(job, surviving, error) bind(c, name="sennit_fortran_join")
+        import
+        type(sennit_job), intent(out) :: job
+        logical(c_bool), value :: surviving
+        integer(c_int), intent(out), optional :: error
+      end subroutine
+    end interface
+    survives = .false.
+    if (present(surviving)) survives = logical(surviving, c_bool)
+    call join_job(job, survives, error)
+  end subroutine
+
+  ! The calling thread's latest failure: cause, peer and remedy.
+  function sennit_last_error() result(text)
+    character(len=:), allocatable :: text
+    character(len=2000) :: padded
+    interface
+      subroutine copy_last_error(text) bind(c, name="sennit_fortran_last_error")
+        import
+        character(kind=c_char, len=*), intent(out) :: text
+      end subroutine
+    end interface
+    call copy_last_error(padded)
+    text = trim(padded)
+  end function
+
+  ! Whether the error blames a peer and not the caller. Only these can be mended by `sennit_recover`.
+  pure logical function sennit_is_peer_failure(error)
+    integer(c_int), intent(in) :: error
+    interface
+      pure integer(c_int) function peer_failure_flag(error) bind(c, name="sennit_fortran_blames_peer")
+        import
+        integer(c_int), value :: error
+      end function
+    end interface
+    sennit_is_peer_failure = peer_failure_flag(error) /= 0
+  end function
+end module

@@ -1,0 +1,158 @@
+! Two ranks try every procedure of the module. With the argument "unchecked" it makes a mistake that has no `error`, and
+! with "survive" rank 1 dies once.
+program fortran_rank
+  use, intrinsic :: iso_fortran_env, only: int64, real64
+  use sennit
+  implicit none (type, external)
+  type(sennit_job) :: job
+  integer :: rank, other
+  character(len=16) :: mode
+
+  call get_command_argument(1, mode)
+  call sennit_join(job, surviving=mode == "survive")
+  rank = sennit_rank(job)
+  other = 1 - rank
+  if (mode == "unchecked") call sennit_send(job, 7, 1, rank)
+  if (mode == "survive") then
+    call survive
+  else
+    call messages
+    call remote_memory
+    call mistakes
+  end if
+  call sennit_leave(job)
+  print "(a)", "ok"
+
+contains
+
+  subroutine check(condition, what)
+    logical, intent(in) :: condition
+    character(len=*), intent(in) :: what
+    if (.not. condition) error stop what
+  end subroutine
+
+  function grid(owner)
+    integer, intent(in) :: owner
+    real(real64) :: grid(20, 30, 40)
+    integer :: i
+    grid = reshape([(i + 100000 * owner, i = 1, size(grid))], shape(grid))
+  end function
+
+  logical function same(a, b)
+    real(real64), intent(in) :: a(:, :, :), b(:, :, :)
+    same = maxval(abs(a - b)) <= 0
+  end function
+
+  subroutine messages
+    real(real64), allocatable, asynchronous :: u(:, :, :), expected(:, :, :), theirs(:, :, :)
+    type(sennit_request) :: requests(3)
+    type(sennit_completion) :: done(3)
+    character(len=5) :: words(3)
+    allocate (u, expected, source=grid(rank))
+    allocate (theirs, source=grid(other))
+    call sennit_receive(job, SENNIT_ANY_PEER, 5, u(1:4, 30:1:-1, :), requests(1))
+    call sennit_send(job, other, 5, u(13:19:2, :, :), requests(2))
+    call sennit_wait(requests, done)
+    expected(1:4, 30:1:-1, :) = theirs(13:19:2, :, :)
+    call check(same(u, expected), "a section was not received")
+    call check(done(1)%peer == other .and. done(1)%tag == 5 .and. done(1)%bytes == 4 * 30 * 40 * 8, "a wrong completion")
+
+    words = ["one  ", "two  ", "three"]
+    if (rank == 0) call sennit_send(job, 1, -1, words(3:1:-2))
+    if (rank == 1) call sennit_receive(job, 0, -1, words(1:2), completion=done(1))
+    if (rank == 1) call check(words(1) == "three" .and. words(2) == "one" .and. done(1)%tag == -1, "text was not received")
+    call sennit_receive(job, other, 6, u(2:1, :, :), requests(1))
+    call sennit_send(job, other, 6, u(:, :, 5:1))
+    call sennit_wait(requests(1))
+  end subroutine
+
+  subroutine remote_memory
+    real(real64), allocatable, asynchronous :: u(:, :, :), expected(:, :, :), theirs(:, :, :)
+    integer(int64), asynchronous :: counters(2)
+    complex, asynchronous :: z(2)
+    type(sennit_region) :: regions(3)
+    type(sennit_remote) :: own(3), all(3, 0:1), counter
+    integer(int64) :: before
+    integer :: i
+    allocate (u, expected, source=grid(rank))
+    allocate (theirs, source=grid(other))
+    counters = [0, 10]
+    z = (1, 2)
+    call sennit_register(job, u, regions(1), own(1))
+    call sennit_register(job, counters, regions(2), own(2))
+    call sennit_register(job, z, regions(3), own(3))
+    call sennit_all_gather(job, own, all)
+    call sennit_write(job, other, all(1, other), u(10, :, :), section=u(1, :, :), array=u)
+    call sennit_read(job, other, all(1, other), u(2, :, :), section=u(11, :, :), array=u)
+    do i = 1, 2
+      call sennit_accumulate(job, other, all(1, other), u(12:13, 7, :), once=all(2, other), section=u(3:4, 1, :), array=u)
+    end do
+    call sennit_accumulate(job, other, all(1, other), u(14, :, 1), SENNIT_MAX, section=u(5, :, 1), array=u)
+    call sennit_accumulate(job, other, all(3, other), [(3, 4), (5, 6)])
+    counter = sennit_remote(all(2, other)%key, 8)
+    call sennit_fetch_add(job, other, counter, 5_int64, before)
+    call sennit_barrier(job)
+    expected(1:2, :, :) = theirs(10:11, :, :)
+    expected(3:4, 1, :) = expected(3:4, 1, :) + theirs(12:13, 7, :)
+    expected(5, :, 1) = max(expected(5, :, 1), theirs(14, :, 1))
+    call check(same(u, expected), "remote memory is wrong")
+    call check(counters(1) == 80 .and. counters(2) == 15 .and. before == 10, "the counters are wrong")
+    call sennit_all_reduce(job, z, SENNIT_SUM)
+    call check(maxval(abs(z - [(8, 12), (12, 16)])) <= 0, "the complex numbers are wrong")
+    do i = 1, 3
+      call sennit_deregister(regions(i))
+    end do
+  end subroutine
+
+  subroutine mistakes
+    integer :: a(10), b(10), error
+    type(sennit_job) :: unjoined
+    type(sennit_remote) :: nowhere
+    a = 0
+    b = 0
+    call sennit_all_reduce(job, a(::2), SENNIT_SUM, error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a section was reduced")
+    call check(index(sennit_last_error(), "contiguous") > 0, "the cause is not given")
+    call sennit_write(job, other, nowhere, a(1:2), section=b(1:2), array=a, error=error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a foreign section was taken")
+    call sennit_accumulate(job, other, nowhere, [.true.], error=error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "logicals were added")
+    call sennit_barrier(unjoined, error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a job that was never joined had a barrier")
+    call sennit_write(job, other, nowhere, a, error=error)
+    call check(error == SENNIT_BAD_KEY .and. .not. sennit_is_peer_failure(error), "a write to nowhere was not refused")
+    call sennit_barrier(job, error)
+    call check(error == SENNIT_OK, "the barrier failed")
+  end subroutine
+
+  subroutine survive
+    type(sennit_checkpoint) :: checkpoint
+    integer, volatile :: step, total
+    integer :: error, part
+    logical :: has_restored
+    integer(int64) :: version
+    step = 0
+    total = 0
+    call sennit_checkpoint_open(job, checkpoint, 1)
+    call sennit_checkpoint_add(checkpoint, "step", step)
+    call sennit_checkpoint_add(checkpoint, "total   ", total)
+    do
+      call sennit_checkpoint_restore(checkpoint, version, error)
+      has_restored = version /= 0
+      do while (error == SENNIT_OK .and. step < 6)
+        if (rank == 1 .and. step == 3 .and. .not. has_restored) call execute_command_line("kill -KILL $PPID")
+        part = step + rank
+        call sennit_all_reduce(job, part, SENNIT_SUM, error)
+        step = step + 1
+        total = total + part
+        if (error == SENNIT_OK) call sennit_checkpoint_save(checkpoint, error=error)
+      end do
+      if (error == SENNIT_OK) call sennit_finish(job, error)
+      if (error == SENNIT_OK) exit
+      call check(sennit_is_peer_failure(error), sennit_last_error())
+      call sennit_recover(job, -1.0_real64)
+    end do
+    call check(total == 36 .and. has_restored, "the total is wrong")
+    call sennit_checkpoint_close(checkpoint)
+  end subroutine
+end program
