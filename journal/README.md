@@ -123,6 +123,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 **Testing and security**
 
 - [simulator.md](simulator.md): the bugs that it found in the library, and the mistakes in its checkers.
+- [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
+- [strides.md](strides.md): faces that are packed record by record.
 - [second-look.md](second-look.md): defects where two features meet, from two reviews.
 - [memory-creep.md](memory-creep.md): what grows in a long run, allocation by allocation.
 - [security.md](security.md): reviews, attacks and fuzzing.
