@@ -110,7 +110,7 @@ TEST_F(Accumulates, StopWhenTheTallyClosesOrIsSetBack) {
     ASSERT_OK(a().regions.open(kTally, bytes_of(tally), {}));
     ASSERT_OK(b()->accumulate(kA, {kImage}, ones, {.type = AtomicType::u32, .once = RemoteAddress{kTally}},
                               {.context = context(1)}));
-    while (tally == 0) world().pull_record(kB, kA, 100), world().deliver(kB, kA);
+    for (int step = 0; step < 10; ++step) world().pull_record(kB, kA, 100), world().deliver(kB, kA);
     const std::uint64_t done = tally;
     closes ? a().regions.close(kTally) : void(tally = 0);
     const Status status = outcome(b(), 1).status;

@@ -108,12 +108,15 @@ Status Actor::submit_outgoing(Op& op, RemoteAddress remote) {
   if (op.has_data) options.data = op.id;
   // The end of an injected operation is reported only if it has a counter, which is passed on and never looked at.
   if (op.injected) options.counter = reinterpret_cast<Counter*>(this);
+  const bool is_varied = ledger_.plan.seed >= kFirstSeedWithAccumulates && op.access != nullptr;
+  if (is_varied && op.kind != Operation::atomic && !op.injected && op.buffer.scatter().size() == 1)
+    return submit_backwards(op, remote, options);
   if (op.kind == Operation::read) return messenger.read(peer, remote, op.buffer.scatter(), options);
   if (op.kind == Operation::atomic) {
     const std::vector<std::uint64_t> addends(op.access->cells, 1ULL << (8 * op.lane));
     void* result = op.buffer.size() > 0 ? op.buffer.bytes().data() : nullptr;
-    if (result == nullptr && !op.injected && op.id % 2 == 0) {
-      options.copy = true;
+    if (is_varied && result == nullptr && !op.injected) {
+      op.accumulates = options.copy = true;
       return messenger.accumulate(peer, remote, addends, {.type = AtomicType::u64}, options);
     }
     const Atomic add{.count = addends.size(), .operand = addends.data(), .result = result};
@@ -125,6 +128,20 @@ Status Actor::submit_outgoing(Op& op, RemoteAddress remote) {
                                         : messenger.write(peer, remote, op.buffer.gather(), options, posting);
   if (op.injected || options.copy) op.buffer.poison();
   return status;
+}
+
+// With both sides strided from their last cell to their first, the memory ends up as after a plain read or write.
+Status Actor::submit_backwards(Op& op, RemoteAddress remote, SendOptions options) {
+  messaging::Messenger& messenger = process_.messenger();
+  const PeerIndex peer = process_.peer(op.peer);
+  const Strides strides = strides_of<std::uint64_t>({{op.buffer.size() / kCellBytes, -1}});
+  const std::size_t last = op.buffer.size() - kCellBytes;
+  std::byte* const first = &op.buffer.bytes()[last];
+  options.remote_strides = &strides;
+  if (op.kind == Operation::read) return messenger.read(peer, remote + last, {first, strides}, options);
+  op.buffer.fill(pattern(op.id, op.buffer.size()));
+  if (op.id % 2 == 0) return messenger.write(peer, remote + last, {first, strides}, options);
+  return messenger.accumulate(peer, remote + last, {first, strides}, {AtomicOp::write, AtomicType::u64}, options);
 }
 
 Status Actor::submit_incoming(Op& op) {

@@ -46,6 +46,7 @@ class Actor final : public Program {
   /// A device sends from registered memory without a copy.
   void perhaps_register(Op& op);
   Status submit_outgoing(Op& op, RemoteAddress remote);
+  Status submit_backwards(Op& op, RemoteAddress remote, SendOptions options);
   Status submit_incoming(Op& op);
   Op* origin_of(const Completion& completion, const Op* op);
   void record_arrival(const Report& report);

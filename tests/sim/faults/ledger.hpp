@@ -77,6 +77,7 @@ struct Op {
   Buffer buffer;
   Tag tag = 0, ignore = 0;
   bool untagged = false, has_data = false, injected = false, fenced = false, multi = false;
+  bool accumulates = false;  ///< Whether it is an atomic that was posted as an accumulate, and so completes as a write.
   PeekAction action = PeekAction::look;
   const Op* claim = nullptr;  ///< The peek whose claim this takes up.
   Access* access = nullptr;

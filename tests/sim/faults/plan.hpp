@@ -57,6 +57,8 @@ struct PostBurst {
 /// From this seed on, runs have three hosts or more, may take detours, and may have broken flows. Below it detours are
 /// off, so that a cut between two processes must give errors.
 inline constexpr std::uint64_t kFirstSeedWithDetours = 1'000'000'000'000;
+/// From this seed on, some accesses are strided, and some are accumulates.
+inline constexpr std::uint64_t kFirstSeedWithAccumulates = 5'000'000'000'000;
 
 struct Plan {
   static Plan draw(std::uint64_t seed);

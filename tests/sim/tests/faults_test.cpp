@@ -26,6 +26,10 @@ INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
 INSTANTIATE_TEST_SUITE_P(WithDetours, Seeds, testing::Values(kFirstSeedWithDetours, kFirstSeedWithDetours + 1000));
 INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
 
+TEST(Faults, AccumulatesAndStridedAccessesBreakNoPromise) {
+  expect_clean({.first_seed = kFirstSeedWithAccumulates, .runs = 150});
+}
+
 TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {
   expect_clean({.first_seed = kFirstSeedWithBrokenRelays, .runs = 300});
 }

@@ -12,7 +12,7 @@ class Completions final : public Checker {
     const Op* op = report.op;
     if (op == nullptr) return;
     if (op->done()) throw Violation(kOneCompletion, "{} completed twice", op->name());
-    if (op->owner != &report.at || op->kind != report.completion.operation) {
+    if (op->owner != &report.at || (op->accumulates ? Operation::write : op->kind) != report.completion.operation) {
       throw Violation(kOneCompletion, "{} completed as something else", op->name());
     }
   }
