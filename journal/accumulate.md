@@ -23,3 +23,18 @@ The price is that a shot whose two computations differ in rounding gets some ele
 
 Over shared memory the values are combined straight from the bounce buffer. Over the network they pass through a block of 16 KiB, since the transport reports bytes only after it has
 copied them. The kernels use 16-byte vectors, which every x86-64 and Arm has. Wider ones were not tried, since memory sets the pace.
+
+## Under MPI
+
+The first guess was that the plug-in's limit of 4 KiB was to blame. It is not: Open MPI never gives a provider a long atomic. Version 4 sends messages, and was already level with UCX.
+Version 5 locks the target, and then reads, adds and writes an eighth of `osc_rdma_buffer_size` at a time, each after the other. These are single runs of `bench/run mpi accumulate -s 2x1` on a busy machine, in ms:
+
+| Open MPI 5 | 1 MiB | 16 MiB | 64 MiB |
+|---|---|---|---|
+| UCX | 2.0 to 2.5 | 18 to 25 | 111 to 141 |
+| as it was | 16.8 | 184 | 649 |
+| `osc_rdma_buffer_size` of 4 MiB | 3.1 to 3.6 | 32 to 41 | 119 to 123 |
+| **one accumulate in place of a probe's write** | 1.0 to 1.4 | 17 | 36 to 45 |
+
+The larger buffer still moves every byte twice. One run with 16 MiB failed, for a reason that was not found, so it is not set for the calls that the probe does not cover.
+Asking Open MPI for `MPI_REPLACE` and turning its writes into accumulates would need no probe, but would overwrite a window in the caller's own process, where no write reaches the provider.

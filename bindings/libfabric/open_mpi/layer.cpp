@@ -56,6 +56,8 @@ void repair(const Version& version, bool has_mtl) {
   if (void* const windows = find_in_mpi("ompi_osc_pt2pt_module_template");
       windows != nullptr && kSeries4.contain(version))
     repair_osc_pt2pt(static_cast<void**>(windows));
+  if (void* const windows = find_in_mpi("ompi_osc_rdma_module_rdma_template"); windows != nullptr && version[0] == 5)
+    repair_osc_rdma(static_cast<void**>(windows));
 }
 
 /// The provider's table, and behind it the same calls with some wrapped. An object's `ops` points at the first member.
@@ -93,6 +95,8 @@ int open_endpoint(fid_domain* domain, fi_info* info, fid_ep** opened, void* cont
     wrap_endpoint_of_mtl(**opened, table.version);
   } else if (object_of<Domain>(domain).client().survives_failures) {
     report_failed_ranks(object_of<Endpoint>(*opened));
+  } else if (table.version[0] == 5) {
+    watch_for_accumulates(**opened);
   }
   return 0;
 }

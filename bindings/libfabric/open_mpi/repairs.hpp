@@ -2,6 +2,8 @@
 // equivalent call that Open MPI gets right, or else refuses the call. layer.cpp says which versions get each repair.
 #pragma once
 
+struct fid_ep;
+
 namespace sennit::plugin::open_mpi {
 
 // These take the table of pml/cm.
@@ -17,6 +19,9 @@ bool is_repaired(void* const* table);
 
 /// Takes the table from which osc/pt2pt copies that of each window.
 void repair_osc_pt2pt(void** first);
+/// The same for osc/rdma. It gains nothing unless btl/ofi's endpoint has had `watch_for_accumulates`.
+void repair_osc_rdma(void** first);
+void watch_for_accumulates(fid_ep& endpoint);
 
 /// Returns false if the faulty function is out of reach, as in a program that is linked statically.
 bool repair_local_copies();

@@ -55,6 +55,13 @@ static const Scenarios kTable{
       control trial single
       trial multiple
     )sh"},
+    {.name = "mpi_long_accumulates_are_exact", .versions = {kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile long_accumulates
+      lab 2
+      logged across 60 h0:2,h1 -np 3 --mca mpi_yield_when_idle 1 $program
+      has 3 ': right'
+    )sh"},
     {.name = "ompi5_fixed_port_window_crashes", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
       . "$here/mpi.sh"
       compile one_put
