@@ -70,3 +70,12 @@ These stay weaker:
 - `Machines.AMachineWhoseAnswersComeSecondsLate…` counts packets for 10 s in a job of 1,000 machines. Its predecessor counted for 54 s, with one peer. It also tests the link alone, with no session.
 - The rate contract's tests of when each retry leaves have gone with it. The link's tests bound only rates and ages.
 - The fuzzer of rings never shrinks one, so only a scribble takes its reader back to the small ring.
+
+## Strided arrays (unreviewed)
+
+| test | change |
+|---|---|
+| `test_unfit_buffers_are_refused`, in `two_ranks.py` | It demanded that `send` refuse a view with gaps, which it now takes. It demands that `register` refuse that view, and `send` one with gaps in five dimensions. |
+| `HostileFuzz.GarbledRecords…` | Its body is a function that a new test shares. Its seeds and operations are the same. |
+| The simulator's `one-completion` checker | It expects `write` of an atomic that was posted as an accumulate. Only seeds from 5,000,000,000,000 post any. |
+| The fuzzers' `Operations::post` | One of the three choices that injected now posts a strided access or an accumulate. |

@@ -57,7 +57,8 @@ class Messages(InStep):
         buffer.extend(bytes(100))
 
     def test_unfit_buffers_are_refused(self):
-        self.assertRaises(ValueError, job.send, other, 3, np.zeros(10)[::2])
+        self.assertRaises(ValueError, job.register, np.zeros(10)[::2])
+        self.assertRaises(sennit.InvalidArgument, job.send, other, 3, np.zeros((3,) * 5)[::2, ::2, ::2, ::2, ::2])
         self.assertRaises(BufferError, job.receive, other, 3, b"read-only")
         self.assertRaises(TypeError, job.receive, other, 3, np.array([None]))
         self.assertRaises(sennit.InvalidArgument, job.send, 5, 3, b"")
