@@ -104,6 +104,12 @@ std::size_t contiguous_count(Array& array) {
 
 std::size_t contiguous_bytes(Array& array) { return contiguous_count(array) * array.elem_len; }
 
+/// Fortran pads text with blanks.
+std::string trimmed(Array& padded) {
+  const std::string text(static_cast<const char*>(padded.base_addr), padded.elem_len);
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
 int type_of(Array& array) {
   constexpr std::array<std::pair<CFI_type_t, int>, 8> kTypes{{{CFI_type_int8_t, SENNIT_I8},
                                                               {CFI_type_int16_t, SENNIT_I16},
@@ -305,10 +311,14 @@ void sennit_fortran_finish(sennit_job* const* job, int* error) {
   report(error, [&] { return sennit_finish(opened(job)); });
 }
 
-void sennit_fortran_checkpoint_open(sennit_job* const* job, Checkpoint** checkpoint, int copies, int* error) {
+void sennit_fortran_checkpoint_open(sennit_job* const* job, Checkpoint** checkpoint, int copies, Array* folder,
+                                    const int* disk_every, int* error) {
   report(error, [&] {
     auto made = std::make_unique<Checkpoint>();
-    const int code = sennit_checkpoint_open(opened(job), copies, &made->handle);
+    const int code = folder == nullptr
+                         ? sennit_checkpoint_open(opened(job), copies, &made->handle)
+                         : sennit_checkpoint_open_on_disk(opened(job), nullptr, copies, trimmed(*folder).c_str(),
+                                                          disk_every != nullptr ? *disk_every : 1, &made->handle);
     if (code == SENNIT_OK) *checkpoint = made.release();
     return code;
   });
@@ -317,9 +327,7 @@ void sennit_fortran_checkpoint_open(sennit_job* const* job, Checkpoint** checkpo
 void sennit_fortran_checkpoint_add(Checkpoint* const* checkpoint, Array* name, Array* array, int* error) {
   report(error, [&] {
     Checkpoint& own = *opened(checkpoint);
-    std::string& text = own.names.emplace_back(static_cast<const char*>(name->base_addr), name->elem_len);
-    text.erase(text.find_last_not_of(' ') + 1);
-    own.buffers.push_back({text.c_str(), array->base_addr, contiguous_bytes(*array)});
+    own.buffers.push_back({own.names.emplace_back(trimmed(*name)).c_str(), array->base_addr, contiguous_bytes(*array)});
     return SENNIT_OK;
   });
 }
@@ -329,6 +337,10 @@ void sennit_fortran_checkpoint_save(Checkpoint* const* checkpoint, std::uint64_t
     const Checkpoint& own = *opened(checkpoint);
     return sennit_checkpoint_save(own.handle, own.buffers.data(), own.buffers.size(), version);
   });
+}
+
+void sennit_fortran_checkpoint_flush(Checkpoint* const* checkpoint, std::uint64_t* version, int* error) {
+  report(error, [&] { return sennit_checkpoint_flush(opened(checkpoint)->handle, version); });
 }
 
 void sennit_fortran_checkpoint_restore(Checkpoint* const* checkpoint, std::uint64_t* version, int* error) {

@@ -197,12 +197,16 @@ module sennit
       integer(c_int), intent(out), optional :: error
     end subroutine
 
-    ! `copies` other ranks keep a copy of each rank's data.
-    subroutine sennit_checkpoint_open(job, checkpoint, copies, error) bind(c, name="sennit_fortran_checkpoint_open")
+    ! `copies` other ranks keep a copy of each rank's data. With a `folder`, each version whose number is a multiple of
+    ! `disk_every`, which is 1 unless you give it, is also written there in the background.
+    subroutine sennit_checkpoint_open(job, checkpoint, copies, folder, disk_every, error) &
+        bind(c, name="sennit_fortran_checkpoint_open")
       import
       type(sennit_job), intent(in) :: job
       type(sennit_checkpoint), intent(out) :: checkpoint
       integer(c_int), value :: copies
+      character(kind=c_char, len=*), intent(in), optional :: folder
+      integer(c_int), intent(in), optional :: disk_every
       integer(c_int), intent(out), optional :: error
     end subroutine
 
@@ -216,6 +220,14 @@ module sennit
     end subroutine
 
     subroutine sennit_checkpoint_save(checkpoint, version, error) bind(c, name="sennit_fortran_checkpoint_save")
+      import
+      type(sennit_checkpoint), intent(in) :: checkpoint
+      integer(c_int64_t), intent(out), optional :: version
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! Waits until the latest version is durable on disk.
+    subroutine sennit_checkpoint_flush(checkpoint, version, error) bind(c, name="sennit_fortran_checkpoint_flush")
       import
       type(sennit_checkpoint), intent(in) :: checkpoint
       integer(c_int64_t), intent(out), optional :: version

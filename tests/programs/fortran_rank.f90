@@ -1,5 +1,5 @@
-! Two ranks try every procedure of the module. With the argument "unchecked" it makes a mistake that has no `error`, and
-! with "survive" rank 1 dies once.
+! Two ranks try every procedure of the module. With the argument "unchecked" it makes a mistake that has no `error`,
+! with "survive" rank 1 dies once, and with "disk" it counts its runs in the folder "saved".
 program fortran_rank
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use sennit
@@ -15,6 +15,8 @@ program fortran_rank
   if (mode == "unchecked") call sennit_send(job, 7, 1, rank)
   if (mode == "survive") then
     call survive
+  else if (mode == "disk") then
+    call count_runs
   else
     call messages
     call remote_memory
@@ -123,6 +125,20 @@ contains
     call check(error == SENNIT_BAD_KEY .and. .not. sennit_is_peer_failure(error), "a write to nowhere was not refused")
     call sennit_barrier(job, error)
     call check(error == SENNIT_OK, "the barrier failed")
+  end subroutine
+
+  subroutine count_runs
+    type(sennit_checkpoint) :: checkpoint
+    integer, volatile :: runs
+    runs = 0
+    call sennit_checkpoint_open(job, checkpoint, 1, folder="saved  ")
+    call sennit_checkpoint_add(checkpoint, "runs", runs)
+    call sennit_checkpoint_restore(checkpoint)
+    runs = runs + 1
+    call sennit_checkpoint_save(checkpoint)
+    call sennit_checkpoint_flush(checkpoint)
+    print "(a, i0)", "run ", runs
+    call sennit_checkpoint_close(checkpoint)
   end subroutine
 
   subroutine survive

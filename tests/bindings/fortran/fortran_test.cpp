@@ -27,6 +27,13 @@ TEST(Fortran, AJobRestoresItsCheckpointAfterARankIsKilled) {
   EXPECT_EQ(result.status, 0);
 }
 
+TEST(Fortran, ANewJobRestoresFromDisk) {
+  const ShellResult result =
+      job_script(std::string("cd $dir; for run in 1 2; do sennit run -n 2 -- ") + kRank + " disk; done; ls -d saved");
+  EXPECT_EQ(occurrences(result, "run 2"), 2) << result;
+  EXPECT_EQ(result.status, 0);
+}
+
 TEST(Fortran, TheHaloExampleGivesOneAnswerOnAnyNumberOfRanks) {
   const ShellResult alone = shell("halo");
   EXPECT_THAT(alone.output, testing::ContainsRegex("the hottest column has [1-9]"));
