@@ -29,7 +29,7 @@ Three things at first gave other weights without an error, and were only warned 
 | the state of a communication hook | It is refused once it has changed, unless `State` holds it. | To restore PowerSGD's. It goes by the numbers of buckets, which a new wrapper lays out differently in its first step. |
 | a loader that draws from the global generator, in an epoch that is resumed | The commit is refused if anything else has used that generator. | To repeat the draw from a saved state. After an epoch's last batch, one loop makes an empty iterator and another the next epoch's, and the two look alike. A seed that draws nothing would change a run without faults. |
 
-Modules' hooks are still not looked into. One that only observes, as for a log, cannot be told from one that acts, and most only observe. Nor is a draw in a loader's worker seen.
+Modules' hooks are still not looked into. One that only observes, as for a log, cannot be told from one that acts, and most only observe. A tester then found that the first rule for loaders missed draws in workers, persistent workers, and a commit at an epoch's last batch. An epoch now lasts as long as its iterator, and each worker reports whether it has drawn.
 
 The first state is still one rank's, but only its `state_dict`s and values: a module may hold its rank's number.
 

@@ -351,6 +351,30 @@ class Refusing(unittest.TestCase):
             self.assertRaisesRegex(RuntimeError, "generator=", commit_amid, 1, draws=True, num_workers=workers)
             self.assertRaisesRegex(RuntimeError, "generator=", commit_amid, 1, False, num_workers=workers, shuffle=True)
 
+    def test_so_is_one_at_an_epochs_last_batch_or_with_workers_that_draw(self) -> None:
+        def commit(where: str, data: Any = range(2), **options: Any) -> None:
+            with (lost := LostState(lambda _: False)).watching():
+                for _ in (loader := DataLoader(data, batch_size=2, **options)):
+                    if where == "within":
+                        lost.check()
+                lost.check()
+            del loader
+
+        class Noisy(list[int]):
+            def __getitem__(self, index: Any) -> Any:
+                return random.random()
+
+        own = {"generator": torch.Generator(), "num_workers": 1}
+        commit("after", Noisy(range(2)), num_workers=1, shuffle=True)
+        commit("within", Noisy(range(2)), **own)
+        commit("within", persistent_workers=True, **own)
+        self.assertRaisesRegex(RuntimeError, "generator=", commit, "within", shuffle=True)
+        self.assertRaisesRegex(RuntimeError, "generator=", commit, "within", Noisy(range(2)), num_workers=1)
+        for options in {"shuffle": True}, {"data": Noisy(range(2))}:
+            self.assertRaisesRegex(
+                RuntimeError, "persistent", commit, "after", persistent_workers=True, **own, **options
+            )
+
     def test_so_is_a_communication_hook_whose_state_has_changed(self) -> None:
         inventory = Inventory({"residuals": (kept := {})}, False)
         for state, change, is_refused in (
@@ -358,6 +382,7 @@ class Refusing(unittest.TestCase):
             (kept, lambda state: state.update(first=torch.ones(1)), False),
             ({}, lambda state: state.update(first=torch.ones(1)), True),
             (Slotted(torch.ones(1)), lambda state: state.held.add_(1), True),
+            ((lambda errors: lambda: errors)([]), lambda enclosing: enclosing().append(1), True),
             (PowerSGDState(None), lambda state: setattr(state, "iter", 1), True),
         ):
             with mock.patch.object(wrapper := nn.parallel.DistributedDataParallel, "register_comm_hook"):

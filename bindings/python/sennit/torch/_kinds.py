@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import contextlib
 import copy
 import copyreg
 import dataclasses
@@ -275,7 +276,8 @@ class Holder(Kind):
         for name, held in getattr(value, "__dict__", {}).items():
             places = held.items() if type(held) is dict else _numbered(held if type(held) in (list, tuple) else [held])
             for key, each in places:
-                if isinstance(each, (torch.nn.Module, torch.optim.Optimizer, torch.nn.Parameter, SCHEDULER)):
+                is_rule = isinstance(value, SCHEDULER) and isinstance(each, types.FunctionType)  # As of a LambdaLR.
+                if is_rule or isinstance(each, (torch.nn.Module, torch.optim.Optimizer, torch.nn.Parameter, SCHEDULER)):
                     members[name if each is held else f"{name}.{key}"] = each
         return members, (value.state_dict(),)
 
@@ -346,7 +348,7 @@ class Fingerprint(pickle.Pickler):
         if isinstance(value, (type, types.FunctionType)):
             self.is_picklable &= "<" not in value.__qualname__
             line = value.__code__.co_firstlineno if isinstance(value, types.FunctionType) else 0
-            return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, _cells_of(value))]
+            return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, _kept_by(value))]
         if isinstance(value, torch.Tensor) or type(value) in _GENERATORS or hasattr(type(value), "load_state_dict"):
             self.parts.append(value)
             return "part"
@@ -356,12 +358,8 @@ class Fingerprint(pickle.Pickler):
             return type(value).__name__
         return None
 
-    def _enclosed(self, cell: types.CellType) -> Any:
-        """Stands for one variable of a closure. What can change in place is a part, and so is restored."""
-        try:
-            value = cell.cell_contents
-        except ValueError:  # It has no value yet.
-            return None
+    def _enclosed(self, value: Any) -> Any:
+        """Stands for what a function keeps between calls. What can change in place is a part, and so is restored."""
         if isinstance(value, State):
             return None
         if kind_of(value) in (None, FROZEN):
@@ -370,10 +368,15 @@ class Fingerprint(pickle.Pickler):
         return "part"
 
 
-def _cells_of(function: Any) -> tuple[types.CellType, ...]:
-    """torch's own closures hold caches, such as those of a compiled function."""
-    is_torchs = getattr(function, "__globals__", {}).get("__name__", "").startswith("torch.")
-    return () if is_torchs or isinstance(function, type) else function.__closure__ or ()
+def _kept_by(function: Any) -> list[Any]:
+    """Its closure, defaults and attributes. Those of torch's own functions hold caches, as of compiled code."""
+    if isinstance(function, type) or function.__globals__.get("__name__", "").startswith("torch."):
+        return []
+    kept = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *vars(function).values()]
+    for cell in function.__closure__ or ():
+        with contextlib.suppress(ValueError):  # It has no value yet.
+            kept.append(cell.cell_contents)
+    return kept
 
 
 class Opaque(Kind):

@@ -3,27 +3,82 @@
 from __future__ import annotations
 
 import contextlib
+import pickle
+import random
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import numpy as np
 import torch
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, RandomSampler
 
 from ._kinds import Fingerprint
 from ._wrappers import replaced
 
-_LOADER = """this commit lies amid an epoch of a DataLoader that has drawn from torch's global generator. After a \
+_LOADER = """this commit lies within an epoch of a DataLoader that has drawn from torch's global generator. After a \
 failure it would draw again, which changes the order of the samples or later random numbers. Give it a generator of \
 its own, and seed that before each epoch:
 
     loader = DataLoader(..., generator=torch.Generator())
     loader.generator.manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
 
-_HOOK = """the {} of a communication hook cannot be committed: it has changed, and would start afresh after a failure. \
+_PERSISTENT = """a DataLoader's persistent workers are seeded only once, so after a failure they would change the \
+order of the samples or later random numbers. Leave `persistent_workers` out."""
+
+_HOOK = """a communication hook cannot be committed: its state has changed, and would start afresh after a failure. \
 Use a hook without state, or keep the state in plain containers and tensors that are in `State` when `survive` is \
 called"""
+
+
+class _WorkerDraws:
+    """Finds out whether a loader's workers draw from their global generators. Each worker has a copy of it."""
+
+    def __init__(self, loader: Any) -> None:
+        self._init, self._collate = loader.worker_init_fn, loader.collate_fn
+        self.seen = torch.zeros(1).share_memory_()
+        self._first = b""
+
+    def init(self, worker: int) -> None:
+        if self._init is not None:
+            self._init(worker)
+        self._first = self._generators()
+
+    def collate(self, samples: Any) -> Any:
+        batch = self._collate(samples)
+        if self._generators() != self._first:
+            self.seen += 1
+        return batch
+
+    @staticmethod
+    def _generators() -> bytes:
+        return pickle.dumps((torch.get_rng_state().numpy(), random.getstate(), np.random.get_state()))
+
+
+class _Epoch:
+    """A new iterator of a loader. After a failure it is made again, and draws its seeds again."""
+
+    def __init__(self, loader: Any) -> None:
+        self._is_persistent, self._is_global = loader.persistent_workers, loader.generator is None
+        self._is_shuffled = isinstance(loader.sampler, RandomSampler)
+        self._workers = _WorkerDraws(loader) if loader.num_workers else None
+        self._left = torch.empty(0)  # The state in which it left the global generator.
+
+    def begin(self, loader: Any, iterate: Callable[[Any], Any]) -> Any:
+        with contextlib.ExitStack() as stack:
+            if self._workers is not None:
+                stack.enter_context(replaced(loader, "worker_init_fn", self._workers.init))
+                stack.enter_context(replaced(loader, "collate_fn", self._workers.collate))
+            iterator = iterate(loader)
+        self._left = torch.get_rng_state()
+        return iterator
+
+    def check(self) -> None:
+        """A second draw is harmless if nothing depends on the seeds, and nothing else has used that generator."""
+        is_shared = self._is_global and not torch.equal(self._left, torch.get_rng_state())
+        if is_shared or self._is_shuffled or (self._workers is not None and self._workers.seen.item()):
+            raise RuntimeError(_PERSISTENT if self._is_persistent else _LOADER)
 
 
 class LostState:
@@ -31,9 +86,8 @@ class LostState:
 
     def __init__(self, is_committed: Callable[[Any], bool]) -> None:
         self._is_committed = is_committed
-        # The iterators that have drawn from the global generator, each with the state in which it left that.
-        self._epochs: weakref.WeakKeyDictionary[Any, torch.Tensor] = weakref.WeakKeyDictionary()
-        self._hooks: list[tuple[Any, Any]] = []  # Each hook's state, with its mark when it was registered.
+        self._epochs: weakref.WeakKeyDictionary[Any, _Epoch] = weakref.WeakKeyDictionary()  # By their iterators.
+        self._hooks: list[tuple[Any, Any]] = []  # Each hook and its state, with their mark when it was registered.
         self.checks_loaders = True  # Until the loop says that it undoes its draws itself.
 
     @contextlib.contextmanager
@@ -41,40 +95,36 @@ class LostState:
         iterate, register = DataLoader.__iter__, vars(DistributedDataParallel)["register_comm_hook"]
 
         def note_epoch(loader: Any) -> Any:
-            before = torch.get_rng_state()
-            iterator, after = iterate(loader), torch.get_rng_state()
-            if not torch.equal(before, after):
-                # A sampler that shuffles is a second user of the generator, even if it has drawn already.
-                is_shuffled = isinstance(loader.sampler, torch.utils.data.RandomSampler)
-                self._epochs[iterator] = before if is_shuffled else after
+            if loader.generator is not None and not loader.persistent_workers:
+                return iterate(loader)
+            iterator = (epoch := _Epoch(loader)).begin(loader, iterate)
+            self._epochs.setdefault(iterator, epoch)  # Persistent workers keep their first iterator.
             return iterator
 
         def note_hook(wrapper: Any, state: Any, hook: Any) -> None:
             register(wrapper, state, hook)
-            if not self._is_committed(state):
-                self._hooks.append((state, self._mark_of(state)))
+            self._hooks.append(((state, hook), self._mark_of((state, hook))))
 
         with replaced(DataLoader, "__iter__", note_epoch):
             with replaced(DistributedDataParallel, "register_comm_hook", note_hook):
                 yield
 
     def check(self) -> None:
-        for iterator, left in self._epochs.items() if self.checks_loaders else ():
-            # A second draw is harmless as long as nothing else uses the generator. Persistent workers outlive an epoch.
-            if not _is_over(iterator) and not torch.equal(left, torch.get_rng_state()):
-                raise RuntimeError(_LOADER)
-        for state, mark in self._hooks:
-            if self._mark_of(state) != mark:
-                raise TypeError(_HOOK.format(type(state).__name__))
+        for epoch in self._epochs.values() if self.checks_loaders else ():
+            epoch.check()
+        if any(self._mark_of(hook) != mark for hook, mark in self._hooks):
+            raise TypeError(_HOOK)
 
-    def _mark_of(self, state: Any) -> Any:
-        found = Fingerprint(state)
-        loose = [each for each in found.parts if isinstance(each, torch.Tensor) and not self._is_committed(each)]
-        return found.digest, [(id(each), each._version) for each in loose]
-
-
-def _is_over(iterator: Any) -> bool:
-    try:
-        return bool(iterator._num_yielded >= len(iterator))
-    except TypeError:  # An iterable data set need not have a length.
-        return False
+    def _mark_of(self, roots: tuple[Any, ...]) -> list[Any]:
+        """Stands for all that they reach, but for what commits restore."""
+        marks: dict[int, Any] = {}
+        unread = list(roots)
+        while unread:
+            if id(value := unread.pop()) in marks or self._is_committed(value):
+                continue
+            if isinstance(value, torch.Tensor):
+                marks[id(value)] = id(value), value._version
+            else:
+                marks[id(value)] = (found := Fingerprint(value)).digest
+                unread += found.parts
+        return list(marks.values())

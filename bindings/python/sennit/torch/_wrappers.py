@@ -27,7 +27,7 @@ class Record(NamedTuple):
 
 
 @contextlib.contextmanager
-def replaced(owner: type, name: str, method: Any) -> Iterator[None]:
+def replaced(owner: object, name: str, method: Any) -> Iterator[None]:
     original = getattr(owner, name)
     setattr(owner, name, method)
     try:
