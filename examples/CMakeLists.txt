@@ -6,6 +6,7 @@ endfunction()
 
 sennit_example(hello hello.cpp)
 sennit_example(ring ring.c)
+sennit_example(farm farm.cpp)
 sennit_example(migration migration/main.cpp)
 target_compile_options(migration PRIVATE -O3 -fno-trapping-math)
 if(TARGET sennit_fortran)

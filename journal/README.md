@@ -34,6 +34,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
 - [plain-keys.md](plain-keys.md): why Python's plain data refuses keys with their own hash or comparison.
 - [plain-recovery.md](plain-recovery.md): `recover` without `survive`, and the rule for counters.
+- [growing.md](growing.md): spares, growing, leaving on notice, and teams that fail alone.
 - [proof-on-disk.md](proof-on-disk.md): a minority waits for proof, which a later launcher reads from its disk.
 - [pytorch-backend.md](pytorch-backend.md): an adapter for PyTorch 2's dispatcher that is compiled on first use, and the wheel and the conda package.
 - [real-sites.md](real-sites.md): ranges of ports, choosing an address, and checking what a path can carry.

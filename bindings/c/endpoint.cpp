@@ -39,7 +39,9 @@ int sennit_open(sennit_endpoint** endpoint, const char* address, const char* con
   });
 }
 
-void sennit_close(sennit_endpoint* endpoint) { delete endpoint; }
+void sennit_close(sennit_endpoint* endpoint) {
+  if (endpoint != nullptr && endpoint->wide_of == nullptr) delete endpoint;
+}
 
 sennit_address sennit_own_address(sennit_endpoint* endpoint) { return to_c(endpoint->endpoint().address()); }
 

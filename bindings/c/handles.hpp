@@ -30,16 +30,26 @@ struct sennit_endpoint {
     sennit::Endpoint endpoint;
   };
 
-  sennit::Domain& domain() { return job ? job->domain() : alone->domain; }
-  sennit::AddressVector& peers() { return job ? job->peers() : alone->peers; }
-  sennit::CompletionQueue& queue() { return job ? job->queue() : alone->queue; }
-  sennit::Endpoint& endpoint() { return job ? job->endpoint() : alone->endpoint; }
+  /// Teams in the form that C has been given.
+  struct TeamList {
+    std::vector<sennit::Team> owners;
+    std::vector<sennit_team> views;
+  };
+
+  sennit::Domain& domain() { return job ? job->domain() : alone ? alone->domain : wide_of->domain(); }
+  sennit::AddressVector& peers() { return job ? job->peers() : alone ? alone->peers : wide_of->wide_peers(); }
+  sennit::CompletionQueue& queue() { return job ? job->queue() : alone ? alone->queue : wide_of->wide_queue(); }
+  sennit::Endpoint& endpoint() { return job ? job->endpoint() : alone ? alone->endpoint : wide_of->wide_endpoint(); }
   /// Throws `Error` if it is no job's.
   sennit::Job& joined();
 
   std::optional<sennit::Job> job;
   std::unique_ptr<Alone> alone;
   sennit_group world{.job = this};
+  bool has_left = false;
+  sennit::Job* wide_of = nullptr;  ///< The job whose wide endpoint this is, if any.
+  std::unique_ptr<sennit_endpoint> wide{};
+  TeamList teams{}, team_event{};
 };
 
 struct sennit_region {

@@ -10,6 +10,9 @@
 
 namespace sennit {
 
+namespace recovery {
+class Survival;
+}
 namespace collectives {
 struct GroupState;
 class Runtime;
@@ -164,6 +167,7 @@ class SENNIT_API Group {
 
  private:
   friend class Job;
+  friend class recovery::Survival;
   friend class collectives::Runtime;
   /// Where calls go, which in a job's world changes at a `refresh`. Hold it for as long as the call lasts.
   std::shared_ptr<const collectives::GroupState> state() const;

@@ -7,6 +7,7 @@
 
 #include "sennit/endpoint.hpp"
 #include "sennit/group.hpp"
+#include "sennit/team.hpp"
 
 namespace sennit {
 
@@ -39,11 +40,22 @@ struct JoinOptions {
   /// second at 1,000 machines. Turn it on for a long job that can restore its state. See journal/recovery.md.
   bool survive = false;
   std::optional<ManualLaunch> manual{};  ///< If set, the launcher's variables are not read.
+
+  // These need `survive`, and docs/growing.md explains them. Every rank gives the same sizes.
+  /// If not 0, the job is *elastic*: it starts with so many of the launcher's ranks. The others, and all restarts, are
+  /// *spares*, which wait in `join` until a recovery takes them. By default it is `SENNIT_JOB_FIRST_SIZE`, if that is
+  /// set.
+  int first_size = 0;
+  /// If not 0, the job is elastic and is made of *teams* of so many ranks, which fail alone. The `Job` then stands for
+  /// this rank's team, except in `finish` and in the calls that say otherwise.
+  int team_size = 0;
+  /// Whether a spare that will never be needed ends its process, with status 0. If not, `join` throws `Errc::closed`.
+  bool unneeded_spare_exits = true;
 };
 
 struct RecoveryOptions {
   /// How long to wait for lost ranks to be replaced, before the job shrinks and goes on without them. Zero takes no
-  /// replacements. If ranks differ, the longest counts.
+  /// replacements, but for the spares that are waiting. If ranks differ, the longest counts.
   Duration wait_for_replacements = kForever;
   /// How long `recover` may take before it throws `Errc::timed_out`, after which it must be called again.
   Duration timeout = kForever;
@@ -54,6 +66,8 @@ struct RecoveryOptions {
 struct Recovery {
   std::vector<int> lost;          ///< The ranks that are gone, as they were numbered before.
   std::vector<int> replacements;  ///< The ranks that are new processes, as they are numbered now.
+  /// Whether this process has left the job on notice, and should exit with status 0. The lists are then empty.
+  bool has_left = false;
 };
 
 /// For a program that trades addresses by its own means, and so joins no `Job`. Where `settings` leave them open, fills
@@ -137,10 +151,40 @@ class SENNIT_API Job {
   /// Without `survive`, each restart counts too.
   std::uint32_t epoch() const;
 
+  // These need `survive`: see docs/growing.md.
+
+  /// Says that this process is to leave at the next `resize`, as the signal in `SENNIT_JOB_NOTICE` does. It is safe in
+  /// a signal's handler.
+  static void give_notice() noexcept;
+  /// A collective of `world`. Returns on all ranks whether one has had notice, or else whether spares wait while the
+  /// job has fewer ranks than `size`. By default that is the launcher's size, or the `team_size`.
+  bool should_resize(std::optional<int> size = {}, const OnWait& on_wait = {});
+  /// The ranks that the last `should_resize` of this epoch has found with notice, in ascending order.
+  const std::vector<int>& leaving() const;
+  /// Ends the epoch once every rank has called it. Call `recover` next: the `leaving` ranks then leave, and spares are
+  /// added, as the last ranks, up to `size`. It throws no `PeerFailed`.
+  void resize(std::optional<int> size = {}, const OnWait& on_wait = {});
+
+  /// The number of this rank's team. It is 0 in a job without teams, in which the calls below throw `invalid_argument`.
+  int team() const;
+  // Any thread may make these calls, also during `recover`.
+  /// All teams of the job, in the order of their numbers.
+  std::vector<Team> teams() const;
+  /// The oldest unread change of any team: what the team was just after it. It waits for one up to `timeout`, unless
+  /// the job is over for this process. The latest 131,072 are kept.
+  std::optional<Team> next_team_event(Duration timeout = Duration::zero());
+  /// An endpoint in `domain` that reaches the ranks of all teams, and that no recovery ends. A lost rank's writes may
+  /// have landed in part, but none lands here once `teams` or an event shows the loss.
+  Endpoint& wide_endpoint();
+  CompletionQueue& wide_queue();
+  /// Its address vector, which the job keeps up to date: see `Team::peers`.
+  AddressVector& wide_peers();
+
  private:
   friend class Checkpoint;
   std::shared_ptr<checkpoint::Ledger> ledger() const;
-  /// The ranks that the job has gone on without, as the launcher numbered them, in ascending order.
+  /// The ranks that the job has gone on without, as the launcher numbered them, in ascending order. In an elastic job
+  /// they are numbered in the order in which they were added.
   std::vector<std::uint32_t> dropped_ranks() const;
 
   struct __attribute__((visibility("hidden"))) State;

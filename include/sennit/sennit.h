@@ -302,6 +302,36 @@ int sennit_revoke(sennit_job* job);
 int sennit_finish(sennit_job* job);
 uint32_t sennit_epoch(const sennit_job* job);
 
+/* Jobs that grow, that ranks leave on notice, or that are made of teams: see docs/growing.md. A size of 0 is the
+ * default. A spare that is never needed exits with status 0 in its call of join. */
+int sennit_join_elastic(sennit_job** job, double timeout, int first_size, int team_size);
+/* It is safe in a signal's handler. */
+void sennit_give_notice(void);
+/* A collective, which sets `answer` to 0 or 1 on all ranks. */
+int sennit_should_resize(sennit_job* job, int size, int* answer);
+/* Whether the last `sennit_should_resize` of this epoch has found this rank with notice. */
+int sennit_is_leaving(const sennit_job* job, int rank);
+/* Call `sennit_recover` next. */
+int sennit_resize(sennit_job* job, int size);
+/* Whether this process has left the job in `sennit_recover`, and should exit with status 0. */
+int sennit_has_left(const sennit_job* job);
+
+typedef struct sennit_team {
+  int number;
+  uint32_t epoch;
+  int is_running;
+  int size;         /* It is 0 once the team is gone. */
+  const int* peers; /* Its ranks, as peers of the wide endpoint. */
+} sennit_team;
+
+int sennit_own_team(const sennit_job* job);
+/* What these two give is good until the next call of the same function for the job, which only one thread may make. */
+int sennit_teams(sennit_job* job, const sennit_team** teams, int* count);
+/* Gives SENNIT_TIMED_OUT if there is no event. */
+int sennit_next_team_event(sennit_job* job, sennit_team* event, double timeout);
+/* The endpoint that reaches all teams, or NULL if the job has none. It belongs to the job: do not close it. */
+sennit_endpoint* sennit_wide_endpoint(sennit_job* job);
+
 /* ---- Messages */
 
 int sennit_send(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size, void* context);

@@ -26,6 +26,7 @@
 #include "job/bootstrap/pmix.hpp"
 #include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/registration.hpp"
+#include "job/recovery/notice.hpp"
 #include "job/recovery/survival.hpp"
 #include "sennit/limits.hpp"
 
@@ -81,6 +82,18 @@ void require_name(const Launch& launch) {
               fmt::format("this job needs a name, and its launcher gives none. Set one name for all its ranks, and "
                           "another for each other job, such as:\n    export {}={}",
                           kNameVariable, fresh_name()));
+}
+
+// A program's own launch may be one of several in the process, and is not the one that the variables speak of.
+void make_elastic(Launch& launch, const JoinOptions& options) {
+  const Environment environment = [&](const char* name) { return options.manual ? "" : process_environment(name); };
+  launch.shape = read_shape(environment, launch.size, options.first_size, options.team_size);
+  const std::string notice = trimmed_name(environment(kNoticeVariable));
+  if (!options.survive && (launch.shape.first_size != 0 || !notice.empty())) {
+    throw Error(Errc::invalid_argument,
+                "only a job that survives failures can have spares or teams, or take notice: set JoinOptions::survive");
+  }
+  if (!notice.empty()) recovery::listen_for_notice(recovery::notice_signal(notice));
 }
 
 void leave_out_adapters_that_are_down(Settings& settings) {
@@ -149,10 +162,10 @@ struct Job::State : JobState {
   void list_guests();
   Member self() const { return {rank, size, rank_address()}; }
   Survival& surviving();
+  recovery::Teams& teams();
   void close_at_exit();
 
   const int exceptions_in_flight = std::uncaught_exceptions();
-  const std::uint32_t first_size = size;
   std::optional<Survival> survival;
 
   // For a job without it.
@@ -185,6 +198,11 @@ Survival& Job::State::surviving() {
   owner.check();
   if (!survival) throw Error(Errc::invalid_argument, "this job does not survive failures: set JoinOptions::survive");
   return *survival;
+}
+
+recovery::Teams& Job::State::teams() {
+  if (recovery::Teams* teams = surviving().teams()) return *teams;
+  throw Error(Errc::invalid_argument, "this job has no teams: set JoinOptions::team_size");
 }
 
 void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
@@ -371,6 +389,7 @@ Job Job::join(const JoinOptions& options) {
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   require_name(launch);
+  make_elastic(launch, options);
   if (!options.manual) {
     if (launch.size > 1) require_launchers_network(options.settings);
     launch.root = root_within_ports(launch.root, options.settings);
@@ -400,6 +419,10 @@ Job Job::join(const JoinOptions& options) {
       state->survival.reset();
       if (now() < wait.deadline()) continue;
       throw Error(Errc::timed_out, "cannot join the job: the one at this root has ended, and no other has begun");
+    } catch (const recovery::NotNeeded&) {
+      state.reset();
+      if (options.unneeded_spare_exits) std::exit(EXIT_SUCCESS);
+      throw Error(Errc::closed, "this spare is not needed: the job has finished, or the process has had notice");
     }
     if (state->peers.size() == state->size) return Job(std::move(state));
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
@@ -421,8 +444,7 @@ CompletionQueue& Job::queue() { return state_->queue; }
 AddressVector& Job::peers() { return state_->peers; }
 
 std::vector<std::uint32_t> Job::dropped_ranks() const {
-  if (!state_->survival) return {};
-  return state_->survival->view().empty_slots(state_->first_size);
+  return state_->survival ? state_->survival->dropped_ranks() : std::vector<std::uint32_t>{};
 }
 
 Group& Job::world() { return *state_->world; }
@@ -464,6 +486,20 @@ void Job::finish(const std::function<void()>& on_wait) {
   state_->surviving().finish(on_wait);
 }
 std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->restarts.load(); }
+
+void Job::give_notice() noexcept { recovery::give_notice(); }
+bool Job::should_resize(std::optional<int> size, const OnWait& on_wait) {
+  return state_->surviving().should_resize(size, on_wait);
+}
+const std::vector<int>& Job::leaving() const { return state_->leaving; }
+void Job::resize(std::optional<int> size, const OnWait& on_wait) { state_->surviving().resize(size, on_wait); }
+
+int Job::team() const { return state_->survival ? state_->survival->team() : 0; }
+std::vector<Team> Job::teams() const { return state_->teams().all(); }
+std::optional<Team> Job::next_team_event(Duration timeout) { return state_->teams().next_event(timeout); }
+Endpoint& Job::wide_endpoint() { return state_->teams().endpoint(); }
+CompletionQueue& Job::wide_queue() { return state_->teams().queue(); }
+AddressVector& Job::wide_peers() { return state_->teams().peers(); }
 
 std::vector<int> Job::refresh(const OnWait& on_wait) {
   const Uncancelable uncancelable;

@@ -33,6 +33,7 @@ class Night:
         self.report = None
         self.hosts = list(range(options.hosts))
         self.spare = options.hosts
+        self.idle = options.hosts - 1  # With `--spare`, the machine whose ranks wait.
         self.contacts = [["--root", f"h0:{PORT}"]] * options.hosts
         self.launchers = [self.launch(machine) for machine in range(options.hosts)]
 
@@ -52,6 +53,7 @@ class Night:
                 "--node-rank",
                 str(machine),
                 *self.contacts[machine],
+                *(["--start-with", str((options.hosts - 1) * options.per_host)] if options.spare else []),
                 "--restart",
                 "10000",
                 "--",
@@ -83,12 +85,7 @@ class Night:
                 self.lines.put(time.monotonic())
 
     def processes(self, machine):
-        """The launcher's descendants, parents first."""
-        found = [self.launchers[machine].pid]
-        for pid in found:
-            for children in Path(f"/proc/{pid}/task").glob("*/children"):
-                found += map(int, read(children).split())
-        return found[1:]
+        return descendants(self.launchers[machine].pid)
 
     def ranks(self, machine):
         return [pid for pid in self.processes(machine) if read(f"/proc/{pid}/cmdline").split("\0")[1:2] == ["night"]]
@@ -125,6 +122,15 @@ def read(path):
         return ""
 
 
+def descendants(launcher):
+    """Parents first."""
+    found = [launcher]
+    for pid in found:
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            found += map(int, read(children).split())
+    return found[1:]
+
+
 def send(pids, number):
     for pid in pids:
         try:
@@ -156,6 +162,15 @@ def killed_machine(night):
     machine, began = any_machine(night), time.monotonic()
     night.kill_machine(machine)
     night.launchers[machine] = night.launch(machine)
+    return began
+
+
+def killed_ranks_of_machine(night):
+    """Its launcher lives on, and proves their exits. Its restarts are the next spares."""
+    machine = random.choice([each for each in range(len(night.hosts)) if each != night.idle])
+    victims, began = night.ranks(machine), time.monotonic()
+    send(victims, signal.SIGKILL)
+    night.idle = machine
     return began
 
 
@@ -206,6 +221,7 @@ FAULTS = {
     killed_rank: 8,
     second_kill_in_recovery: 4,
     killed_machine: 3,
+    killed_ranks_of_machine: 0,
     silent_machine: 2,
     silent_machine_and_kill: 1,
     short_pause: 1,
@@ -219,7 +235,7 @@ def suffer(night, kinds):
     for number in range(1, night.options.faults + 1):
         if night.report:
             sys.exit("the night was over before the faults were")
-        fault = random.choices(kinds, [FAULTS[kind] for kind in kinds])[0]
+        fault = random.choices(kinds, [FAULTS[kind] for kind in kinds] if len(kinds) > 1 else None)[0]
         print(f"{number:4} {fault.__name__}", end="\n" if night.options.verbose else " ", flush=True)
         since = fault(night)
         if since is None:
@@ -242,11 +258,18 @@ def define(add):
     add("--profile", default="lossy", help="netlab's")
     add("--step-bytes", default="1MB")
     add("--gap", type=float, default=0.4, help="seconds that the night runs between faults")
+    add(
+        "--spare",
+        action="store_true",
+        help="the last host waits as a spare, and all faults kill the ranks of a machine",
+    )
     add("--verbose", action="store_true", help="show what the launchers and the ranks say")
 
 
 def run(options):
     random.seed(options.seed)
+    if options.spare:
+        options.kinds = [killed_ranks_of_machine.__name__]
     print(f"seed {options.seed}")
 
     with Lab(

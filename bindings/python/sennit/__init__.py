@@ -29,7 +29,7 @@ from .errors import (
     WrittenOff,
 )
 from .group import Group
-from .job import Job, ManualLaunch, Recovery, join
+from .job import Job, ManualLaunch, Recovery, Team, join
 from .memory import OwnedRegion, Region, RemoteAddress, RemoteArray
 from .peers import Identity, Peers
 from .request import Request
@@ -59,6 +59,7 @@ __all__ = [
     "TryAgain",
     "WrittenOff",
     "Recovery",
+    "Team",
     "Checkpoint",
     "DataLost",
     "Protection",

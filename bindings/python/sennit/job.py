@@ -13,7 +13,7 @@ from . import _core, _values
 from ._guard import guarded
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
-from .errors import Closed, PeerFailed, WrittenOff
+from .errors import Closed, InvalidArgument, PeerFailed, WrittenOff
 from .group import Group
 
 T = TypeVar("T")
@@ -34,12 +34,28 @@ class ManualLaunch(NamedTuple):
 
 
 def join(
-    timeout: float | None = 120.0, *, survive: bool = False, manual: ManualLaunch | None = None, **settings: object
+    timeout: float | None = 120.0,
+    *,
+    survive: bool = False,
+    manual: ManualLaunch | None = None,
+    first_size: int | None = None,
+    team_size: int | None = None,
+    **settings: object,
 ) -> Job:
     """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
     With `survive`, the job can go on when ranks fail: see `Job.recover`. End such a job with `finish`, or use
-    `with`."""
-    return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive, manual), survive)
+    `with`.
+
+    With `first_size` the job starts with so many of the launcher's ranks, and the others wait here as spares. One that
+    is never needed raises `SystemExit(0)`. With `team_size` it is made of teams that fail alone, and the `Job` stands
+    for this rank's team. See docs/growing.md."""
+    try:
+        core = _core.Endpoint.join(
+            setting_texts(settings), seconds(timeout), survive, manual, first_size or 0, team_size or 0
+        )
+    except Closed as error:
+        raise SystemExit(0) from error
+    return Job(core, survive, bool(team_size))
 
 
 class Recovery(NamedTuple):
@@ -50,12 +66,36 @@ class Recovery(NamedTuple):
     replacements: list[int]
     """The ranks that are new processes, as they are numbered now."""
 
+    @property
+    def has_left(self) -> bool:
+        """Whether this process has left the job on notice, and should exit with status 0."""
+        return isinstance(self, _Departure)
+
+
+class _Departure(Recovery):
+    """It keeps `Recovery` a pair, as programs unpack it."""
+
+
+class Team(NamedTuple):
+    """One team of a job, as the members have agreed on it."""
+
+    number: int
+    """No other team of the job ever has it."""
+    epoch: int
+    is_running: bool
+    """False from a failure or a `resize` until the team has recovered."""
+    peers: list[int]
+    """Its members in the order of their ranks, as peers of `Job.wide`. It is empty once the team is gone."""
+
 
 class Job(Endpoint):
     """From `join`: an endpoint whose peers are the job's ranks. `world` is their `Group`, for collectives."""
 
-    def __init__(self, core: _core.Endpoint, survive: bool = False):
+    def __init__(self, core: _core.Endpoint, survive: bool = False, has_teams: bool = False):
         self._adopt(core)
+        self._wide = Endpoint.__new__(Endpoint) if has_teams else None
+        if self._wide is not None:
+            self._wide._adopt(core.wide())
         self.world = Group(_core.Group(core))
         self._survives = survive
         if survive:
@@ -68,6 +108,8 @@ class Job(Endpoint):
         way."""
         was_open = self._close.alive
         super().close()
+        if self._wide is not None:
+            self._wide.close()
         if was_open and not self._survives:
             self._core.close_groups()
 
@@ -123,7 +165,8 @@ class Job(Endpoint):
         """Call it after `PeerFailed`, which every survivor gets. It agrees on who is gone, waits so many seconds for
         replacements, by default for ever, and then goes on without the missing ranks: the others close up in order.
         Nothing posted before matches anything posted after. Raises `WrittenOff` if the job went on without us."""
-        return Recovery(*self._core.recover(seconds(wait_for_replacements), seconds(timeout)))
+        lost, replacements, has_left = self._core.recover(seconds(wait_for_replacements), seconds(timeout))
+        return (_Departure if has_left else Recovery)(lost, replacements)
 
     def revoke(self) -> None:
         """Fails all that is pending on every rank, as a crash would. All must then `recover`."""
@@ -132,3 +175,46 @@ class Job(Endpoint):
     def finish(self) -> None:
         """Waits for all ranks to call it. It returns on all survivors, or raises `PeerFailed` on all."""
         self._core.finish()
+
+    @staticmethod
+    def give_notice() -> None:
+        """Says that this process is to leave at the next `resize`, as the signal in SENNIT_JOB_NOTICE does."""
+        _core.Endpoint.give_notice()
+
+    @guarded
+    def should_resize(self, size: int | None = None) -> bool:
+        """A collective. Whether a rank has had notice, or spares wait while the job has fewer ranks than `size`. By
+        default that is the launcher's size, or the `team_size`."""
+        return self._core.should_resize(size)
+
+    @property
+    def leaving(self) -> list[int]:
+        """The ranks that the last `should_resize` of this epoch has found with notice."""
+        return self._core.leaving()
+
+    @guarded
+    def resize(self, size: int | None = None) -> None:
+        """Ends the epoch once every rank has called it. Call `recover` next: the `leaving` ranks then leave, and spares
+        are added, as the last ranks, up to `size`."""
+        self._core.resize(size)
+
+    @property
+    def team(self) -> int:
+        """The number of this rank's team, or 0 in a job without teams."""
+        return self._core.team
+
+    def teams(self) -> list[Team]:
+        """All teams of the job, in the order of their numbers."""
+        return [Team(*each) for each in self._core.teams()]
+
+    def next_team_event(self, timeout: float | None = 0) -> Team | None:
+        """The oldest unread change of any team, as what the team was just after it. It waits up to `timeout`."""
+        event = self._core.next_team_event(seconds(timeout))
+        return None if event is None else Team(*event)
+
+    @property
+    def wide(self) -> Endpoint:
+        """The endpoint that reaches the ranks of all teams, and that no recovery ends."""
+        if self._wide is None:
+            raise InvalidArgument("this job has no teams: give `join` a `team_size`")
+        return self._wide

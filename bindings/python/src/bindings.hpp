@@ -31,20 +31,24 @@ class InUse {
   EndpointHandle& handle_;
 };
 
-/// An endpoint with its domain, queue and address vector: either a job's, or one that stands alone.
+/// An endpoint with its domain, queue and address vector: a job's, its wide one, or one that stands alone.
 class EndpointHandle {
  public:
   EndpointHandle(Job job, bool survives) : job_(std::in_place, std::move(job)), survives_(survives) {}
   EndpointHandle(const Settings& settings, const EndpointOptions& options) : alone_(std::in_place, settings, options) {}
+  /// The wide endpoint of a job with teams, which must outlive this object.
+  explicit EndpointHandle(Job* job) : wide_(std::in_place, *job) {}
 
   bool has_job() const { return job_.has_value(); }
   Job& job() { return *job_.value(); }
-  const Settings& settings() { return job_ ? job().settings() : (*alone_)->fabric.settings(); }
-  Domain& domain() { return job_ ? job().domain() : (*alone_)->domain; }
-  AddressVector& peers() { return job_ ? job().peers() : (*alone_)->peers; }
-  CompletionQueue& queue() { return job_ ? job().queue() : (*alone_)->queue; }
-  Endpoint& endpoint() { return job_ ? job().endpoint() : (*alone_)->endpoint; }
-  bool inherited() const { return job_ ? job_->inherited() : alone_->inherited(); }
+  const Settings& settings() {
+    return job_ ? job().settings() : alone_ ? (*alone_)->fabric.settings() : (*wide_)->job.settings();
+  }
+  Domain& domain() { return job_ ? job().domain() : alone_ ? (*alone_)->domain : (*wide_)->job.domain(); }
+  AddressVector& peers() { return job_ ? job().peers() : alone_ ? (*alone_)->peers : (*wide_)->job.wide_peers(); }
+  CompletionQueue& queue() { return job_ ? job().queue() : alone_ ? (*alone_)->queue : (*wide_)->job.wide_queue(); }
+  Endpoint& endpoint() { return job_ ? job().endpoint() : alone_ ? (*alone_)->endpoint : (*wide_)->endpoint; }
+  bool inherited() const { return job_ ? job_->inherited() : alone_ ? alone_->inherited() : wide_->inherited(); }
   /// `ok`, or the reason why the endpoint has stopped.
   Status health() { return endpoint().is_open() ? Status() : endpoint().flush(Duration::zero()); }
   bool survives() const { return survives_; }
@@ -86,10 +90,11 @@ class EndpointHandle {
   Receives receives{*this};
   PolledPeers polled_peers{*this};
 
-  /// The job's rank, size and epoch.
+  /// The job's rank, size, epoch and team.
   struct Place {
     int rank = 0, size = 0;
     std::uint32_t epoch = 0;
+    int team = 0;
   };
   std::atomic<int> users = 0;            ///< How many `InUse` there are.
   std::atomic<bool> in_recover = false;  ///< Whether a thread is in `recover` now. It changes only under the GIL.
@@ -100,6 +105,7 @@ class EndpointHandle {
   std::optional<Recovery> unreported_recovery;
   std::set<int> unreported_restarts;
   std::deque<PeerEvent> unreported_events;
+  std::deque<Team> unreported_team_events;
 
  private:
   struct Alone {
@@ -113,8 +119,19 @@ class EndpointHandle {
     Endpoint endpoint;
   };
 
+  /// It ends the endpoint's operations, whose buffers go with the handle.
+  struct Wide {
+    explicit Wide(Job& its_job) : job(its_job) {}
+    Wide(const Wide&) = delete;
+    ~Wide() { endpoint.abort(); }
+
+    Job& job;
+    Endpoint& endpoint = job.wide_endpoint();
+  };
+
   std::optional<ProcessBound<Job>> job_;
   std::optional<ProcessBound<Alone>> alone_;
+  std::optional<ProcessBound<Wide>> wide_;
   bool survives_ = false;
 };
 

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "bindings.hpp"
+#include "interruptible.hpp"
 
 namespace sennit::python {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 using LaunchTuple = std::tuple<int, int, std::string, py::object, std::string>;
 
 std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout, bool survive,
-                                     const std::optional<LaunchTuple>& place) {
+                                     const std::optional<LaunchTuple>& place, int first_size, int team_size) {
   std::optional<ManualLaunch> manual;
   if (place) {
     const auto announce = [&](const Address& root) {
@@ -28,13 +29,17 @@ std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeou
                                                      .timeout = timeout_from_seconds(timeout),
                                                      .on_wait = [&] { released.check_signals(); },
                                                      .survive = survive,
-                                                     .manual = manual}),
+                                                     .manual = manual,
+                                                     .first_size = first_size,
+                                                     .team_size = team_size,
+                                                     .unneeded_spare_exits = false}),
                                           survive);
 }
 
 EndpointHandle::Place place_of(EndpointHandle& self) {
   const Job& job = self.job();
-  return self.in_recover ? self.place_before_recover : EndpointHandle::Place{job.rank(), job.size(), job.epoch()};
+  return self.in_recover ? self.place_before_recover
+                         : EndpointHandle::Place{job.rank(), job.size(), job.epoch(), job.team()};
 }
 
 /// A `recover` that is under way has revoked the epoch already.
@@ -91,8 +96,8 @@ Recovery enter_next_epoch(EndpointHandle& self, Duration wait_for_replacements, 
                              }});
 }
 
-std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, double wait_for_replacements,
-                                                      double timeout) {
+std::tuple<std::vector<int>, std::vector<int>, bool> recover(EndpointHandle& self, double wait_for_replacements,
+                                                             double timeout) {
   if (interrupted_calls != 0) {
     throw Error(
         Errc::invalid_argument,
@@ -106,7 +111,7 @@ std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, doub
   const Recovery recovery = *self.unreported_recovery;
   check_signals();  // Or they would run as this returns, and an exception would take the report with it.
   self.unreported_recovery.reset();
-  return {recovery.lost, recovery.replacements};
+  return {recovery.lost, recovery.replacements, recovery.has_left};
 }
 
 void finish(EndpointHandle& self) {
@@ -117,6 +122,47 @@ void finish(EndpointHandle& self) {
 
 void barrier(EndpointHandle& self) {
   self.run_collective(self.job().world(), [&](const OnWait& on_wait) { self.job().barrier(on_wait); });
+}
+
+bool should_resize(EndpointHandle& self, std::optional<int> size) {
+  return self.run_collective(self.job().world(),
+                             [&](const OnWait& on_wait) { return self.job().should_resize(size, on_wait); });
+}
+
+void resize(EndpointHandle& self, std::optional<int> size) {
+  self.run_collective(self.job().world(), [&](const OnWait& on_wait) { self.job().resize(size, on_wait); });
+  revoke(self);
+}
+
+using TeamTuple = std::tuple<int, std::uint32_t, bool, std::vector<int>>;
+
+TeamTuple tuple_of(const Team& team) {
+  std::vector<int> peers;
+  for (const Peer peer : team.peers) peers.push_back(static_cast<int>(peer));
+  return {team.number, team.epoch, team.is_running, std::move(peers)};
+}
+
+std::vector<TeamTuple> teams(EndpointHandle& self) {
+  std::vector<TeamTuple> all;
+  Job& job = self.job();
+  for (const Team& team : (GilReleased(), job.teams())) all.push_back(tuple_of(team));
+  return all;
+}
+
+std::optional<TeamTuple> next_team_event(EndpointHandle& self, double timeout) {
+  Job& job = self.job();
+  std::deque<Team>& events = self.unreported_team_events;
+  interruptibly(timeout_from_seconds(timeout), [&](Duration slice) {
+    if (!events.empty()) return true;
+    const Time start = std::chrono::steady_clock::now();
+    if (std::optional<Team> event = (GilReleased(), job.next_team_event(slice))) events.push_back(*std::move(event));
+    return !events.empty() || std::chrono::steady_clock::now() - start < slice;  // If so, the job is over.
+  });
+  check_signals();  // As in `recover`.
+  if (events.empty()) return std::nullopt;
+  const TeamTuple event = tuple_of(events.front());
+  events.pop_front();
+  return event;
 }
 
 std::vector<int> refresh(EndpointHandle& self) {
@@ -156,6 +202,16 @@ void define_job(py::class_<EndpointHandle>& endpoint) {
       .def("revoke", &revoke)
       .def("recover", &recover)
       .def("finish", &finish)
+      .def_static("give_notice", &Job::give_notice)
+      .def("should_resize", &should_resize)
+      .def("leaving", [](EndpointHandle& self) { return InUse(self), std::vector(self.job().leaving()); })
+      .def("resize", &resize)
+      .def_property_readonly("team", [](EndpointHandle& self) { return place_of(self).team; })
+      .def("teams", &teams)
+      .def("next_team_event", &next_team_event)
+      .def(
+          "wide", [](EndpointHandle& self) { return std::make_unique<EndpointHandle>(&self.job()); },
+          py::keep_alive<0, 1>())
       .def("all_gather", &all_gather)
       .def("refresh", &refresh);
 }

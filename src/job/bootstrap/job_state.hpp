@@ -65,6 +65,7 @@ struct JobState {
   const std::shared_ptr<checkpoint::Ledger> ledger = std::make_shared<checkpoint::Ledger>();
   Rank rank;
   std::uint32_t size;
+  std::vector<int> leaving;  ///< The ranks that the last `should_resize` of this epoch has found with notice.
   Fabric fabric;
   MachineTables tables{job_key(fabric.settings()), launch.name};
   Domain domain;

@@ -125,6 +125,25 @@ Launch read_launch(const Environment& environment) {
   return launch;
 }
 
+membership::Shape read_shape(const Environment& environment, std::uint32_t size, int first_size, int team_size) {
+  const Environment trimmed = [&](const char* name) { return trimmed_name(environment(name)); };
+  const bool is_from_variable = first_size == 0 && !trimmed(kFirstSizeVariable).empty();
+  if (first_size == 0 && team_size == 0 && !is_from_variable) return {};
+  const std::int64_t first = is_from_variable  ? number_in(trimmed, kFirstSizeVariable)
+                             : first_size != 0 ? std::int64_t{first_size}
+                                               : size;
+  if (first < 1 || first > size) {
+    throw Error(is_from_variable ? Errc::bad_setting : Errc::invalid_argument,
+                fmt::format("{} is {}, but must be from 1 to {}: the launcher's size is the job's largest",
+                            is_from_variable ? kFirstSizeVariable : "`first_size`", first, size));
+  }
+  if (team_size < 0 || team_size > first) {
+    throw Error(Errc::invalid_argument,
+                fmt::format("`team_size` is {}, but the job starts with {} ranks", team_size, first));
+  }
+  return {static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(team_size)};
+}
+
 std::string process_environment(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : "";

@@ -18,8 +18,14 @@ inline constexpr const char* kRecordVariable = "SENNIT_JOB_RECORD";
 inline constexpr const char* kNameVariable = "SENNIT_JOB_NAME";
 inline constexpr const char* kReplacesVariable = "SENNIT_JOB_REPLACES";  // Not empty under `--join`.
 inline constexpr const char* kRestartsVariable = "SENNIT_JOB_RESTARTS";  // Another launcher may set it too.
+// These two count under every launcher.
+inline constexpr const char* kFirstSizeVariable = "SENNIT_JOB_FIRST_SIZE";
+inline constexpr const char* kNoticeVariable = "SENNIT_JOB_NOTICE";
 
 struct Launch {
+  /// How many ranks the job starts with. The others are spares.
+  std::uint32_t founders() const { return shape.first_size != 0 ? shape.first_size : size; }
+
   Rank rank = 0;
   std::uint32_t size = 1;
   std::string root;         ///< HOST:PORT of the bootstrap server. Empty if there is none, or PMIx carries it.
@@ -36,6 +42,7 @@ struct Launch {
   bool follows_other_jobs = false;
   bool says_restart = false;  ///< Whether whoever started this process has said that it is a restart.
   std::string record{};       ///< Where the rank's `RankRecord` is, if it has one.
+  membership::Shape shape{};
 };
 
 /// A name as the user typed it, without the spaces, line ends and quotes around it.
@@ -55,6 +62,8 @@ using Environment = std::function<std::string(const char* name)>;
 /// if they contradict each other.
 Launch read_launch(const Environment& environment);
 std::string process_environment(const char* name);
+/// How a job of this size begins, by the program's options and, where those are 0, by the environment. Throws `Error`.
+membership::Shape read_shape(const Environment& environment, std::uint32_t size, int first_size, int team_size);
 
 /// The first and the last name of a host list in Slurm's notation: "n08" and "gpu5" of "n[08-11,14],gpu[3-5]".
 std::vector<std::string> outer_hosts(std::string_view list);

@@ -7,11 +7,11 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr std::uint8_t kVersion = 4;
+constexpr std::uint8_t kVersion = 5;
 
-constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
+constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2, kHasTeams = 4;  // An address table's flags.
 
-static_assert(sizeof(Member) == 40 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
+static_assert(sizeof(Member) == 48 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
 
 template <class... Fields>
 void put(Message& out, const Fields&... fields) {
@@ -79,8 +79,10 @@ bool lists_monitors(const AddressTable& address_table) {
 
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = lists_monitors(address_table);
+  const bool has_teams = std::ranges::any_of(address_table.rank_addresses, &RankAddress::wide_port);
   put(out, address_table.epoch, address_table.recoveries, address_table.job,
-      std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
+      std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0) |
+                   (has_teams ? kHasTeams : 0)));
   put_replaced(out, address_table.replaced);
   put_adapters(out, address_table.adapters);
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
@@ -92,6 +94,7 @@ void put_body(Message& out, const AddressTable& address_table) {
       put(out, rank_address->address.port, rank_address->control_port, rank_address->joining_port,
           rank_address->incarnation);
       if (has_monitors) put(out, rank_address->monitor_port);
+      if (has_teams) put(out, rank_address->wide_port);
     }
   }
 }
@@ -128,6 +131,7 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
                 rank_address.incarnation))
         return std::nullopt;
       if ((flags & kHasMonitors) != 0 && !take(in, rank_address.monitor_port)) return std::nullopt;
+      if ((flags & kHasTeams) != 0 && !take(in, rank_address.wide_port)) return std::nullopt;
       address_table.rank_addresses.push_back(rank_address);
     }
   }
@@ -165,6 +169,7 @@ membership::Member to_member(Rank slot, const RankAddress& rank_address) {
           .monitor = {rank_address.address.ip, rank_address.monitor_port},
           .application_port = rank_address.address.port,
           .collectives_port = rank_address.control_port,
+          .wide_port = rank_address.wide_port,
           .incarnation = rank_address.incarnation};
 }
 
@@ -177,7 +182,7 @@ JobId job_of(const std::vector<RankAddress>& rank_addresses) {
 
 Message encode(const Request& request) {
   Message out;
-  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to);
+  put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to, request.shape);
   if (request.kind == Request::Kind::refresh) put(out, request.question);
   put_ips(out, request.adapters);
   for (const Member& member : request.members) put(out, member);
@@ -194,7 +199,7 @@ Message encode(const Answer& answer) {
 std::optional<Request> decode_request(ConstBytes bytes) {
   Request request;
   std::uint8_t version = 0;
-  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to))
+  if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to, request.shape))
     return std::nullopt;
   if (request.kind == Request::Kind::refresh && !take(bytes, request.question)) return std::nullopt;
   if (version != kVersion || request.kind > Request::Kind::ended || !take_ips(bytes, request.adapters))

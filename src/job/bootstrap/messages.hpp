@@ -44,6 +44,8 @@ struct RankAddress {
   std::uint16_t monitor_port = 0;
   std::uint16_t joining_port = 0;  ///< The port at which the rank awaits the address table.
   std::uint64_t incarnation = 0;   ///< That of the application's and the control endpoint, in every epoch.
+  std::uint16_t wide_port = 0;     ///< The port of the endpoint that reaches other teams, or 0 without teams.
+  std::array<std::uint16_t, 3> padding{};
 
   Address control() const { return {address.ip, control_port}; }
   Address joining() const { return {address.ip, joining_port}; }
@@ -81,7 +83,7 @@ struct Request {
     ended,
   };
   static constexpr std::size_t kMaxMembers = 64;
-  static constexpr std::size_t kMaxBytes = 3072;
+  static constexpr std::size_t kMaxBytes = 3584;
 
   Kind kind = Kind::arrive;
   std::uint32_t epoch = 0;
@@ -92,6 +94,7 @@ struct Request {
   /// The addresses of the adapters on the members' machine, if they use several: at most `kMostAdapters`.
   std::vector<Ip> adapters{};
   std::uint64_t question = 0;  ///< A number that the answer to `refresh` repeats.
+  membership::Shape shape{};   ///< How the members that arrive want the job to begin.
 
   bool operator==(const Request&) const = default;
 };

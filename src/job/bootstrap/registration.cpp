@@ -42,7 +42,10 @@ Registration::Registration(JobState& job, const Member& self, Options options)
       mailbox_(*job.joining),
       self_(self),
       options_(std::move(options)),
-      request_{.name = job.name, .reply_to = mailbox_.address(), .adapters = own_adapters(job.fabric.settings())},
+      request_{.name = job.name,
+               .reply_to = mailbox_.address(),
+               .adapters = own_adapters(job.fabric.settings()),
+               .shape = job.launch.shape},
       target_(job.root),
       arriving_{{self.rank, self}},
       next_repeat_(now() + kRepeatPeriod) {
@@ -220,7 +223,7 @@ std::optional<AddressTable> Registration::take(const TransferResult& transfer) {
     return std::nullopt;
   }
   auto& table = std::get<AddressTable>(*answer);
-  if (table.rank_addresses.size() != self_.job_size) throw_nonsense();
+  if (table.rank_addresses.size() != job_.launch.founders()) throw_nonsense();
   // Only a first request is answered with the rank's predecessor, and only in a job that does not survive failures.
   const bool lists_us = table.rank_addresses[self_.rank] == self_.rank_address;
   if (!lists_us && (table.pass_on || options_.rejoins != nullptr)) return std::nullopt;

@@ -84,9 +84,9 @@ std::vector<Registry::Reply> Registry::answer_inquiry(const Request& request) co
 // They may all have died before one could announce the job.
 Rejoined Registry::some_founders() const {
   Rejoined referral{.job = job_};
-  const std::size_t count = std::min(size(), Request::kMaxMembers);
+  const std::size_t count = std::min(founders(), Request::kMaxMembers);
   for (std::size_t i = 0; i < count; ++i) {
-    const auto rank = static_cast<Rank>(i * size() / count);
+    const auto rank = static_cast<Rank>(i * founders() / count);
     referral.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
   }
   return referral;
@@ -133,7 +133,7 @@ std::vector<Registry::Reply> Registry::take_arrivals(const Request& request, Tim
 
 bool Registry::awaits_ended_rank(Time now) const {
   return waiting() && std::ranges::any_of(ended_, [&](const auto& entry) {
-           return !registered(entry.first) && now - entry.second >= kTimeToRelaunch;
+           return entry.first < founders() && !registered(entry.first) && now - entry.second >= kTimeToRelaunch;
          });
 }
 
@@ -154,6 +154,15 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
         {Errc::invalid_argument, fmt::format("this is rank {} of {}, but the bootstrap server is for a job of {} ranks",
                                              member.rank, member.job_size, size())});
   }
+  if (arrived_ == 0 && request.shape.first_size <= size()) shape_ = request.shape;
+  if (request.shape != shape_ || member.rank >= founders()) {
+    return refuse(
+        member.rank_address,
+        {Errc::invalid_argument,
+         fmt::format("rank {} gives a first size of {} and a team size of {}, but another has given {} and {}",
+                     member.rank, request.shape.first_size, request.shape.team_size, shape_.first_size,
+                     shape_.team_size)});
+  }
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;
   if (registered(member.rank) && request.kind != Kind::arrive)
@@ -163,8 +172,9 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
     // If this is a restart, nobody hears it. If it is a mistake, the earlier process must not wait for ever.
     if (listed.joining() != member.rank_address.joining())
       refuse(listed, also_claimed(member.rank, member.rank_address));
-  } else if (arrived_ + 1 == size()) {
+  } else if (arrived_ + 1 == founders()) {
     std::vector<RankAddress> all = rank_addresses_;
+    all.resize(founders());
     all[member.rank] = member.rank_address;
     job_ = job_of(all);  // Before anything has changed, since it needs memory.
   }
@@ -211,6 +221,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
 
 AddressTable Registry::table(bool pass_on) const {
   AddressTable table{epoch_, pass_on, rank_addresses_, job_, replaced_, {}, recoveries_};
+  table.rank_addresses.resize(founders());
   for (const auto& entry : adapters_) list_adapters(entry.first, table.adapters);
   return table;
 }
@@ -247,7 +258,7 @@ std::vector<Registry::Reply> Registry::abandon() {
   if (started() || arrived_ == 0) return {};
   const Refusal refusal{Errc::timed_out, fmt::format("{} never arrived ({} of {} did): see that they started, hold the "
                                                      "job's key and reach the bootstrap server over UDP",
-                                                     missing_ranks(), arrived_, rank_addresses_.size())};
+                                                     missing_ranks(), arrived_, founders())};
   std::vector<Reply> replies;
   for (Rank rank = 0; rank < rank_addresses_.size(); ++rank) {
     if (registered(rank)) replies.push_back({rank_addresses_[rank].joining(), refusal});
@@ -258,7 +269,7 @@ std::vector<Registry::Reply> Registry::abandon() {
 
 std::string Registry::missing_ranks() const {
   std::string list;
-  for (Rank first = 0; first < rank_addresses_.size(); ++first) {
+  for (Rank first = 0; first < founders(); ++first) {
     if (registered(first)) continue;
     if (!list.empty()) list += ", ";
     if (list.size() > kMissingListLetters) {
@@ -266,11 +277,11 @@ std::string Registry::missing_ranks() const {
       break;
     }
     Rank last = first;
-    while (last + 1 < rank_addresses_.size() && !registered(last + 1)) ++last;
+    while (last + 1 < founders() && !registered(last + 1)) ++last;
     list += first == last ? fmt::format("{}", first) : fmt::format("{}-{}", first, last);
     first = last;
   }
-  return fmt::format("rank{} {}", rank_addresses_.size() - arrived_ > 1 ? "s" : "", list);
+  return fmt::format("rank{} {}", founders() - arrived_ > 1 ? "s" : "", list);
 }
 
 }  // namespace sennit::bootstrap

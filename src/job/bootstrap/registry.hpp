@@ -30,7 +30,7 @@ class Registry {
   void belong_to(JobId job);
   /// Unless the job has started, tells those who are waiting which ranks never came, and forgets them.
   std::vector<Reply> abandon();
-  bool started() const { return arrived_ == size(); }
+  bool started() const { return arrived_ == founders(); }
   /// Whether some ranks have arrived and others have not.
   bool waiting() const { return arrived_ != 0 && !started(); }
   /// The ranks that have not arrived, as text such as "ranks 1, 3-5".
@@ -38,6 +38,7 @@ class Registry {
 
  private:
   std::size_t size() const { return rank_addresses_.size(); }
+  std::size_t founders() const { return shape_.first_size != 0 ? shape_.first_size : size(); }
   bool finished() const { return announced_ && announced_->members.empty(); }
   /// Whether ranks that arrive are collected for a new job.
   bool open() const { return !started() && (job_ == 0 || finished()); }
@@ -67,6 +68,7 @@ class Registry {
 
   const JobName name_;
   JobId job_ = 0;
+  membership::Shape shape_;  ///< That of the first rank to arrive.
   std::vector<RankAddress> rank_addresses_;
   std::map<Rank, std::vector<Ip>> adapters_;  ///< `Request::adapters`, for each rank that gave any.
   std::size_t arrived_ = 0;

@@ -27,11 +27,11 @@ Placement placement_of(Job& job, int copies) {
   std::vector<Address> addresses(job.size());
   for (int rank = 0; rank < job.size(); ++rank)
     addresses[rank] = job.peers().address_of(Peer(rank)).value_or(Address());
-  return {addresses, copies};
+  return {addresses, copies, job.leaving()};
 }
 
 /// The checkpoint's own folder. It is absolute, since the program may change its directory.
-Path folder_of(const CheckpointOptions& options) {
+Path folder_of(const CheckpointOptions& options, int team) {
   std::string typed(trimmed(options.folder));
   if (typed.empty() || typed.find('\0') != std::string::npos)
     throw Error(Errc::invalid_argument, "a checkpoint's folder must be a path, or empty for none");
@@ -40,7 +40,7 @@ Path folder_of(const CheckpointOptions& options) {
   std::error_code error;
   const Path folder = std::filesystem::absolute(typed, error);
   if (error) throw Error(Errc::system, fmt::format("cannot find the folder {}: {}", typed, error.message()));
-  return folder / folder_name_of(options.name);
+  return (team == 0 ? folder : folder / fmt::format("team-{}", team)) / folder_name_of(options.name);
 }
 
 /// All that a checkpoint holds for one epoch, and that goes with it.
@@ -131,13 +131,14 @@ struct Checkpoint::State {
       : job(its_job),
         copies(options.copies),
         store(its_job.ledger(), options.name, options.folder.empty() ? 0 : options.disk_every) {
-    if (!options.folder.empty()) folder.emplace(folder_of(options));
+    if (!options.folder.empty()) folder.emplace(folder_of(options, job.team()));
   }
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
   Epoch& enter(const OnWait& on_wait) {
     end_save(on_wait);
     readable.clear();
+    if (epoch && epoch->seat.placement.leaving() != job.leaving()) epoch.reset();
     if (!epoch) epoch.emplace(job, job.dropped_ranks(), copies, on_wait);
     return *epoch;
   }

@@ -8,7 +8,8 @@
 
 namespace sennit::checkpoint {
 
-Placement::Placement(std::span<const Address> ranks, int copies) : copies_(copies) {
+Placement::Placement(std::span<const Address> ranks, int copies, std::vector<int> leaving)
+    : copies_(copies), leaving_(std::move(leaving)) {
   std::map<decltype(Address::ip), std::uint32_t> machines;
   machine_of_.reserve(ranks.size());
   for (const Address& address : ranks)
@@ -31,7 +32,29 @@ bool Placement::helps(std::span<const Rank> holders, bool needs_machine, Rank ra
       holders, [&](Rank holder) { return needs_machine ? share_machine(holder, rank) : holder == rank; });
 }
 
+// The part of a rank that leaves goes wherever that of some rank that stays does.
+Holders Placement::holders_that_stay() const {
+  std::vector<Rank> staying;
+  std::vector<Address> machines;
+  for (Rank rank = 0; rank < size(); ++rank) {
+    if (std::ranges::binary_search(leaving_, static_cast<int>(rank))) continue;
+    staying.push_back(rank);
+    machines.push_back(Address::ipv4(machine_of_[rank], 0));
+  }
+  const Holders theirs = Placement(machines, copies_).holders();
+  Holders holders;
+  for (Rank rank = 0, stayed = 0; rank < size(); ++rank) {
+    const bool stays = stayed < staying.size() && staying[stayed] == rank;
+    std::vector<Rank> ranks(stays ? 0 : 1, rank);
+    const auto model = static_cast<Part>(stays ? stayed++ : (rank - stayed) % staying.size());
+    for (const Rank holder : theirs[model]) ranks.push_back(staying[holder]);
+    holders.push_back(ranks);
+  }
+  return holders;
+}
+
 Holders Placement::holders() const {
+  if (!leaving_.empty() && leaving_.size() < size()) return holders_that_stay();
   std::vector<Rank> ring(size());
   std::iota(ring.begin(), ring.end(), 0);
   std::ranges::stable_sort(ring, {}, [this](Rank rank) { return machine_of_[rank]; });

@@ -28,12 +28,14 @@ struct Holders {
 class Placement {
  public:
   /// Places `copies` copies of each part among these ranks. Those with one IP address count as one machine.
-  Placement(std::span<const Address> ranks, int copies);
+  /// The ranks that are `leaving`, in ascending order, get no copies of a new version but their own.
+  Placement(std::span<const Address> ranks, int copies, std::vector<int> leaving = {});
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(machine_of_.size()); }
   int copies() const { return copies_; }
   bool share_machine(Rank one, Rank other) const { return machine_of_[one] == machine_of_[other]; }
   Protection protection() const;
+  const std::vector<int>& leaving() const { return leaving_; }
 
   /// For each part of a new version, the ranks that are to keep a copy, starting with the part's own rank.
   Holders holders() const;
@@ -41,6 +43,7 @@ class Placement {
   void replenish(Holders& holders) const;
 
  private:
+  Holders holders_that_stay() const;
   std::size_t machines_among(std::span<const Rank> holders) const;
   /// Whether one more copy, at this rank, would bring the part closer to the `protection`.
   bool helps(std::span<const Rank> holders, bool needs_machine, Rank rank) const;
@@ -49,6 +52,7 @@ class Placement {
   std::vector<std::uint32_t> machine_of_;
   int machines_ = 0;
   int copies_;
+  std::vector<int> leaving_;
 };
 
 }  // namespace sennit::checkpoint

@@ -2,26 +2,37 @@
 
 #include <set>
 
+#include "job/membership/admission.hpp"
+
 namespace sennit::membership {
 namespace {
 
-std::vector<Slot> absent_in(const Situation& situation) {
-  std::vector<Slot> absent;
-  for (const Member& member : situation.view.members) {
-    if (!situation.present.contains(member.slot)) absent.push_back(member.slot);
+std::vector<Slot> members_but(const View& view, const SlotSet& kept) {
+  std::vector<Slot> others;
+  for (const Member& member : view.members) {
+    if (!kept.contains(member.slot)) others.push_back(member.slot);
   }
-  return absent;
+  return others;
 }
+
+std::vector<Slot> absent_in(const Situation& situation) { return members_but(situation.view, situation.present); }
 
 // A fresh proposal keeps only members that have promised. The job shrinks only if none of them needs its full size.
 std::optional<Change> choose(const Tally& tally, const Situation& situation) {
   const View& view = situation.view;
   if (tally.latest_proposal() != nullptr) return tally.proposal;
   if (!situation.suspects_may_go) return std::nullopt;
-  if (situation.present.size() < view.members.size() || (view.phase == Phase::running && situation.revoked))
-    return Change{.phase = Phase::halted, .lost = absent_in(situation)};
-  if (!tally.waiting.includes(situation.present)) return std::nullopt;
-  if (view.phase == Phase::running) return Change{.phase = Phase::finished};
+  const Change finish{.phase = Phase::finished};
+  const bool all_leave = situation.leaving.includes(situation.present);
+  if (all_leave && situation.present.size() == view.members.size() && view.allows(finish)) return finish;
+  const SlotSet staying = all_leave ? situation.present : situation.present - situation.leaving;
+  if (staying.size() < view.members.size() || !situation.struck.empty() ||
+      (view.phase == Phase::running && situation.revoked))
+    return Change{.phase = Phase::halted, .lost = members_but(view, staying), .teams = situation.struck};
+  const bool all_wait = tally.waiting.includes(situation.present);
+  if (all_wait && view.phase == Phase::running) return finish;
+  if (view.is_elastic()) return choose_admission(tally, situation);
+  if (!all_wait) return std::nullopt;
   // Those at the end of `former` were lost only since the job last ran.
   const std::set<Member> replaced(view.former.begin(),
                                   view.former.end() - std::min(view.former.size(), view.vacant.size()));
@@ -51,6 +62,13 @@ void Tally::merge(const Tally& other) {
   may_shrink |= other.may_shrink;
   wants_replacements = wants_replacements || other.wants_replacements;
   checkpoints.intersect(other.checkpoints);
+  for (const auto& [team, demand] : other.demands) add_demand(team, demand);
+}
+
+void Tally::add_demand(Slot team, const Demand& demand) {
+  Demand& merged = demands[team];
+  merged.size = std::max(merged.size, demand.size);
+  merged.checkpoints.intersect(demand.checkpoints);
 }
 
 void Tally::vote(Slot self, Wish wish, Phase phase, const SavedNames& own_checkpoints) {

@@ -13,6 +13,7 @@
 // may go on too, where `Minority` allows it.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "job/membership/minority.hpp"
@@ -27,7 +28,7 @@ enum class Wish : std::uint8_t {
   // In these it has given up the last epoch, and its endpoints for the next one are open.
   replace_all,   ///< It wants to go on once every vacancy is filled.
   replace_some,  ///< It wants to go on with the replacements that have come.
-  shrink,        ///< It wants to go on without replacements.
+  shrink,        ///< It wants to go on without replacements. An elastic job takes its spares all the same.
 };
 
 inline bool is_ready(Wish wish) { return wish >= Wish::replace_all; }
@@ -49,12 +50,24 @@ struct Situation {
   /// The replacements that are ready to be admitted: at most one for a slot, and in the order of slots.
   std::vector<Member> candidates;
   TableStore* store = nullptr;
+  SlotSet leaving{}, struck{};  ///< As in `News`.
+  /// The spares that were waiting just before this view. They are worth a short wait, while they learn of it.
+  SlotSet expected_spares{};
+};
+
+/// What the members of a halted team, in an elastic job, ask of its next epoch.
+struct Demand {
+  std::uint32_t size = 0;  ///< The size up to which the team wants to grow.
+  SavedNames checkpoints{};
+
+  bool operator==(const Demand&) const = default;
 };
 
 struct Tally {
   void merge(const Tally& other);
   /// Adds this member's own vote: it promises and accepts what it may, and states its wish and its open checkpoints.
   void vote(Slot self, Wish wish, Phase phase, const SavedNames& own_checkpoints = {});
+  void add_demand(Slot team, const Demand& demand);
   /// Takes the leader's next step: opens a ballot, proposes or decides. Returns the change once it is decided.
   std::optional<Change> lead(Slot self, const Situation& situation);
   /// For the leader: whether there will never be a quorum, and the rest may not go on without one.
@@ -70,7 +83,8 @@ struct Tally {
   SlotSet waiting;     ///< The members that wish to finish, in a running view, or to go on, in a halted one.
   SlotSet may_shrink;  ///< The members in `waiting` that would go on with slots left vacant.
   bool wants_replacements = false;
-  SavedNames checkpoints{};  ///< The names that every member in `waiting` has given `Membership::set_wish`.
+  SavedNames checkpoints{};          ///< The names that every member in `waiting` has given `Membership::set_wish`.
+  std::map<Slot, Demand> demands{};  ///< For each team with members in `waiting`, by the lowest of its slots.
 };
 
 bool is_quorum(const View& view, const SlotSet& slots);

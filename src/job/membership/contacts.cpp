@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 constexpr Tag kReportTag = Contacts::kFirstTag, kNeverSentTag = Contacts::kFirstTag + 1;
 // Some failures are reported at once, so trying again must not become a spin.
 constexpr Duration kRetryGap = 100ms;
-// When a rack is lost, hundreds of accusations are made within a second. They are flooded in batches.
+// When a rack is lost, hundreds of accusations are made within a second. They are flooded in batches, as are spares.
 constexpr Duration kFloodGap = 50ms;
 // A slot has a member and a few candidates. Further strangers are not heard until some of those have gone.
 constexpr std::size_t kMostContactsPerSlot = 4;
@@ -136,9 +136,12 @@ Time Contacts::run(Time now) {
   leave_last_words();
   listen();
   if (const std::uint64_t news = membership_.news().digest(); news != flooded_) {
-    if (now < next_flood_) return std::min(next, next_flood_);
+    const News& flood = membership_.news();
+    const Time due = flood.revoked ? next_flood_ : std::max(next_flood_, next_flood_of_spares_);
+    if (now < due) return std::min(next, due);
     flooded_ = news;
-    next_flood_ = membership_.news().suspicions.by_counter.empty() ? now : now + kFloodGap;
+    next_flood_ = flood.suspicions.by_counter.empty() ? now : now + kFloodGap;
+    next_flood_of_spares_ = flood.spares.empty() ? now : now + kFloodGap;
   }
   Membership::Links links = membership_.links();
   for (const auto& [member, link] : links) contact_for(member);
@@ -146,14 +149,15 @@ Time Contacts::run(Time now) {
     Contact& contact = contact_for(member);
     contact.reply = with_view || contact.reply.value_or(false);
   }
-  all_told_ = membership_.finished();
+  const bool is_out = membership_.is_out();
+  all_told_ = membership_.finished() || is_out;
   for (auto entry = contacts_.begin(); entry != contacts_.end();) {
     auto& [member, contact] = *entry;
     const bool linked = links.contains(member);
     const Time due = serve(contact, links[member]);
     const bool owed = due != kNever || !contact.sending.empty();
     next = std::min(next, due);
-    if (owed && linked && !contact.knows_end) all_told_ = false;
+    if (owed && (linked || is_out) && !contact.knows_end) all_told_ = false;
     entry = linked || owed || contact.watching ? std::next(entry) : contacts_.erase(entry);
   }
   return next;

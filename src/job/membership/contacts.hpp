@@ -22,7 +22,7 @@ class Contacts {
   /// The lowest of the tags that this class uses on the channel.
   static constexpr Tag kFirstTag = 1 << 16;
 
-  /// `slots` is the size that the job began with. Last words are left with the channel, and given to `keep_words`.
+  /// `slots` is the launcher's size. Last words are left with the channel, and given to `keep_words`.
   Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots,
            std::function<void(std::uint64_t)> keep_words = {});
 
@@ -31,7 +31,7 @@ class Contacts {
   /// Runs the membership, and sends what is due. Returns when to call it again if nothing completes. After
   /// `std::bad_alloc`, from this or from `completed`, neither may be called again.
   Time run(Time now);
-  /// Whether the job has finished, and each contact has heard of that or has failed since.
+  /// Whether the job has finished or has gone on without this member, and each contact has heard of that or has failed.
   bool all_told() const { return all_told_; }
   /// Whether a contact has fallen silent without hearing that the job has finished.
   bool missed_one() const { return missed_one_; }
@@ -87,7 +87,7 @@ class Contacts {
   std::map<Member, Contact> contacts_;
   /// The last words as we last left them with the machine, and the digest of the latest news that we flooded.
   std::uint64_t last_words_ = 0, flooded_ = 0;
-  Time now_{}, next_flood_{}, next_look_{};
+  Time now_{}, next_flood_{}, next_flood_of_spares_{}, next_look_{};
   bool all_told_ = false, missed_one_ = false;
 };
 

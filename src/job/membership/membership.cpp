@@ -63,21 +63,58 @@ bool Membership::introducers_have_exited() const {
 }
 
 void Membership::revoke(Slot failed) {
-  if (reported_failure_ == kNoSlot) reported_failure_ = failed;
+  note_failure(failed);
+  strike(SlotSet::of(self_.slot));
+}
+
+void Membership::note_failure(Slot failed) {
+  const bool concerns_us = !view_ || !view_->has_teams() || team_.contains(failed);
+  if (reported_failure_ == kNoSlot && concerns_us) reported_failure_ = failed;
   if (standing_ == Standing::member && !finished()) news_.revoked = true;
+}
+
+void Membership::strike(const SlotSet& members) {
+  if (standing_ != Standing::member || finished() || !view_->has_teams()) return;
+  news_.struck |= view_->roster.running_teams_of(members);
+  if (!news_.struck.empty()) news_.revoked = true;
+}
+
+void Membership::dismiss(const SlotSet& members, std::uint32_t epoch) {
+  if (standing_ != Standing::member || finished() || epoch != epoch_) return;
+  news_.leaving |= members & team_;
+  revoke();
+}
+
+SlotSet Membership::expected_spares() const {
+  SlotSet expected;
+  for (const auto& [until, slots] : earlier_spares_) expected |= slots;
+  return expected;
+}
+
+std::size_t Membership::spares() const {
+  if (!news_.suspicions.suspected().empty()) return 0;
+  SlotSet all = expected_spares();
+  all |= news_.spares;
+  return all.size();
 }
 
 Slot Membership::failed_slot() const {
   if (view_ && !view_->vacant.empty()) return view_->vacant.front();
-  const SlotSet exited = news_.suspicions.exited();
+  if (const Team* team = view_ ? view_->roster.team_of(self_.slot) : nullptr) {
+    for (const Seat& seat : view_->roster.seats_of(*team)) {
+      if (seat.is_vacant != 0) return seat.slot;
+    }
+  }
+  const SlotSet exited = news_.suspicions.exited() & team_;
   return exited.empty() ? reported_failure_ : exited.bounds.front();
 }
 
-void Membership::set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints) {
-  if (!view_ || view_->epoch != epoch || (wish == Wish::finish && view_->phase != Phase::running)) return;
+void Membership::set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints, std::uint32_t size) {
+  const bool is_spare = view_ && view_->is_elastic() && standing_ == Standing::candidate;
+  if (!view_ || (epoch_ != epoch && !is_spare) || (wish == Wish::finish && (is_halted_ || finished()))) return;
   if (is_ready(wish)) revoke();
   wish_ = wish;
-  checkpoints_ = checkpoints;
+  demand_ = {size, checkpoints};
 }
 
 void Membership::break_down() noexcept {
@@ -163,41 +200,81 @@ void Membership::enter(View view, Change change) {
   const bool is_next = view_ && view.number == view_->number + 1, is_member = view.contains(self_);
   SENNIT_ASSERT(!is_member || is_next || !view_);
   if (standing_ == Standing::member && !is_member) end_as(Standing::written_off);
-  const bool new_epoch = !view_ || view.epoch != view_->epoch;
-  if (new_epoch) reported_failure_ = kNoSlot;
-  if (new_epoch || wish_ == Wish::finish) wish_ = Wish::none;
+  if (standing_ == Standing::member && !news_.leaving.empty()) tell_those_that_leave();
   view_ = std::make_shared<const View>(std::move(view));
   last_change_ = std::move(change);
+  members_ = view_->slots();
+  const std::uint32_t last_epoch = epoch_;
+  take_place_in_team();
+  const bool new_epoch = epoch_ != last_epoch || (is_member && standing_ != Standing::member);
+  if (new_epoch) reported_failure_ = kNoSlot;
+  // A spare stays ready, whatever epochs pass.
+  if ((new_epoch && (is_member || !view_->is_elastic())) || (wish_ == Wish::finish && is_halted_)) wish_ = Wish::none;
+  if (view_->has_teams() && (is_member || last_running_view_)) untaken_views_.push_back(view_);
   minority_.forget_all_but(*view_);
   ready_below_.clear();
   for (const Member& candidate : sponsored_) replies_.try_emplace(candidate, false);
   std::erase_if(sponsored_, [this](const Member& candidate) { return view_->contains(candidate); });
   std::erase_if(view_holders_, [this](const auto& entry) { return !sponsored_.contains(entry.second); });
-  if (sponsor_ && (is_member || !view_->contains(*sponsor_))) sponsor_.reset();
+  if (sponsor_ && (is_member || !view_->contains(*sponsor_))) {
+    sponsor_.reset();
+    seek_sponsor_at_once();
+  }
 
-  const Suspicions before = std::move(news_.suspicions);
+  const News before = std::move(news_);
   news_ = {.job = view_->job, .view_number = view_->number, .revoked = view_->phase == Phase::halted || !is_member};
-  members_ = view_->slots();
-  if (is_next && view_->phase != Phase::finished) news_.suspicions.merge(before, members_);
+  if (is_next && view_->phase != Phase::finished) news_.suspicions.merge(before.suspicions, members_);
+  if (is_member && !before.spares.empty()) earlier_spares_.emplace_back(kNever, before.spares);
+  for (auto& [until, slots] : earlier_spares_) slots -= members_;
   minority_.heard_from(self_, *view_);
   followed_.reset();
 
   if (is_member) {
     standing_ = Standing::member;
-    if (view_->phase == Phase::running || !overlay_) {
-      last_running_view_ = view_;
+    if (new_epoch) last_running_view_ = view_;
+    if (last_change_.phase == Phase::running || !overlay_) {
       neighbours_ = voting_ = {};
       overlay_.emplace(view_, self_.slot, radix_, store_);
     }
     tally_ = {.promised = {1, overlay_->first_of(members_).slot}};
+    // A change for one team may have overtaken the news of another.
+    const bool all_resume = last_change_.phase == Phase::running && !view_->has_teams();
+    if (!all_resume && !finished()) news_.leaving = before.leaving & members_;
+    strike(before.struck);
+    strike(news_.leaving);
   } else if (standing_ == Standing::candidate) {
     // One that was admitted and lost without hearing of it is refused by the others for good, once they have gone on.
-    const bool closed =
-        (view_->find(self_.slot) == nullptr && !view_->is_vacant(self_.slot)) || view_->has_replaced(self_);
+    const bool has_room = view_->is_elastic() || view_->find(self_.slot) != nullptr || view_->is_vacant(self_.slot);
+    const bool closed = !has_room || view_->has_replaced(self_);
     closed || view_->phase == Phase::finished ? end_as(Standing::not_needed) : look_for_predecessor(self_);
   }
   note_earlier_owner_of_port();
   for (const auto& [key, report] : std::exchange(early_, {})) take(report);
+}
+
+// They have no links in the next view, and are waiting to hear of it.
+void Membership::tell_those_that_leave() {
+  for (const auto& [member, link] : links()) {
+    if (news_.leaving.contains(member.slot)) replies_.try_emplace(member, false);
+  }
+}
+
+void Membership::take_place_in_team() {
+  const Team* team = view_->has_teams() && view_->contains(self_) ? view_->roster.team_of(self_.slot) : nullptr;
+  team_ = team != nullptr ? view_->roster.slots_of(*team) : members_;
+  epoch_ = team != nullptr ? team->epoch : view_->epoch;
+  is_halted_ = team != nullptr ? team->is_halted != 0 : view_->phase == Phase::halted;
+}
+
+// A spare's sponsor may be the very member that it is to replace.
+void Membership::seek_sponsor_at_once() {
+  if (standing_ == Standing::candidate && !sponsor_ && view_->is_elastic()) next_repeat_ = {};
+}
+
+// The time counts from the first run in a view, since `enter` does not know it.
+void Membership::forget_spares_that_are_late() {
+  for (auto& [until, slots] : earlier_spares_) until = std::min(until, now_ + patience());
+  std::erase_if(earlier_spares_, [this](const auto& entry) { return entry.first <= now_ || entry.second.empty(); });
 }
 
 // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
@@ -231,7 +308,10 @@ void Membership::take_from_member(const Report& report) {
   // A firewall can make a minority take us for gone. It has left for good, and we have not.
   if (!report.news.stranded.empty()) news_.suspicions.note_exit(sender.slot);
   if (!report.is_member) return;
-  if (report.news.revoked) revoke(report.failed);
+  if (report.news.revoked) note_failure(report.failed);
+  strike(report.news.struck);
+  news_.leaving |= report.news.leaving & members_;
+  news_.spares |= report.news.spares - members_;
   if (report.tally.latest_proposal() == nullptr || is_allowed(report.tally.proposal)) tally_.merge(report.tally);
   for (const LastWords& last_words : report.last_words) take_last_words(last_words);
   silences_.merge(report.finders & members_, report.news.suspicions, news_.suspicions);
@@ -251,6 +331,10 @@ void Membership::take_from_candidate(const Report& report, bool far_behind) {
     replies_[sender] |= report.to_parent && far_behind && !sent_on;
   if (news.job == 0 || news.view_number != view_->number || finished()) return;
   if (sponsored_.contains(sender)) ready_below_[sender] = report.candidates;
+  // While the whole job is halted nobody asks for the number of spares, and their readiness goes up the tree.
+  const bool is_counted = view_->is_elastic() && (view_->has_teams() || !news_.revoked);
+  if (is_counted && sponsored_.contains(sender) && !report.candidates.empty())
+    news_.spares |= SlotSet::of(sender.slot) - members_;
   // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
   news_.suspicions.raise(news.suspicions.exited() & members_, Suspicions::kExited);
   for (const LastWords& last_words : report.last_words) take_last_words(last_words);
@@ -299,7 +383,7 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
     follow_last_words(contact, *last_words);
   const bool in_view = participates() && view_ && view_->phase != Phase::finished && view_->contains(contact);
   // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
-  if (reason == Errc::session_reset && in_view) revoke();
+  if (reason == Errc::session_reset && in_view) note_failure();
   if (!means_exit(reason) && !means_silence(reason)) return;
   // Where no witness is left, a long silence at a closed port gives last words too. A lost route shows nothing.
   const bool is_gone = last_words || (means_exit(reason) && reason != Errc::no_route);
@@ -316,9 +400,10 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
   if (silent && standing_ != Standing::member) return;
 
   const SlotSet exited = news_.suspicions.exited();
-  const bool first = !revoked() || news_.suspicions.suspected().empty();
+  const bool first = !news_.revoked || news_.suspicions.suspected().empty();
+  if (!exited.contains(contact.slot)) seek_sponsor_at_once();
   suspect(contact, silent);
-  if (silent) revoke(contact.slot);
+  if (silent) note_failure(contact.slot);
   questioned_.erase(contact);
   const std::vector<const Member*> others = silent ? others_on_machine_of(contact) : std::vector<const Member*>{};
   const auto is_suspected = [this](const Member* other) { return news_.suspicions.suspected(other->slot); };
@@ -362,11 +447,17 @@ Time Membership::run(Time now) {
   silences_.count(now_ = now);
   for (std::shared_ptr<const View> before; standing_ == Standing::member && before != view_;) {
     before = view_;
+    forget_spares_that_are_late();
     follow_suspicions();
     judge_silences();
+    strike_own_team_for_silence();
     if (deciding()) decide();
   }
-  const Time next_count = standing_ == Standing::member && !finished() ? silences_.next_count() : kNever;
+  Time next_count = kNever;
+  if (standing_ == Standing::member && !finished()) {
+    next_count = silences_.next_count();
+    for (const auto& [until, slots] : earlier_spares_) next_count = std::min(next_count, until);
+  }
   if (!deciding() && standing_ != Standing::candidate) {
     next_repeat_ = kNever;
     return next_count;
@@ -387,9 +478,11 @@ void Membership::follow_suspicions() {
   if (suspicions.suspected(self_.slot)) suspicions.refute(self_.slot);
   // An accusation may have outlasted an epoch, if a leader fell silent just as it had decided to go on.
   const SlotSet accused = suspicions.accusations().suspected();
-  if (!exited.empty() || !accused.empty()) revoke(accused.empty() ? kNoSlot : accused.bounds.front());
+  if (!exited.empty() || !accused.empty()) note_failure(accused.empty() ? kNoSlot : accused.bounds.front());
   const SlotSet possible = members_ - exited, unsuspected = members_ - suspicions.suspected();
   const bool has_quorum = is_quorum(*view_, unsuspected);
+  strike(exited);
+  without_quorum_since_ = has_quorum ? kNever : std::min(without_quorum_since_, now_);
   if (!(silent_ & unsuspected).empty()) patient_until_ = now_ + kTimeoutsOfPatience * peer_timeout_;
   silent_ = possible - unsuspected;
   present_ = has_quorum || accused.empty() ? possible - accused : unsuspected;
@@ -416,13 +509,28 @@ void Membership::judge_silences() {
   silences_.vote(self_.slot);
 }
 
+// A machine that is back from a cut brings accusations of healthy members, which they refute at once. So a member
+// strikes no team but its own, and only for what it has itself missed for a while.
+void Membership::strike_own_team_for_silence() {
+  if (!view_->has_teams() || revoked()) return;
+  const SlotSet accused = news_.suspicions.accusations().suspected();
+  const Duration long_enough = peer_timeout_ / 4;
+  const SlotSet mates = accused & team_ & silences_.missed_for(long_enough);
+  if (mates.empty() && (accused.empty() || without_quorum_since_ > now_ - long_enough)) return;
+  revoke(mates.empty() ? kNoSlot : mates.bounds.front());
+}
+
 // Without a quorum nobody is found silent. `Minority` then demands proof that all the absent have exited.
 void Membership::decide() {
-  tally_.vote(self_.slot, wish_, view_->phase, checkpoints_);
+  const bool is_elastic = view_->is_elastic();
+  tally_.vote(self_.slot, wish_, is_halted_ ? Phase::halted : Phase::running,
+              is_elastic ? SavedNames{} : demand_.checkpoints);
+  if (is_elastic && is_halted_ && is_ready(wish_)) tally_.add_demand(team_.bounds.front(), demand_);
   if (voting_.parent != nullptr) return;
   const bool may_go =
       present_.includes(silent_) || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);
-  const Situation situation{*view_, present_, minority_, revoked(), may_go, ready_candidates(), store_};
+  const Situation situation{*view_, present_,      minority_,    news_.revoked,    may_go, ready_candidates(),
+                            store_, news_.leaving, news_.struck, expected_spares()};
   std::optional<Change> change = tally_.lead(self_.slot, situation);
   if (!change && tally_.hopeless(situation)) strand(present_);
   if (change) apply(std::move(*change));
@@ -460,7 +568,15 @@ std::uint64_t Membership::votes_for_parent() const {
       digest_of(view_->number, tally_.promised.round, tally_.promised.leader, accepted, words_for_parent().size());
   for (const Slot bound : subtree.bounds) digest = digest_of(digest, bound);
   if (silences_.finders().includes(subtree)) digest = digest_of(digest, news_.digest({}));
-  if (!tally_.waiting.includes(subtree)) return digest;
+  // Any part of the subtree may be all that a team is waiting for.
+  if (view_->has_teams()) {
+    for (const SlotSet& voters : {tally_.waiting & subtree, tally_.may_shrink & subtree}) {
+      for (const Slot bound : voters.bounds) digest = digest_of(digest, bound);
+      digest = digest_of(digest);
+    }
+  } else if (!tally_.waiting.includes(subtree)) {
+    return digest;
+  }
   for (const Member& candidate : ready_candidates()) digest = digest_of(digest, candidate.slot, candidate.incarnation);
   return digest_of(digest, tally_.may_shrink.includes(subtree), tally_.wants_replacements);
 }

@@ -6,7 +6,9 @@
 // application's own word, *revokes* the epoch. All that news is flooded. Then ballots and proposals go down the tree,
 // and each member sends its parent the `Tally` once all below it have voted. That tree goes round only the accused, so
 // short pauses delay a ballot, but never end it. The decision is news again. A replacement takes part as a
-// *candidate*: it makes some member its parent, and has no vote until a change admits it.
+// *candidate*: it makes some member its parent, and has no vote until a change admits it. The candidates of an elastic
+// job are its *spares*. In a job with teams all this is done by all members, but only the epochs of the teams that are
+// *struck* end.
 //
 // A fresh proposal keeps only members that have promised in the present view. So no member is ever more than one view
 // behind, and every member sees every view.
@@ -62,11 +64,15 @@ class Membership {
   /// Tells a replacement of some processes that were members lately, which it then asks to admit it.
   /// If `job` is not 0, it takes the view of no other job.
   void introduce_to(std::vector<Member> members, std::uint64_t job = 0);
-  /// Ends the present epoch for everybody. `failed` is the member whose failure the caller has seen, if any.
+  /// Ends the present epoch for this member's whole team. `failed` is the member whose failure the caller has seen, if
+  /// any.
   void revoke(Slot failed = kNoSlot);
+  /// Revokes, and has these members of the team removed. It is ignored unless the present view is of this epoch.
+  void dismiss(const SlotSet& members, std::uint32_t epoch);
   /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
   /// `checkpoints` is its `checkpoint::Ledger::saved`, which the next epoch's view passes on to replacements.
-  void set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints = {});
+  /// A team of an elastic job grows up to `size`.
+  void set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints = {}, std::uint32_t size = 0);
 
   /// Ends this process's part, after an exception from any call. It allocates nothing.
   void break_down() noexcept;
@@ -93,15 +99,26 @@ class Membership {
   Standing standing() const { return standing_; }
   /// The latest view that this process has entered, or null before the first.
   const std::shared_ptr<const View>& view() const { return view_; }
-  /// The latest view in which the job ran with this process, or null.
+  /// The view that began the latest epoch of this process, or null.
   const std::shared_ptr<const View>& last_running_view() const { return last_running_view_; }
-  /// Whether the view's epoch is over, or is about to be.
-  bool revoked() const { return news_.revoked; }
+  /// The epoch of this member's team. For a candidate it is that of the view.
+  std::uint32_t epoch() const { return epoch_; }
+  /// Whether that epoch is over, or is about to be.
+  bool revoked() const {
+    if (standing_ != Standing::member || !view_->has_teams()) return news_.revoked;
+    return is_halted_ || !(news_.struck & team_).empty();
+  }
+  /// Whether the members have agreed that it is over.
+  bool is_halted() const { return is_halted_; }
+  /// How many spares a team could hope to get now. While a member is suspected, no change could admit any.
+  std::size_t spares() const;
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }
+  /// Whether the job has gone on without this member.
+  bool is_out() const { return standing_ == Standing::written_off || standing_ == Standing::stranded; }
   /// Whether this is a candidate without a sponsor, and all those that it was last introduced to have exited.
   bool introducers_have_exited() const;
-  /// Whether this is a candidate whose slot is vacant, and that is in touch with a member.
-  bool is_awaited() const { return sponsor_ && view_ && view_->is_vacant(self_.slot); }
+  /// Whether this is a spare or a candidate whose slot is vacant, and is in touch with a member.
+  bool is_awaited() const { return sponsor_ && view_ && (view_->is_elastic() || view_->is_vacant(self_.slot)); }
   /// Whether this member leads those who want a change, and they are no quorum.
   bool leads_minority() const { return deciding() && voting_.parent == nullptr && !is_quorum(*view_, present_); }
   /// Whether the member is absent, and its last words are not known.
@@ -126,11 +143,19 @@ class Membership {
   /// whether it must include the whole view.
   std::map<Member, bool> take_replies() { return std::exchange(replies_, {}); }
   std::vector<Accusation> take_accusations() { return std::exchange(accusations_, {}); }
+  /// In a job with teams: the views that this process has entered since it became a member, and has not yet taken.
+  std::vector<std::shared_ptr<const View>> take_views() { return std::exchange(untaken_views_, {}); }
+  bool has_views() const { return !untaken_views_.empty(); }
 
  private:
   bool participates() const { return standing_ == Standing::candidate || standing_ == Standing::member; }
   /// Whether a change is due, so that this member votes.
-  bool deciding() const { return standing_ == Standing::member && !finished() && (revoked() || wish_ == Wish::finish); }
+  bool deciding() const {
+    if (standing_ != Standing::member || finished()) return false;
+    return news_.revoked || wish_ == Wish::finish ||
+           (view_->has_teams() && news_.spares.size() >= view_->roster.team_size);
+  }
+  SlotSet expected_spares() const;
   bool is_parent(const Member& member) const {
     return voting_.parent != nullptr ? *voting_.parent == member : sponsor_ == member;
   }
@@ -138,6 +163,14 @@ class Membership {
   std::vector<LastWords> words_for_parent() const;
   std::uint64_t votes_for_parent() const;
 
+  /// Makes a change due. Unless the job has teams, that ends the epoch.
+  void note_failure(Slot failed = kNoSlot);
+  /// Ends the epochs of these members' teams.
+  void strike(const SlotSet& members);
+  void tell_those_that_leave();
+  void take_place_in_team();
+  void forget_spares_that_are_late();
+  void seek_sponsor_at_once();
   void tell(const Member& member);
   void catch_up(const Report& report);
   bool is_allowed(const Change& change) const;
@@ -154,6 +187,7 @@ class Membership {
   void suspect(const Member& member, bool of_silence);
   void follow_suspicions();
   void judge_silences();
+  void strike_own_team_for_silence();
   void decide();
   void repeat();
 
@@ -165,7 +199,13 @@ class Membership {
   std::shared_ptr<const View> view_, last_running_view_;
   Change last_change_;
   Wish wish_ = Wish::none;
-  SavedNames checkpoints_;  ///< As given with `wish_`.
+  Demand demand_;  ///< As given with `wish_`.
+  // This process's team in the present view, which is the whole job unless that has teams.
+  SlotSet team_;
+  std::uint32_t epoch_ = 0;
+  bool is_halted_ = false;
+  /// The `News::spares` of the views before this one, oldest first, and until when each is expected to report anew.
+  std::vector<std::pair<Time, SlotSet>> earlier_spares_;
   /// The member whose failure was given to `revoke` in this epoch, by this process or another.
   Slot reported_failure_ = kNoSlot;
   News news_;
@@ -194,7 +234,8 @@ class Membership {
   std::set<Member> questioned_;
   SlotSet missed_;  ///< The suspects that this member has missed itself.
   Time now_{}, next_repeat_{};
-  Time patient_until_{};  ///< Until when the latest refutation lengthens the `patience`.
+  Time without_quorum_since_ = kNever;  ///< Since when the members that are not suspected have been no quorum.
+  Time patient_until_{};                ///< Until when the latest refutation lengthens the `patience`.
 
   std::map<Member, std::vector<Member>>
       ready_below_;  ///< For each child and candidate, the ready replacements that it last reported in this view.
@@ -212,6 +253,7 @@ class Membership {
 
   std::map<Member, bool> replies_;
   std::vector<Accusation> accusations_;
+  std::vector<std::shared_ptr<const View>> untaken_views_;
 };
 
 }  // namespace sennit::membership

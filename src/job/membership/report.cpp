@@ -81,6 +81,25 @@ struct Stream {
   void transfer(Table<Member>& table) {
     transfer_table(table, [this](std::vector<Member>& members) { transfer(members); });
   }
+  void transfer(Roster& roster) {
+    const auto each = [this](auto& list) {
+      list.resize(count(list.size(), sizeof list[0]));
+      for (auto& element : list) transfer(element);
+    };
+    (*this)(roster.team_size, roster.teams_made);
+    transfer_table(roster.teams, each);
+    transfer_table(roster.seats, each);
+    sound = sound && std::ranges::all_of(roster.seats, [this](const Seat& seat) { return seat.slot < slots; });
+  }
+  void transfer(std::map<Slot, Demand>& demands) {
+    std::vector<std::pair<Slot, Demand>> entries(demands.begin(), demands.end());
+    entries.resize(count(entries.size()));
+    for (auto& [team, demand] : entries) {
+      (*this)(team, demand.size, demand.checkpoints);
+      sound = sound && team < slots;
+    }
+    if (kReads) demands = {entries.begin(), entries.end()};
+  }
   void transfer(SlotSet& set) {
     transfer_ascending(set.bounds, slots + 1);
     sound = sound && set.bounds.size() % 2 == 0;
@@ -95,6 +114,7 @@ struct Stream {
   void transfer(Member& member, const Member* previous = nullptr) {
     bool follows = previous != nullptr && member.slot == previous->slot + 1 && member.shares_machine(*previous);
     (*this)(follows, member.monitor.port, member.application_port, member.collectives_port, member.incarnation);
+    member.wide_port = static_cast<std::uint16_t>(varint(member.wide_port));
     if (follows && previous != nullptr) {
       std::tie(member.slot, member.monitor.ip) = std::pair(previous->slot + 1, previous->monitor.ip);
     } else {
@@ -114,7 +134,7 @@ struct Stream {
     sound = sound && names.is_valid();
   }
   void transfer(Change& change) {
-    (*this)(change.phase, change.lost, change.admitted, change.checkpoints);
+    (*this)(change.phase, change.lost, change.admitted, change.checkpoints, change.teams);
     sound = sound && change.phase <= Phase::finished;
   }
   void transfer(Report& report) {
@@ -123,13 +143,15 @@ struct Stream {
     (*this)(report.sender, report.receiver, report.is_member, report.to_parent, report.failed, report.candidates,
             report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
-            tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack);
+            tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack, news.leaving,
+            news.struck, news.spares, tally.demands);
     sound = sound && report.lack <= Lack::view;
     report.last_words.resize(count(report.last_words.size()));
     for (LastWords& last_words : report.last_words) (*this)(last_words.slot, last_words.words);
     if (count(report.view ? 1 : 0) == 0) return;
     View& view = report.view ? *report.view : report.view.emplace();
-    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted, view.checkpoints);
+    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted, view.checkpoints,
+            view.roster);
     transfer_table(view.former, [this](std::vector<Member>& former) {
       former.resize(count(former.size()));
       for (Member& member : former) transfer(member);
@@ -138,7 +160,8 @@ struct Stream {
     // The name of its members may be that of a list in another order.
     sound = sound && view.phase <= Phase::finished && !view.members.empty() && are_in_order(view.members) &&
             view.former.size() <= most_replaced(slots) + view.vacant.size() &&
-            std::ranges::none_of(view.vacant, [&](Slot slot) { return view.find(slot) != nullptr; });
+            std::ranges::none_of(view.vacant, [&](Slot slot) { return view.find(slot) != nullptr; }) &&
+            view.roster.is_valid(view.slots());
   }
 
   auto through(Plain auto value) { return transfer(value), value; }
@@ -162,6 +185,10 @@ std::uint64_t News::digest(const SlotSet& exits, const SlotSet& silences) const 
   for (const auto& [counter, slots] : suspicions.by_counter) {
     const SlotSet covered = slots & (counter == Suspicions::kExited ? exits : silences);
     for (const Slot bound : covered.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
+  }
+  for (const SlotSet* set : {&leaving, &struck, &spares}) {
+    digest = mix(digest + 1);
+    for (const Slot bound : set->bounds) digest = mix(digest + bound);
   }
   return digest | 1;
 }

@@ -19,10 +19,13 @@ struct News {
 
   std::uint64_t job = 0;  ///< The id of the job that the sender's view belongs to, or 0 if it has no view yet.
   std::uint32_t view_number = 0;
-  bool revoked = false;
+  bool revoked = false;  ///< Whether a change is due. Unless the job has teams, the epoch is then over.
   /// If a leader has found that there will never be a quorum: the members that were on its side.
   SlotSet stranded;
   Suspicions suspicions;
+  SlotSet leaving{};  ///< The members that are to be removed though they have not failed.
+  SlotSet struck{};   ///< In a job with teams, the first member of each running team whose epoch is over.
+  SlotSet spares{};   ///< The spares that have been ready during this view. Some may have gone since.
 };
 
 /// What a receiver could not find of the tables that a report has named.
@@ -71,7 +74,8 @@ std::optional<Report> decode_report(ConstBytes bytes, std::size_t slots);
 
 /// The most bytes that a report can have, in a job that began with this many ranks.
 constexpr std::size_t max_report_bytes(std::size_t slots) {
-  return 512 + sizeof(Member) * (8 * slots + most_replaced(slots));
+  constexpr std::size_t kBytesPerTeam = 64 + sizeof(std::uint64_t) * SavedNames::kMost;
+  return 512 + sizeof(Member) * (8 * slots + most_replaced(slots)) + kBytesPerTeam * slots;
 }
 
 }  // namespace sennit::membership

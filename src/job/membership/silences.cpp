@@ -28,10 +28,10 @@ void Silences::vote_on(const Suspicions& accusations) {
   if (std::exchange(voted_on_, accusations) != accusations) finders_ = {};
 }
 
-SlotSet Silences::found() const {
+SlotSet Silences::missed_for(Duration time) const {
   SlotSet slots;
   for (const Question& question : questions_) {
-    if (left_of(question) <= Duration::zero()) slots |= question.slots;
+    if (left_of(question) <= timeout_ - time) slots |= question.slots;
   }
   return slots;
 }

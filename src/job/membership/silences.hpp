@@ -29,7 +29,9 @@ class Silences {
   void merge(const SlotSet& finders, const Suspicions& theirs, const Suspicions& ours);
 
   /// The suspects that this member has found silent.
-  SlotSet found() const;
+  SlotSet found() const { return missed_for(timeout_); }
+  /// The suspects against which this member has counted at least so much time.
+  SlotSet missed_for(Duration time) const;
   const SlotSet& finders() const { return finders_; }
   /// When `count` must next be called.
   Time next_count() const;

@@ -17,6 +17,15 @@ inline constexpr Slot kNoSlot = UINT32_MAX;
 
 struct SlotSet {
   static SlotSet of(Slot slot) { return {{slot, slot + 1}}; }
+  /// The set of these slots, which may be in any order.
+  static SlotSet of_all(std::vector<Slot> slots) {
+    std::ranges::sort(slots);
+    SlotSet set;
+    for (const Slot slot : slots) {
+      if (set.empty() || set.bounds.back() <= slot) set.append(slot);
+    }
+    return set;
+  }
 
   bool empty() const { return bounds.empty(); }
   bool contains(Slot slot) const { return (std::ranges::upper_bound(bounds, slot) - bounds.begin()) % 2 == 1; }

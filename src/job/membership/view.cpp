@@ -27,16 +27,20 @@ void lose(View& view, const Table<Slot>& lost, TableStore* store) {
   view.vacant = Table(std::move(vacant)).kept_in(store);
 }
 
+void close_vacancies(View& view, std::vector<Member> former, TableStore* store) {
+  const std::size_t most = most_replaced(view.members.size() + view.vacant.size());
+  if (former.size() > most) former.erase(former.begin(), former.end() - static_cast<std::ptrdiff_t>(most));
+  view.former = Table(std::move(former)).kept_in(store);
+  view.vacant = {};
+}
+
 void admit(View& view, const Table<Member>& admitted, TableStore* store) {
   std::vector<Member> former;
   for (const Member& member : view.former) {
     const Member* successor = std::ranges::lower_bound(admitted, member.slot, {}, &Member::slot);
     if (successor == admitted.end() || *successor != member) former.push_back(member);
   }
-  const std::size_t most = most_replaced(view.members.size() + view.vacant.size());
-  if (former.size() > most) former.erase(former.begin(), former.end() - static_cast<std::ptrdiff_t>(most));
-  view.former = Table(std::move(former)).kept_in(store);
-  view.vacant = {};
+  close_vacancies(view, std::move(former), store);
   std::vector<Slot> slots(admitted.size());
   std::ranges::transform(admitted, slots.begin(), &Member::slot);
   view.admitted = Table(std::move(slots)).kept_in(store);
@@ -50,10 +54,33 @@ void admit(View& view, const Table<Member>& admitted, TableStore* store) {
       });
 }
 
+void reseat(View& view, const Change& change, TableStore* store) {
+  Roster& roster = view.roster;
+  if (change.phase == Phase::running) {
+    roster.resume(change.teams.empty() ? kNoSlot : change.teams.bounds.front(),
+                  {view.admitted.begin(), view.admitted.end()}, store);
+  } else {
+    roster.halt(SlotSet::of_all({change.lost.begin(), change.lost.end()}), change.teams, store);
+    close_vacancies(view, {view.former.begin(), view.former.end()}, store);
+  }
+  view.phase = std::ranges::any_of(roster.teams, &Team::is_halted) ? Phase::halted : Phase::running;
+}
+
+bool allows_admission(const View& view, const Change& change) {
+  const auto is_taken = [&](const Member& member) { return view.find(member.slot) != nullptr; };
+  if (std::ranges::adjacent_find(change.admitted, std::greater_equal(), &Member::slot) != change.admitted.end() ||
+      std::ranges::any_of(change.admitted, is_taken) || change.teams.size() > 1)
+    return false;
+  if (change.teams.empty()) return view.has_teams() && !change.admitted.empty();
+  const Team* team = view.roster.team_of(change.teams.bounds.front());
+  return team != nullptr && team->is_halted != 0;
+}
+
 }  // namespace
 
 std::uint64_t hash_of(const Member& member) {
-  const std::array<std::uint16_t, 4> ports{member.monitor.port, member.application_port, member.collectives_port, 1};
+  const std::array<std::uint16_t, 4> ports{member.monitor.port, member.application_port, member.collectives_port,
+                                           static_cast<std::uint16_t>(member.wide_port + 1)};
   std::uint64_t hash = load<std::uint64_t>(ports.data());
   for (const std::uint64_t word :
        {load<std::uint64_t>(&member.monitor.ip[0]), load<std::uint64_t>(&member.monitor.ip[8]),
@@ -62,10 +89,11 @@ std::uint64_t hash_of(const Member& member) {
   return mix(hash);
 }
 
-View View::found(Table<Member> members) {
+View View::found(Table<Member> members, Shape shape) {
   std::uint64_t job = 0;
   for (const Member& member : members) job = mix(job + (std::uint64_t{member.monitor.port} << 16) + member.incarnation);
-  return {.job = job | 1, .members = std::move(members), .checkpoints = SavedNames::none()};
+  return {
+      .job = job | 1, .members = std::move(members), .checkpoints = SavedNames::none(), .roster = Roster::found(shape)};
 }
 
 bool View::allows(const Change& change) const {
@@ -75,7 +103,9 @@ bool View::allows(const Change& change) const {
            std::ranges::adjacent_find(change.lost, std::greater_equal()) == change.lost.end() &&
            std::ranges::all_of(change.lost, [this](Slot slot) { return find(slot) != nullptr; });
   }
-  if (change.phase == Phase::finished) return phase == Phase::running && change == Change{.phase = Phase::finished};
+  if (change.phase == Phase::finished)
+    return (phase == Phase::running || is_elastic()) && change == Change{.phase = Phase::finished};
+  if (is_elastic()) return change.lost.empty() && allows_admission(*this, change);
   return phase == Phase::halted && change.lost.empty() &&
          std::ranges::includes(vacant, change.admitted, {}, {}, &Member::slot);
 }
@@ -84,10 +114,12 @@ void View::apply(const Change& change, TableStore* store) {
   ++number;
   phase = change.phase;
   if (!change.lost.empty()) lose(*this, change.lost, store);
-  if (phase != Phase::running) return;
-  ++epoch;
-  checkpoints = change.checkpoints;
-  admit(*this, change.admitted, store);
+  if (phase == Phase::running) {
+    ++epoch;
+    checkpoints = change.checkpoints;
+    admit(*this, change.admitted, store);
+  }
+  if (is_elastic() && phase != Phase::finished) reseat(*this, change, store);
 }
 
 // Within a run of slots, a member's slot less its position stays the same.
@@ -135,18 +167,42 @@ bool View::has_replaced(const Member& process) const {
   return std::cmp_greater(former.end() - std::ranges::find(former, process), vacant.size());
 }
 
-std::vector<int> View::ranks_lost_since(const View& before) const {
-  std::vector<int> ranks;
-  for (std::size_t rank = 0; rank < before.members.size(); ++rank) {
-    const Slot slot = before.members[rank].slot;
-    if (find(slot) == nullptr || std::ranges::binary_search(admitted, slot)) ranks.push_back(static_cast<int>(rank));
+Table<Member> View::ranks_with(Slot member) const {
+  if (!is_elastic()) return members;
+  std::vector<Member> ranks;
+  for (const Seat& seat : roster.seats_of(*roster.team_of(member))) {
+    if (seat.is_vacant == 0) ranks.push_back(*find(seat.slot));
   }
   return ranks;
 }
 
-std::vector<int> View::ranks_admitted() const {
+std::optional<int> View::rank_of(Slot slot, Slot member) const {
+  if (find(slot) == nullptr) return std::nullopt;
+  if (!is_elastic()) return static_cast<int>(position_of(slot));
+  int rank = 0;
+  for (const Seat& seat : roster.seats_of(*roster.team_of(member))) {
+    if (seat.is_vacant != 0) continue;
+    if (seat.slot == slot) return rank;
+    ++rank;
+  }
+  return std::nullopt;
+}
+
+std::vector<int> View::ranks_lost_since(const View& before, Slot member) const {
   std::vector<int> ranks;
-  for (const Slot slot : admitted) ranks.push_back(static_cast<int>(position_of(slot)));
+  for (int rank = 0; const Member& each : before.ranks_with(member)) {
+    if (!contains(each) || std::ranges::binary_search(admitted, each.slot)) ranks.push_back(rank);
+    ++rank;
+  }
+  return ranks;
+}
+
+std::vector<int> View::ranks_admitted(Slot member) const {
+  std::vector<int> ranks;
+  for (int rank = 0; const Member& each : ranks_with(member)) {
+    if (std::ranges::binary_search(admitted, each.slot)) ranks.push_back(rank);
+    ++rank;
+  }
   return ranks;
 }
 

@@ -17,6 +17,9 @@ constexpr Duration kRoundGap = std::chrono::milliseconds(100);
 constexpr Duration kInformedRoundGap = std::chrono::seconds(2);
 // Each replacement fetches the view from one of these, so they share that work when many come at once.
 constexpr std::size_t kMembersAnnounced = 32;
+// A running elastic job calls at so many of the machines that it has last lost, so often.
+constexpr std::size_t kMachinesRecalled = 64;
+constexpr Duration kRecallGap = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -95,6 +98,7 @@ Time ContactPoints::run(Time now) {
   announced_view_ = view.number;
   if (membership_.leads_minority()) return call_for_proof(now);
   next_call_for_proof_ = kNever;
+  if (view.is_elastic() && calls_for_replacements()) return call_for_spares(now);
   if (view.vacant.empty() || !calls_for_replacements()) return kNever;
   if (now < next_round_) return next_round_;
   next_round_ = now + kRoundGap;
@@ -103,6 +107,23 @@ Time ContactPoints::run(Time now) {
     if (!busy_.contains(machine)) announce(machine);
   }
   return next_round_;
+}
+
+Time ContactPoints::call_for_spares(Time now) {
+  const membership::View& view = *membership_.view();
+  if (view.former.empty() || membership_.finished()) return kNever;
+  const bool is_halted = view.phase == membership::Phase::halted;
+  next_round_ = std::min(next_round_, now + (is_halted ? kRoundGap : kRecallGap));
+  if (now < next_round_) return next_round_;
+  std::set<Address> machines;
+  for (const membership::Member& lost : view.former | std::views::reverse) {
+    const bool has_room = is_halted || machines.size() < kMachinesRecalled;
+    if (has_room && view.find(lost.slot) == nullptr) machines.insert({lost.monitor.ip, root_.port});
+  }
+  for (const Address& machine : machines) {
+    if (!busy_.contains(machine)) announce(machine);
+  }
+  return next_round_ = now + (is_halted ? kRoundGap : kRecallGap);
 }
 
 // Replacements bring the last words of their predecessors, but a machine that was started anew must first hear of us.

@@ -5,6 +5,7 @@
 // first. The machine's first member announces a few members there. A replacement inquires at its own machine, and at
 // the one that it was told of. If its whole machine was restarted nobody is there, so it opens the contact point itself
 // and waits: while a slot is vacant, the job keeps announcing itself to the machine that had it.
+// An elastic job does so for as long as nobody else has that slot, since the machine may be lent again.
 //
 // A replacement on the first machine knows of no other, so the job might hear of it only after a timeout. A member
 // elsewhere therefore watches the job's own server, and announces the job again when that has restarted.
@@ -58,6 +59,7 @@ class ContactPoints {
   bool calls_for_replacements() const;
   /// Announces the job on the machines whose proof a minority lacks. Returns when to call it again.
   Time call_for_proof(Time now);
+  Time call_for_spares(Time now);
   void try_to_open();
   bool has_root_machine() const;
   void watch_root();

@@ -6,10 +6,11 @@ namespace sennit::recovery {
 
 using namespace bootstrap;
 
-void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
+bool EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
   const std::scoped_lock lock(mutex_);
   Mailbox& control = control_ ? *control_ : *job_.control;
-  if (endpoint_epoch_ < epoch) {
+  const bool is_new = endpoint_epoch_ < epoch;
+  if (is_new) {
     Endpoint& endpoint = endpoint_ ? *endpoint_ : job_.endpoint;
     fabric::Access::state(endpoint)->revoke(reason);
     control.endpoint().end_epoch(reason);
@@ -23,6 +24,7 @@ void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
     control_ = std::make_unique<Mailbox>(job_.domain, control, endpoint_epoch_);
     control_epoch_ = endpoint_epoch_;
   }
+  return is_new;
 }
 
 void EpochEndpoints::enter(std::uint32_t epoch) {

@@ -15,8 +15,9 @@ class EpochEndpoints {
   explicit EpochEndpoints(bootstrap::JobState& job) : job_(job) {}
 
   /// Ends all earlier epochs here for `reason`, and opens the endpoints of this one. Any thread may call it. If it
-  /// throws `Error`, the earlier epochs have ended all the same, and it may be called again.
-  void prepare(std::uint32_t epoch, Status reason);
+  /// throws `Error`, the earlier epochs have ended all the same, and it may be called again. Returns whether it has
+  /// ended any.
+  bool prepare(std::uint32_t epoch, Status reason);
   /// Makes this epoch's endpoints the job's, with no peers yet. If the epoch is over already, the job keeps its present
   /// endpoints, whose errors then tell the application so.
   void enter(std::uint32_t epoch);

@@ -86,9 +86,11 @@ void Monitor::run() try {
     const Time next = take_turn(std::span(completions).first(count));
     keep_record();
     const bool revoked = membership_.last_running_view() && membership_.revoked();
-    const std::uint32_t epoch = revoked ? membership_.last_running_view()->epoch : 0;
+    const std::uint32_t epoch = revoked ? membership_.last_running_view()->epoch_of(options_.slot) : 0;
+    const bool has_views = membership_.has_views();
     lock.unlock();
     if (revoked) options_.on_revoked(epoch);
+    if (has_views) options_.on_views({});
     changed_.notify_all();
     sleep_until(next);
     count = mailbox_.queue().poll(completions);
@@ -103,7 +105,8 @@ void Monitor::break_down() noexcept {
   const std::shared_ptr<const membership::View> view = membership_.last_running_view();
   lock.unlock();
   mailbox_.endpoint().abort(Errc::out_of_resources);
-  if (view) options_.on_revoked(view->epoch);
+  if (view) options_.on_revoked(view->epoch_of(options_.slot));
+  options_.on_views(Errc::out_of_resources);
   changed_.notify_all();
 }
 
@@ -117,16 +120,19 @@ void Monitor::keep_on_disk(std::uint64_t last_words) {
 
 void Monitor::keep_record() {
   for (const auto& [member, reason, whole_machine, first] : membership_.take_accusations()) {
-    if (membership_.standing() == Membership::Standing::candidate) continue;  // It only finds its predecessor gone.
+    // A candidate only finds its predecessor gone, and one that has left those who have left with it.
+    if (membership_.standing() != Membership::Standing::member) continue;
     log_.write(first ? LogLevel::warn : LogLevel::info, "rank {} suspects rank {} at {}{}: {}", options_.slot,
                member.slot, member.monitor.to_string(), whole_machine ? ", and its whole machine" : "", name(reason));
   }
   const auto& view = membership_.view();
   if (!view) return;
-  const bool is_new = std::exchange(recorded_view_, view->number) != view->number;
+  // The views of a job with teams mostly concern others.
+  const std::uint32_t step = view->has_teams() ? 2 * membership_.epoch() + membership_.is_halted() : view->number;
+  const bool is_new = std::exchange(recorded_step_, step) != step;
   if ((is_new || membership_.revoked()) && under_way_.revoked == Time{}) under_way_.revoked = under_way_.halted = now();
-  if (is_new) (view->phase == membership::Phase::halted ? under_way_.halted : under_way_.resumed) = now();
-  if (is_new && view->phase == membership::Phase::running) milestones_ = std::exchange(under_way_, {});
+  if (is_new) (membership_.is_halted() ? under_way_.halted : under_way_.resumed) = now();
+  if (is_new && !membership_.is_halted()) milestones_ = std::exchange(under_way_, {});
 }
 
 // Waiting on the queue would spin first, on a core that the application needs.

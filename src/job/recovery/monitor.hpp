@@ -26,6 +26,8 @@ class Monitor {
     std::optional<ContactPoints::Options> contact_points;  ///< A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
     std::function<void(std::uint32_t epoch)> on_revoked;
+    /// Called on that thread when `Membership::take_views` has some, and with an error if the monitor has broken down.
+    std::function<void(Status)> on_views;
   };
   /// When this rank learned of each step of the latest recovery that has ended.
   struct Milestones {
@@ -49,7 +51,8 @@ class Monitor {
   }
   /// Waits until the condition holds for the membership. Returns false if the deadline comes first.
   bool wait_until(const Condition& condition, Time deadline);
-  /// Whether each neighbour has heard that the job has finished, or has been given up. Only for use in a `Condition`.
+  /// Whether each neighbour has heard of the job's end or of this rank's, or has been given up. Only for use in a
+  /// `Condition`.
   bool neighbours_know() const { return contacts_.all_told(); }
   Milestones milestones();
   void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
@@ -82,7 +85,7 @@ class Monitor {
   bool has_been_member_ = false;
   membership::Contacts contacts_;
   std::optional<ContactPoints> contact_points_;
-  std::uint32_t recorded_view_ = 0;
+  std::uint32_t recorded_step_ = 0;
   Milestones milestones_, under_way_;
   bool stopping_ = false;
   std::jthread thread_;

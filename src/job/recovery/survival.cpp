@@ -7,6 +7,7 @@
 #include "base/replaced_incarnations.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
+#include "job/recovery/notice.hpp"
 
 namespace sennit::recovery {
 
@@ -22,7 +23,7 @@ using Standing = Membership::Standing;
 /// Ends a wait for the bootstrap server, when the job has been found without it.
 struct FoundJob {};
 
-View first_view(const std::vector<RankAddress>& rank_addresses, TableStore& tables) {
+View first_view(const std::vector<RankAddress>& rank_addresses, JobState& job) {
   std::vector<membership::Member> members;
   members.reserve(rank_addresses.size());
   for (const RankAddress& rank_address : rank_addresses) {
@@ -32,7 +33,7 @@ View first_view(const std::vector<RankAddress>& rank_addresses, TableStore& tabl
     }
     members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
   }
-  return View::found(Table(std::move(members)).kept_in(&tables));
+  return View::found(Table(std::move(members)).kept_in(&job.tables), job.launch.shape);
 }
 
 std::vector<std::uint64_t> incarnations_lost(const View& view) {
@@ -46,7 +47,22 @@ std::optional<ContactPoints::Options> contact_options(JobState& job) {
   return ContactPoints::Options{job.root, job.size, job.name, job.record};
 }
 
-std::string what_recovery_awaits(const View& view, const membership::SlotSet& suspected) {
+RankAddress with_wide_port(RankAddress rank_address, Teams* teams) {
+  if (teams != nullptr) rank_address.wide_port = teams->endpoint().address().port;
+  return rank_address;
+}
+
+std::vector<membership::Slot> vacancies_of(const View& view, membership::Slot member) {
+  std::vector<membership::Slot> vacant(view.vacant.begin(), view.vacant.end());
+  if (const membership::Team* team = view.roster.team_of(member)) {
+    for (const membership::Seat& seat : view.roster.seats_of(*team)) {
+      if (seat.is_vacant != 0) vacant.push_back(seat.slot);
+    }
+  }
+  return vacant;
+}
+
+std::string what_recovery_awaits(const std::vector<membership::Slot>& vacant, const membership::SlotSet& suspected) {
   const auto ranks = [](membership::Slot first, std::size_t count) {
     return count == 1 ? fmt::format("rank {}", first) : fmt::format("rank {} and {} more", first, count - 1);
   };
@@ -56,29 +72,49 @@ std::string what_recovery_awaits(const View& view, const membership::SlotSet& su
         "nothing of the job is left on a machine, start its ranks there again",
         ranks(suspected.bounds.front(), suspected.size()));
   }
-  if (view.vacant.empty()) return "every rank to call `recover`";
+  if (vacant.empty()) return "every rank to call `recover`";
   return fmt::format(
       "{} to be replaced, or for a survivor to call `recover`; to go on with fewer ranks, set `wait_for_replacements`",
-      ranks(view.vacant.front(), view.vacant.size()));
+      ranks(vacant.front(), vacant.size()));
 }
 
 }  // namespace
 
 Survival::Survival(JobState& job)
     : job_(job),
+      teams_(job.launch.shape.team_size != 0 ? std::make_unique<Teams>(job) : nullptr),
       monitor_(job.fabric, {.slot = job.rank,
                             .slots = job.size,
                             .job_name = job.launch.name,
                             .tables = &job.tables,
-                            .rank_address = job.rank_address(),
+                            .rank_address = with_wide_port(job.rank_address(), teams_.get()),
                             .contact_points = contact_options(job),
-                            .on_revoked = [this](std::uint32_t epoch) {
-                              try {
-                                prepare(epoch + 1);
-                              } catch (const std::exception&) {
-                                return;  // `recover` will try again, and can throw.
-                              }
-                            }}) {}
+                            .on_revoked =
+                                [this](std::uint32_t epoch) {
+                                  try {
+                                    prepare(epoch + 1);
+                                  } catch (const std::exception&) {
+                                    return;  // `recover` will try again, and can throw.
+                                  }
+                                },
+                            .on_views = [this](Status status) { follow_views(status); }}) {}
+
+// The others refuse a process that has not finished with them, so there is nothing to linger for.
+Survival::~Survival() {
+  all_entered_.detach();
+  if (teams_ && !has_finished()) teams_->close(Errc::closed);
+}
+
+void Survival::follow_views(Status status) noexcept {
+  if (!teams_) return;
+  const auto take = [this] { return monitor_.with_membership([](Membership& each) { return each.take_views(); }); };
+  try {
+    if (status.ok()) return teams_->follow(take);
+  } catch (const std::exception&) {
+    status = Errc::out_of_resources;
+  }
+  teams_->close(status);  // It could no longer shut the lost out.
+}
 
 void Survival::join(const JoinWait& wait) {
   find_job(wait);
@@ -87,23 +123,30 @@ void Survival::join(const JoinWait& wait) {
   joined_ = true;
   throw_if_broken();
   const Time deadline = last_running_view() ? wait.deadline() : await_admission(wait);
-  enter_epoch(last_running_view());
+  const std::shared_ptr<const View> view = last_running_view();
+  // A spare stays ready while epochs pass, so it may not have known which one it would enter.
+  if (view->is_elastic() && prepare(view->epoch_of(slot_))) discard_completions();
+  enter_epoch(view);
   if (!await_the_others(deadline, [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
     throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }
 
 void Survival::find_job(const JoinWait& wait) {
   if (job_.size == 1) {
-    View view = first_view({monitor_.rank_address()}, job_.tables);
+    View view = first_view({monitor_.rank_address()}, job_);
     return monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
   }
+  if (job_.rank >= job_.launch.founders()) return find_job_as_spare(wait);
   // The bootstrap server may be gone, while the job reaches us through a contact point, or a member that knows us. But
   // while all is well, a rank that the job starts with must await the table, and pass it on.
-  const auto needs_no_table = [](const Membership& membership) { return membership.view() && membership.revoked(); };
+  const auto needs_no_table = [](const Membership& membership) {
+    return membership.view() && (membership.news().revoked || membership.view()->number != 0);
+  };
   const JoinWait watchful(wait.deadline(), job_.fabric.settings(), [&] {
     wait.interrupt();
     throw_if_broken();
     if (monitor_.wait_until(needs_no_table, now())) throw FoundJob();
+    if (is_restart_ || !job_.launch.follows_other_jobs) throw_unless_needed();
     if (const auto refusal = is_restart_ || !job_.launch.follows_other_jobs ? monitor_.refusal() : std::nullopt)
       throw Error(refusal->code, "cannot join the job: " + refusal->text);
     if (job_.launch.hosts_root && job_.root.ip != Address{}.ip) job_.try_to_host_root();
@@ -126,6 +169,32 @@ void Survival::find_job(const JoinWait& wait) {
   }
 }
 
+void Survival::find_job_as_spare(const JoinWait& wait) {
+  const auto has_view = [](const Membership& membership) { return membership.view() != nullptr; };
+  monitor_.inquire_at_root();
+  while (!monitor_.wait_until(has_view, std::min(wait.deadline(), now() + kOnWaitPeriod))) {
+    throw_if_broken();
+    throw_unless_needed();
+    give_up_dead_job();
+    if (job_.root.ip == Address{}.ip && !unresolved_root(job_.launch.root)) throw StartOver();
+    const std::string what =
+        fmt::format("the job '{}' of at most {} ranks to start, or to answer at {} (this is the spare rank {})",
+                    job_.launch.name, job_.size, job_.launch.root, job_.rank);
+    if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
+    wait.still_waiting(what);
+  }
+}
+
+void Survival::throw_unless_needed() {
+  const auto [is_spare, has_ended] = monitor_.with_membership([this](Membership& membership) {
+    const View* view = membership.view().get();
+    return std::pair(membership.standing() != Standing::member &&
+                         (view != nullptr ? view->is_elastic() : job_.launch.shape.first_size != 0),
+                     view != nullptr && view->phase == membership::Phase::finished);
+  });
+  if (is_spare && (has_ended || notice() != Notice::none || monitor_.refusal())) throw NotNeeded();
+}
+
 void Survival::register_rank(const JoinWait& wait) {
   // On the root's machine we may be a replacement that the job has yet to call, so the port must stay open.
   Registration arrival(job_, {job_.rank, job_.size, monitor_.rank_address()},
@@ -141,7 +210,7 @@ void Survival::register_rank(const JoinWait& wait) {
                             },
                         .on_unserved = [this] { give_up_dead_job(); }});
   const AddressTable table = arrival.run(wait);
-  View view = first_view(table.rank_addresses, job_.tables);
+  View view = first_view(table.rank_addresses, job_);
   monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
 }
 
@@ -153,18 +222,15 @@ Time Survival::await_admission(const JoinWait& wait) {
       return membership.standing() != Standing::candidate || (membership.view() && membership.view()->epoch != seen);
     };
     monitor_.wait_until(has_news, std::min(deadline, now() + kOnWaitPeriod));
-    const auto [standing, epoch] = monitor_.with_membership([](Membership& membership) {
-      return std::pair(membership.standing(),
-                       membership.view() ? std::optional(membership.view()->epoch) : std::nullopt);
-    });
+    const auto [standing, view] = monitor_.with_membership(
+        [](Membership& membership) { return std::pair(membership.standing(), membership.view()); });
     const Duration waited = now() - looked;
     looked += waited;
     if (monitor_.wait_until(&Membership::is_awaited, now())) deadline = deadline_after(deadline, waited);
     if (standing == Standing::member) return deadline;
     throw_if_broken();
-    const bool finished = monitor_.refusal() || monitor_.with_membership([](Membership& membership) {
-      return membership.view()->phase == membership::Phase::finished;
-    });
+    throw_unless_needed();
+    const bool finished = monitor_.refusal() || view->phase == membership::Phase::finished;
     if (finished && job_.launch.follows_other_jobs && !is_restart_) throw StartOver();
     if (finished || standing != Standing::candidate) {
       throw Error(Errc::written_off,
@@ -177,17 +243,23 @@ Time Survival::await_admission(const JoinWait& wait) {
                            });
     if (is_astray) throw StartOver();
     give_up_dead_job();
-    if (std::exchange(seen, epoch) != epoch) {
-      prepare(*epoch + 1);
+    if (view->roster.team_size != job_.launch.shape.team_size) {
+      throw Error(Errc::invalid_argument, fmt::format("cannot join the job: its `team_size` is {}, and not {}",
+                                                      view->roster.team_size, job_.launch.shape.team_size));
+    }
+    if (std::exchange(seen, view->epoch) != view->epoch) {
+      if (!view->has_teams()) prepare(view->epoch + 1);
       discard_completions();
       monitor_.with_membership([&](Membership& membership) { membership.set_wish(Wish::replace_all, *seen); });
     }
-    const std::string what = fmt::format(
-        "the job to take this process as rank {}; it does once the last one has failed and all the others are in "
-        "`recover`",
-        job_.rank);
+    const std::string what = view->is_elastic() ? fmt::format("the job to need the spare rank {}", job_.rank)
+                                                : fmt::format(
+                                                      "the job to take this process as rank {}; it does once the last "
+                                                      "one has failed and all the others are in "
+                                                      "`recover`",
+                                                      job_.rank);
     if (looked >= deadline) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
-    wait.still_waiting(what);
+    wait.still_waiting(what, view->is_elastic() ? LogLevel::info : LogLevel::warn);
   }
 }
 
@@ -196,20 +268,19 @@ void Survival::give_up_dead_job() {
   if (!monitor_.wait_until(&Membership::introducers_have_exited, now())) return found_dead_.reset();
   if (!found_dead_) found_dead_ = now();
   if (now() - *found_dead_ < job_.fabric.settings().peer_timeout) return;
-  if (job_.launch.follows_other_jobs && !is_restart_ && !job_.launch.says_restart) throw StartOver();
+  const bool is_first_start = !is_restart_ && !job_.launch.says_restart && job_.rank < job_.launch.founders();
+  if (job_.launch.follows_other_jobs && is_first_start) throw StartOver();
   throw Error(Errc::written_off, "cannot join the job: its members have all exited, so it must be started anew");
 }
 
-void Survival::prepare(std::uint32_t epoch) {
-  if (joined_) endpoints_.prepare(epoch, revocation());
-}
+bool Survival::prepare(std::uint32_t epoch) { return joined_ && endpoints_.prepare(epoch, revocation()); }
 
 Status Survival::revocation() {
   std::optional<int> rank;
   const auto look = [&](const Membership& membership) {
     const auto& view = membership.last_running_view();
     const membership::Slot slot = membership.failed_slot();
-    if (view && view->find(slot) != nullptr) rank = static_cast<int>(view->position_of(slot));
+    if (view && slot != membership::kNoSlot) rank = view->rank_of(slot, slot_);
     return true;
   };
   monitor_.wait_until(look, now());
@@ -222,7 +293,7 @@ membership::Slot Survival::last_failed_peer() {
     while (const std::optional<PeerEvent> event = endpoint->next_event()) {
       // A live rank that has revoked the epoch closes, refuses or restarts its endpoints. So those events blame nobody.
       if (event->reason != Errc::peer_unreachable && event->reason != Errc::peer_exited) continue;
-      for (const membership::Member& member : view_->members) {
+      for (const membership::Member& member : ranks_) {
         if (member.application() == event->address || member.collectives() == event->address) failed = member.slot;
       }
     }
@@ -244,31 +315,39 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   // A job of one begins anew with each restart, and only the rank's record knows what was saved before.
   if (job_.launch.size > 1) job_.ledger->learn(view->checkpoints);
   if (job_.collectives) job_.collectives->close();
-  if (view->epoch != 0) endpoints_.enter(view->epoch);
+  follow_views();
+  Table<membership::Member> ranks = view->ranks_with(slot_);
+  const std::uint32_t epoch = view->epoch_of(slot_);
+  if (epoch != 0) endpoints_.enter(epoch);
   job_.begin_epoch_of_regions(messaging::RegionTable::Revoking::all);
   view_ = std::move(view);
-  job_.rank = static_cast<Rank>(view_->position_of(slot_));
-  job_.size = static_cast<std::uint32_t>(view_->members.size());
+  ranks_ = std::move(ranks);
+  epoch_ = epoch;
+  job_.rank = static_cast<Rank>(view_->rank_of(slot_, slot_).value_or(0));
+  job_.size = static_cast<std::uint32_t>(ranks_.size());
+  job_.leaving.clear();
+  wanted_size_ = 0;
+  is_leaving_ = false;
   entered_.reset();
 }
 
 void Survival::open_world() {
   if (job_.collectives) job_.collectives->close();  // If an earlier attempt left this one, the epoch ends with it.
   std::vector<Address> controls, monitors;
-  controls.reserve(view_->members.size());
+  controls.reserve(ranks_.size());
   monitors.reserve(view_->members.size());
-  for (const membership::Member& member : view_->members) {
+  for (const membership::Member& member : ranks_) {
     job_.list_rank(member.application(), member.collectives(), member.incarnation);
     controls.push_back(member.collectives());
-    monitors.push_back(member.monitor);
   }
+  for (const membership::Member& member : view_->members) monitors.push_back(member.monitor);
   monitor_.set_relays(std::move(monitors));
   job_.start_collectives();
   job_.world = job_.collectives->make_group(
-      collectives::derive_context({}, view_->epoch),
+      collectives::derive_context({}, epoch_, team()),
       std::make_shared<const collectives::Layout>(std::move(controls), &job_.tables), job_.rank);
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
-  if (view_->epoch != 0) all_entered_ = job_.world->async_barrier();
+  if (epoch_ != 0) all_entered_ = job_.world->async_barrier();
   entered_ = now();
 }
 
@@ -288,13 +367,67 @@ bool Survival::await_the_others(Time deadline, const std::function<void()>& on_w
 }
 
 void Survival::revoke() {
-  const std::uint32_t epoch = view_->epoch;
+  const std::uint32_t epoch = epoch_;
   const membership::Slot failed = last_failed_peer();
   monitor_.with_membership([&](Membership& membership) {
-    if (membership.view()->epoch == epoch) membership.revoke(failed);
+    if (membership.epoch() == epoch) membership.revoke(failed);
   });
   prepare(epoch + 1);
   if (job_.collectives) job_.collectives->revoke_calls(revocation());
+}
+
+std::vector<std::uint32_t> Survival::dropped_ranks() const {
+  const membership::Team* team = view_->roster.team_of(slot_);
+  return team != nullptr ? view_->roster.dropped_places(*team) : view_->empty_slots(job_.launch.size);
+}
+
+std::uint32_t Survival::wanted_size(std::optional<int> size) const {
+  if (size && *size < 1) throw Error(Errc::invalid_argument, fmt::format("a job cannot be resized to {} ranks", *size));
+  if (!view_->is_elastic()) return 0;
+  const std::uint32_t usual = view_->has_teams() ? view_->roster.team_size : job_.launch.size;
+  return size ? std::min(static_cast<std::uint32_t>(*size), job_.launch.size) : usual;
+}
+
+bool Survival::should_resize(std::optional<int> size, const OnWait& on_wait) {
+  const bool has_room = job_.size < wanted_size(size);
+  const auto has_spares = [](const Membership& membership) { return membership.spares() != 0; };
+  std::array<std::uint8_t, 2> reasons{notice() != Notice::none, has_room && monitor_.wait_until(has_spares, now())};
+  const auto world = job_.world->state();
+  world->run({Collective::Kind::all_reduce, reasons, reasons, ReduceOp::max}, {}, on_wait);
+  const auto [some_leave, may_grow] = reasons;
+  if (some_leave == 0) return may_grow != 0;
+  // For each rank, its notice and its launcher's process.
+  const std::array<int, 2> own{static_cast<int>(notice()), getppid()};
+  std::vector<int> all(2 * std::size_t{job_.size});
+  world->run({Collective::Kind::all_gather, own, all}, {}, on_wait);
+  const auto notice_of = [&](std::size_t rank) { return static_cast<Notice>(all[2 * rank]); };
+  const auto launcher_of = [&](std::size_t rank) { return std::pair(ranks_[rank].monitor.ip, all[2 * rank + 1]); };
+  std::set<std::pair<Ip, int>> launchers;
+  for (Rank rank = 0; rank < job_.size; ++rank) {
+    if (notice_of(rank) == Notice::for_launcher) launchers.insert(launcher_of(rank));
+  }
+  job_.leaving.clear();
+  for (Rank rank = 0; rank < job_.size; ++rank) {
+    if (notice_of(rank) != Notice::none || launchers.contains(launcher_of(rank)))
+      job_.leaving.push_back(static_cast<int>(rank));
+  }
+  return true;
+}
+
+// A rank that has passed the barrier knows that all have entered it, so its revocation fails no other call.
+void Survival::resize(std::optional<int> size, const OnWait& on_wait) {
+  wanted_size_ = wanted_size(size);
+  is_leaving_ = std::ranges::binary_search(job_.leaving, static_cast<int>(job_.rank));
+  try {
+    job_.world->state()->run({}, {}, on_wait);
+  } catch (const PeerFailed&) {
+    return revoke();  // After a true failure nobody is dismissed, since the checkpoint may need the leavers' copies.
+  }
+  std::vector<membership::Slot> slots;
+  for (const int rank : job_.leaving) slots.push_back(ranks_[rank].slot);
+  const auto leavers = membership::SlotSet::of_all(std::move(slots));
+  monitor_.with_membership([&](Membership& membership) { membership.dismiss(leavers, epoch_); });
+  revoke();
 }
 
 Recovery Survival::recover(const RecoveryOptions& options) {
@@ -303,9 +436,10 @@ Recovery Survival::recover(const RecoveryOptions& options) {
     called_ = now();
     reminder_.emplace();
   }
-  if (!unreported_ && agree_on_next_epoch(options, deadline)) {
+  if (!unreported_ && (has_left_ || agree_on_next_epoch(options, deadline))) {
+    if (has_left_) return {.has_left = true};
     const std::shared_ptr<const View> next = last_running_view();
-    Recovery recovery{.lost = next->ranks_lost_since(*view_), .replacements = next->ranks_admitted()};
+    Recovery recovery{.lost = next->ranks_lost_since(*view_, slot_), .replacements = next->ranks_admitted(slot_)};
     enter_epoch(next);
     unreported_ = std::move(recovery);
   }
@@ -327,25 +461,26 @@ void Survival::log_recovery() {
   int first_survivor = 0;
   while (std::ranges::binary_search(unreported_->replacements, first_survivor)) ++first_survivor;
   Log(job_.fabric.settings())
-      .write(
-          static_cast<int>(job_.rank) == first_survivor ? LogLevel::warn : LogLevel::info,
-          "rank {} is in epoch {}, with {} lost and {} new; seconds since it learned of the failure: called `recover` "
-          "{:.2f}, agreed on the lost {:.2f}, all were ready {:.2f}, entered {:.2f}, all had entered {:.2f}",
-          job_.rank, view_->epoch, unreported_->lost.size(), unreported_->replacements.size(), after(*called_),
-          after(milestones.halted), after(milestones.resumed), after(*entered_), after(now()));
+      .write(static_cast<int>(job_.rank) == first_survivor ? LogLevel::warn : LogLevel::info,
+             "rank {}{} is in epoch {}, with {} lost and {} new; seconds since it learned of the failure: called "
+             "`recover` "
+             "{:.2f}, agreed on the lost {:.2f}, all were ready {:.2f}, entered {:.2f}, all had entered {:.2f}",
+             job_.rank, teams_ ? fmt::format(" of team {}", team()) : "", epoch_, unreported_->lost.size(),
+             unreported_->replacements.size(), after(*called_), after(milestones.halted), after(milestones.resumed),
+             after(*entered_), after(now()));
 }
 
 // As above, the lowest rank that is left speaks for all.
 void Survival::remind() {
   const std::optional<long> seconds = reminder_ ? reminder_->take() : std::nullopt;
   if (!seconds) return;
-  const auto [speaks, what] = monitor_.with_membership([](Membership& membership) {
+  const auto [speaks, what] = monitor_.with_membership([this](Membership& membership) {
     const membership::SlotSet suspected = membership.news().suspicions.suspected();
     const auto is_below = [&](const membership::Member& member) {
-      return member.slot < membership.self().slot && !suspected.contains(member.slot);
+      return member.slot < slot_ && membership.view()->contains(member) && !suspected.contains(member.slot);
     };
-    return std::pair(std::ranges::none_of(membership.view()->members, is_below),
-                     what_recovery_awaits(*membership.view(), suspected));
+    return std::pair(std::ranges::none_of(ranks_, is_below),
+                     what_recovery_awaits(vacancies_of(*membership.view(), slot_), suspected));
   });
   Log(job_.fabric.settings())
       .write(speaks ? LogLevel::warn : LogLevel::info, "recovering: waited {} s so far for {}", *seconds, what);
@@ -354,16 +489,15 @@ void Survival::remind() {
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
   const auto wish_for = [this](Wish wish) {
     const membership::SavedNames saved = job_.ledger->saved();
-    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch, saved); });
+    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, epoch_, saved, wanted_size_); });
   };
   const auto over = [this](const Membership& membership) {
-    return membership.standing() != Standing::member || membership.finished() ||
-           membership.last_running_view()->epoch > view_->epoch;
+    return membership.standing() != Standing::member || membership.finished() || membership.epoch() > epoch_;
   };
-  if (has_finished()) throw Error(Errc::closed, "the job has finished");
+  if (has_finished() && !is_leaving_) throw Error(Errc::closed, "the job has finished");
   revoke();
   // Once we have said that we are ready, a completion may be the news that the next epoch is over too.
-  if (std::exchange(emptied_in_, view_->epoch) != view_->epoch) discard_completions();
+  if (std::exchange(emptied_in_, epoch_) != epoch_) discard_completions();
 
   const Time waiting_ends = deadline_after(*called_, options.wait_for_replacements);
   wish_for(options.wait_for_replacements <= Duration::zero() ? Wish::shrink : Wish::replace_all);
@@ -371,19 +505,26 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
       !wait(over, waiting_ends, options.on_wait))
     wish_for(Wish::replace_some);
   if (!wait(over, deadline, options.on_wait)) return false;
+  const auto is_out = [](const Membership& membership) { return membership.finished() || membership.is_out(); };
+  // Those that stay may be too few to decide without us, so they must know that it is decided.
+  if (is_leaving_ && monitor_.wait_until(is_out, now()))
+    return has_left_ =
+               wait([this](const Membership&) { return monitor_.neighbours_know(); }, deadline, options.on_wait);
   throw_unless_member();
   if (has_finished()) throw Error(Errc::closed, "the job has finished");
   return true;
 }
 
 void Survival::finish(const std::function<void()>& on_wait) {
+  if (has_left_) return;
   // The process may exit on return, and a rank that has not waited for its requests may still need our last messages.
   if (job_.collectives && job_.collectives->idle()) job_.collectives->flush(on_wait);
-  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, view_->epoch); });
+  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, epoch_); });
   bool finished = false;
   const auto decided = [&](const Membership& membership) {
     finished = membership.finished();
-    return membership.standing() != Standing::member || membership.view()->number != view_->number;
+    return finished || membership.standing() != Standing::member || membership.is_halted() ||
+           membership.epoch() != epoch_;
   };
   wait(decided, kNever, on_wait);
   if (finished) {
@@ -392,7 +533,7 @@ void Survival::finish(const std::function<void()>& on_wait) {
     return;
   }
   throw_unless_member();
-  prepare(view_->epoch + 1);
+  prepare(epoch_ + 1);
   const Status reason = revocation();
   throw PeerFailed(Errc::revoked, "the job cannot finish: " + reason.describe(), reason.failed_rank());
 }

@@ -12,19 +12,22 @@
 #include "job/bootstrap/join_wait.hpp"
 #include "job/recovery/epoch_endpoints.hpp"
 #include "job/recovery/monitor.hpp"
+#include "job/recovery/teams.hpp"
 #include "sennit/job.hpp"
 
 namespace sennit::recovery {
 
 /// What `Survival::join` throws if this process must begin joining anew, with other endpoints.
 struct StartOver : std::exception {};
+/// What it throws in a spare that will never be needed.
+struct NotNeeded : std::exception {};
 
 class Survival {
  public:
   /// Sets up this rank's failure monitor. The endpoints in `job` must already be open. If the job has more than one
   /// rank, `job.root` must hold the bootstrap server's address.
   explicit Survival(bootstrap::JobState& job);
-  ~Survival() { all_entered_.detach(); }
+  ~Survival();
 
   /// Starts the job with the others, or else replaces a member of the one that is running.
   /// It throws `StartOver` if the root's name has begun to resolve, or if the job that it found was the one before
@@ -32,23 +35,36 @@ class Survival {
   void join(const bootstrap::JoinWait& wait);
   void revoke();
   Recovery recover(const RecoveryOptions& options);
+  bool should_resize(std::optional<int> size, const OnWait& on_wait);
+  void resize(std::optional<int> size, const OnWait& on_wait);
   void finish(const std::function<void()>& on_wait);
   /// Closes the endpoints and finishes the job. Its destructor calls this, unless an exception is in flight.
   void leave() noexcept;
   bool has_finished() { return monitor_.wait_until(&membership::Membership::finished, now()); }
-  std::uint32_t epoch() const { return view_->epoch; }
-  const membership::View& view() const { return *view_; }
+  std::uint32_t epoch() const { return epoch_; }
+  int team() const { return view_->has_teams() ? static_cast<int>(view_->roster.team_of(slot_)->number) : 0; }
+  /// Null unless the job has teams.
+  Teams* teams() { return teams_.get(); }
+  /// As `Job::dropped_ranks`.
+  std::vector<std::uint32_t> dropped_ranks() const;
 
  private:
   /// Waits until the monitor has a view: the job's first, from the address table, or a later one from a member.
   void find_job(const bootstrap::JoinWait& wait);
   void register_rank(const bootstrap::JoinWait& wait);
+  /// For a process that the job does not start with, and that therefore has nothing to tell the bootstrap server.
+  void find_job_as_spare(const bootstrap::JoinWait& wait);
+  void throw_unless_needed();
+  void follow_views(Status status = {}) noexcept;
+  /// The size to which the team may grow, if the program has asked for this one.
+  std::uint32_t wanted_size(std::optional<int> size) const;
   /// Returns the wait's deadline, put off by the time for which a live job has kept this rank's place open.
   Time await_admission(const bootstrap::JoinWait& wait);
   /// Throws if all the members that this candidate was referred to have exited, and no others have turned up since.
   void give_up_dead_job();
-  /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
-  void prepare(std::uint32_t epoch);
+  /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it. Returns whether that was
+  /// new.
+  bool prepare(std::uint32_t epoch);
   /// The status with which operations fail when the epoch ends: `revoked`, with the rank that the monitor knows to have
   /// failed.
   Status revocation();
@@ -61,8 +77,8 @@ class Survival {
   /// Lists the new epoch's ranks and makes their group, which needs memory, descriptors and a thread. If it throws, the
   /// next `recover` tries again, and still reports the recovery.
   void open_world();
-  /// Waits until the members have agreed on the next epoch. Returns false if the deadline comes first, as
-  /// `await_the_others` does.
+  /// Waits until the members have agreed on the next epoch, or on this rank's leaving. Returns false if the deadline
+  /// comes first, as `await_the_others` does.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);
   void log_recovery();
@@ -76,11 +92,17 @@ class Survival {
   const membership::Slot slot_ = job_.rank;  ///< The rank that the launcher gave this process.
   /// The view of the epoch that the application is in. Null until it has joined.
   std::shared_ptr<const membership::View> view_;
+  Table<membership::Member> ranks_;  ///< The members of this rank's team in that view.
+  std::uint32_t epoch_ = 0;
+  /// What `resize` has asked of the next recovery: a size, and whether this rank is to leave.
+  std::uint32_t wanted_size_ = 0;
+  bool is_leaving_ = false, has_left_ = false;
   const bool is_restart_ = job_.record.read().has_value();  ///< Whether the rank's last process has left a record.
   std::optional<Time> found_dead_;  ///< Since when all the members that this candidate was referred to have been gone.
   /// Whether this process has found the job. Until it has, `join` uses the job's endpoints.
   std::atomic<bool> joined_ = false;
   EpochEndpoints endpoints_{job_};
+  const std::unique_ptr<Teams> teams_;
   sennit::Request all_entered_;  ///< The barrier with which each epoch after the first begins.
   /// What `recover` will return. It is set from entering an epoch until `recover` has returned.
   std::optional<Recovery> unreported_;

@@ -47,6 +47,10 @@ TEST(Python, ACheckpointOnDiskIsRestoredByASmallerJobAndSoIsTheSample) {
   EXPECT_EQ(occurrences(result, "restored 1"), 3) << result;
 }
 
+TEST(Python, ATeamReplacesALeavingRankByASpareWhileAnotherGoesOn) {
+  expect_all_ok(python("-n 5", "tests/bindings/python/teams.py"), 4);
+}
+
 TEST(Python, ACheckpointGoesOnAfterARefresh) {
   expect_all_ok(python("-n 3 --restart 1", "tests/bindings/python/refreshed_checkpoint.py"), 3);
 }

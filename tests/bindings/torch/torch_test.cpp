@@ -147,6 +147,10 @@ TEST(Torch, ALoopOfSeveralPhasesGoesOnFromItsLastCommit) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST(Torch, TrainingGrowsAndLosesARankOnNoticeWithoutRepeatingAStep) {
+  expect_all_ok(script("sennit run -n 4 --start-with 2 --notice USR1 -- $python $here/growing.py"), 3);
+}
+
 TEST(Torch, TrainingGoesOnWithFewerRanks) {
   expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/surviving.py shrink || true"), 2);
 }

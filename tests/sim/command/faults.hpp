@@ -7,6 +7,7 @@ namespace sennit::tool {
 /// `sennit sim faults`.
 void define_sim_faults(CLI::App& command);
 void define_sim_survival(CLI::App& command);
+void define_sim_elastic(CLI::App& command);
 void define_sim_checkpoints(CLI::App& command);
 void define_sim_power_cuts(CLI::App& command);
 

@@ -13,6 +13,7 @@ namespace sennit::sim {
   X(operations) X(operations_failed) X(restarts) X(orderly_closes) X(clock_wraps) \
   X(packets_lost) X(queue_drops) X(socket_drops)
 #define SENNIT_SURVIVAL_MARKS(X) X(recoveries) X(ranks_written_off) X(ranks_stranded) X(jobs_finished)
+#define SENNIT_ELASTIC_MARKS(X) X(seats_taken_by_spares) X(seats_added) X(ranks_left) X(teams_begun) X(teams_gone)
 #define SENNIT_CHECKPOINT_MARKS(X) \
   X(saves_returned) X(saves_interrupted) X(saves_returned_only_elsewhere) X(restores_returned) X(restores_interrupted) \
   X(parts_inherited) X(corrupt_copies) X(losses_reported)
@@ -25,6 +26,7 @@ struct Marks {
 #define SENNIT_FIELD(name) std::uint64_t name = 0;
   SENNIT_SIM_MARKS(SENNIT_FIELD)
   SENNIT_SURVIVAL_MARKS(SENNIT_FIELD)
+  SENNIT_ELASTIC_MARKS(SENNIT_FIELD)
   SENNIT_CHECKPOINT_MARKS(SENNIT_FIELD)
   SENNIT_POWER_CUT_MARKS(SENNIT_FIELD)
 #undef SENNIT_FIELD
@@ -53,6 +55,13 @@ struct Marks {
   void for_each_of_power_cuts(Visit visit) const {
 #define SENNIT_VISIT(name) visit(#name, name);
     SENNIT_POWER_CUT_MARKS(SENNIT_VISIT)
+#undef SENNIT_VISIT
+  }
+  /// Calls `visit(name, count)` for the further ones of an elastic job.
+  template <class Visit>
+  void for_each_of_elastic(Visit visit) const {
+#define SENNIT_VISIT(name) visit(#name, name);
+    SENNIT_ELASTIC_MARKS(SENNIT_VISIT)
 #undef SENNIT_VISIT
   }
   /// Calls `visit(name, count)` for those that only a survival run with a `CombinedPlan` is sure to reach.

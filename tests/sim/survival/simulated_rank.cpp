@@ -56,6 +56,18 @@ void SimulatedRank::tell(std::function<void(Membership&)> action) {
   monitor_.process.wake(world_.now());
 }
 
+void SimulatedRank::resize(const membership::SlotSet& leaving, std::uint32_t size) {
+  wanted_size_ = size;
+  tell([leaving, epoch = membership_.epoch()](Membership& membership) { membership.dismiss(leaving, epoch); });
+}
+
+void SimulatedRank::wait_as_spare() {
+  if (!std::exchange(is_spare_, true))
+    tell([](Membership& membership) {
+      if (membership.standing() == Standing::candidate) membership.set_wish(Wish::replace_all, 0);
+    });
+}
+
 void SimulatedRank::pause_until(Time end) {
   paused_until_ = std::max(paused_until_, end);
   monitor_.process.pause_until(end);
@@ -91,25 +103,28 @@ void SimulatedRank::follow_membership(Time now) {
     return;
   }
   if (!membership_.view()) return;
-  const std::uint32_t epoch = membership_.view()->epoch;
+  if (standing == Standing::candidate && membership_.view()->is_elastic()) return wait_as_spare();
+  const std::uint32_t epoch = membership_.epoch();
+  if (std::exchange(is_spare_, false) && epoch != 0) open_epoch(epoch);
   if (membership_.revoked() && epoch_->number <= epoch) {
     open_epoch(epoch + 1);
     recovers_at_ = now + any_magnitude(world_.random, program_.most_computing);
     settles_at_ = kNever;
   }
   if (!membership_.revoked()) settles_at_ = kNever;
+  if (std::exchange(epoch_seen_, epoch) != epoch) wanted_size_ = 0;
   if (!membership_.revoked() && !epoch_->engine) epoch_->station->process.wake(now);
   const bool shrinks = program_.wait_for_replacements == Duration::zero();
   if (now >= recovers_at_) {
     recovers_at_ = kNever;
     if (!shrinks && program_.wait_for_replacements != kForever) settles_at_ = now + program_.wait_for_replacements;
     tell([this, shrinks, epoch](Membership& membership) {
-      membership.set_wish(shrinks ? Wish::shrink : Wish::replace_all, epoch, application_->checkpoints());
+      membership.set_wish(shrinks ? Wish::shrink : Wish::replace_all, epoch, application_->checkpoints(), wanted_size_);
     });
   } else if (now >= settles_at_) {
     settles_at_ = kNever;
     tell([this, epoch](Membership& membership) {
-      membership.set_wish(Wish::replace_some, epoch, application_->checkpoints());
+      membership.set_wish(Wish::replace_some, epoch, application_->checkpoints(), wanted_size_);
     });
   }
 }
@@ -120,10 +135,15 @@ void SimulatedRank::open_epoch(std::uint32_t number) {
   epoch_->station.emplace(world_, program_, node_ + 1, number, [this](Time now) { return run_application(now); });
 }
 
-void SimulatedRank::begin_collectives(const membership::View& view) {
+void SimulatedRank::begin_collectives(const membership::View& whole) {
+  const membership::Slot slot = membership_.self().slot;
+  // The application sees only its team.
+  membership::View view = whole;
+  view.members = whole.ranks_with(slot);
+  view.epoch = whole.epoch_of(slot);
   std::vector<Address> addresses;
   for (const membership::Member& member : view.members) addresses.push_back(member.collectives());
-  const auto rank = static_cast<collectives::Rank>(view.position_of(membership_.self().slot));
+  const auto rank = static_cast<collectives::Rank>(whole.rank_of(slot, slot).value());
   collectives::Engine& engine = epoch_->engine.emplace(epoch_->station->channel);
   collectives::Communicator& group =
       engine.add_group({}, std::make_shared<const collectives::Layout>(std::move(addresses)), rank);
@@ -135,7 +155,7 @@ void SimulatedRank::begin_collectives(const membership::View& view) {
 Time SimulatedRank::run_application(Time now) {
   Epoch& epoch = *epoch_;
   const auto& view = membership_.last_running_view();
-  if (!view || view->epoch != epoch.number) return kNever;
+  if (!view || view->epoch_of(membership_.self().slot) != epoch.number) return kNever;
   if (!epoch.engine) begin_collectives(*view);
   const auto end_with = [&](std::function<void(Membership&)> action) {
     epoch.ended = true;
@@ -153,7 +173,7 @@ Time SimulatedRank::run_application(Time now) {
       world_.trace.say("{}: {}", name(),
                        (*failed)->failure()->describe([](collectives::Rank rank) { return int(rank); }));
       end_with([number](Membership& membership) {
-        if (membership.view()->epoch == number) membership.revoke();
+        if (membership.epoch() == number) membership.revoke();
       });
       continue;
     }

@@ -42,6 +42,8 @@ class SimulatedRank {
   /// Runs the action in the monitor's next turn.
   void tell(std::function<void(membership::Membership&)> action);
   void pause_until(Time end);
+  /// Does what `Job::resize` does once its barrier has returned.
+  void resize(const membership::SlotSet& leaving, std::uint32_t size);
   /// Whether a real process would have exited by now.
   bool over() const;
   std::uint64_t calls_done() const { return calls_done_; }
@@ -75,9 +77,10 @@ class SimulatedRank {
 
   Time run_monitor(Time now);
   void follow_membership(Time now);
+  void wait_as_spare();
   void open_epoch(std::uint32_t number);
   Time run_application(Time now);
-  void begin_collectives(const membership::View& view);
+  void begin_collectives(const membership::View& whole);
 
   World& world_;
   const SurvivingProgram& program_;
@@ -89,6 +92,8 @@ class SimulatedRank {
   std::unique_ptr<Application> application_;
   std::unique_ptr<Epoch> epoch_;
   std::uint64_t calls_done_ = 0;
+  std::uint32_t epoch_seen_ = 0, wanted_size_ = 0;
+  bool is_spare_ = false;
   Time recovers_at_ = kNever, settles_at_ = kNever, leaves_at_ = kNever, paused_until_{};
   Station monitor_;
 };

@@ -8,6 +8,7 @@
 #include "sim/faults/plan.hpp"
 #include "sim/survival/checkpointing_application.hpp"
 #include "sim/survival/combined_plan.hpp"
+#include "sim/survival/roster_checker.hpp"
 #include "sim/survival/simulated_rank.hpp"
 #include "sim/survival/simulated_tables.hpp"
 #include "sim/survival/write_off_checker.hpp"
@@ -90,6 +91,20 @@ class SurvivalRun {
     return *this;
   }
 
+  SurvivalRun& made_elastic() {
+    shape_.first_size = 1 + random_.below(program_.slots);
+    if (random_.chance(0.5)) shape_.team_size = 1 + random_.below(std::min(shape_.first_size, 4U));
+    // Another team may take the restart that one is waiting for.
+    if (shape_.team_size != 0 && program_.wait_for_replacements == kForever) program_.wait_for_replacements = 5s;
+    for (membership::Slot slot = shape_.first_size; slot < program_.slots; ++slot) {
+      later(any_magnitude(random_, program_.most_computing * program_.calls),
+            [this, slot] { inquire(start(slot, slot / ranks_per_host_)->process->membership().self()); });
+    }
+    for (int resizes = pick(random_, {0, 1, 2, 5}); resizes > 0; --resizes)
+      later(random_.between(Duration(), 2 * program_.most_computing * program_.calls + 200ms), [this] { resize(); });
+    return *this;
+  }
+
   RunResult run() {
     RunResult result;
     try {
@@ -130,13 +145,13 @@ class SurvivalRun {
       later(any_magnitude(random_, program_.most_computing), [this, climate] { spoil_a_link(climate); });
     if (combined_) world_.trace.say("{}", combined_->describe());
     std::vector<membership::Member> founders;
-    for (membership::Slot slot = 0; slot < program_.slots; ++slot) {
+    for (membership::Slot slot = 0; slot < (shape_.first_size != 0 ? shape_.first_size : program_.slots); ++slot) {
       const bool round_robin = wide_ && program_.seed % 5 == 0;
       const std::uint32_t even = round_robin ? slot % world_.topology().hosts : slot / ranks_per_host_;
       const std::uint32_t host = uneven_ ? random_.below(world_.topology().hosts) : even;
       founders.push_back(start(slot, host)->process->membership().self());
     }
-    const View view = View::found(std::move(founders));
+    const View view = View::found(std::move(founders), shape_);
     for (Rank& rank : ranks_) rank.process->tell([view](Membership& membership) { membership.found(view); });
     healed_ = world_.now();
     later(any_magnitude(random_, program_.most_computing * program_.calls / 2 + 1ms), [this] { strike(nullptr); });
@@ -183,6 +198,7 @@ class SurvivalRun {
   }
 
   void remove(Rank& rank) {
+    roster_.struck(rank.process->membership().self());
     gone_.insert(rank.process->membership().self());
     last_words_[rank.process->membership().self()] = world_.witnesses.last_words_at(rank.process->node());
     write_offs_.exited(rank.process->membership().self(), world_.now());
@@ -202,6 +218,30 @@ class SurvivalRun {
       ++marks_.restarts;
       inquire(start(slot, host)->process->membership().self());
     });
+  }
+
+  /// Some of a team's members leave, and it asks for spares. Only one member's word is needed for either.
+  void resize() {
+    if (ranks_.empty()) return;
+    SimulatedRank& caller = *std::next(ranks_.begin(), random_.below(ranks_.size()))->process;
+    const Membership& membership = caller.membership();
+    if (membership.standing() != Standing::member || membership.revoked() || membership.finished()) return;
+    membership::SlotSet leaving;
+    const double share = pick(random_, {0.0, 0.3, 0.8});
+    for (const membership::Member& member : membership.view()->ranks_with(membership.self().slot)) {
+      if (!random_.chance(share)) continue;
+      leaving |= membership::SlotSet::of(member.slot);
+      dismissed_.insert(member);
+    }
+    const std::uint32_t size = 1 + random_.below(program_.slots);
+    world_.trace.say("{} resizes to {}, and {} leave", caller.name(), size, leaving.size());
+    roster_.resized(membership.self(), size);
+    roster_.struck(membership.self());
+    harmless_ = false;
+    has_resized_ = true;
+    if (has_had_outage_) roster_.allow_any_halt();
+    healed_ = std::max(healed_, world_.now());
+    caller.resize(leaving, size);
   }
 
   /// What the contact points do. A replacement that finds no job for a while gives up.
@@ -236,15 +276,18 @@ class SurvivalRun {
     }
     if (!rank.process->over() || std::exchange(rank.leaving, true)) return;
     const Standing standing = membership.standing();
-    marks_.ranks_written_off += standing == Standing::written_off;
+    (dismissed_.contains(self) ? marks_.ranks_left : marks_.ranks_written_off) += standing == Standing::written_off;
+    const bool is_spare = standing == Standing::not_needed && membership.view()->is_elastic();
+    // A spare that was admitted and lost before it heard of that is restarted, as one that was written off is.
+    const bool restarts = standing == Standing::written_off || standing == Standing::stranded ||
+                          (is_spare && membership.view()->phase != membership::Phase::finished);
     marks_.ranks_stranded += standing == Standing::stranded;
     if (standing == Standing::written_off && !gone_.contains(self) && views_.rbegin()->second.contains(self))
       throw Violation("survival-write-off", "{} takes itself for written off", rank.process->name());
-    if (standing != Standing::member && harmless_)
+    if (standing != Standing::member && !is_spare && harmless_)
       throw Violation("survival-no-needless-failure", "{} was written off", rank.process->name());
-    later({}, [this, self, standing] {
-      if (Rank* leaving = find(self))
-        end(*leaving, standing == Standing::written_off || standing == Standing::stranded);
+    later({}, [this, self, restarts] {
+      if (Rank* leaving = find(self)) end(*leaving, restarts);
     });
   }
 
@@ -259,12 +302,15 @@ class SurvivalRun {
     if (!is_new || view.number == 0) return;
     marks_.recoveries += view.phase == membership::Phase::running;
     marks_.jobs_finished += view.phase == membership::Phase::finished;
-    if (harmless_ && view.phase != membership::Phase::finished)
+    if (harmless_ &&
+        (view.has_teams() ? view.phase == membership::Phase::halted : view.phase != membership::Phase::finished))
       throw Violation("survival-no-needless-failure", "the job halted");
     const View& before = known == views_.begin() ? view : std::prev(known)->second;
     for (const membership::Member& member : before.members) {
-      if (!view.contains(member) && !gone_.contains(member)) write_offs_.check(before, member, world_.now());
+      if (!view.contains(member) && !gone_.contains(member) && !dismissed_.contains(member))
+        write_offs_.check(before, member, world_.now());
     }
+    if (view.is_elastic() && before.number + 1 == view.number) roster_.check(before, view);
   }
 
   /// Nobody gives up for want of a quorum that it has.
@@ -275,13 +321,18 @@ class SurvivalRun {
   }
 
   /// Ten seconds after a fault, every other member knows, unless another outage has got in the way of the news.
-  void check_notice(std::uint32_t epoch, int fault, const std::vector<membership::Member>& asleep) {
+  /// With teams, only those of the victim's team need to.
+  void check_notice(const View& view, membership::Slot victim, int fault,
+                    const std::vector<membership::Member>& asleep) {
+    const std::uint32_t epoch = view.epoch_of(victim);
+    const Table<membership::Member> team = view.ranks_with(victim);
     const auto interferes = [&](const auto& end) { return end.first != fault && end.second > world_.now() - kNotice; };
     if (std::ranges::any_of(outage_ends_, interferes)) return;
     for (const Rank& rank : ranks_) {
       const Membership& membership = rank.process->membership();
       if (std::ranges::count(asleep, membership.self()) != 0 || !membership.view()) continue;
-      if (membership.view()->epoch > epoch || membership.revoked() || membership.finished()) continue;
+      if (view.has_teams() && std::ranges::count(team, membership.self()) == 0) continue;
+      if (membership.epoch() > epoch || membership.revoked() || membership.finished()) continue;
       throw Violation("survival-notice", "{} has not learned of the failure", rank.process->name());
     }
   }
@@ -336,8 +387,14 @@ class SurvivalRun {
     const Membership& victims = victim->process->membership();
     const std::shared_ptr<const View> view = victims.standing() == Standing::member ? victims.view() : nullptr;
     bool noticeable = length > kNotice;
-    harmless_ = first && length < kHarmless;
-    switch (random_.below(hosts > 1 ? 7 : 4)) {
+    harmless_ = first && length < kHarmless && !has_resized_;
+    const membership::Slot slot = victims.self().slot;
+    const auto kind = random_.below(hosts > 1 ? 7 : 4);
+    // With a second fault, those that are left may lack a quorum.
+    if (std::exchange(has_had_outage_, has_had_outage_ || kind > 1) || (kind > 1 && (!first || has_resized_)) ||
+        kind == 3 || kind == 6)
+      roster_.allow_any_halt();
+    switch (kind) {
       case 0:
       case 1:
         harmless_ = false;
@@ -348,6 +405,7 @@ class SurvivalRun {
         world_.trace.say("{} is paused for {:.3f} s", victim->process->name(), to_seconds(length));
         victim->process->pause_until(world_.now() + length);
         asleep.push_back(victim->process->membership().self());
+        may_halt_for(view, [&](const membership::Member& member) { return member == asleep.back(); });
         write_offs_.paused(asleep.back(), world_.now(), world_.now() + length);
         outage_ends_[struck_] = world_.now() + length;
         break;
@@ -360,7 +418,9 @@ class SurvivalRun {
       case 5: {
         const bool one_way = random_.chance(0.2);
         const std::uint32_t side = 1 + random_.below((1U << hosts) - 2);
-        noticeable = noticeable && view && divides(side, *view);
+        noticeable = noticeable && view && divides(side, view->ranks_with(slot));
+        if (one_way) roster_.allow_any_halt();
+        may_halt_for(view, [&](const membership::Member& member) { return is_inside(side, member); });
         partition(side, length, one_way);
         break;
       }
@@ -370,18 +430,36 @@ class SurvivalRun {
     }
     healed_ = std::max(healed_, world_.now() + length);
     if (view && noticeable)
-      later(kNotice, [this, epoch = view->epoch, fault = struck_, asleep] { check_notice(epoch, fault, asleep); });
+      later(kNotice, [this, view, slot, fault = struck_, asleep] { check_notice(*view, slot, fault, asleep); });
     if (random_.chance(0.5)) later(any_magnitude(random_, kLongestFault), [this] { strike(nullptr); });
   }
 
-  bool divides(std::uint32_t side, const View& view) const {
-    const auto is_inside = [&](const membership::Member& member) {
-      return (side >> world_.topology().host_of(world_.topology().node_at(member.monitor)) & 1) != 0;
-    };
-    return std::ranges::any_of(view.members, is_inside) && !std::ranges::all_of(view.members, is_inside);
+  bool is_inside(std::uint32_t side, const membership::Member& member) const {
+    return (side >> world_.topology().host_of(world_.topology().node_at(member.monitor)) & 1) != 0;
+  }
+
+  bool divides(std::uint32_t side, const Table<membership::Member>& members) const {
+    const auto inside = [&](const membership::Member& member) { return is_inside(side, member); };
+    return std::ranges::any_of(members, inside) && !std::ranges::all_of(members, inside);
+  }
+
+  /// An outage parts some members from the rest. Only teams with a member outside the quorum may halt for it.
+  void may_halt_for(const std::shared_ptr<const View>& view,
+                    const std::function<bool(const membership::Member&)>& is_apart) {
+    if (!view) return roster_.allow_any_halt();
+    roster_.outage_began();
+    membership::SlotSet apart;
+    for (const membership::Member& member : view->members) {
+      if (is_apart(member)) apart.append(member.slot);
+    }
+    const bool are_quorum = membership::is_quorum(*view, apart);
+    for (const membership::Member& member : view->members) {
+      if (is_apart(member) != are_quorum) roster_.struck(member);
+    }
   }
 
   void spoil_a_link(const Climate& healthy) {
+    roster_.allow_any_halt();
     Climate climate = healthy;
     climate.bad_host = random_.chance(0.5) ? 0 : random_.below(world_.topology().hosts);
     climate.bad_link_loss = pick(random_, {0.6, 0.8, 0.85, 0.88, 0.9, 0.95});
@@ -446,11 +524,17 @@ class SurvivalRun {
   std::map<membership::Member, std::uint64_t> last_words_;  ///< Those of each process that has exited.
   WriteOffChecker write_offs_{world_.topology()};
   Marks marks_;
+  membership::Shape shape_;
+  std::set<membership::Member> dismissed_;
+  bool has_resized_ = false, has_had_outage_ = false;
+  RosterChecker roster_{marks_};
 };
 
 }  // namespace
 
 RunResult run_survival(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).run(); }
+
+RunResult run_elastic(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).made_elastic().run(); }
 
 RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace) {
   return SurvivalRun(seed, trace).with_checkpoints().run();

@@ -24,4 +24,8 @@ RunResult run_survival(std::uint64_t seed, std::FILE* trace = nullptr);
 /// copies.
 RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace = nullptr);
 
+/// The same faults in an elastic job, which has teams in half of the runs. Spares come at any time, and teams resize
+/// and lose members on notice. It also checks the rules of the roster, and that only teams that were struck halt.
+RunResult run_elastic(std::uint64_t seed, std::FILE* trace = nullptr);
+
 }  // namespace sennit::sim

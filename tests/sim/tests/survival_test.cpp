@@ -25,6 +25,12 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
   result.marks.for_each_of_survival([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
 }
 
+TEST(Survival, ElasticJobsAndTeamsKeepTheirRulesUnderAnyFault) {
+  const SeedSweepResult result = run_seed_sweep({.runs = 150, .jobs = kWorkers, .run = run_elastic});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  result.marks.for_each_of_elastic([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
+}
+
 TEST(Survival, SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines) {
   const SeedSweepResult result =
       run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .jobs = kWorkers, .run = run_survival});

@@ -14,6 +14,7 @@
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
+#include "job/recovery/notice.hpp"
 #include "job/recovery/view_records.hpp"
 #include "providers/tcp/tcp_provider.hpp"
 #include "run/supervisor.hpp"
@@ -29,6 +30,8 @@ struct RunOptions {
   int ranks = 1;
   int nodes = 1;
   int node_rank = 0;
+  int first_size = 0;
+  std::string notice = bootstrap::process_environment(bootstrap::kNoticeVariable);
   std::string root;
   std::string join;
   /// It keeps each rank on one CPU, for steadier timings; its gain was not measured, and it has no journal entry. It is
@@ -49,6 +52,7 @@ struct RunOptions {
 
 void check(const RunOptions& options) {
   if (options.node_rank >= options.nodes) throw CLI::ValidationError("--node-rank must be less than --nodes");
+  if (options.first_size > options.ranks) throw CLI::ValidationError("-n is the largest size: at least --start-with");
   if (options.ranks < options.nodes) throw CLI::ValidationError("-n counts all machines' ranks: at least --nodes");
   if (options.nodes > 1 && options.join.empty() && (options.root.empty() || options.root.ends_with(":0"))) {
     throw CLI::ValidationError("--nodes needs --root HOST:PORT, a free UDP port of the machine with --node-rank 0");
@@ -175,6 +179,8 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
     set(bootstrap::kLauncherNetworkVariable, tcp::is_selected(settings) ? "tcp" : "udp");
     set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", rank - first);
+    if (options.first_size != 0) set(bootstrap::kFirstSizeVariable, options.first_size);
+    if (!options.notice.empty()) set(bootstrap::kNoticeVariable, options.notice);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
     if (options.pin) spec.cpu = cpus[(rank - first) % cpus.size()];
     supervisor.start(rank, std::move(spec));
@@ -184,6 +190,8 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
 int run(RunOptions options) {
   check(options);
   options.name = name_of_job(options);
+  if (!bootstrap::trimmed_name(options.notice).empty())
+    options.policy.notice_signal = recovery::notice_signal(options.notice);
   const Settings settings = bootstrap_server_settings(options);
   Supervisor supervisor(options.policy);
   std::optional<bootstrap::BootstrapServer> server;
@@ -227,6 +235,11 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
          "--join", options->join,
          "In place of --root: replace this machine's ranks in a running job, through HOST:PORT of any of its machines")
       ->excludes("--root");
+  app.add_option("--start-with", options->first_size,
+                 "Start the job with this many of its ranks; the others are spares, and their machines may come later")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--notice", options->notice,
+                 "A signal, such as TERM or USR1, on which this machine's ranks leave the job");
   app.add_flag("--pin", options->pin, "Pin each rank to one of the allowed CPUs, in turn");
   app.add_option("--providers", options->providers, "SENNIT_PROVIDERS for the ranks; repeat it, and they take turns")
       ->allow_extra_args(false);

@@ -34,6 +34,7 @@ Supervisor::Supervisor(const FailurePolicy& policy) : policy_(policy) {
     std::signal(SIGHUP, SIG_DFL);
     sigaddset(&signals_, SIGHUP);
   }
+  if (policy.notice_signal != 0) sigaddset(&signals_, policy.notice_signal);
   sigset_t blocked = signals_;
   sigaddset(&blocked, SIGPIPE);  // If it were ignored instead, the ranks would inherit that.
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
@@ -70,6 +71,8 @@ int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) 
         group_.forget(pid);
         if (!restart_or_end(entry.mapped(), wait_status)) on_end(entry.mapped().rank, wait_status == 0);
       }
+    } else if (*signal == policy_.notice_signal) {
+      pass_notice_on();
     } else if (*signal == SIGTSTP) {
       suspend();
     } else {
@@ -82,14 +85,14 @@ int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) 
 }
 
 void Supervisor::linger(Duration time) {
-  deadline_ = now() + (interrupted_ ? std::min(time, kLingerWhenInterrupted) : time);
+  deadline_ = now() + (interrupted_ || has_notice_ ? std::min(time, kLingerWhenInterrupted) : time);
   while (next_signal() == SIGCHLD) continue;
 }
 
 bool Supervisor::restart_or_end(Running running, int wait_status) {
   saw_failure_ |= wait_status != 0;
   if (wait_status == 0 || stopping_) return false;
-  const bool restart = (status_ == 0 || policy_.keep_going) && running.restarts++ < policy_.restarts;
+  const bool restart = (status_ == 0 || policy_.keep_going) && !has_notice_ && running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.
   if (status_ == 0 || policy_.keep_going || WIFSIGNALED(wait_status)) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
@@ -99,6 +102,13 @@ bool Supervisor::restart_or_end(Running running, int wait_status) {
   status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
   if (!policy_.keep_going) deadline_ = deadline_after(now(), timeout_from_seconds(policy_.grace_seconds));
   return false;
+}
+
+// Only to the ranks themselves, since their children know nothing of it.
+void Supervisor::pass_notice_on() {
+  if (!has_notice_) say(fmt::format("passing notice on to {} ranks", running_.size()));
+  has_notice_ = saw_failure_ = true;
+  for (const auto& [pid, running] : running_) sigqueue(pid, policy_.notice_signal, {});
 }
 
 void Supervisor::suspend() {

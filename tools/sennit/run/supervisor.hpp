@@ -21,6 +21,8 @@ struct FailurePolicy {
   bool keep_going = false;
   /// What the others get after a failure: more than the 10 s in which the library tells them of it.
   double grace_seconds = 15;
+  /// The signal that tells the ranks to leave their job, or 0 if none does. It ends nothing.
+  int notice_signal = 0;
 };
 
 /// Watches this machine's ranks until all have ended, and passes signals on to them.
@@ -35,7 +37,7 @@ class Supervisor {
   /// The exit status for the job: that of the first failure, or 0. It calls `on_exit` when processes have exited, and
   /// `on_end` for each rank that is not restarted.
   int wait(const std::function<void()>& on_exit, const OnEnd& on_end);
-  /// Whether a rank has failed or been ended, also if it was restarted.
+  /// Whether a rank has failed, been ended or had notice, also if it was restarted.
   bool saw_failure() const { return saw_failure_; }
   /// Waits, unless a signal comes. After one that has stopped the job, it waits for less.
   void linger(Duration time);
@@ -52,6 +54,7 @@ class Supervisor {
   /// Returns whether the rank was restarted.
   bool restart_or_end(Running running, int wait_status);
   void suspend();
+  void pass_notice_on();
   void stop(int signal);
   std::optional<int> next_signal() const;
 
@@ -60,7 +63,7 @@ class Supervisor {
   sigset_t signals_{};
   std::map<pid_t, Running> running_;
   Time deadline_ = kNever;
-  bool stopping_ = false, interrupted_ = false, saw_failure_ = false;
+  bool stopping_ = false, interrupted_ = false, saw_failure_ = false, has_notice_ = false;
   int status_ = 0;
 };
 

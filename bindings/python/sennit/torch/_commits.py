@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import random
 from typing import Any
 
@@ -11,6 +12,7 @@ import torch
 from ..checkpoint import Checkpoint, Restored
 from ._inventory import Inventory
 from ._lost_state import LostState
+from ._resizing import Resizing
 from ._storages import StorageWriter
 from ._wrappers import Wrappers
 
@@ -29,7 +31,15 @@ def global_generators() -> tuple[Any, ...]:
 
 
 class Commits:
-    def __init__(self, checkpoint: Checkpoint, state: Inventory, wrappers: Wrappers, may_shrink: bool):
+    def __init__(
+        self,
+        checkpoint: Checkpoint,
+        state: Inventory,
+        wrappers: Wrappers,
+        may_shrink: bool,
+        resizing: Resizing | None = None,
+    ):
+        self._resizing = resizing
         self._checkpoint, self._wrappers, self._may_shrink = checkpoint, wrappers, may_shrink
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._resumed: Restored | None = None  # The commit that this call began with, until `restore` or `commit`.
@@ -41,11 +51,14 @@ class Commits:
         """Gives the state what it held at the last commit. Returns false if there is none."""
         if not (restored := self._checkpoint.restore()):
             return False
-        if restored.parts < ranks or (restored.parts > ranks and not self._may_shrink):
+        may_grow = self._resizing is not None and self._resizing.may_grow
+        if (restored.parts < ranks and not may_grow) or (restored.parts > ranks and not self._may_shrink):
             raise RuntimeError(
                 f"the commit on disk is of {restored.parts} ranks, and this job has {ranks}: start as many, or give "
                 "`wait_for_replacements` to go on with fewer"
             )
+        if self._resizing:
+            self._resizing.serve_added_ranks(restored)
         self._load(restored)
         if restored.version != _FIRST_VERSION:
             self._resumed, self._uncommitted_steps = restored, None
@@ -60,7 +73,8 @@ class Commits:
     def commit(self) -> None:
         self._resumed, self._may_restore = None, False
         self.lost_state.check()
-        self.save()
+        with self._resizing.if_due() if self._resizing else contextlib.nullcontext():
+            self.save()
         self._uncommitted_steps = None
 
     def restore(self, made_by_train: dict[str, Any]) -> None:
@@ -69,8 +83,8 @@ class Commits:
         if made_by_train:
             if self._may_shrink:
                 raise RuntimeError(
-                    "what `train` makes may depend on the number of ranks, so a job that restores it cannot shrink: "
-                    "make it before calling `survive`, or leave `wait_for_replacements` out"
+                    "what `train` makes may depend on the number of ranks, so a job that restores it cannot shrink "
+                    "or grow: make it before calling `survive`, or leave `wait_for_replacements` and `grow_to` out"
                 )
             self._inventories["made"] = Inventory(made_by_train, self._inventories["state"].allow_pickle)
         else:
@@ -88,4 +102,4 @@ class Commits:
     def _load(self, restored: Restored) -> None:
         for name, inventory in self._inventories.items():
             if name in restored:
-                self._wrappers.resume(inventory.unpack(restored[name], restored))
+                self._wrappers.resume(inventory.unpack(restored[name], restored, is_anothers=restored.part < 0))

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 import numpy as np
 
 from .. import _values
@@ -10,6 +12,13 @@ from ..job import Job
 from ._inventory import Inventory
 from ._state import State
 from ._storages import StorageWriter
+
+
+def broadcast_value(job: Job, value: Any, leader: int) -> Any:
+    """The leader's plain value, on every rank."""
+    data = _values.dumps(value) if job.rank == leader else bytearray()
+    size = job.world.broadcast(len(data), leader)
+    return _values.loads(job.world.broadcast(np.frombuffer(data or bytearray(size), np.uint8), leader).data)
 
 
 class FirstState:
@@ -22,17 +31,15 @@ class FirstState:
         self._was_chosen = False  # Whether this rank's state is the one that they then chose to start from.
 
     def share(self) -> None:
-        world, leader = self._job.world, self._choose_leader()
+        leader = self._choose_leader()
         if self._job.size == 1:
             return
-        inventory, data = Inventory(vars(self._state), self._allow_pickle, is_for_others=True), bytearray()
+        inventory, own = Inventory(vars(self._state), self._allow_pickle, is_for_others=True), None
         if self._job.rank == leader:
             packed = inventory.pack(storages := StorageWriter())
-            data = _values.dumps((packed, {name: bytearray(each) for name, each in storages.buffers().items()}))
-        size = world.broadcast(len(data), leader)
-        received = world.broadcast(np.frombuffer(data or bytearray(size), np.uint8), leader)
+            own = packed, {name: bytearray(each) for name, each in storages.buffers().items()}
         # The leader too, since `load_state_dict` need not give back just what was saved.
-        inventory.unpack(*_values.loads(received.data))
+        inventory.unpack(*broadcast_value(self._job, own, leader))
 
     def _choose_leader(self) -> int:
         own = np.array([self._state.step, self._first_size, self._first_step, self._was_chosen], np.int64)

@@ -72,7 +72,7 @@ class Inventory:
             _values.check_loadable(data, kinds.from_plain, lambda number: listed[number].value)
         return _values.dumps((index, data))
 
-    def unpack(self, packed: Any, buffers: Mapping[str, Any]) -> Any:
+    def unpack(self, packed: Any, buffers: Mapping[str, Any], is_anothers: bool = False) -> Any:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be."""
         index, data = _values.loads(packed)
         paths = _values.loads(index)
@@ -96,7 +96,9 @@ class Inventory:
             make_missing(read()[0], are_composite=True)
         entries, extra = read()
         for number, kind, saved in entries:
-            if not (self._is_for_others and kind is kinds.GENERATOR and id(objects[number]) in self._paths):
+            if not (
+                (self._is_for_others or is_anothers) and kind is kinds.GENERATOR and id(objects[number]) in self._paths
+            ):
                 kind.put(objects[number], saved)
         holders = [(objects[number], kind, saved) for number, kind, saved in entries if isinstance(kind, kinds.Holder)]
         for own, kind, saved in holders:

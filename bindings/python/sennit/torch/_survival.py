@@ -20,6 +20,7 @@ from . import _joining
 from ._commits import Commits, global_generators
 from ._first_state import FirstState
 from ._inventory import Inventory
+from ._resizing import Resizing
 from ._state import State
 from ._storages import StorageWriter
 from ._stores import NoStore
@@ -68,12 +69,17 @@ def survive(
     allow_pickle: bool = False,
     copies: int = 2,
     folder: str | os.PathLike[str] | None = None,
+    grow_to: int | None = None,
 ) -> T:
     """Makes the default process group, and returns `train(state)` once every rank's call has returned.
 
     If a rank fails, this waits so many seconds for its replacement, by default for ever, and then goes on without it.
     It makes a new default group, gives every rank its own state of the last `state.commit()`, and calls `train` again.
     So `train` must itself make whatever depends on the ranks: DistributedDataParallel, other groups and the sampler.
+
+    The spares of a job that has some replace lost ranks at once. With `grow_to` they are also added at a commit, until
+    the job has that many ranks. A rank that has had notice leaves at the next commit, by `SystemExit(0)`, as does a
+    spare that is never needed.
 
     What the state holds must be tensors and plain data, unless every rank gives `allow_pickle`, and so lets the others
     run code in it. Raises `sennit.DataLost` if more than `copies` machines have failed at once and taken a rank's state
@@ -85,15 +91,18 @@ def survive(
         raise RuntimeError(
             "`survive` joins the job and makes the default group itself: call it once, in place of `init_process_group`"
         )
+    if grow_to is not None and grow_to < 1:
+        raise ValueError(f"a job cannot grow to {grow_to} ranks")
     inventory = Inventory(vars(state), allow_pickle, global_generators())
     inventory.pack(StorageWriter())  # What cannot be committed is refused before any other rank waits for this one.
     job = join(timeout.total_seconds(), survive=True, **_joining.SETTINGS)
     joined, store = _joining.adopt(job, from_launcher=True, survives=True), NoStore()
     checkpoint = Checkpoint(job, copies, name="sennit.torch", folder=folder)
     first_state = FirstState(job, state, allow_pickle)
+    changes_size = wait_for_replacements is not None or grow_to is not None
     while True:
         try:
-            commits = Commits(checkpoint, inventory, wrappers := Wrappers(), wait_for_replacements is not None)
+            commits = Commits(checkpoint, inventory, wrappers := Wrappers(), changes_size, Resizing(job, grow_to))
             if not commits.go_back(job.size):
                 first_state.share()
                 commits.save()
@@ -118,4 +127,5 @@ def survive(
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.
         inventory.drop_later_hooks()
-        job.recover(wait_for_replacements)
+        if job.recover(wait_for_replacements).has_left:
+            raise SystemExit(0)
