@@ -36,6 +36,7 @@ class Watched final : paths::Directory {
   JobView view{kTop, address_of(0)};
   std::function<RankSample(int rank)> behaviour = [](int) { return RankSample{}; };
   std::set<int> stopped;
+  int successor = -1;  ///< It has taken the number of the rank before it.
   int questions = 0;
 
  private:
@@ -55,7 +56,7 @@ class Watched final : paths::Directory {
     if (stopped.contains(rank)) return;
     const auto sample = [&] {
       RankSample own = behaviour(rank);
-      own.rank = rank, own.bytes_sent = now_.time_since_epoch() / 1us;
+      own.rank = rank == successor ? rank - 1 : rank, own.bytes_sent = now_.time_since_epoch() / 1us;
       return own;
     };
     observe::SurveyDesk(boards_[machine], to, *this, ++seed_)
@@ -122,6 +123,14 @@ TEST(Top, AStoppedRankIsSilentAndItsNeighboursAreNot) {
   for (int rank = 0; rank < 12; ++rank) job.stopped.insert(rank);
   job.run(16);
   EXPECT_TRUE(job.view.has_ended());
+}
+
+TEST(Top, ARankThatHasBeenReplacedCountsOnce) {
+  Watched job(2, 2);
+  job.run(8);
+  job.stopped = {2}, job.successor = 3;
+  job.run(8);
+  EXPECT_THAT(to_table(job.view, "job", 2), testing::AllOf(HasSubstr("3 ranks"), testing::Not(HasSubstr("silent"))));
 }
 
 TEST(Top, AJobsNameStaysText) {

@@ -1,6 +1,7 @@
 #include "top/job_view.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/random.hpp"
@@ -39,7 +40,7 @@ std::vector<JobView::Question> JobView::next_round(Time now) {
     if (shown_.size() > kRoundsShown) shown_.pop_front();
   }
   asked_at_.push_back(now);
-  std::erase_if(ranks_, [&](const auto& rank) { return round_ - rank.second.heard_in > kRoundsUntilForgotten; });
+  forget_ranks_that_are_gone();
 
   std::vector<Question> questions;
   for (auto rank = ranks_.begin(); rank != ranks_.end(); rank = ranks_.upper_bound({rank->first.ip, 0xffff})) {
@@ -47,6 +48,19 @@ std::vector<JobView::Question> JobView::next_round(Time now) {
     questions.push_back(question_for(machine_of(rank->first), explores));
   }
   return questions;
+}
+
+void JobView::forget_ranks_that_are_gone() {
+  std::set<int> answering;
+  for (const auto& [address, rank] : ranks_) {
+    if (rank.latest && !is_silent(rank) && rank.latest->rank != RankSample::kUnknownRank)
+      answering.insert(rank.latest->rank);
+  }
+  std::erase_if(ranks_, [&](const auto& entry) {
+    const Rank& rank = entry.second;
+    const bool is_replaced = is_silent(rank) && rank.latest && answering.contains(rank.latest->rank);
+    return is_replaced || round_ - rank.heard_in > kRoundsUntilForgotten;
+  });
 }
 
 // The ranks take turns, so that each has the same small cost. If none is known to be well, any may be again.

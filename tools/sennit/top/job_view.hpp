@@ -72,6 +72,7 @@ class JobView {
 
   static Address machine_of(const Address& rank) { return {rank.ip}; }
   bool is_silent(const Rank& rank) const;
+  void forget_ranks_that_are_gone();
   Question question_for(const Address& machine, bool explores) const;
   void tally(Round& round, Time taken_at);
   void blame(Round& round) const;
