@@ -41,7 +41,8 @@ struct RemoteMachine {
   SharedTime search_turn;    ///< When a process of ours last began to look for another path for the heartbeats.
   SharedTime questioned_at;  ///< When a question last came from there.
 
-  SharedTime spot_turn, doubt_turn;  ///< Rate limits for keepalives: see `MachineLink::admit_keepalive`.
+  Relaxed<Duration> keepalive_wait;  ///< How long keepalives have lately waited, in queues or for either side's core.
+  SharedTime spot_turn, grant_turn, doubt_turn;  ///< Rate limits for keepalives: see `Pace::admit_keepalive`.
 
   SharedTime pinged_at;                    ///< When any process of ours last checked its port against this machine.
   SharedTime ponged_at;                    ///< When the latest such ping left that has been answered,

@@ -18,6 +18,9 @@ constexpr int kQueuesInGap = 8;
 constexpr double kRiskOfFalseAlarm = 1e-9;
 constexpr std::uint32_t kAnswersInAverage = 16;
 
+/// It falls at once and rises slowly, since only a queue that stands shows overload.
+Duration standing_wait(Duration last, Duration sample) { return std::min(sample, last + (sample - last) / 4); }
+
 }  // namespace
 
 std::uint32_t Pace::crowd_of(const RemoteMachine& machine) const {
@@ -54,10 +57,13 @@ Pace::Admission Pace::admit_keepalive(const Address& peer, Need need, bool urgen
   const Duration for_queue = std::min(kQueuesInGap * queueing_delay, interval());
   Duration gap = paced(std::max(kKeepaliveGapPerMachine * crowd, for_queue), machine);
   if (is_spot_check) gap += gap * crowd / kMachinesThatHalveSpotChecks;
+  // So about one at a time waits for a process that the whole crowd asks, however little of a core that has.
+  if (is_spot_check || need == Need::grant)
+    gap = std::max(gap, std::min(machine.keepalive_wait.get() * crowd, timeout_));
   if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
-  const bool admitted = is_spot_check ? machine.spot_turn.take_turn(gap, now, interval()) &&
-                                            state_.spot_turn.take_turn(kKeepaliveGapPerMachine, now, interval())
-                                      : machine.doubt_turn.take_turn(gap, now, interval());
+  SharedTime& turn = is_spot_check ? machine.spot_turn : need == Need::grant ? machine.grant_turn : machine.doubt_turn;
+  const bool admitted = turn.take_turn(gap, now, interval()) &&
+                        (!is_spot_check || state_.spot_turn.take_turn(kKeepaliveGapPerMachine, now, interval()));
   return {admitted, is_spot_check ? interval() : std::clamp(gap, fastest(), interval()), 2 * gap_for_loss(machine)};
 }
 
@@ -74,16 +80,20 @@ Time Pace::next_question(const RemoteMachine& machine, Time asked, bool urgent) 
   return last + gap + (holds_lease == unanswered ? gap / 8 : Duration::zero());
 }
 
-// It falls at once and rises slowly, since only a queue that stands shows overload. A link often begins amid an
-// overload, so at first the shortest round trip to any peer stands in for its own.
+// A link often begins amid an overload, so at first the shortest round trip to any peer stands in for its own.
 void Pace::measure_queue(RemoteMachine& machine, Duration sample) const {
   const Duration round_trip = std::max(sample - 2 * kStampTick, Duration(1));
   const std::uint32_t samples = machine.round_trips++;
   if (samples == 0 || round_trip < Duration(machine.least_round_trip)) machine.least_round_trip = round_trip.count();
   const Duration least = std::min(Duration(machine.least_round_trip),
                                   samples < kAnswersInAverage ? estimates_.min_round_trip() : kForever);
-  const Duration waited = round_trip - least, last(machine.queueing_delay);
-  machine.queueing_delay = std::min(waited, last + (waited - last) / 4).count();
+  machine.queueing_delay = standing_wait(Duration(machine.queueing_delay), round_trip - least).count();
+}
+
+void Pace::measure_keepalive(const Address& peer, Duration round_trip, Time now) {
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  if (const Duration least = machine.min_rtt.get(); least != Duration::zero())
+    machine.keepalive_wait.set(standing_wait(machine.keepalive_wait.get(), std::max(round_trip, least) - least));
 }
 
 void Pace::measure_loss(RemoteMachine& machine, Time echo) {

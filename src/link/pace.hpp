@@ -24,6 +24,7 @@ class Pace {
   /// Why a session wants to send a keepalive.
   enum class Need : std::uint8_t {
     spot_check,  ///< Nothing is known to be wrong.
+    grant,       ///< Nor is anything here, but the session has bytes to send or to receive.
     doubt,       ///< The peer has not answered, or its machine has not vouched for it lately.
     loss,        ///< It has not answered, although it has been reading on.
   };
@@ -50,7 +51,8 @@ class Pace {
   /// When this endpoint should send the machine a question, if the last of any here left at `asked`.
   Time next_question(const RemoteMachine& machine, Time asked, bool urgent) const;
   /// Whether the two machines have a packet to spare for one session's keepalive. Each gives about 400 a second to
-  /// either of the first two needs, and shares them among the machines that it has met. A loss may be retried as often
+  /// each of the first three needs, and shares them among the machines that it has met. For the first two it gives
+  /// fewer while answers are slow. A loss may be retried as often
   /// as a heartbeat is. `queueing_delay` is what the sessions have seen, perhaps before any heartbeat has.
   Admission admit_keepalive(const Address& peer, Need need, bool urgent, Duration queueing_delay, Time now);
 
@@ -62,6 +64,8 @@ class Pace {
   void take_machines(const Address& peer, std::uint32_t machines, Time now);
   /// Call with the round trip of each heartbeat that brings a newer echo.
   void measure_queue(RemoteMachine& machine, Duration sample) const;
+  /// Call with the round trip of each keepalive that is answered.
+  void measure_keepalive(const Address& peer, Duration round_trip, Time now);
   /// Call if that is the answer to a question, before the echo is recorded.
   static void measure_loss(RemoteMachine& machine, Time echo);
 

@@ -42,7 +42,10 @@ void ProofOfLife::describe(ActiveSession& active, wire::AckFrame& ack, Time now)
 
 bool ProofOfLife::answered(const ActiveSession& active, Time then, bool padded, Time now, Liveness::Streams streams) {
   // One that brings no news is a copy, or was overtaken.
-  if (padded && liveness_.is_news(active.peer, then)) pacer_.answered(active.peer, then, now);
+  if (padded && liveness_.is_news(active.peer, then)) {
+    pacer_.answered(active.peer, then, now);
+    link_.pace().measure_keepalive(*active.address, now - then, now);
+  }
   link_.on_echo(*active.address, then);
   return liveness_.answered(active.peer, then, now, streams);
 }
