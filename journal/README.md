@@ -27,6 +27,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
 - [lanes.md](lanes.md): a trial of several threads for one large transfer, and what it lacks.
 - [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it.
+- [starved-gather.md](starved-gather.md): why a gather among polling ranks that share cores took minutes.
 - [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
 - [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
 - [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.

@@ -79,3 +79,10 @@ These stay weaker:
 | `HostileFuzz.GarbledRecords…` | Its body is a function that a new test shares. Its seeds and operations are the same. |
 | The simulator's `one-completion` checker | It expects `write` of an atomic that was posted as an accumulate. Only seeds from 5,000,000,000,000 post any. |
 | The fuzzers' `Operations::post` | One of the three choices that injected now posts a strided access or an accumulate. |
+
+## Limits that had moved (unreviewed)
+
+| test | change |
+|---|---|
+| `strangers_overload_slow_root`, an expected failure | It passed at 170 µs, so it now has 1,999 strangers at 900 µs. `overload_gives_up_live_peers/slow_root` takes its old case over, in place of 150 µs. |
+| `crowded_detour_gives_up_live_peers`, an expected failure | It passed at 5 Mbit/s, so it now has 3. `crowded_detour_carries_sessions` has its old case, on three seeds. |

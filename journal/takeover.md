@@ -119,3 +119,8 @@ A caller may also hold the lock at every look because it is busy with calls that
 
 Doubling whenever the caller is found yielding, overdue or not, would be wrong: on a pinned rank the progress thread often runs just because its
 caller has yielded, and the next hand-off would be late on a machine with cores to spare.
+
+## Trying to lose a wake-up
+
+`Takeover.FollowsAnySequenceOfCalls` has one or two threads wait, poll, inspect, prepare to sleep, open endpoints and regions, and stay away for up to 2.5 ms. Then they leave, and a peer's send must complete.
+In 45,000 rounds over `shm`, `udp` and `tcp`, on one core and on four, none hung or took over 30 ms, and 39 took over 5 ms.

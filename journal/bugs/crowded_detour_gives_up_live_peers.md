@@ -23,4 +23,6 @@ Real processes show it too: twelve endpoints on each of four machines fail at 8 
 
 [Half of the guesses for the machine that most searches are for](dead_peers_take_all_guesses.md) moved the limit a little: at 7 Mbit/s four seeds have 0, 0, 0 and 12 failures, and had 16, 30, 76 and 8. At 5 Mbit/s it changed nothing.
 
-**Test.** The scenario `crowded_detour_gives_up_live_peers`, an expected failure.
+The machine link and the pacer moved it again. No seed of four fails at 5 Mbit/s, but each has 188 to 262 failures at 3 Mbit/s. With 64 KiB and `--cut-pairs 40` at 20 Mbit/s, two seeds of four have 768 and 1,280.
+
+**Test.** The scenario `crowded_detour_gives_up_live_peers`, an expected failure at 3 Mbit/s. `crowded_detour_carries_sessions` holds 5.

@@ -24,5 +24,8 @@ So pacing is not the cure, and halving the greeting only moves the limit by abou
 
 **Test.** The scenario `strangers_overload_slow_root`, an expected failure.
 
+**The machine link moved the limit, and did not remove it.** Four seeds each have no failure at 170 and 200 µs. There are 1,128 at 240 µs, and at 300 every send fails.
+So does every send of 1,999 strangers at 900 µs, which is quicker to simulate, and is now the test. `overload_gives_up_live_peers` holds 170 µs.
+
 **At 150 µs it shows now and then.** Of 16 network seeds, 12 and 15 have 3 and 4 failures among 7,999 sends. `overload_gives_up_live_peers` runs seed 1, which has none, and any change of timing can tip that.
 Since [strangers have a budget of retries of their own](dead_peers_take_all_retries.md), all 16 have none, and 170 µs has 1,807.

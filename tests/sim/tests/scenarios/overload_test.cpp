@@ -21,7 +21,7 @@ static const sennit::test::Scenarios kTable{
       slow_hosts() { each "nothing_fails $job --tunnel-us" 100 400; }
       full_hosts() { nothing_fails all-to-all --ranks 128 --per-host 64 --size 20K --real-machines --tunnel-us 200; }
       real_machines() { each "nothing_fails $job --real-machines --network-seed" {1..6}; }
-      slow_root() { nothing_fails $gather --tunnel-us 150; }
+      slow_root() { nothing_fails $gather --tunnel-us 170; }
       $1
     )sh"},
 
@@ -54,24 +54,27 @@ static const sennit::test::Scenarios kTable{
       each nothing_fails "$pair --gbit 0.000064" "hub --waiters 100 --sending --tunnel-us 1400 --fault cut"
     )sh"},
 
-    // Simulated, with no fault injected: a root whose host takes 170 us for a packet waits for 7,999 strangers.
+    // Simulated, with no fault injected: a root whose host takes 900 us for a packet waits for 1,999 strangers. With 7,999 it bears 200 us.
     {.name = "strangers_overload_slow_root",
-     .seconds = 30,
-     .open = "A root that is slow for each packet gives live peers up in a gather from 8,000 strangers",
-     .script = kFigure + "nothing_fails $gather --tunnel-us 170"},
+     .seconds = 20,
+     .open = "A root that is slow for each packet gives live peers up in a gather from thousands of strangers",
+     .script = kFigure + "nothing_fails ${gather/7999/1999} --tunnel-us 900"},
 
     // Simulated, at 1% loss and with no fault: 999 processes send to a root that needs 6 ms to send a packet.
     {.name = "starved_root_is_given_up", .script = kFigure + R"sh(
       nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000
     )sh"},
 
-    // Simulated: four machines of eight ranks, with links of 5 Mbit/s. One pair of them is cut apart, and has two
+    // Simulated: four machines of eight ranks, with links of 5 or 3 Mbit/s. One pair of them is cut apart, and has two
     // detours.
+    {.name = "crowded_detour_carries_sessions", .script = kFigure + R"sh(
+      each "nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.005 --cut-pairs 20 --network-seed" 1 2 3
+    )sh"},
     {.name = "crowded_detour_gives_up_live_peers",
      .open = "A cut between two machines with slow links and many busy sessions fails those, although a detour works",
      .script = kFigure + R"sh(
-      control nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.005
-      nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.005 --cut-pairs 20
+      control nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.003
+      nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.003 --cut-pairs 20
     )sh"},
 
     // Simulated: 7,999 processes wait in sends to a slow hub, and 79 of them are cut off. Each must get its error
