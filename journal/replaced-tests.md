@@ -71,7 +71,9 @@ These stay weaker:
 - The rate contract's tests of when each retry leaves have gone with it. The link's tests bound only rates and ages.
 - The fuzzer of rings never shrinks one, so only a scribble takes its reader back to the small ring.
 
-## Strided arrays (unreviewed)
+## Strided arrays
+
+A reviewer who did not write these changes compared each with its predecessor, and found it as strict.
 
 | test | change |
 |---|---|
