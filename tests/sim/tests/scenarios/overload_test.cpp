@@ -54,7 +54,8 @@ static const sennit::test::Scenarios kTable{
       each nothing_fails "$pair --gbit 0.000064" "hub --waiters 100 --sending --tunnel-us 1400 --fault cut"
     )sh"},
 
-    // Simulated, with no fault injected: a root whose host takes 900 us for a packet waits for 1,999 strangers. With 7,999 it bears 200 us.
+    // Simulated, with no fault injected: a root whose host takes 900 us for a packet waits for 1,999 strangers. With
+    // 7,999 it bears 200 us.
     {.name = "strangers_overload_slow_root",
      .seconds = 20,
      .open = "A root that is slow for each packet gives live peers up in a gather from thousands of strangers",
