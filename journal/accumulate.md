@@ -22,12 +22,20 @@ The price is that a shot whose two computations differ in rounding gets some ele
 ## Speed
 
 Over shared memory the values are combined straight from the bounce buffer. Over the network they pass through a block of 16 KiB, since the transport reports bytes only after it has
-copied them. The kernels use 16-byte vectors, which every x86-64 and Arm has. Wider ones were not tried, since memory sets the pace.
+copied them. The kernels use 16-byte vectors, which every x86-64 and Arm has. Prefetching the values 1 KiB ahead took 64 KiB over shared memory from 0.72 of a write's speed (once 0.88) to 0.93.
+The same code with AVX2 and blocks of 32 bytes had a fifth of a write's speed, and was dropped without a look at why.
+
+These are speeds relative to a write, by `sennit run -n 2 faces` on four cores of a busy machine, without whole-program optimisation: the median of nine turns, and the worst.
+
+| | 4 KiB | 64 KiB | 1 MiB | 16 MiB | 256 MiB |
+|---|---|---|---|---|---|
+| shared memory | 0.84, 0.69 | 0.93, 0.91 | 0.96, 0.85 | 1.04, 0.94 | 1.05, 0.99 |
+| UDP on loopback | 0.96, 0.83 | 0.88, 0.85 | 0.96, 0.81 | 1.02, 0.91 | 1.01, 0.86 |
 
 ## Under MPI
 
 The first guess was that the plug-in's limit of 4 KiB was to blame. It is not: Open MPI never gives a provider a long atomic. Version 4 sends messages, and was already level with UCX.
-Version 5 locks the target, and then reads, adds and writes an eighth of `osc_rdma_buffer_size` at a time, each after the other. These are single runs of `bench/run mpi accumulate -s 2x1` on a busy machine, in ms:
+Version 5 locks the target, and then reads, adds and writes an eighth of `osc_rdma_buffer_size` at a time, each after the other. These are one or two runs of `bench/run mpi accumulate -s 2x1` on a busy machine, in ms:
 
 | Open MPI 5 | 1 MiB | 16 MiB | 64 MiB |
 |---|---|---|---|
@@ -38,3 +46,12 @@ Version 5 locks the target, and then reads, adds and writes an eighth of `osc_rd
 
 The larger buffer still moves every byte twice. One run with 16 MiB failed, for a reason that was not found, so it is not set for the calls that the probe does not cover.
 Asking Open MPI for `MPI_REPLACE` and turning its writes into accumulates would need no probe, but would overwrite a window in the caller's own process, where no write reaches the provider.
+
+At a quieter time, these were the speeds against the faster of the two UCX builds, as medians of three runs. MPICH was not measured.
+
+| | 4 KiB | 64 KiB | 1 MiB | 16 MiB | 64 MiB |
+|---|---|---|---|---|---|
+| Open MPI 5, two hosts | 1.41 | 1.27 | 2.07 | 2.05 | 3.54 |
+| Open MPI 5, one host | 1.26 | 0.84 | 1.92 | 3.23 | 5.96 |
+| Open MPI 4, two hosts | 4.57 | 2.46 | 1.78 | 1.26 | 1.28 |
+| Open MPI 4, one host | 2.07 | 1.06 | 1.29 | 1.25 | 1.26 |

@@ -12,6 +12,22 @@ For the remote side, a region could have been registered with strides, with no c
 
 In Python a strided receive lands in spare memory and is scattered when it is shown. The rules for giving a receive up compare buffers by their ranges, and the faces of one grid interleave.
 
+## Speed
+
+These are speeds relative to packing by hand, by `sennit run -n 2 faces` on four cores of a busy machine, without whole-program optimisation. Each cell spans the medians for runs of 4 bytes to 8 KiB.
+
+| face | 256 B | 8 KiB | 128 KiB | 4 MiB |
+|---|---|---|---|---|
+| shared memory, exchange | 0.94 to 0.97 | 1.03 to 1.09 | 1.18 to 1.38 | 1.50 to 1.87 |
+| write | 0.86 | 1.02 to 1.11 | 1.06 to 1.37 | 1.60 to 1.85 |
+| read | 0.85 to 0.87 | 0.67 to 0.83 | 1.03 to 1.28 | 1.53 to 1.99 |
+| UDP on loopback, exchange | 0.98 to 1.07 | 0.92 to 1.06 | 0.82 to 1.18 | 1.16 to 1.43 |
+| write | 0.94 to 0.98 | 0.94 to 0.98 | 1.02 to 1.18 | 1.16 to 1.43 |
+| read | 0.96 to 0.98 | 0.97 to 1.05 | 0.89 to 1.05 | 1.27 to 1.49 |
+
+A tiny read or write loses about 0.25 µs, and has a record more, for its strides. The read by hand never waits for the peer to have packed, which a real program would have to.
+Prefetching 16 runs ahead took an exchange of 4 MiB in runs of 4 bytes over UDP from 0.81 to 1.43. The sizes of the two blocks, and the 4 KiB from which a run moves in place, were chosen to fit the caches and were not swept.
+
 ## What went wrong
 
 Shared memory offers a message more room if it can lend the payload for a single copy. A packed payload took that room, and its block was overwritten before the peer had read it.

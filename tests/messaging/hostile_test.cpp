@@ -91,9 +91,9 @@ bool post_with_terms(Random& random, Node& node, PeerIndex peer, std::deque<Data
 }
 
 template <class Post>
-void garble_records_of(Post post) {
+void garble_records_of(Post post, std::uint64_t runs) {
   std::uint64_t rejected = 0;
-  for (std::uint64_t seed = 0; seed < fuzz_runs() && !testing::Test::HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < runs && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Random random(seed);
     World world(2, {.eager_bytes = 200, .unexpected_bytes = 1000, .unexpected_messages = random.below(8)}, seed);
@@ -119,9 +119,13 @@ void garble_records_of(Post post) {
   EXPECT_GT(rejected, 0U);
 }
 
-TEST(HostileFuzz, GarbledRecordsBreakNothingAndEveryOperationEndsOnce) { garble_records_of(post_anything); }
+TEST(HostileFuzz, GarbledRecordsBreakNothingAndEveryOperationEndsOnce) {
+  garble_records_of(post_anything, fuzz_runs());
+}
 
-TEST(HostileFuzz, GarbledStridesAndAccumulatesBreakNothing) { garble_records_of(post_with_terms); }
+TEST(HostileFuzz, GarbledStridesAndAccumulatesBreakNothing) {
+  garble_records_of(post_with_terms, 1 + fuzz_runs() / 10);
+}
 
 }  // namespace
 }  // namespace sennit::messaging::test

@@ -10,7 +10,7 @@ namespace sennit::messaging {
 
 /// Transports move only contiguous bytes. So short runs, and what is to be accumulated, pass through these blocks,
 /// which stay in the processor's cache. All peers share them, since nothing is left there once a transport has
-/// returned. journal/strides.md weighs the sizes.
+/// returned. See journal/strides.md.
 struct Staging {
   static constexpr std::size_t kOutBytes = 64 << 10, kInBytes = 16 << 10;
   /// A run of this length is worth a record of its own, and moves in place.

@@ -89,12 +89,16 @@ template <class T, AtomicOp kOp, std::size_t kCount>
 template <class T, AtomicOp kOp>
 void combine_row(std::byte* first, const Row& row, const std::byte* values) {
   constexpr std::size_t kVectorBytes = 16;
+  // Over shared memory the values are still in the cache of the sender (journal/accumulate.md).
+  constexpr std::size_t kValuesAhead = 1024;
   const auto [offset, run_bytes, runs, stride] = row;
   for (std::ptrdiff_t run = 0; run != static_cast<std::ptrdiff_t>(runs); ++run, values += run_bytes) {
     std::byte* const target = first + offset + run * stride;
+    const std::uintptr_t ahead = reinterpret_cast<std::uintptr_t>(values) + kValuesAhead;
     std::size_t at = 0;
     for (; at + kCacheLine <= run_bytes; at += kCacheLine) {
       prefetch_next_page(target + at);
+      prefetch(reinterpret_cast<const void*>(ahead + at));  // NOLINT(performance-no-int-to-ptr): it may lie beyond.
 #pragma GCC unroll 4
       for (std::size_t part = 0; part < kCacheLine; part += kVectorBytes)
         combine_block<T, kOp, kVectorBytes / sizeof(T)>(target + at + part, values + at + part);
