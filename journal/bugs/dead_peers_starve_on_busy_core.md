@@ -11,4 +11,6 @@ The peers that were traced had each been asked about ten times in their last sec
 
 **Attempt.** Letting overdue keepalives go before the search for paths did not help there: 1 run of 8 failed with it, and 2 of 8 without.
 
+With the machine link it passed beside three busy loops, and twice beside eight. It was not tried again at a load of over 100, so it stays open.
+
 **Test.** The scenario `dead_peers_starve_on_busy_core`, an expected failure. Since that fix it passes unless the machine is overloaded as well.

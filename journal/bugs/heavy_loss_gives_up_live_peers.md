@@ -32,3 +32,5 @@ Pinging also while the machine is overloaded failed 17 of 300 overloaded all-to-
 Racing the relay by which the peer's trial came, in place of guessing at it, left only 33 failures in that test. But races are not paced by the queue, and [slow links](slow_link_gives_up_live_peers.md) failed again.
 
 A later sweep of 60,000 had two more needless failures at 30% loss, with dead relays: 2000991015696 and 2000991018435. They have not been traced, and are among the test's seeds.
+
+With the machine link and the pacer, none of the earlier seeds fails, but 2 of the 16,000 from 2000563000001 do. They are among the test's seeds too.

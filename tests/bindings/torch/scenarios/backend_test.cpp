@@ -14,6 +14,25 @@ static const Scenarios kTable{
       BACKEND=$1 ranks 550 4 ../parallelism.py
     )sh"},
 
+    {.name = "uneven_commits_hang",
+     .seconds = 25,
+     .open = "If only some ranks call `state.commit()`, the training hangs",
+     .script = R"sh(
+      . "$here/torch.sh"
+      cat >rank.py <<'END'
+import sys, torch, sennit.torch
+def train(state):
+    for state.step in range(3):
+        torch.distributed.all_reduce(torch.ones(1))
+        if state.step == 0 or torch.distributed.get_rank() < int(sys.argv[1]):
+            state.commit()
+sennit.torch.survive(train, sennit.torch.State())
+END
+      control logged job 60 -n 2 -- "$python" rank.py 2
+      logged job 15 -n 2 -- "$python" rank.py 1
+      has + 'Error.*commit'
+    )sh"},
+
     {.name = "torchs_own_tests", .versions = {kLatestTorch}, .seconds = 50, .cores = 2, .script = R"sh(
       . "$here/torch.sh"
       "$python" -W ignore "$here/torchs_tests.py"

@@ -92,7 +92,7 @@ static const sennit::test::Scenarios kTable{
      .script = R"sh(
       trial() { logged sennit sim faults --violations 100 --seed "$@"; control has + "simulated runs"; has 0 VIOLATION; }
       each trial 2000641002479 2000642001835 2000642011501 2000000002797 2000777006253 2000777036871 2000991015696 \
-        2000991018435 "2000641000001 --runs 4000 --jobs $(nproc)"
+        2000991018435 2000563004110 2000563011008 "2000641000001 --runs 4000 --jobs $(nproc)"
     )sh"},
 
     // Simulated: a receive from any peer matches, when its owner wakes from a pause of 4.8 s, the start of a dead
