@@ -140,15 +140,15 @@ class Farm {
                        static_cast<int>(teams.size()));
   }
 
-  /// The shots are dealt out in turn. A team that has done its own helps with the others', from the far end.
+  /// The shots are dealt out in turn. A team that has done its own helps with the rest, at a point of its own.
   int choose_shot(int turn, int teams) const {
-    const auto is_free = [this](int shot) { return seen_[shot] == 0 && !outbox_.contains(shot); };
-    for (int shot = turn; shot < shots_; shot += teams) {
-      if (is_free(shot)) return shot;
+    std::vector<int> others;
+    for (int shot = 0; shot < shots_; ++shot) {
+      if (seen_[shot] != 0 || outbox_.contains(shot)) continue;
+      if (shot % teams == turn) return shot;
+      others.push_back(shot);
     }
-    for (int shot = shots_ - 1; shot >= 0; --shot) {
-      if (is_free(shot)) return shot;
-    }
+    if (!others.empty()) return others.rbegin()[static_cast<std::ptrdiff_t>(others.size() * turn / teams)];
     return std::ranges::count(seen_, 0) == 0 ? kAllAdded : kNoneFree;
   }
 

@@ -66,6 +66,7 @@ class Worker {
     if (!restored) items_.clear();
     for (int item = job_.rank(); !restored && item < kItems; item += job_.size()) items_.push_back(item);
     step_ = job_.world().all_reduce(step_, ReduceOp::max);
+    if (restored.from_disk) say(fmt::format("from disk at step {}", step_));
     if (step_ < reached) say("repeats steps");
     std::vector<int> counts(kItems);
     for (const int item : items_) ++counts[item];
@@ -96,7 +97,7 @@ class Worker {
   Job job_ = Job::join({.survive = true, .team_size = number_in("TEAM_SIZE", 0)});
   std::uint64_t visits_ = 0;
   MemoryRegion region_{job_.domain(), bytes_of(visits_), {.key = kVisitsKey}};
-  Checkpoint checkpoint_{job_};
+  Checkpoint checkpoint_{job_, {.folder = std::getenv("FOLDER") ? std::getenv("FOLDER") : "", .disk_every = 1000}};
   int step_ = 0;
   std::vector<int> items_;
   const NamedBuffers state_{{"step", step_}, {"items", items_}};

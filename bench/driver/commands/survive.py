@@ -140,6 +140,9 @@ def send(pids, number):
 
 
 def any_machine(night):
+    if night.options.spare:  # The victim's restarts are the next spares.
+        night.idle = random.choice([each for each in range(len(night.hosts)) if each != night.idle])
+        return night.idle
     return 0 if random.random() < 0.25 else random.randrange(len(night.hosts))
 
 
@@ -166,11 +169,9 @@ def killed_machine(night):
 
 
 def killed_ranks_of_machine(night):
-    """Its launcher lives on, and proves their exits. Its restarts are the next spares."""
-    machine = random.choice([each for each in range(len(night.hosts)) if each != night.idle])
-    victims, began = night.ranks(machine), time.monotonic()
+    """Its launcher lives on, and proves their exits."""
+    victims, began = night.ranks(any_machine(night)), time.monotonic()
     send(victims, signal.SIGKILL)
-    night.idle = machine
     return began
 
 
@@ -261,14 +262,14 @@ def define(add):
     add(
         "--spare",
         action="store_true",
-        help="the last host waits as a spare, and all faults kill the ranks of a machine",
+        help="the last host waits as a spare, and by default all faults kill the ranks of a machine",
     )
     add("--verbose", action="store_true", help="show what the launchers and the ranks say")
 
 
 def run(options):
     random.seed(options.seed)
-    if options.spare:
+    if options.spare and not options.kinds:
         options.kinds = [killed_ranks_of_machine.__name__]
     print(f"seed {options.seed}")
 

@@ -54,6 +54,8 @@ def join(
             setting_texts(settings), seconds(timeout), survive, manual, first_size or 0, team_size or 0
         )
     except Closed as error:
+        if not survive:
+            raise
         raise SystemExit(0) from error
     return Job(core, survive, bool(team_size))
 

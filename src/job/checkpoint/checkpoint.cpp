@@ -305,7 +305,11 @@ void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) 
 
 std::uint64_t Checkpoint::end_save(const OnWait& on_wait) {
   state_->throw_if_given_up();
-  return state_->end_save(on_wait);
+  const std::uint64_t version = state_->end_save(on_wait);
+  // No copy in memory will outlive the `resize` that follows.
+  const bool all_leave = std::cmp_equal(state_->job.leaving().size(), state_->job.size());
+  if (version != 0 && all_leave && state_->folder) flush(on_wait);
+  return version;
 }
 
 Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait) try {

@@ -64,6 +64,11 @@ bool Monitor::wait_until(const Condition& condition, Time deadline) {
   return true;
 }
 
+bool Monitor::had_predecessor_here() {
+  const std::scoped_lock lock(mutex_);
+  return !records_.final_records(options_.slot).empty();
+}
+
 Monitor::Milestones Monitor::milestones() {
   const std::scoped_lock lock(mutex_);
   return milestones_;

@@ -54,6 +54,8 @@ class Monitor {
   /// Whether each neighbour has heard of the job's end or of this rank's, or has been given up. Only for use in a
   /// `Condition`.
   bool neighbours_know() const { return contacts_.all_told(); }
+  /// Whether an earlier process of this slot has left its record of a job of this name on this machine.
+  bool had_predecessor_here();
   Milestones milestones();
   void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
   void inquire_at_root();

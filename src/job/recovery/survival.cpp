@@ -153,8 +153,10 @@ void Survival::find_job(const JoinWait& wait) {
   });
   try {
     // The root may have passed to another job. So a restart goes there only if its own job seems to be gone.
-    if (is_restart_) monitor_.inquire_at_root();
-    const Time patience = is_restart_ ? std::min(wait.deadline(), now() + kPeerTimeout) : now();
+    // And the machines of an elastic job's founders may come back, all together, while the job runs on others.
+    const bool may_be_back = job_.launch.founders() < job_.launch.size && monitor_.had_predecessor_here();
+    if (is_restart_ || may_be_back) monitor_.inquire_at_root();
+    const Time patience = is_restart_ || may_be_back ? std::min(wait.deadline(), now() + kPeerTimeout) : now();
     while (!monitor_.wait_until(needs_no_table, std::min(patience, now() + kOnWaitPeriod)) && now() < patience)
       watchful.still_waiting("a running rank to answer");
     watchful.interrupt();

@@ -76,6 +76,27 @@ TEST(Elastic, AJobThatHasShrunkGrowsAgainWhenItsFirstMachineIsBack) {
   EXPECT_EQ(occurrences(result, ": failure") + occurrences(result, "repeats"), 0) << result;
 }
 
+TEST(Elastic, AMachineWithAllTheFoundersComesBackToItsJobAndBeginsNoSecond) {
+  const ShellResult result = elastic(R"(
+    export NODES=2
+    for i in 0 1; do machine $i -n 4 --start-with 2 --notice TERM; done; await 'of 4: epoch' 4
+    kill -TERM ${launcher[0]}; await 'left at step' 2; wait ${launcher[0]}
+    machine 0 -n 4 --start-with 2; await 'rank 3 of 4: epoch . part -1 slot [01]'; stop)");
+  expect_no_trouble(result);
+  EXPECT_EQ(occurrences(result, "epoch 0 part"), 2) << result;
+  EXPECT_EQ(occurrences(result, "of 4: finished"), 4) << result;
+}
+
+TEST(Elastic, WhenAllLeaveTheirLastSaveIsOnDisk) {
+  const ShellResult result = elastic(R"sh(
+    export FOLDER=$dir/saved
+    machine 0 -n 3 --notice TERM; await 'epoch 0 part' 3; sleep 0.2; kill -TERM ${launcher[0]}; wait ${launcher[0]}
+    machine 0 -n 3; await 'epoch 0 part' 6; stop
+    echo "steps: $(sed -n 's/.*\(left at\|from disk at\) step //p' $dir/log | uniq -c | awk '{ print $1 }' | xargs)")sh");
+  expect_no_trouble(result);
+  EXPECT_THAT(result.output, HasSubstr("steps: 6\n"));
+}
+
 TEST(Elastic, MostOfAJobCanLeaveAtOnceWithOneCopyOfTheCheckpoint) {
   const ShellResult result = elastic(R"(
     export NODES=4
