@@ -259,7 +259,10 @@ def recovery(events, truth, verdict):
         )
 
     # A member that is killed, or silent for over 10 s, ends the epoch of every other member within that time.
-    left = {key: log[0].at for key, log in grouped(only(events, "failed", "finished"), "process", "epoch").items()}
+    left = {
+        key: log[0].at
+        for key, log in grouped(only(events, "failed", "finished", "resizes"), "process", "epoch").items()
+    }
     last = {name: log[-1].at for name, log in grouped(events, "process").items()}
     for fault in truth["faults"]:
         start, end = fault["inner"][0], NEVER if fault["kind"] == "kill" else fault["inner"][1]
@@ -370,7 +373,8 @@ def judge_loss(loss: Event, safe: Event | None, entries: dict[int, list[Event]],
     verdict.check(33, len(present) == entries[loss.epoch][0].size, lambda _: f"it ended before all had begun: {loss}")
     hosts = {entry.host for entry in entries[safe.epoch] if entry.process not in present} if safe else set()
     spare = safe.spare if safe else 0
-    verdict.totals[f"checkpoints lost with {len(hosts)} machines failed and {spare} to spare"] += 1
+    story = f"checkpoints lost with {len(hosts)} machines failed and {spare} to spare"
+    verdict.totals[story if loss.what == "data_lost" else "restores from disk"] += 1
     verdict.check(
         46, len(hosts) > spare, lambda _: f"lost in epoch {loss.epoch}, though only hosts {hosts} failed since {safe}"
     )
@@ -391,6 +395,16 @@ def protection(events: list[Event], verdict: Verdict) -> None:
 
 def checkpoints(events, verdict):
     """A stamp names a step and its epoch, and grows with both."""
+    # A rank that got no part knows only the version's number.
+    stamps = {
+        (event.epoch, event.version): event.stamp
+        for event in only(events, "restored")
+        if event.parts and hasattr(event, "version") and event.stamp > 0
+    }
+    for event in only(events, "restored"):
+        if event.stamp == -1 and not event.parts:
+            event.stamp = stamps.get((event.epoch, event.version), -1)
+    events = [event for event in events if event.what != "restored" or event.stamp != -1 or event.parts]
     protection(events, verdict)
     digests = {(save.stamp, save.part): save.digest for save in only(events, "saves")}
     entries, saved = grouped(only(events, "entered"), "epoch"), only(events, "saved")
@@ -413,9 +427,11 @@ def checkpoints(events, verdict):
             judge_loss(first, safe, entries, verdict)
             continue
         answers = only(answers, "restored")
-        each(
-            verdict, 46, answers, lambda answer: answer.stamp >= (safe.stamp if safe else 0), f"it is older than {safe}"
-        )
+        if getattr(first, "from_disk", False):
+            judge_loss(first, safe, entries, verdict)
+        else:
+            least = safe.stamp if safe else 0
+            each(verdict, 46, answers, lambda answer: answer.stamp >= least, f"it is older than {safe}")
         each(
             verdict,
             47,

@@ -5,7 +5,7 @@
 #include <sennit/sennit.hpp>
 #include <vector>
 
-#include "record.hpp"
+#include "shapes.hpp"
 
 class Wire {
  public:
@@ -41,6 +41,8 @@ class Wire {
     const auto peer = row.peer == kAny ? sennit::kAnyPeer : sennit::Peer(row.peer);
     const sennit::RemoteAddress remote{sennit::RegionKey(key), row.tag};
     const sennit::SendOptions options{.context = &row};
+    if (shapes_ && (row.kind == kSend || row.kind == kRead || row.kind == kWrite))
+      return shapes_->post(endpoint_, row, static_cast<std::byte*>(data), key).code();
     switch (row.kind) {
       case kSend:
       case kOversized:
@@ -70,7 +72,11 @@ class Wire {
     }
   }
 
-  std::span<sennit::Completion> take(sennit::Duration timeout) { return {taken_, queue_.wait(taken_, timeout)}; }
+  std::span<sennit::Completion> take(sennit::Duration timeout) {
+    const std::span<sennit::Completion> taken(taken_, queue_.wait(taken_, timeout));
+    for (const sennit::Completion& done : shapes_ ? taken : taken.first(0)) shapes_->end(done);
+    return taken;
+  }
   void receive_claimed(sennit::Claim claim, Row& row, void* data) {
     endpoint_.receive_claimed(claim, {data, row.size}, {.context = &row}).check();
   }
@@ -88,4 +94,5 @@ class Wire {
   sennit::Endpoint endpoint_{domain_, peers_, queue_};
   sennit::MemoryRegion region_;
   sennit::Completion taken_[64];
+  const std::unique_ptr<Shapes> shapes_ = getenv("SHAPES") ? std::make_unique<Shapes>() : nullptr;
 };

@@ -191,6 +191,7 @@ class Node {
       if (flood) n = 0;
       if (n == node_ || peers_[n].pending >= (flood ? 30'000 : 64) || held_ > (flood ? 160U : 24U) << 20) continue;
       Row row = draw_operation(n, flood);
+      if (shapes_ && row.size > 16) row.size &= ~0ULL << draw(std::bit_width(row.size));  // so that it has divisors
       if (row.kind == kWrite) look_again(peers_[n]);
       void* data = std::malloc(row.size);
       Row* posted = post(row, data);
@@ -384,7 +385,7 @@ class Node {
   Row* receives_[kSlots]{};
   std::map<Row*, void*> buffers_;
   std::vector<Row*> batch_;
-  const bool extras_ = getenv("EXTRAS") != nullptr;
+  const bool extras_ = getenv("EXTRAS") != nullptr, shapes_ = getenv("SHAPES") != nullptr;
   std::mutex mutex_;  // of all else here, for the threads
   Row* cramped_ = nullptr;
   alignas(8) std::byte cramped_buffer_[2 * kCrampedBytes];  // the second half must stay as it is

@@ -4,7 +4,7 @@
 // With $FLURRY a step also has so many small calls among the ranks of each machine, which then all write to each other.
 #include <csignal>
 
-#include "calls.hpp"
+#include "saves.hpp"
 
 volatile std::sig_atomic_t asked_to_leave = 0;
 
@@ -79,30 +79,8 @@ bool gossip(sennit::Group& group, u64 stamp) {
   return got == expected;
 }
 
-std::string listed(const std::vector<int>& ranks) {
-  std::string text = "[";
-  for (const int rank : ranks) text += (text.size() > 1 ? "," : "") + std::to_string(rank);
-  return text + "]";
-}
-
-void restore(sennit::Checkpoint& checkpoint) {
-  Words data;
-  try {
-    const sennit::Restored restored = checkpoint.restore({{"data", data}});
-    std::string parts = restored ? "[" + std::to_string(restored.part) + "," + std::to_string(digest(data)) + "]" : "";
-    for (const int part : restored.inherited)
-      parts += ",[" + std::to_string(part) + "," + std::to_string(digest(checkpoint.read<u64>(part, "data"))) + "]";
-    note("restored", "'version':%lu,'stamp':%lu,'count':%d,'parts':[%s],'spare':%d", restored.version,
-         restored ? data.at(0) >> 8 : 0, restored.parts, parts.c_str(), checkpoint.protection().machines);
-  } catch (const sennit::Error& error) {
-    if (error.code() != sennit::Errc::data_lost) throw;
-    note("data_lost");
-  }
-}
-
 /// Returns whether the job has finished.
 bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>& field) {
-  const std::string stop = std::string(getenv("FOLDER")) + "/stop";
   const int rank = job.rank(), size = job.size();
   const u64 first = u64(job.epoch()) << 24 | 1;
   static const u64 identity = now();
@@ -128,15 +106,13 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>
       note("halved", "'right':%d", gossip(*machine, stamp) && right);
       if (stamp % 16 == 0) usleep(word(stamp, rank) % 700'000);  // Idle sessions give their memory back.
     }
-    Words data(1 + word(stamp, rank) % (stamp % 8 ? 1000 : 100'000));
-    fill(data.data(), 8 * data.size(), stamp << 8 | rank);
-    note("saves", "'stamp':%lu,'part':%d,'digest':%lu", stamp, rank, digest(data));
+    const Words data = new_part(stamp, rank);
     if (stamp % 2) checkpoint.begin_save({{"data", data}});
     if (field && (leaves_here() || !read_all(*field, size, stamp))) return false;
     call(job.world(), job.epoch(), 2 * stamp + 1);
     const u64 version = stamp % 2 ? checkpoint.end_save() : checkpoint.save({{"data", data}});
-    note("saved", "'stamp':%lu,'version':%lu,'spare':%d", stamp, version, checkpoint.protection().machines);
-    if (job.world().all_reduce(int(access(stop.c_str(), F_OK) == 0))) return job.finish(), true;
+    note_saved(checkpoint, stamp, version);
+    if (job.world().all_reduce(int(is_told_to_stop()))) return job.finish(), true;
     if (stamp % 4 == 0) usleep(30'000);
   }
 }
@@ -149,7 +125,7 @@ int main(int, char** argv) try {
   std::optional<Field> field;
   if (getenv("LEAVES")) field.emplace(job);
   for (std::string change = "null";;) {
-    note("entered", "'epoch':%u,'rank':%d,'size':%d,'change':%s", job.epoch(), job.rank(), job.size(), change.c_str());
+    note_entry(job, change);
     try {
       restore(checkpoint);
       if (!work(job, checkpoint, field)) return 1;
@@ -158,7 +134,7 @@ int main(int, char** argv) try {
       if (is_planted("reports-death-late")) sleep(11);
       note_error(failure);
       const auto recovery = job.recover({.wait_for_replacements = sennit::timeout_from_seconds(std::stod(argv[2]))});
-      change = "[" + listed(recovery.lost) + "," + listed(recovery.replacements) + "]";
+      change = change_of(recovery);
     }
   }
 } catch (const sennit::Error& error) {

@@ -44,8 +44,9 @@ class Job(Lab):
             os.makedirs(path, 0o700, exist_ok=True)
         self.netlab("on", host, "mount", "--bind", disk, records)
 
-    def launch(self, host):
-        self.launchers[host] = self.start(host, f"launcher-{host}", SENNIT, "run", "--node-rank", host, *self.command)
+    def launch(self, host, **settings):
+        command = SENNIT, "run", "--node-rank", host, *self.command
+        self.launchers[host] = self.start(host, f"launcher-{host}", *command, **settings)
 
     def ranks(self, host):
         """Maps the pid of each rank of the host to the name of its log."""
@@ -117,16 +118,20 @@ class Job(Lab):
         launcher.wait()
         self.launch(host)
 
+    @staticmethod
+    def last_step(path: str) -> int:
+        """When the rank with this log last ended a step, if that was lately, or else 0."""
+        with open(path, "rb") as log:
+            log.seek(max(0, os.path.getsize(path) - 2000))
+            return max(map(int, re.findall(rb'"(?:saved|stepped)", ?"at": ?(\d+)', log.read())), default=0)
+
     def goes_on(self):
         """Whether some rank ends a step within 45 s."""
         since = now()
         for _ in until(45):
             time.sleep(0.2)
-            for path in glob.glob(f"{self.folder}/rank-*"):
-                with open(path, "rb") as log:
-                    log.seek(max(0, os.path.getsize(path) - 2000))
-                    if any(int(at) > since for at in re.findall(rb'"(?:saved|stepped)", ?"at": ?(\d+)', log.read())):
-                        return True
+            if any(self.last_step(path) > since for path in glob.glob(f"{self.folder}/rank-*")):
+                return True
         self.truth["stuck"] = True
         return False
 

@@ -429,6 +429,12 @@ def extras(folder, seed):
         mesh.storm(50, 3)
 
 
+def shapes(folder: str, seed: int) -> None:
+    """A storm for nodes whose buffers and targets are strided, and half of whose writes are accumulates."""
+    with Mesh(folder, seed, loss=[1, 10, 0][seed % 3], SHAPES="1", SENNIT_ENCRYPT=str(seed % 2)) as mesh:
+        mesh.storm(60, 3)
+
+
 def zombies(folder, seed):
     """Nodes that have been replaced come back, and go on posting."""
     with Mesh(folder, seed, loss=[0, 1, 10][seed % 3], SENNIT_ENCRYPT=str(seed % 2)) as mesh:
@@ -588,6 +594,7 @@ TRIALS = [
     tapped,
     turns,
     extras,
+    shapes,
     zombies,
     held,
     closers,

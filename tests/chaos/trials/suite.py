@@ -11,12 +11,19 @@ import tempfile
 import traceback
 from collections.abc import Iterator
 
-from check import judge_jobs, judge_load, judge_mesh, judge_programs, plant
+from check import judge_disks, judge_elastic, judge_jobs, judge_load, judge_mesh, judge_programs, plant
 from check.verdict import Verdict
 from lab.hosts import Lab
-from trials import jobs, loads, mesh, programs
+from trials import disks, elastic, jobs, loads, mesh, programs
 
-FAMILIES = (loads, judge_load), (jobs, judge_jobs), (mesh, judge_mesh), (programs, judge_programs)
+FAMILIES = (
+    (loads, judge_load),
+    (jobs, judge_jobs),
+    (disks, judge_disks),
+    (elastic, judge_elastic),
+    (mesh, judge_mesh),
+    (programs, judge_programs),
+)
 TRIALS = {trial.__name__: (trial, judge) for module, judge in FAMILIES for trial in module.TRIALS}
 
 

@@ -1,0 +1,107 @@
+"""Trials of jobs that grow, take spares and let ranks leave on notice, and of jobs of teams."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from lab.hosts import CLIENTS, now, send_signal, until, wait_for
+from trials.jobs import MILD, Job
+
+HOSTS, PER_HOST = 6, 2
+
+
+class ElasticJob(Job):
+    def __init__(self, folder: str, seed: int, patience: int, team_size: int) -> None:
+        self.folder, self.wanted = folder, HOSTS * PER_HOST if team_size else 6
+        self.want(self.wanted)
+        flags = ["--start-with", 6, "--notice", "USR2", "--restart", 100]
+        command = [f"{CLIENTS}/elastic", 1, patience, team_size]
+        super().__init__(folder, seed, HOSTS, PER_HOST, flags, command, loss=[0, 1, 5][seed % 3])
+        self.truth.update(statuses=[], short_of=[])
+
+    def want(self, size: int) -> None:
+        self.wanted = size
+        Path(self.folder, "size.new").write_text(str(size))
+        os.replace(f"{self.folder}/size.new", f"{self.folder}/size")
+
+    def workers(self, host: int) -> list[str]:
+        """The ranks of the host that have been taken into the job."""
+        return [name for name in self.ranks(host).values() if b'"entered"' in Path(self.folder, name).read_bytes()]
+
+    def fills_up(self) -> None:
+        """Since every lost process comes back as a spare, so many ranks must soon be at work as are wanted."""
+
+        def at_work() -> int:
+            names = [name for host in self.launchers for name in self.ranks(host).values()]
+            return sum(self.last_step(f"{self.folder}/{name}") > since for name in names)
+
+        since = now()
+        if not wait_for(lambda: at_work() >= self.wanted, 45, 0.3):
+            self.truth["short_of"].append(dict(at=now(), wanted=self.wanted, at_work=at_work()))
+
+    def give_notice(self) -> None:
+        """Any number of machines are taken back at once, but one stays. They are lent again soon after."""
+        stays = self.random.choice([host for host in self.launchers if self.workers(host)])
+        hosts = self.random.sample(sorted(set(self.launchers) - {stays}), self.random.choice([1, 1, 2, 3, 5]))
+        launchers = [self.launchers[host] for host in hosts]
+        lives = [name for host in hosts for name in self.ranks(host).values()]
+
+        def wait() -> None:
+            wait_for(lambda: all(launcher.poll() is not None for launcher in launchers), 45)
+
+        pids = [launcher.pid for launcher in launchers]
+        self.fault(0, lambda: send_signal(pids, signal.SIGUSR2), wait, kind="notice", harmless=True, noticed=lives)
+        self.note_statuses(hosts)
+        self.kill_machines([host for host in hosts if self.launchers[host].poll() is None])
+        time.sleep(self.random.uniform(0, 3))
+        for host in hosts:
+            self.launch(host)
+
+    def note_statuses(self, hosts: list[int]) -> None:
+        self.truth["statuses"] += [dict(host=host, at=now(), status=self.launchers[host].poll()) for host in hosts]
+
+    def strike(self, kinds: list[str]) -> None:
+        kind = self.random.choice(kinds)
+        if kind == "notice":
+            self.give_notice()
+        elif kind == "grow":
+            self.want(self.random.randint(6, HOSTS * PER_HOST))
+        elif kind.endswith("cut"):
+            self.cut([self.random.randrange(HOSTS)], self.random.uniform(*(2, 4.9) if "short" in kind else (8, 14)))
+        else:
+            super().strike([kind])
+
+    def endure(self, kinds: list[str]) -> None:
+        for _ in until(90):
+            self.fills_up()
+            if self.truth["short_of"]:
+                break
+            time.sleep(2.1)
+            self.later(self.strike, kinds)
+            if self.random.random() < 0.5:
+                time.sleep(self.random.choice([0.01, 0.05, 0.2, 0.5]))
+                self.later(self.strike, MILD)
+            self.settle()
+        self.fills_up()
+        self.suffer(0, [], [])
+        wait_for(lambda: all(launcher.poll() is not None for launcher in self.launchers.values()), 15)
+        self.note_statuses(list(self.launchers))
+
+
+FAULTS = [*MILD, "kill all", "pause", "cut", "machine", "notice", "notice", "notice"]
+
+
+def elastic(folder: str, seed: int) -> None:
+    """A job of 6 to 12 ranks grows, replaces its losses by spares, and gives machines back on notice."""
+    with ElasticJob(folder, seed, [0, 3][seed % 2], 0) as job:
+        job.endure(FAULTS + ["grow"] * 3)
+
+
+def teams(folder: str, seed: int) -> None:
+    """Teams of two or three fail alone, while all their ranks add the same shots to each other's images."""
+    with ElasticJob(folder, seed, -1, 2 + seed % 2) as job:
+        job.endure([*FAULTS, "pause", "cut"])
+
+
+TRIALS = [elastic, teams]
