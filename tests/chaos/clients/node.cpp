@@ -1,8 +1,9 @@
 // node FOLDER NODE LIFE SEED PACE: one life of one node. It posts random operations to all other nodes, and records
 // each, with what it then finds in its own memory and in its peer's. It draws no conclusion: judge_mesh.py does.
-// PACE is `busy`, `sparse` (a few operations a second), `flood` (sends only) or `sink` (is slow to receive).
-// With $EXTRAS it also has threads that inject and flush, reads a counter between its atomics, sends messages that are
-// too large for their receives, claims messages by peeks, forks, and injects a last burst as it closes.
+// PACE is `busy`, `sparse` (a few operations a second), `bulk` (few and large), `flood` (sends only) or `sink` (is slow
+// to receive). With $EXTRAS it also has threads that inject and flush, reads a counter between its atomics, sends
+// messages that are too large for their receives, claims messages by peeks, forks, and injects a last burst as it
+// closes.
 #include <algorithm>
 #include <atomic>
 #include <csignal>
@@ -185,7 +186,7 @@ class Node {
   void post_operations() {
     if (pace_ == "sink" || now() < next_post_ || me_.count > (pace_ == "flood" ? 50'000 : kRows / 2)) return;
     const bool flood = pace_ == "flood", sparse = pace_ == "sparse";
-    next_post_ = now() + draw(sparse ? kSecond / 4 : kSecond / 100);
+    next_post_ = now() + draw(sparse || pace_ == "bulk" ? kSecond / 4 : kSecond / 100);
     for (u64 left = flood ? 40 : sparse ? 1 : 1 + draw(16), n = draw(board_.nodes); left > 0; --left) {
       if (draw(2)) n = draw(board_.nodes);
       if (flood) n = 0;
@@ -210,7 +211,8 @@ class Node {
   Row draw_operation(u64 n, bool flood) {
     const u64 dice = draw(board_.lives[peers_[n].life].only_receives ? 50 : 100);
     const u64 windows = offsetof(Exposed, windows), counter = draw(2) ? life_ : 511;
-    if (draw(flood ? 2000 : 150) == 0) return {.kind = kSend, .peer = n, .tag = 2, .size = 8 + draw(kLarge - 8)};
+    if (draw(flood ? 2000 : pace_ == "bulk" ? 3 : 150) == 0)
+      return {.kind = kSend, .peer = n, .tag = 2, .size = 8 + draw(kLarge - 8)};
     if (flood) return {.kind = kSend, .peer = n, .tag = draw(2), .size = 4096};
     if (extras_ && draw(100) == 0)
       return {.kind = kOversized, .peer = n, .tag = 4, .size = kCrampedBytes + draw_size(kWindow)};

@@ -2,6 +2,7 @@
 // or three collectives and a save. It ends when $FOLDER/stop exists.
 // With $LEAVES it also reads the others' regions, and SIGUSR1 makes it throw, return or exit in the middle of a step.
 // With $FLURRY a step also has so many small calls among the ranks of each machine, which then all write to each other.
+// With $GOSSIP it has so many rounds in which all ranks of the job write to each other.
 #include <csignal>
 
 #include "saves.hpp"
@@ -101,6 +102,8 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>
     }
     call(job.world(), job.epoch(), 2 * stamp);
     if (stamp % 3 == 0) note("halved", "'right':%d", collective(half, job.epoch(), stamp).right);
+    for (u64 round = getenv("GOSSIP") ? std::stoul(getenv("GOSSIP")) : 0; round > 0; --round)
+      note("halved", "'right':%d", gossip(job.world(), stamp * 1000 + round));
     if (machine) {
       const bool right = flurry(*machine, stamp, std::stoul(getenv("FLURRY")));
       note("halved", "'right':%d", gossip(*machine, stamp) && right);

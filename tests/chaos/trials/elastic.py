@@ -100,7 +100,7 @@ def elastic(folder: str, seed: int) -> None:
 
 def teams(folder: str, seed: int) -> None:
     """Teams of two or three fail alone, while all their ranks add the same shots to each other's images."""
-    with ElasticJob(folder, seed, -1, 2 + seed % 2) as job:
+    with ElasticJob(folder, seed, 3, 2 + seed % 2) as job:
         job.endure([*FAULTS, "pause", "cut"])
 
 

@@ -8,6 +8,7 @@ import shutil
 import signal
 import time
 
+from lab import counters
 from lab.hosts import (
     CLIENTS,
     PYTHON,
@@ -349,6 +350,14 @@ def dense_proofs(folder: str, seed: int) -> None:
         job.suffer(60, ["majority"] * 3 + ["kill all"], [])
 
 
+def carriers(folder: str, seed: int) -> None:
+    """Three hosts have eight ranks each, whose small exchanges go in bundles. Their carriers are paused and killed."""
+    settings = dict(profile="clean", loss=[0, 0, 1][seed % 3], GOSSIP="20", SENNIT_ENCRYPT=str(seed % 2))
+    with Job(folder, seed, 3, 8, ["--restart", 1000], [f"{CLIENTS}/rank", 1, -1], **settings) as job:
+        counters.insist_on(job, "packets_handed_on")
+        job.suffer(70, ["kill", "kill", "short pause", "short pause", "pause", "short cut"], ["kill", "short pause"])
+
+
 def flurries(folder: str, seed: int) -> None:
     """The ranks of each host make thousands of small calls together, and are stopped for an instant again and again."""
     command = [f"{CLIENTS}/rank", 1, -1]
@@ -621,3 +630,4 @@ def distributed(folder, seed):
 
 TRIALS = [replace, shrink, sick, sealed, adapters, joins, leavers, flaps, torch, distributed, exits, sequels, repeats]
 TRIALS += [keepers, plain, proofs, overtaken, rollbacks, few_ports, dense, dense_shrink, dense_proofs, flurries]
+TRIALS += [carriers]

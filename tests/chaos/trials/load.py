@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from check import judge_load
+from lab import counters
 from lab.hosts import SENNIT, Lab, ip_of, wait_for
 from lab.ports import FIRST_PORT, Ports
 from lab.schedule import KINDS, ONLY_IF_NAMED, ends_incarnation, parse_blow, schedule_for
@@ -54,6 +55,8 @@ class Load(Lab):
             self.netlab("delay", options.delay)
         self.ports = Ports(self, self.homes, options.seed, options.loss, options.calm)
         victims = [(JobRank if self.is_job else Worker)(self, worker) for worker in range(self.workers)]
+        if options.count:
+            counters.insist_on(self, *options.count)
         for worker, victim in enumerate(victims):
             self.later(self.torment, victim, worker)
         time.sleep(options.seconds)
@@ -114,6 +117,7 @@ def record(options: argparse.Namespace) -> str:
     text += (
         f"seed {options.seed}: {load.workers} workers on {options.hosts} hosts for {time.monotonic() - began:.0f} s\n"
     )
+    text += "".join(f"{name}: {count}\n" for name, count in load.truth.get("counters", {}).items())
     if load.is_job:
         return text
     lines = fault_lines(load.truth)
@@ -180,6 +184,7 @@ def parse(words: list[str]) -> argparse.Namespace:
         default=0,
         help="further addresses that each worker inserts and never contacts, as in a large job",
     )
+    add("--count", **many, metavar="COUNTER", help="add these counters of the library up, to see what was at work")
     add("--lose-host", action="store_true", help="kill host 0 at the end, and compare the others' latency")
     add("--worker", type=os.path.abspath, help="another program in place of `sennit chaos worker`")
     add(

@@ -58,4 +58,10 @@ def blocked_hub(folder: str, seed: int) -> None:
     run(folder, seed, f"--workload crowd --per-host 4 --network clean --calm --script {script}")
 
 
-TRIALS = [unlaunched, sealed_unlaunched, hub, blocked_hub, workers, bindings, sealed_bindings, loners]
+def lane_workers(folder: str, seed: int) -> None:
+    """Two workers with cores to spare move up to 24 MiB at a time by lanes. Run it alone."""
+    options = f"--hosts 2 --per-host 1 --faults 20 --gap 4 --network clean --largest {24 << 20} --calm --rate 5000"
+    run(folder, seed, f"{options} --count bytes_on_lanes bytes_by_workers", seed % 2 == 1)
+
+
+TRIALS = [unlaunched, sealed_unlaunched, hub, blocked_hub, workers, bindings, sealed_bindings, loners, lane_workers]

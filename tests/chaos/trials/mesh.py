@@ -21,6 +21,7 @@ from clients.record import (
     TOLD,
     mapped,
 )
+from lab import counters
 from lab.hosts import CLIENTS, PYTHON, ROOT, Lab, now, until
 
 
@@ -102,6 +103,19 @@ class Mesh(Lab):
             dict(kind="pause", lives=[life], harmless=True, inner=[began, began], outer=[began, now()])
         )
 
+    def flicker(self, seconds: float) -> None:
+        """One node after another is stopped for up to 30 ms, which the judge is not told."""
+        for _ in until(seconds):
+            node = self.random.choice(sorted(self.current))
+            with self.lock:
+                if node in self.engaged:
+                    continue
+                process = self.processes[self.current[node]]
+                process.send_signal(signal.SIGSTOP)
+                time.sleep(self.random.random() ** 3 * 0.03)
+                process.send_signal(signal.SIGCONT)
+            time.sleep(0.05)
+
     def rows_of(self, life):
         file = mapped(f"{self.folder}/life-{life}", LIFE)
         return file["rows"][: file["count"][0]]
@@ -165,7 +179,8 @@ class Mesh(Lab):
             return
         node, seconds = pick(free), self.random.uniform(*pick([(0, 1), (1, 4.9), (5, 10), (8, 9), (11, 14)]))
         victims = {node, node ^ pick([0, 1])} & set(free)  # with both, nobody is left on the host to prove their exit
-        self.engaged |= victims
+        with self.lock:
+            self.engaged |= victims
         pick(
             [
                 lambda: self.restart(victims, seconds, moves=pick([0, 1])),
@@ -435,6 +450,24 @@ def shapes(folder: str, seed: int) -> None:
         mesh.storm(60, 3)
 
 
+def bundles(folder: str, seed: int) -> None:
+    """Two hosts have eight nodes each, which hand on each other's packets and are stopped and killed meanwhile."""
+    settings = dict(SENNIT_ENCRYPT=str(seed % 2), SENNIT_PROVIDERS=["shm,udp", "shm,direct"][seed // 2 % 2])
+    with Mesh(folder, seed, ("node",) * 16, per_host=8, profile="clean", loss=[0, 0, 1][seed % 3], **settings) as mesh:
+        counters.insist_on(mesh, "packets_handed_on")
+        mesh.later(mesh.flicker, 60)
+        mesh.storm(60, 3, range(16))
+
+
+def lanes(folder: str, seed: int) -> None:
+    """A storm for four nodes that move megabytes by lanes. Their threads need idle cores, so run it alone."""
+    settings = dict(profile="clean", loss=[0, 0, 1][seed % 3], SENNIT_ENCRYPT=str(seed % 2))
+    with Mesh(folder, seed, ("node",) * 4, ["bulk"] * 4, per_host=1, **settings) as mesh:
+        counters.insist_on(mesh, "bytes_on_lanes", "bytes_by_workers")
+        mesh.later(mesh.flicker, 60)
+        mesh.storm(60, 4, range(4))
+
+
 def zombies(folder, seed):
     """Nodes that have been replaced come back, and go on posting."""
     with Mesh(folder, seed, loss=[0, 1, 10][seed % 3], SENNIT_ENCRYPT=str(seed % 2)) as mesh:
@@ -595,6 +628,8 @@ TRIALS = [
     turns,
     extras,
     shapes,
+    bundles,
+    lanes,
     zombies,
     held,
     closers,

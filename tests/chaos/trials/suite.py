@@ -48,6 +48,9 @@ def run_trial(name: str, seed: int, records: str, options: argparse.Namespace) -
         record = judge.Record(folder)
         judge.judge(record, verdict)
         verdict.totals["stalls of this machine"] = len(record.truth["overload"])
+        verdict.totals.update(counters := record.truth.get("counters", {}))
+        if not all(counters.values()):
+            raise RuntimeError(f"{name} did not use what it is to check: {counters}")
         if options.plant:
             plant.try_all(name, judge, folder, verdict)
     except Exception:
