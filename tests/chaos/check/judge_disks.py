@@ -40,7 +40,7 @@ def judge(record: Record, verdict: Verdict) -> None:
 def writes(events: list[Event], truth: dict, verdict: Verdict) -> None:
     answers = only(events, "durable", "unwritten")
     flushes = grouped([answer for answer in answers if answer.flushes], "stamp")
-    each(verdict, 63, flushes.values(), lambda same: len(grouped(same, "what")) == 1, "a flush failed on some ranks")
+    each(verdict, 62, flushes.values(), lambda same: len(grouped(same, "what")) == 1, "a flush failed on some ranks")
     each(
         verdict,
         61,
@@ -52,7 +52,7 @@ def writes(events: list[Event], truth: dict, verdict: Verdict) -> None:
     verdict.totals["writes that failed"] += len(grouped(only(answers, "unwritten"), "stamp"))
     each(
         verdict,
-        63,
+        62,
         only(answers, "unwritten"),
         lambda answer: any(start < answer.at < end + 15 * SECOND for start, end in full),
         "no disk was full",

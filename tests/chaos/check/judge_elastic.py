@@ -51,7 +51,7 @@ def own_causes(events: list[Event], truth: dict, verdict: Verdict) -> None:
             faults = [f for f in faults if names & set(f.get("lives", [])) or hosts & set(f.get("side", []))]
         own = Verdict()
         judge_jobs.causes(log, truth | dict(faults=faults), own)
-        verdict.check(67, not +own.broken, lambda _, own=own: str(dict(own.examples)))
+        verdict.check(66, not +own.broken, lambda _, own=own: str(dict(own.examples)))
 
 
 def sizes(events: list[Event], _: dict, verdict: Verdict) -> None:
@@ -60,18 +60,18 @@ def sizes(events: list[Event], _: dict, verdict: Verdict) -> None:
     for epoch in entries.keys() & {epoch + 1 for epoch in entries}:
         old_size, members = entries[epoch - 1][0].size, sorted(entries[epoch], key=lambda entry: entry.rank)
         most = max([old_size] + [resize.most for resize in resizes.get(epoch - 1, [])])
-        each(verdict, 65, members, lambda member, most=most: member.size <= most, f"it may have {most} ranks")
+        each(verdict, 64, members, lambda member, most=most: member.size <= most, f"it may have {most} ranks")
         before = {entry.process: entry.rank for entry in entries[epoch - 1]}
         ranks = [(before[member.process], member.rank) for member in members if member.process in before]
         is_kept = ranks == sorted(ranks) and all(new <= old for old, new in ranks)
-        verdict.check(65, is_kept, lambda _, ranks=ranks: f"the survivors' old and new ranks are {ranks}")
+        verdict.check(64, is_kept, lambda _, ranks=ranks: f"the survivors' old and new ranks are {ranks}")
 
 
 def leaving(events: list[Event], truth: dict, verdict: Verdict) -> None:
     answers = only(events, "asked")
     each(
         verdict,
-        66,
+        65,
         grouped(answers, "stamp").values(),
         lambda same: all((answer.resizes, answer.leaving) == (same[0].resizes, same[0].leaving) for answer in same),
         "the ranks got different answers",
@@ -79,12 +79,12 @@ def leaving(events: list[Event], truth: dict, verdict: Verdict) -> None:
     noticed = {name for fault in truth["faults"] for name in fault.get("noticed", [])}
     leavers = [answer for answer in answers if answer.rank in answer.leaving] + only(events, "left")
     verdict.totals["ranks that left"] += len(only(events, "left"))
-    each(verdict, 66, leavers, lambda leaver: leaver.process in noticed, "it had no notice")
+    each(verdict, 65, leavers, lambda leaver: leaver.process in noticed, "it had no notice")
 
 
 def ending(events: list[Event], truth: dict, verdict: Verdict) -> None:
     verdict.check(45, not truth["stuck"] and not truth["left"], lambda _: f"the job did not end: {truth['left']}")
-    verdict.check(64, not truth["short_of"], lambda _: f"spares were not taken: {truth['short_of']}")
+    verdict.check(63, not truth["short_of"], lambda _: f"spares were not taken: {truth['short_of']}")
 
     def lost_a_rank(ended: dict) -> bool:
         """A launcher that has had notice restarts nobody, and so ends as a rank that failed then."""
@@ -98,7 +98,7 @@ def ending(events: list[Event], truth: dict, verdict: Verdict) -> None:
 
     each(
         verdict,
-        66,
+        65,
         truth["statuses"],
         lambda ended: ended["status"] == 0 or (ended["status"] is not None and lost_a_rank(ended)),
         "a launcher did not end well",
@@ -121,16 +121,16 @@ def news(events: list[Event], _: dict, verdict: Verdict) -> None:
     successors: dict[str, str] = {}
     for log in grouped(only(events, "told"), "process").values():
         texts = [str(event.news) for event in log]
-        verdict.check(68, len(set(texts)) == len(texts), lambda _, texts=texts: f"an event came twice: {texts}")
+        verdict.check(67, len(set(texts)) == len(texts), lambda _, texts=texts: f"an event came twice: {texts}")
         each(
             verdict,
-            68,
+            67,
             zip(texts, texts[1:], log[1:]),
             lambda pair: successors.setdefault(pair[0], pair[1]) == pair[1],
             "another rank got another event next",
         )
     verdict.totals["teams that were gone"] += len(grouped(only(events, "buried"), "gone"))
-    each(verdict, 69, only(events, "buried"), lambda team: team.later == 0, "its accumulates landed after it was gone")
+    each(verdict, 68, only(events, "buried"), lambda team: team.later == 0, "its accumulates landed after it was gone")
 
 
 def wide(events: list[Event], truth: dict, verdict: Verdict) -> None:
@@ -140,7 +140,7 @@ def wide(events: list[Event], truth: dict, verdict: Verdict) -> None:
         pauses = [f["outer"] for f in truth["faults"] if f["kind"] == "pause" and failure.process in f["lives"]]
         return not overdue(failure.began, failure.at, pauses + truth["overload"], pauses)
 
-    each(verdict, 69, only(events, "missed"), is_timely, "it failed after over 10 s")
+    each(verdict, 68, only(events, "missed"), is_timely, "it failed after over 10 s")
 
 
 def images(record: Record, verdict: Verdict) -> None:

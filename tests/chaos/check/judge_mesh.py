@@ -240,7 +240,7 @@ def accesses(record, life, verdict):
     verdict.check(6, life.rows.flaws[writes] & SPOILED == 0, life.tell(writes, "something landed on it later"))
     failed = life.where(WRITE, ok=False)
     verdict.check(
-        71, life.rows.flaws[failed] & SPOILED == 0, life.tell(failed, "it was not added to a leading run, once")
+        69, life.rows.flaws[failed] & SPOILED == 0, life.tell(failed, "it was not added to a leading run, once")
     )
     verdict.check(8, life.rows.flaws[reads] & CORRUPT == 0, life.tell(reads, "its bytes are wrong"))
 

@@ -1,6 +1,7 @@
 """Plants one error at a time in a copy of a true record. The judge must then find more violations of that promise."""
 
 import numpy as np
+from check import judge_elastic
 from check.judge_jobs import Record, only
 from check.verdict import SECOND, Verdict
 from clients.record import (
@@ -23,6 +24,7 @@ from clients.record import (
     RECEIVE,
     ROWS,
     SEND,
+    SPOILED,
     TOLD,
     WRITE,
 )
@@ -443,7 +445,38 @@ OVERTAKEN = [
     (59, "the minority goes on", go_on_alone),
     (59, "it gives up without proof", lambda record: record.truth.update(has_proof=False)),
 ]
+DISKS = [
+    (61, "a durable version is lost", edit("restored", what="data_lost", at=lambda at: at - SECOND)),
+    (61, "a restore gives an older version", edit("restored", stamp=1)),
+    (61, "a flush leaves the latest version out", edit("durable", flushes=1, latest=0)),
+    (62, "a write fails without a cause", edit("durable", what="unwritten", at=2**61)),
+]
+ELASTIC = [
+    (63, "a spare is never taken", lambda record: record.truth["short_of"].append({})),
+    (64, "a job grows too far", edit("entered", size=99)),
+    (65, "one rank gets another answer", edit("asked", leaving=[99])),
+    (65, "a rank leaves without notice", edit("finished", what="left")),
+    (66, "an epoch ends without a cause", forget_faults),
+]
+
+
+def add_twice(record: judge_elastic.Record) -> None:
+    for image in record.images.values():
+        image["sums"][0, 0] += np.uint64(1)
+
+
+TEAMS = [
+    (67, "an event is missed", edit("told", news=[99])),
+    (68, "a team that is gone still adds", edit("added", what="buried", gone=0, later=1)),
+    (68, "an error is late", edit("added", what="missed", began=0)),
+    (70, "a shot counts twice", add_twice),
+    (70, "a tally is short", edit("added", right=0)),
+]
 PLANTS = dict(
+    shared_disk=DISKS,
+    elastic=ELASTIC,
+    teams=TEAMS,
+    shapes=[(69, "a failed accumulate is applied twice", change(WRITE, dict(ok=False), flaws=SPOILED))],
     keepers=KEEPERS,
     overtaken=OVERTAKEN,
     rollbacks=[(59, "it waits in spite of proof", lambda record: record.truth.update(has_proof=True))],

@@ -1,0 +1,32 @@
+# Checking disks, teams, accumulates, bundles and lanes
+
+Somebody who wrote none of these features took their authors' rules, added them to [the check](../docs/internals/chaos.md), and ran it on fresh seeds, with several trials at once on four cores.
+
+## Three findings that had not been traced
+
+- **Restores that gave `data_lost`.** The judge had allowed that whenever a rank's entry into the epoch was missing from the record. It no longer does, since a restore is a collective and every rank logs its entry first.
+  It also checks the library's own figure for the machines that may fail. The three restores' records were not kept. In 20 further trials of jobs the error came five times, each time with two machines failed and one copy.
+  Three of the five were the three named checkpoints of one trial, which may be what the earlier three were too.
+- **Slow accesses at 30% loss** were a real fault, which [heavy-loss.md](heavy-loss.md) describes.
+- **A worker that ended without a word** cannot be traced any more. The record now has such a worker's status or signal, and whether the kernel had killed for memory.
+
+## How the new features are judged
+
+- **Strides need no new judge.** A strided buffer that is a transposed matrix without gaps only permutes its bytes. The node permutes them to match, with arithmetic of its own, and every rule for plain operations applies.
+- **Nor do accumulates.** The node looks into its target's window, and adds the difference between that and the pattern of a write. The pattern appears only if each element is added once.
+- **A power cut must drop what was not synced,** or the trial shows nothing. With `fsync` made to do nothing, both trials of disks lost a durable version at their first cut.
+- **Each team is judged as a job,** against only the faults that befell its own members.
+- **A mechanism that never ran has not been checked.** Bundles stop on busy cores, and lanes want idle ones. So those trials read the library's counters, and fail if they stay at 0.
+
+## What was found
+
+- **Fixed: a machine that was cut off for 9 s stopped every team.** As the cut healed, its ranks' suspicions of all others revoked four teams that had no rank there.
+- **Fixed: a rank with notice waited for ever.** The launcher's notice fell between the calls of `should_resize` of its two ranks. One left, and the other waited for its replacement.
+  That trial's teams then waited without a limit. They now wait for 3 s, since nothing promises a replacement to a team that has lost ranks of several machines at different steps.
+- Once, with five trials on four cores, reads over `direct` took 5.2 s at 10% loss in `shapes` (seed 933439). Data flowed throughout, at 0.5 MB/s, a few seconds after a fault had shrunk its packets.
+
+## Still open
+
+In `bundles` with seed 788163, a node posted while its machine was cut off, and was then paused for 2.5 s, during which its peer was killed. It had no error 10.8 s after the post, when the peer's successor answered.
+By the code, the peer's machine then vouches for it up to its death, because `Liveness::ask` takes the waiter's own pause for time in which the question could not be repeated. Five scripted replays did not show it, so it has no test.
+Counting only the time awake would cure it, but could give up a live peer after a short pause where keepalives are rationed.
