@@ -22,7 +22,7 @@ Somebody who wrote none of these features took their authors' rules, added them 
 
 - **Fixed: a machine that was cut off for 9 s stopped every team.** As the cut healed, its ranks' suspicions of all others revoked four teams that had no rank there.
 - **Fixed: a rank with notice waited for ever.** The launcher's notice fell between the calls of `should_resize` of its two ranks. One left, and the other waited for its replacement.
-  That trial's teams then waited without a limit. They now wait for 3 s, since nothing promises a replacement to a team that has lost ranks of several machines at different steps.
+  Both seeds then passed unchanged. The trial's teams waited without a limit, and now wait for 3 s: a launcher with notice restarts no killed rank, and nothing promises its team a spare.
 - Once, with five trials on four cores, reads over `direct` took 5.2 s at 10% loss in `shapes` (seed 933439). Data flowed throughout, at 0.5 MB/s, a few seconds after a fault had shrunk its packets.
 
 ## Still open
