@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <stdexcept>
 
+#include "base/byte_order.hpp"
 #include "base/clock.hpp"
 #include "night/contents.hpp"
 
@@ -34,9 +35,14 @@ class Bulk {
   void print(const char* name, Kind kind) {
     pass(kind);  // Connections are made, and windows opened, on first use.
     Duration total{};
+    cpu_ = {};
     for (int i = 0; i < kTimedPasses; ++i) total += pass(kind);
-    if (leads_)
-      fmt::print("{{\"{}, ms a GB\":{}}}\n", name, to_seconds(total) * 1e12 / (kTimedPasses * window_.size()));
+    meet();
+    const double gigabytes = kTimedPasses * static_cast<double>(window_.size()) / 1e9;
+    if (leads_) {
+      fmt::print("{{\"{0}, ms a GB\":{1},\"{0}, CPU ms a GB\":{2}}}\n", name, to_seconds(total) * 1e3 / gigabytes,
+                 to_seconds(cpu_ + load<Duration>(signal_.data())) * 1e3 / gigabytes);
+    }
     std::fflush(stdout);
   }
 
@@ -49,9 +55,11 @@ class Bulk {
     if (is_source) fill(mine, key_);
     meet();
     const Time start = now();
+    const Duration cpu_before = read_clock(CLOCK_PROCESS_CPUTIME_ID);
     if (leads_ || kind == Kind::send) stream(leads_ ? kind : Kind::receive);
     meet();
     const Duration time = now() - start;
+    cpu_ += read_clock(CLOCK_PROCESS_CPUTIME_ID) - cpu_before;
     if (!is_source && !holds(mine, key_)) throw std::runtime_error("wrong bytes arrived");
     return time;
   }
@@ -64,8 +72,10 @@ class Bulk {
     }
   }
 
+  /// It leaves the other rank's `cpu_` in `signal_` at the leader.
   void meet() {
     for (const bool sends : {leads_, !leads_}) {
+      if (sends) store(signal_.data(), cpu_);
       library_.post({sends ? Kind::send : Kind::receive, other(), 1, 0, signal_, ++last_token_});
       while (wait() == 0) continue;
     }
@@ -83,6 +93,7 @@ class Bulk {
   bool leads_;
   std::size_t size_, count_;
   Bytes window_, buffer_, signal_;
+  Duration cpu_{};  ///< What all of this rank's threads have used in the timed passes.
   std::uint64_t key_ = 0;
   Token last_token_ = 0;
   std::vector<Library::Finished> finished_;

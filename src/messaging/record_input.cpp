@@ -343,7 +343,7 @@ Landing RecordInput::landing_in_place() {
       break;
   }
   if (place.empty()) return {nullptr, arrival.left};
-  return {place.data(), std::min<std::size_t>(place.size(), arrival.left), arrival.into != Into::access};
+  return {place.data(), std::min<std::size_t>(place.size(), arrival.left), arrival.into != Into::access, true};
 }
 
 void RecordInput::advance(std::size_t size) {

@@ -133,6 +133,7 @@ void Stack::open_datagrams() {
       .epoch = port_.epoch(),
       .machine_memory = open_machine_state(),
       .open_path_notes = [this] { return open_path_notes(); },
+      .crew = &peers_->domain().crew,
       .observer = &observer_,
       .directory = peers_.get(),
       .interfaces = interfaces_of(port_.provider()->adapters()),
