@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/faults/hub_plan.hpp"
+#include "sim/faults/lane_plan.hpp"
 #include "sim/faults/plan.hpp"
 #include "sim/faults/relay_plan.hpp"
 #include "sim/faults/seed_sweep.hpp"
@@ -28,6 +29,13 @@ INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
 
 TEST(Faults, AccumulatesAndStridedAccessesBreakNoPromise) {
   expect_clean({.first_seed = kFirstSeedWithAccumulates, .runs = 150});
+}
+
+TEST(Faults, LanesBreakNoPromise) {
+  expect_clean({.first_seed = kFirstLaneSeed, .runs = 400});
+  const Statistics reached = run_seed_sweep({.first_seed = kFirstLaneSeed, .runs = 20}).marks.library;
+  EXPECT_GT(reached.bytes_on_lanes, 0U);
+  EXPECT_GT(reached.bytes_by_workers, 0U);
 }
 
 TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {
