@@ -23,7 +23,8 @@ class Stalling final : public DatagramProvider {
  public:
   static std::function<void(Fabric&)> with(const std::function<void()>& stall) {
     return [stall](Fabric& fabric) {
-      fabric.add_provider("stalling", [stall](const Settings& chosen) { return std::make_unique<Stalling>(chosen, stall); });
+      fabric.add_provider("stalling",
+                          [stall](const Settings& chosen) { return std::make_unique<Stalling>(chosen, stall); });
     };
   }
   Stalling(const Settings& settings, std::function<void()> stall)
