@@ -13,6 +13,8 @@
 namespace sennit::lanes {
 
 inline constexpr std::size_t kMostLanes = 16;
+/// The backlog for one peer from which it pays to wake workers. See journal/lanes.md.
+inline constexpr std::size_t kLeastBytes = 1 << 20;
 /// What threads write is kept this many bytes apart, since processors fetch cache lines in pairs.
 inline constexpr std::size_t kApart = 128;
 

@@ -58,8 +58,7 @@ struct Options {
   std::function<std::span<std::uint64_t>()> open_path_notes{};
   lanes::Crew* crew =
       nullptr;  ///< The workers for large transfers, which must outlive the transport, if there are any.
-  /// The backlog for one peer from which it pays to wake them. See journal/lanes.md.
-  std::size_t least_lane_bytes = 1 << 20;
+  std::size_t least_lane_bytes = lanes::kLeastBytes;  ///< The simulator lowers it.
   std::optional<FixedPolicy> fixed_policy{};
   TraceEventObserver* observer = nullptr;
   /// The job's addresses, from which relays are chosen. If null, no detours are taken.

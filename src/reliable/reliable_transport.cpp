@@ -92,12 +92,12 @@ class ReliableTransport final : public Transport {
   void caller_left(Time now) override { tx_scheduler_.caller_left(now); }
 
   [[gnu::flatten]] Time next_deadline() const override {
-    if (starter_.has_wanted() || can_send_unsent() || lane_input_.engaged()) return Time{};
-    return std::min(next_timer(), tx_scheduler_.next_deadline());
+    if (starter_.has_wanted() || can_send_unsent()) return Time{};
+    return earliest(next_timer(), tx_scheduler_.next_deadline(), lane_input_.next_deadline());
   }
 
   int wait_descriptor() const override { return provider_.wait_descriptor(); }
-  bool prepare_to_sleep() override { return lane_input_.disengage() && provider_.prepare_to_sleep(); }
+  bool prepare_to_sleep() override { return lane_input_.stop_reading() && provider_.prepare_to_sleep(); }
 
   void memory_registered(ConstBytes range) override { records_.device_buffers().register_memory(range); }
   void memory_deregistered(ConstBytes range) override {

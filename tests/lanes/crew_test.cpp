@@ -102,7 +102,7 @@ TEST_F(Workers, EveryCopyIsMadeByTheJoin) {
   for (std::size_t round = 0; round < 20; ++round) {
     const test::Buffer from = test::pattern(150'001 * round + 1, round);
     test::Buffer to(from.size());
-    copies.copy(to.data(), from, now());
+    copies.share(to.size(), [&](std::size_t at, std::size_t size) { std::copy_n(&from[at], size, &to[at]); }, now());
     ASSERT_TRUE(to == from);
   }
 }

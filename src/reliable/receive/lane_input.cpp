@@ -36,7 +36,7 @@ void LaneInput::engage(Time now) {
   if (!provider_has_lanes_ || (lanes_.empty() && !open())) return;
   engaged_ = true;
   bulk_at_ = now;
-  if (!workers_read_.load(std::memory_order_relaxed)) workers_read_ = true;
+  if (crew_.working() != 0) call_workers(0, now);
   const ActiveSession* active = job_key_ != nullptr ? sessions_.active_for(session_id) : nullptr;
   if (active == nullptr) return;
   const auto known = std::ranges::find(keys_.begin(), keys_.end() - 1, session_id, &SessionKey::session_id);
@@ -44,13 +44,22 @@ void LaneInput::engage(Time now) {
   keys_.front() = {session_id, protection_.incoming_key(*active->session)};
 }
 
-bool LaneInput::disengage() {
-  if (!engaged_) return true;
+void LaneInput::call_workers(std::size_t wanted, Time now) {
+  workers_may_hold_ = true;
+  if (!workers_read_.load(std::memory_order_relaxed)) workers_read_ = true;
+  crew_.call(*this, wanted, now);
+}
+
+bool LaneInput::stop_reading() {
+  if (!workers_may_hold_) return true;
   workers_read_ = false;
-  engaged_ = std::ranges::any_of(lanes_, [](const Lane& lane) {
-    return std::ranges::any_of(lane.states, [](const auto& state) { return state != State::free; });
+  workers_may_hold_ = std::ranges::any_of(lanes_, [](const Lane& lane) {
+    return std::ranges::any_of(lane.states, [](const auto& state) {
+      const State seen = state;
+      return seen == State::reading || seen == State::filled;
+    });
   });
-  return !engaged_;
+  return !workers_may_hold_;
 }
 
 bool LaneInput::step(std::size_t lane_number, Time now) {
@@ -67,7 +76,7 @@ LaneInput::Read LaneInput::read(Lane& lane) {
   if (state == lane.states.end()) return Read::no_slot;
   const auto index = static_cast<std::size_t>(state - lane.states.begin());
   Slot& slot = lane.slots[index];
-  // Either `disengage` sees this store, or the load after it sees that workers must not read.
+  // Either `stop_reading` sees this store, or the load after it sees that workers must not read.
   *state = State::reading;
   State outcome = State::free;
   const auto publish = [&](std::atomic<State>* published) { published->store(outcome, std::memory_order_release); };
@@ -94,11 +103,11 @@ std::optional<Duration> LaneInput::receive(Time now) {
     if (outcome == Read::filled) {
       ++reads;
       // More is waiting than those who are at work can read.
-      if (bytes != 0 || reads > 1) crew_.call(*this, crew_.working() + 1, now);
+      if ((bytes != 0 || reads > 1) && crew_.has_idle_cores(now)) call_workers(crew_.working() + 1, now);
       continue;
     }
     if (bytes != 0 || waiting_.empty()) break;
-    const Time since = std::ranges::min(waiting_, {}, &Collected::since).since;
+    const Time since = oldest_wait();
     // A worker may have lost its core with what is missing.
     if (now - std::max(since, lent_core_at_) > kLongestGap / 4) {
       crew_.lend_core();
@@ -111,9 +120,13 @@ std::optional<Duration> LaneInput::receive(Time now) {
   const bool took = !taken_.empty();
   slice.reset();
   notice_bulk(now);
-  if (now - bulk_at_ > kLongestLull) disengage();
+  gap_ends_at_ = waiting_.empty() ? kNever : took ? now : oldest_wait() + kLongestGap;
+  if (now - bulk_at_ > kLongestLull && stop_reading() && waiting_.empty()) engaged_ = false;
+  if (workers_may_hold_ && crew_.working() == 0 && !crew_.has_idle_cores(now)) stop_reading();
   return took ? std::optional(last_wait_) : std::nullopt;
 }
+
+Time LaneInput::oldest_wait() const { return std::ranges::min(waiting_, {}, &Collected::since).since; }
 
 void LaneInput::collect(Time now) {
   const std::size_t before = waiting_.size();

@@ -42,8 +42,10 @@ class LaneInput final : public lanes::Work {
   }
   /// Takes in a slice of what has arrived. Returns how long the last of it had waited, or nothing if there was none.
   std::optional<Duration> receive(Time now);
+  /// When `receive` must be called even if the provider's descriptor shows nothing.
+  Time next_deadline() const { return workers_may_hold_ ? Time{} : gap_ends_at_; }
   /// Stops the workers' reading. Returns false if they may hold arrivals still, so that the caller must not sleep.
-  bool disengage();
+  bool stop_reading();
 
  private:
   enum class State : std::uint8_t { free, reading, filled, collected };
@@ -78,7 +80,10 @@ class LaneInput final : public lanes::Work {
   [[gnu::noinline]] void engage(Time now);
   bool open();
   Read read(Lane& lane);
+  void call_workers(std::size_t wanted, Time now);
   void collect(Time now);
+  /// When the first of `waiting_` was collected. There must be one.
+  Time oldest_wait() const;
   /// Takes in the arrivals that need wait no longer, and returns their bytes. A gap that began by `lost_by` is a loss.
   std::size_t take_in_order(Time lost_by, Time now);
   bool is_ahead_of_gap(const Collected& collected) const;
@@ -97,6 +102,8 @@ class LaneInput final : public lanes::Work {
   Statistics& statistics_;
 
   bool engaged_ = false;
+  bool workers_may_hold_ = false;   ///< Whether workers may have arrivals that have not been collected.
+  Time gap_ends_at_ = kNever;       ///< When the first of the arrivals that wait behind a gap is taken in regardless.
   bool provider_has_lanes_ = true;  ///< It is true until the provider has been asked.
   Time bulk_at_{};                  ///< When a peer's lanes last brought something.
   Time lent_core_at_{};

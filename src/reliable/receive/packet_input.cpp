@@ -162,7 +162,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
 
 bool PacketInput::Run::is_striped() {
   active_.in.striped = active_.in.striped || rx_.paths_.may_stripe(*active_.address);
-  return active_.in.striped;
+  return active_.in.striped || is_unsorted();
 }
 
 // Gaps open and close all the time as lanes overtake each other, so a loss is counted when it has been retransmitted.
@@ -216,7 +216,7 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
     active_.limit_packets(ack.packet_bytes);
     // The end of what it has sent is missing.
     const wire::Offset highest = active_.in.reassembly.highest();
-    if (ack.sent > highest) {
+    if (ack.sent > highest && !is_unsorted()) {
       const std::uint64_t bytes = active_.in.widen_gap(highest, ack.sent);
       if (!is_striped()) note_gap(bytes);
       schedule_ack(AckUrgency::now);
@@ -265,7 +265,7 @@ void PacketInput::Run::finish() {
   const bool is_awake = sample_.new_bytes != 0 || rx_.active_sessions_.has_recent_echo(active_, now_);
   if (is_awake) active_.note_peer_heard(std::min(arrived_, now_));
   active_.confirmation.peer_heard();
-  if (active_.in.spread && sample_.new_bytes != 0) rx_.spread_session = active_.ids.incoming;
+  if (active_.in.spread && (sample_.new_bytes != 0 || is_unsorted())) rx_.spread_session = active_.ids.incoming;
 
   sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
   rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_, now_);

@@ -49,7 +49,7 @@ class PacketInput {
     std::optional<std::size_t> lane;  ///< The lane to leave copies to, if they may be left to any.
   };
   Inspected inspected;
-  /// The session that has last brought data while its peer was sending by lanes, until `LaneInput` resets it to 0.
+  /// The session whose peer has last been seen to send by lanes, until `LaneInput` resets it to 0.
   std::uint64_t spread_session = 0;
 
  private:
@@ -101,6 +101,8 @@ class PacketInput::Run {
   /// Lets the session take the short path for the next millisecond if nothing is amiss, and bars it if there is a gap.
   void predict();
   bool is_striped();
+  /// Whether the peer's lanes may have overtaken each other, and ours have not put the packets back in order.
+  bool is_unsorted() const { return active_.in.spread && rx_.inspected.inspection == nullptr; }
   void take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp);
   void note_gap(std::uint64_t bytes);
   void schedule_ack(AckUrgency urgency) { urgency_ = std::max(urgency_, urgency); }

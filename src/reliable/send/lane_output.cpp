@@ -36,7 +36,11 @@ bool LaneOutput::open() {
 }
 
 // While the caller sends one burst, each worker may finish one and begin the next.
-bool LaneOutput::wants_more() const { return waiting() <= 2 * crew_.working(); }
+std::size_t LaneOutput::bursts_wanted(Time now) {
+  const std::size_t working = crew_.working();
+  if (waiting() > 2 * working) return 0;
+  return working != 0 || crew_.has_idle_cores(now) ? kBurstsInTurn : 1;
+}
 
 bool LaneOutput::add(const LaneBurst& burst, const SentRecord& record) {
   if (waiting() >= ring_size_) return false;

@@ -36,7 +36,7 @@ struct LaneBurst {
 
 class LaneOutput final : public lanes::Work {
  public:
-  /// A turn on lanes pulls one record of so many bursts.
+  /// A turn on lanes pulls one record of up to so many bursts.
   static constexpr std::size_t kBurstsInTurn = Snapshots::kMostBursts;
 
   /// `job_key` is null without encryption. `least_bytes` is the backlog from which workers pay.
@@ -47,8 +47,8 @@ class LaneOutput final : public lanes::Work {
 
   /// Whether so large a backlog for one peer should go by lanes.
   bool suits(std::uint64_t backlog, Time now) { return backlog >= least_bytes_ && has_use(backlog, now); }
-  /// Whether so few bursts are waiting that another turn's should be added.
-  bool wants_more() const;
+  /// How many bursts a turn should add. It is 0 while enough are waiting.
+  std::size_t bursts_wanted(Time now);
   /// Adds a burst with bytes of this record. Returns false if there is no room until lanes have sent some.
   bool add(const LaneBurst& burst, const SentRecord& record);
   /// Once this returns, no lane reads the record's payload. Its bursts that nobody has begun are lost.
@@ -61,6 +61,8 @@ class LaneOutput final : public lanes::Work {
   bool help(Time now);
   /// Whether the bursts that are waiting would stay if the caller left.
   bool needs_caller() const { return !idle_ && crew_.working() == 0; }
+  /// Whether just one burst is waiting, and no worker is there to take it.
+  bool has_lone_burst() const { return needs_caller() && waiting() == 1; }
 
   bool step(std::size_t lane, Time now) override;
 

@@ -53,6 +53,8 @@ class SendState {
   void begin_spreading(std::size_t bytes) { spread_end_ = sent_ + bytes; }
   /// Whether bytes that were given to lanes are unacknowledged.
   bool spread() const { return spread_end_ > stream.acknowledged(); }
+  /// Whether the last bytes that were sent went by lanes.
+  bool was_spreading() const { return spread_end_ == sent_ && spread_end_ != 0; }
   /// Whether an ACK frame would tell the peer nothing that it needs about our stream, if lanes are sending that.
   bool peer_knows_of(std::uint64_t backlog) const;
   void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);

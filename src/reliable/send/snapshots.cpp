@@ -51,7 +51,9 @@ Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead
 
 Snapshots::Pointer Snapshots::take_on_lanes(ConstBytes payload, Time now) {
   Pointer snapshot = allocate(payload.size());
-  copies_.copy(snapshot->memory.get(), payload, now);
+  std::byte* const to = snapshot->memory.get();
+  copies_.share(
+      payload.size(), [&](std::size_t at, std::size_t size) { copy_to(to + at, payload.subspan(at, size)); }, now);
   snapshot->lead = {snapshot->memory.get(), payload.size()};
   snapshot->train = snapshot->tail = {};
   return snapshot;

@@ -134,13 +134,13 @@ std::size_t Transmitter::Turn::choose_lanes(std::size_t room) {
   if (room <= (kMostPacketsOfSmallTurn + 1) * payload_) return room;
   LaneOutput& lanes = tx_.records_.lanes();
   const std::uint64_t backlog = tx_.client_.backlog(active_.peer).bytes;
-  on_lanes_ = (out_.spread() || lanes.suits(backlog, now_)) && hello_.empty() && !out_.has_fixed_policy() &&
+  const bool goes_on = out_.spread() || (out_.was_spreading() && backlog > LaneOutput::kBurstsInTurn * room);
+  on_lanes_ = (goes_on || lanes.suits(backlog, now_)) && hello_.empty() && !out_.has_fixed_policy() &&
               tx_.paths_.may_spread(*active_.address) && !out_.stream.has_filler_from(out_.sent());
   if (!on_lanes_) return room;
-  if (!lanes.wants_more()) return 0;
   // The rest of a grant waits for the next, since a short burst costs nearly as much as a full one.
   const std::uint64_t bursts = out_.credit(backlog, active_.mtu.lone_payload()) / burst_payload();
-  return std::clamp<std::size_t>(bursts, 1, LaneOutput::kBurstsInTurn) * burst_payload();
+  return std::min(std::max(bursts, 1UL), lanes.bursts_wanted(now_)) * burst_payload();
 }
 
 bool Transmitter::Turn::send_on_lane() {

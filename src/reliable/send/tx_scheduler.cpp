@@ -70,7 +70,10 @@ void TxScheduler::serve_ready_list(Time now) {
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kPeersInSlice && ready_list_.has_bulk() && (i == 0 ? !packet_builder_.full() : has_room()); ++i) {
     ActiveSession& active = *ready_list_.next_bulk();
+    if (active.out.was_spreading()) packet_builder_.flush();
     give_turn(active, packets_in_turn(active), now);
+    // The turn's ACK frame would otherwise overtake the burst, and the peer would wait for that.
+    if (lanes_.has_lone_burst()) lanes_.help(now);
   }
 }
 
