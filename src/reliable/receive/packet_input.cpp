@@ -216,7 +216,9 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
     active_.limit_packets(ack.packet_bytes);
     // The end of what it has sent is missing.
     const wire::Offset highest = active_.in.reassembly.highest();
-    if (ack.sent > highest && !is_unsorted()) {
+    // Lanes put only the first packet of an arrival in its place.
+    const bool may_be_early = is_unsorted() || (ack.spread && sample_.packets > 1);
+    if (ack.sent > highest && !may_be_early) {
       const std::uint64_t bytes = active_.in.widen_gap(highest, ack.sent);
       if (!is_striped()) note_gap(bytes);
       schedule_ack(AckUrgency::now);

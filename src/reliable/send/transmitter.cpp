@@ -73,7 +73,6 @@ class Transmitter::Turn {
   /// The bytes that the client still has for the peer, after this turn has pulled what it may.
   std::uint64_t backlog_ = 0;
   std::size_t packets_ = 0;
-  std::size_t packets_on_lanes_ = 0;  ///< How many of `packets_` were given to lanes.
   /// The signed hello that follows each packet of this turn. Empty unless the session's confirmation is pending.
   std::vector<std::byte> hello_;
   SentRecord* changing_ = nullptr;  ///< The last record with a payload, while that still needs a snapshot.
@@ -103,6 +102,7 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
     tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests(), now_);
   }
   send_retransmissions();
+  if (sent_retransmission_ && on_lanes_) tx_.packet_builder_.flush();  // Or the lanes' bursts would overtake them.
   if (changing_ != nullptr) take_snapshot(may_send_trains());
   send_new_data();
   const bool has_news = sent_new_data_ && !(on_lanes_ && can_go_on() && out_.peer_knows_of(backlog_));
@@ -168,7 +168,6 @@ bool Transmitter::Turn::send_on_lane() {
   out_.begin_spreading(bytes);
   out_.sent_new(bytes, timestamp);
   packets_ += packets;
-  packets_on_lanes_ += packets;
   tx_.statistics_.packets_sent += packets;
   tx_.statistics_.bytes_sent += bytes + packets * tx_.protection_.overhead_bytes();
   tx_.statistics_.bytes_on_lanes += bytes;
@@ -327,7 +326,7 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
   SENNIT_ASSERT(range.size() <= payload_ && out_.stream.acknowledged() <= range.begin &&
                 range.end <= out_.stream.end());
   PacketBuilder& packet_builder = tx_.packet_builder_;
-  if (range.size() == 0 && packets_ != packets_on_lanes_ && carries != Carries::copy) {
+  if (range.size() == 0 && packets_ != 0 && !on_lanes_ && carries != Carries::copy) {
     packet_builder.begin_trailing_packet(departure_, active_.mtu.packet_bytes());
   } else if (jammed_ || !packet_builder.begin_packet(departure_, active_.mtu.packet_bytes())) {
     jammed_ = true;
