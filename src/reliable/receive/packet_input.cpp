@@ -269,6 +269,7 @@ void PacketInput::Run::finish() {
   active_.confirmation.peer_heard();
   if (active_.in.spread && (sample_.new_bytes != 0 || is_unsorted())) rx_.spread_session = active_.ids.incoming;
 
+  if (active_.in.spread) sample_.burst_packets = ProviderLimits::most_burst_bytes / active_.session->packet_bytes;
   sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
   rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_, now_);
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.

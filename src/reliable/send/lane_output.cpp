@@ -9,6 +9,7 @@ namespace {
 
 // Without workers, lanes gain only their flows. Those must be tried first, which costs as much as 200 KB of data.
 constexpr std::uint64_t kTimesMoreWithoutWorkers = 8;
+constexpr Duration kLookPeriod = std::chrono::microseconds(200);
 // Loss recovery has long since repeated a burst that has waited so long for room.
 constexpr Duration kLongestRefusal = std::chrono::milliseconds(20);
 
@@ -78,6 +79,11 @@ bool LaneOutput::help(Time now) {
   Lane& lane = lanes_.front();
   now = crew_.time(now);
   if (!send(lane, now)) return false;
+  // The peer would soon take the burst of a worker that has lost its core for lost, and the loss for congestion.
+  if (now - looked_at_ > kLookPeriod) {
+    crew_.lend_core();
+    looked_at_ = now;
+  }
   if (const std::size_t bursts = waiting(); bursts > 1) crew_.call(*this, bursts - 1, now);
   const bool has_room = !build_next(lane, crew_.time(now)) || send(lane, now);
   if (bytes_by_workers_.load(std::memory_order_relaxed) != 0)

@@ -97,6 +97,7 @@ class LaneOutput final : public lanes::Work {
   std::size_t least_bytes_;
   Statistics& statistics_;
   bool idle_ = true;
+  Time looked_at_{};                ///< When the caller last looked for workers that have lost their cores.
   bool provider_has_lanes_ = true;  ///< It is true until the provider has been asked.
   /// For each job, the record that it was last given, until that is withdrawn.
   std::vector<const SentRecord*> records_;
