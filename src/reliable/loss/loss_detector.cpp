@@ -9,6 +9,9 @@ namespace {
 
 // Bounds what a peer can make us keep by acknowledging every other byte. What is ignored is sent again.
 constexpr std::size_t kMostSentRanges = 8192;
+// A burst that is spread bears the time at which it left. That may be this much later than the time at which others
+// joined the queue behind it, which is all that is known of those.
+constexpr wire::Timestamp kLongestWaitForLane = std::chrono::milliseconds(2) / wire::kTick;
 
 }  // namespace
 
@@ -34,10 +37,14 @@ std::uint64_t LossDetector::acknowledge(const wire::AckFrame& ack) {
   for (SentRange& sent_range : std::span(sent_ranges_).first(reported)) {
     const Position position(sent_range.timestamp, sent_range.range.end);
     if (position > newest_arrived_ || sent_range.state >= State::within_reordering_window) continue;
-    const bool on_its_lane = sent_range.spread
-                                 ? !ack.sack_blocks.empty() && sent_range.range.end <= ack.sack_blocks.back().begin
-                                 : !striped_ || position <= progress.newest_on_lane[sent_range.timestamp % kLanes];
-    sent_range.state = on_its_lane ? State::within_reordering_window : State::behind_other_lane;
+    if (!sent_range.spread) {
+      const bool on_its_lane = !striped_ || position <= progress.newest_on_lane[sent_range.timestamp % kLanes];
+      sent_range.state = on_its_lane ? State::within_reordering_window : State::behind_other_lane;
+    } else if (!ack.sack_blocks.empty() && sent_range.range.end <= ack.sack_blocks.back().begin) {
+      sent_range.state = State::within_reordering_window;
+    } else if (sent_range.timestamp + kLongestWaitForLane <= newest_arrived_.first) {
+      sent_range.state = State::behind_other_lane;
+    }
   }
   if (lost_ranges_ != 0) lost_ranges_ = std::ranges::count(sent_ranges_, State::lost, &SentRange::state);
   return progress.bytes;
