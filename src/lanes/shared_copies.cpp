@@ -8,7 +8,7 @@
 namespace sennit::lanes {
 namespace {
 
-constexpr std::size_t kLeastPartBytes = 32 << 10;
+constexpr std::size_t kLeastPartBytes = 64 << 10;
 
 void make(const Copy& copy) {
   const Bytes to{copy.to, copy.count * copy.piece_bytes};
@@ -29,7 +29,7 @@ void SharedCopies::start(const Job& job, std::size_t lane) {
 }
 
 void SharedCopies::share(std::size_t size, const CopyPart& copy_part, Time now) {
-  const std::size_t parts = std::min(size / kLeastPartBytes, crew_.size());
+  const std::size_t parts = std::min((size + kLeastPartBytes / 2) / kLeastPartBytes, 4 * crew_.size());
   if (parts < 2) return copy_part(0, size);
   const auto start_of = [&](std::size_t part) { return part == parts ? size : size / parts / kApart * kApart * part; };
   for (std::size_t part = 0; part < parts; ++part)

@@ -83,6 +83,7 @@ Backlog backlog_of(const PeerState& peer_state) {
 
 bool schedule_record(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
   if (peer_state.aborted) return false;
+  room = std::min(room, record.stretch * kChunkBytes);
   if (peer_state.control_messages.blocks.empty()) return next_besides_control(mechanisms, peer_state, room, record);
   if (peer_state.control_lead == kTurnBytes && pass_control_messages(mechanisms, peer_state, room, record)) return true;
   mechanisms.control_messages.next_record(peer_state, record);

@@ -36,6 +36,8 @@ struct OutRecord {
   /// way. A payload that is not `changing`, and that will land in `scratch`, may be this long even if `payload_room` is
   /// less.
   std::size_t single_copy_room = 0;
+  /// Set by a transport whose threads share the work for a record: how many times longer than usual it may be.
+  std::size_t stretch = 1;
   std::size_t header_size = 0;  ///< The bytes of header that the client has written: at least 1.
   ConstBytes payload;
   /// The client's handle for the payload, which stays valid until the transport passes this to `released`. It may be 0

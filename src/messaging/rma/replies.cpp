@@ -47,7 +47,7 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
 
   // The region's owner may be writing on another core, so the processor too must take the reads in order.
   std::atomic_thread_fence(std::memory_order_acquire);
-  const std::size_t most = std::min({reply->left, room, kChunkBytes});
+  const std::size_t most = std::min({reply->left, room});
   const ConstBytes bytes = is_read ? next_bytes(*region, *reply, most) : reply->result.at(reply->offset).first(most);
   if (is_read && region->probe != nullptr) [[unlikely]] {
     const Errc flaw = region->check(reply->offset, bytes.size(), Rights::read);

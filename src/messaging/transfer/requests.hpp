@@ -96,8 +96,7 @@ class Requests {
   /// How many of the request's unsent bytes before offset `end` can go into one record that has `room` for payload.
   static std::size_t next_size(const Request& request, std::uint64_t end, std::size_t room) {
     const std::uint64_t left = end - request.moved;
-    return left <= kInlineBytes ? left
-                                : std::min({left, room, kChunkBytes, request.buffer.longest_payload(request.moved)});
+    return left <= kInlineBytes ? left : std::min({left, room, request.buffer.longest_payload(request.moved)});
   }
   /// Adds the request's next `size` bytes to a record whose fields are written: inside the header if they are few, else
   /// as a loan.

@@ -51,7 +51,9 @@ bool RecordWriter::send(const Errc& close_reason) {
     bool full = false;
     while (has_room && !full && close_reason == Errc::ok) {
       std::byte* at = draft_.body() + size;
-      OutRecord record{.header = at + sizeof(RecordWord), .single_copy_room = single_copy_room};
+      OutRecord record{.header = at + sizeof(RecordWord),
+                       .single_copy_room = single_copy_room,
+                       .stretch = is_for_lanes ? lanes::kStretch : 1};
       if (!client_.next_record(peer_, room, record)) break;
       const RecordWord word = write_record(at, record, room, classes);
       size += word.size();

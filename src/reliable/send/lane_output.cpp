@@ -28,7 +28,7 @@ bool LaneOutput::open() {
     if (!lanes[index].socket) return provider_has_lanes_ = false;
     if (job_key_ != nullptr) lanes[index].cipher = std::make_unique<wire::Cipher>(*job_key_);
   }
-  const std::size_t ring_size = std::bit_ceil(4 * lanes.size() + 2 * kBurstsInTurn);
+  const std::size_t ring_size = std::bit_ceil(4 * lanes.size() + kBurstsInTurn);
   jobs_ = std::make_unique<Job[]>(ring_size);
   records_.resize(ring_size);
   lanes_ = std::move(lanes);
@@ -40,7 +40,8 @@ bool LaneOutput::open() {
 std::size_t LaneOutput::bursts_wanted(Time now) {
   const std::size_t working = crew_.working();
   if (waiting() > 2 * working) return 0;
-  return working != 0 || crew_.has_idle_cores(now) ? kBurstsInTurn : 1;
+  // A few bursts are enough to call workers for, and the caller may have to send them all.
+  return working != 0 ? kBurstsInTurn : crew_.has_idle_cores(now) ? kBurstsInTurn / lanes::kStretch : 1;
 }
 
 bool LaneOutput::add(const LaneBurst& burst, const SentRecord& record) {

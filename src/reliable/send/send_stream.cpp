@@ -17,7 +17,7 @@ bool overlap(ConstBytes a, ConstBytes b) {
 SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_t payload_room,
                              Pool<SentRecord>& pool) {
   SentRecord& record = pool.take();
-  OutRecord out{.header = &record.head[wire::kRecordPrefixBytes]};
+  OutRecord out{.header = &record.head[wire::kRecordPrefixBytes], .stretch = lanes::kStretch};
   if (!client.next_record(peer, payload_room, out)) {
     pool.give_back(record);
     return nullptr;

@@ -1,5 +1,6 @@
 #include "reliable/send/snapshots.hpp"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/cache_line.hpp"
@@ -9,7 +10,24 @@ namespace sennit::reliable {
 namespace {
 
 constexpr std::size_t kBlockBytes = ProviderLimits::most_burst_bytes + kCacheLine;
-constexpr std::size_t kMostSpareBlocks = 32;
+
+struct SizeClass {
+  std::size_t bytes, most_spare;
+};
+constexpr std::array<SizeClass, 3> kClasses{
+    {{kBlockBytes, 32}, {4 * kBlockBytes, 8}, {Snapshots::kMostBursts * kBlockBytes, 4}}};
+
+Snapshots::Pointer make_snapshot(std::size_t size) {
+  auto snapshot = std::make_unique<Snapshot>();
+  snapshot->memory = std::make_unique_for_overwrite<std::byte[]>(size);
+  return snapshot;
+}
+
+Snapshots::Pointer make_block(std::size_t size_class) {
+  Snapshots::Pointer snapshot = make_snapshot(kClasses[size_class].bytes);
+  snapshot->size_class = size_class;
+  return snapshot;
+}
 
 ConstBytes copy_to(std::byte* to, ConstBytes bytes) {
   std::memcpy(to, bytes.data(), bytes.size());
@@ -50,6 +68,7 @@ Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead
 }
 
 Snapshots::Pointer Snapshots::take_on_lanes(ConstBytes payload, Time now) {
+  if (!is_stocked_) stock_up();
   Pointer snapshot = allocate(payload.size());
   std::byte* const to = snapshot->memory.get();
   copies_.share(
@@ -60,26 +79,28 @@ Snapshots::Pointer Snapshots::take_on_lanes(ConstBytes payload, Time now) {
 }
 
 void Snapshots::give_back(Pointer snapshot) {
-  if (snapshot->bursts == 0) return;
-  std::vector<Pointer>& spare = spare_of(snapshot->bursts);
+  if (snapshot->size_class == Snapshot::kNoClass) return;
+  std::vector<Pointer>& spare = spare_[snapshot->size_class];
   if (spare.size() < spare.capacity()) spare.push_back(std::move(snapshot));
 }
 
-Snapshots::Pointer Snapshots::allocate(std::size_t size) {
-  const bool fits_blocks = size > kBlockBytes / 2 && size <= kMostBursts * kBlockBytes;
-  const std::size_t bursts = !fits_blocks ? 0 : size <= kBlockBytes ? 1 : kMostBursts;
-  if (bursts != 0) {
-    std::vector<Pointer>& spare = spare_of(bursts);
-    spare.reserve(bursts == 1 ? kMostSpareBlocks : kMostSpareBlocks / 2);
-    if (!spare.empty()) {
-      Pointer snapshot = std::move(spare.back());
-      spare.pop_back();
-      return snapshot;
-    }
+void Snapshots::stock_up() {
+  for (std::size_t size_class = 0; size_class < kClasses.size(); ++size_class) {
+    std::vector<Pointer>& spare = spare_[size_class];
+    spare.reserve(kClasses[size_class].most_spare);
+    while (spare.size() < spare.capacity()) spare.push_back(make_block(size_class));
   }
-  auto snapshot = std::make_unique<Snapshot>();
-  snapshot->memory = std::make_unique_for_overwrite<std::byte[]>(bursts != 0 ? bursts * kBlockBytes : size);
-  snapshot->bursts = bursts;
+  is_stocked_ = true;
+}
+
+Snapshots::Pointer Snapshots::allocate(std::size_t size) {
+  if (size <= kBlockBytes / 2 || size > kClasses.back().bytes) return make_snapshot(size);
+  const std::size_t size_class = std::ranges::lower_bound(kClasses, size, {}, &SizeClass::bytes) - kClasses.begin();
+  std::vector<Pointer>& spare = spare_[size_class];
+  spare.reserve(kClasses[size_class].most_spare);
+  if (spare.empty()) return make_block(size_class);
+  Pointer snapshot = std::move(spare.back());
+  spare.pop_back();
   return snapshot;
 }
 

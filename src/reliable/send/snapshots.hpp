@@ -5,6 +5,7 @@
 // is sent from there, and costs no copy of its own. journal/bursts.md has the measurements.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -15,9 +16,10 @@ namespace sennit::reliable {
 
 /// The copied bytes are those of `lead`, of the packets of `train`, and of `tail`. Each may be empty.
 struct Snapshot {
+  static constexpr std::size_t kNoClass = SIZE_MAX;
+
   std::unique_ptr<std::byte[]> memory;
-  /// For how many whole bursts `memory` has room, if it is of a size that can be used again. Otherwise 0.
-  std::size_t bursts = 0;
+  std::size_t size_class = kNoClass;  ///< Which of the sizes that are used again `memory` has, if any.
   ConstBytes lead, train, tail;
   std::size_t packet_bytes = 0;  ///< The size of each packet of `train`.
 
@@ -32,7 +34,7 @@ class Snapshots {
   using Pointer = std::unique_ptr<Snapshot>;
 
   /// The most bursts of a payload whose memory is used again.
-  static constexpr std::size_t kMostBursts = 4;
+  static constexpr std::size_t kMostBursts = 16;
 
   explicit Snapshots(lanes::SharedCopies& copies) : copies_(copies) {}
 
@@ -47,11 +49,12 @@ class Snapshots {
 
  private:
   Pointer allocate(std::size_t size);
-
-  std::vector<Pointer>& spare_of(std::size_t bursts) { return bursts == 1 ? spare_ : large_spare_; }
+  /// Takes all the spare blocks at once, so that the heap does not grow later. Their pages cost nothing until used.
+  void stock_up();
 
   lanes::SharedCopies& copies_;
-  std::vector<Pointer> spare_, large_spare_;
+  std::array<std::vector<Pointer>, 3> spare_;  ///< By size: for 1, 4 and 16 bursts.
+  bool is_stocked_ = false;
 };
 
 }  // namespace sennit::reliable
