@@ -48,6 +48,8 @@ class Crew {
   /// Waits until workers have finished jobs that they have begun, and so made `done` true. It lends the core if need
   /// be.
   virtual void await(const std::function<bool()>& /*done*/) {}
+  /// Waits for `done` for about as long as a worker needs to finish one job and make another.
+  virtual void linger(const std::function<bool()>& /*done*/) {}
   /// The time, for a caller whose pass began at `pass`.
   virtual Time time(Time pass) const { return pass; }
 };

@@ -58,10 +58,14 @@ bool SharedCopies::step(std::size_t lane, Time /*now*/) {
 }
 
 void SharedCopies::finish() {
+  const auto all_made = [this] { return unfinished_.bits == 0; };
+  while (make_one(waiting_[0])) continue;
+  // A copy from another core's cache takes several times as long.
+  crew_.linger(all_made);
   for (Mask& waiting : std::span(waiting_).first(crew_.size())) {
     while (make_one(waiting)) continue;
   }
-  crew_.await([this] { return unfinished_.bits == 0; });
+  crew_.await(all_made);
   started_ = 0;
 }
 

@@ -34,7 +34,6 @@ class SharedCopies final : public Work {
   }
   /// Cuts a copy of `size` bytes into parts, has `copy_part` make them, and returns when all are made.
   void share(std::size_t size, const CopyPart& copy_part, Time now);
-  bool has_help(Time now) { return crew_.has_idle_cores(now); }
 
   bool step(std::size_t lane, Time now) override;
 

@@ -22,7 +22,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestIdling = 300us;  // A few times what it takes to wake a worker.
 constexpr Duration kOfferPeriod = 100us;
 constexpr Duration kShortestRest = 1ms, kLongestRest = 256ms;
-constexpr Duration kLongJob = 50us;
+constexpr Duration kTwoJobs = 30us, kLongJob = 50us;
 
 void relax() {
 #ifdef __x86_64__
@@ -114,6 +114,10 @@ void ThreadCrew::await(const std::function<bool()>& done) {
     lend_core();
     since = now();
   }
+}
+
+void ThreadCrew::linger(const std::function<bool()>& done) {
+  for (const Time end = now() + kTwoJobs; working() != 0 && !done() && now() < end;) relax();
 }
 
 void ThreadCrew::disband() {

@@ -32,6 +32,7 @@ class ThreadCrew final : public Crew {
   void dismiss(Work& work) override;
   void lend_core() override;
   void await(const std::function<bool()>& done) override;
+  void linger(const std::function<bool()>& done) override;
   Time time(Time pass) const override;
   /// Ends the workers for good. The caller does all jobs from then on.
   void disband();

@@ -16,7 +16,8 @@ namespace sennit::messaging {
 /// The largest payload that is carried inside the record's header. Such a message still fits one cache line with its
 /// framing.
 inline constexpr std::size_t kInlineBytes = 40;
-/// The most payload in one record, and so the most by which one transfer delays another.
+/// The most payload in one record, and so the most by which one transfer delays another. See also
+/// `OutRecord::stretch`.
 inline constexpr std::size_t kChunkBytes = 256 << 10;
 /// The bytes that one record's header is counted as, in a backlog.
 inline constexpr std::size_t kTypicalHeader = 24;

@@ -86,7 +86,6 @@ class Lanes : public testing::TestWithParam<Case> {
   }
   bool has_workers() const { return settings_.lanes > 1 && lanes::usable_cores() > 1; }
 
- public:
   /// Sends, writes and reads fresh data. Each buffer is taken away as soon as its operation has ended.
   static void exchange(Node& one, Node& other, Peer peer, std::uint64_t seed) {
     const Buffer data = pattern(kBytes, seed);
@@ -110,7 +109,6 @@ class Lanes : public testing::TestWithParam<Case> {
     target.forbid();
   }
 
- protected:
   const CoresSeemIdle idle_;
   Settings settings_ = private_settings("stalling");
 };
@@ -168,14 +166,6 @@ TEST_P(Lanes, NoBufferIsTouchedAfterItsEndpointIsAborted) {
       (sender ? source : target).forbid();
     }
   }
-}
-
-TEST(LanesInSharedMemory, EveryByteArrives) {
-  const CoresSeemIdle idle;
-  const Settings settings = private_settings("shm");
-  Node one(settings), other(settings);
-  const Peer peer = one.peers.insert(other.endpoint.address());
-  for (std::uint64_t round = 0; round < 6; ++round) Lanes::exchange(one, other, peer, round);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Lanes,

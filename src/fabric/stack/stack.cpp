@@ -99,8 +99,7 @@ std::string Stack::name_of(PeerIndex peer) const {
 void Stack::open_shm() {
   if (const shm::Listener* listener = port_.listener()) {
     shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys,
-                               &peers_->domain().crew);
+                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys);
     return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   }
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
