@@ -35,7 +35,8 @@ RecordKind kind_for(const Request& request, bool whole) {
 /// How many of the message's bytes before `until` the record can take. Packed ones must not be lent for a single copy.
 std::size_t next_size(const Request& request, std::uint64_t until, std::size_t room, const OutRecord& record) {
   const bool may_lend_more = room != 0 && !request.buffer.is_staged();
-  return Requests::next_size(request, until, may_lend_more ? std::max(room, record.single_copy_room) : room);
+  return Requests::next_size(request, until,
+                             may_lend_more ? std::max(room, std::min(record.single_copy_room, kChunkBytes)) : room);
 }
 
 /// Gives the record the message's next bytes before `until`, or withdraws them all. Returns how many that settles.
