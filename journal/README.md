@@ -25,7 +25,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.
 - [identities.md](identities.md): the caller says which incarnation is meant.
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
-- [lanes.md](lanes.md): a trial of several threads for one large transfer, and what it lacks.
+- [lanes.md](lanes.md): several threads and flows for one large transfer.
 - [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it.
 - [starved-gather.md](starved-gather.md): why a gather among polling ranks that share cores took minutes.
 - [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
