@@ -67,6 +67,10 @@ int sennit_checkpoint_end_save(sennit_checkpoint* checkpoint, uint64_t* version)
   });
 }
 
+int sennit_checkpoint_skip_alike(sennit_checkpoint* checkpoint, int skips) {
+  return guarded([&] { checkpoint->checkpoint.skip_alike(skips != 0); });
+}
+
 int sennit_checkpoint_flush(sennit_checkpoint* checkpoint, uint64_t* version) {
   return guarded([&] {
     const std::uint64_t durable = checkpoint->checkpoint.flush();

@@ -46,6 +46,9 @@ int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buf
 int sennit_checkpoint_begin_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count);
 int sennit_checkpoint_end_save(sennit_checkpoint* checkpoint, uint64_t* version);
 
+/* Unless `skips` is 0, saves do not send the buffers that are the same on all ranks. */
+int sennit_checkpoint_skip_alike(sennit_checkpoint* checkpoint, int skips);
+
 /* A collective that waits until the latest version is durable on disk. `version` may be null. */
 int sennit_checkpoint_flush(sennit_checkpoint* checkpoint, uint64_t* version);
 /* The latest version that this job has made durable, or 0, without waiting. Fails if the last write has failed. */

@@ -127,6 +127,13 @@ class SENNIT_API Checkpoint {
   /// recovery, which abandons it.
   std::uint64_t end_save(const OnWait& on_wait = {});
 
+  // 75 MB that are alike are saved in a fifth of the time. It is off because the copies of other data then leave only
+  // once all is copied, which takes up to a third longer. Turn it on if ranks share large buffers, as a model's
+  // weights. See journal/cheap-commits.md.
+  /// From now on, a save does not send the buffers whose CRC-64 and place in the list are the same on all ranks. Each
+  /// rank keeps its own, so they are as safe as before. It takes effect if any rank asks for it.
+  void skip_alike(bool skips = true);
+
   /// Waits until the latest version is *durable*, and returns it, or 0 if there is none. From then on every job with
   /// this folder restores that version or a later one, even after a power cut. If it cannot be written, as on a full
   /// disk, every rank throws, and the last durable version stays.

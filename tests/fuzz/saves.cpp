@@ -29,7 +29,7 @@ class Job {
 
   void act() {
     const unsigned deed = input_.below(6);
-    if (deed < 4) return call(deed % 2 == 0);
+    if (deed < 4) return call(deed % 2 == 0, deed == 2);
     if (ranks_.size() == 1) return;
     const auto lost = ranks_.begin() + input_.below(ranks_.size());
     ++epoch_;
@@ -53,7 +53,7 @@ class Job {
     std::vector<std::uint8_t> state{};  ///< Each byte is the number of the part, when it is saved.
   };
 
-  void call(bool saves) try {
+  void call(bool saves, bool skips_alike) try {
     std::vector<Address> addresses;
     for (const Process& process : ranks_) addresses.push_back(process.address);
     test::LockStep collectives(ranks_.size());
@@ -63,10 +63,13 @@ class Job {
       auto& [address, ledger, store, state] = ranks_[rank];
       const Seat& seat =
           seats.emplace_back(epoch_, rank, Placement(addresses, static_cast<int>(copies_)), first_size_, dropped_);
-      const NamedBuffers buffers{{"state", state}};
+      NamedBuffers buffers{{"state", state}};
+      if (skips_alike) buffers.emplace_back("alike", first_size_);
       state.assign(saves ? 1 + input_.get() : 0, rank);
       if (saves) {
-        procedures.push_back(std::make_unique<Save>(store, seat, collectives.starter(rank), buffers, kFirstSliceBytes));
+        auto save = std::make_unique<Save>(store, seat, collectives.starter(rank), buffers, kFirstSliceBytes);
+        if (skips_alike) save->skip_alike();
+        procedures.push_back(std::move(save));
       } else {
         procedures.push_back(std::make_unique<Restore>(store, seat, collectives.starter(rank), buffers));
       }

@@ -29,6 +29,7 @@ static int use_disk(const char* folder) {
   REQUIRE(sennit_checkpoint_open_on_disk(job, NULL, 1, folder, 10, &checkpoint) == SENNIT_OK);
   REQUIRE(sennit_checkpoint_restore(checkpoint, &buffer, 1, &restored) == SENNIT_OK);
   if (restored.from_disk) printf("version %d from disk\n", (int)restored.version);
+  REQUIRE(sennit_checkpoint_skip_alike(checkpoint, 1) == SENNIT_OK);
   REQUIRE(sennit_checkpoint_save(checkpoint, &buffer, 1, NULL) == SENNIT_OK);
   REQUIRE(sennit_checkpoint_durable(checkpoint, &durable) == SENNIT_OK && durable == 0);
   REQUIRE(sennit_checkpoint_flush(checkpoint, &flushed) == SENNIT_OK);

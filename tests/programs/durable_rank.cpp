@@ -72,6 +72,7 @@ class Rank {
     if (word == "save") return save();
     if (word == "flush") return say(fmt::format("durable {}", checkpoint_.flush()));
     if (word == "ask") return say(fmt::format("durable {}", checkpoint_.durable()));
+    if (word == "alike") return checkpoint_.skip_alike();
     if (word == "barrier") return job.barrier();
     if (word == "kill") return void(std::raise(SIGKILL));
     if (word == "poll") {

@@ -34,15 +34,19 @@ void add(Stored& stored, FileSystem& files, const Path& folder) {
 std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vector<std::string>& folders) {
   std::map<std::string, Stored> all;
   std::set<Path> seen;
-  const auto consider = [&](const Path& folder) {
+  const auto consider = [&](const Path& folder, const std::string& team = "") {
     const std::string name = folder.filename();
     if (name.starts_with(folder_name_of("")) && is_directory(folder) && seen.insert(canonical(folder)).second)
-      add(all[name], files, folder);
+      add(all[team + name], files, folder);
   };
   for (const std::string& typed : folders) {
     const Path folder = std::filesystem::canonical(typed);
     consider(folder);
-    for (const std::string& name : files.list(folder)) consider(folder / name);
+    for (const std::string& name : files.list(folder)) {
+      consider(folder / name);
+      if (!name.starts_with("team-") || !is_directory(folder / name)) continue;
+      for (const std::string& inner : files.list(folder / name)) consider(folder / name / inner, name + "/");
+    }
   }
   std::erase_if(all, [](const auto& each) { return each.second.is_committed.empty(); });
   return all;

@@ -105,6 +105,10 @@ class Checkpoint:
         """Returns the version, which counts only from here, or 0 if no save was under way."""
         return self._core.end_save()
 
+    def skip_alike(self, skips: bool = True) -> None:
+        """From now on, saves do not send the arrays and bytes that are the same on all ranks."""
+        self._core.skip_alike(skips)
+
     @guarded
     def flush(self) -> int:
         """Waits until the latest version is durable, and returns it. Every rank raises if it cannot be written."""

@@ -97,6 +97,7 @@ void define_checkpoints(py::module_& module) {
       .def(py::init<EndpointHandle&, int, const std::string&, const std::string&, int>(), py::keep_alive<1, 2>())
       .def("begin_save", &begin_save)
       .def("end_save", &end_save)
+      .def("skip_alike", [](CheckpointHandle& self, bool skips) { self.get().skip_alike(skips); })
       .def("flush", &flush)
       .def("durable", [](CheckpointHandle& self) { return self.get().durable(); })
       .def("close", &CheckpointHandle::close)

@@ -3,6 +3,7 @@
 #include "sennit/checkpoint.hpp"
 
 #include <algorithm>
+#include <climits>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -15,6 +16,7 @@
 #include "job/checkpoint/disk/two_level_restore.hpp"
 #include "job/checkpoint/restore.hpp"
 #include "job/checkpoint/save.hpp"
+#include "job/checkpoint/spare_cores.hpp"
 #include "job/collectives/runtime.hpp"
 
 namespace sennit {
@@ -37,6 +39,8 @@ Path folder_of(const CheckpointOptions& options, int team) {
     throw Error(Errc::invalid_argument, "a checkpoint's folder must be a path, or empty for none");
   if (const char* home = std::getenv("HOME"); home != nullptr && (typed == "~" || typed.starts_with("~/")))
     typed.replace(0, 1, home);
+  if (folder_name_of(options.name).size() > NAME_MAX)
+    throw Error(Errc::invalid_argument, "the checkpoint's name is too long for the name of a folder");
   std::error_code error;
   const Path folder = std::filesystem::absolute(typed, error);
   if (error) throw Error(Errc::system, fmt::format("cannot find the folder {}: {}", typed, error.message()));
@@ -262,6 +266,7 @@ struct Checkpoint::State {
   const OwningProcess owner;
   Job& job;
   const int copies;
+  bool skips_alike = false;
   Store store;
   KernelFileSystem files;
   std::optional<Folder> folder;
@@ -295,6 +300,8 @@ void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) 
   if (epoch.writer) epoch.writer->release_written();
   if (!std::exchange(epoch.has_saved, true)) state_->warn_if_exposed();
   auto save = std::make_unique<Save>(state_->store, epoch.seat, epoch.starter(), buffers);
+  if (state_->skips_alike) save->skip_alike();
+  save->write_with(on_spare_cores(epoch.seat.neighbours));
   epoch.run(*save, on_wait, [&] { return save->has_snapshot(); });
   state_->throw_if_refused(save->refusal(), *save);
   epoch.save = std::move(save);
@@ -355,6 +362,11 @@ std::uint64_t Checkpoint::durable() const {
   const std::scoped_lock lock(state_->write_failure_mutex);
   if (state_->write_failure) throw Error(*state_->write_failure);
   return state_->folder->durable;
+}
+
+void Checkpoint::skip_alike(bool skips) {
+  state_->owner.check();
+  state_->skips_alike = skips;
 }
 
 void Checkpoint::abort() {

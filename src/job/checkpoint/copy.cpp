@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <isa-l/crc64.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/byte_order.hpp"
+#include "base/random.hpp"
+#include "job/checkpoint/crc64.hpp"
 
 namespace sennit::checkpoint {
 namespace {
@@ -30,8 +32,14 @@ constexpr std::array<std::byte, kAlignment> kPadding{};
 
 constexpr std::size_t padding_after(std::size_t offset) { return -offset % kAlignment; }
 
-std::uint64_t extend_checksum(std::uint64_t checksum, ConstBytes bytes) {
-  return crc64_ecma_refl(checksum, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+/// Copies the bytes, and returns the checksum extended by them.
+std::uint64_t copy_stretches(ConstBytes from, std::byte* to, std::uint64_t checksum) {
+  for (std::size_t at = 0; at < from.size(); at += kStretchBytes) {
+    const Bytes stretch(to + at, std::min(from.size() - at, kStretchBytes));
+    std::memcpy(stretch.data(), &from[at], stretch.size());
+    checksum = extend_checksum(checksum, stretch);
+  }
+  return checksum;
 }
 
 }  // namespace
@@ -132,6 +140,7 @@ CopyWriter::CopyWriter(const NamedBuffers& buffers) {
   add_source(table_);
   for (const NamedBuffer& buffer : buffers) {
     add_source(std::span(kPadding).first(padding_after(size_bytes_)));
+    places_.push_back({size_bytes_, buffer.bytes().size()});
     add_source(buffer.bytes());
   }
   size_bytes_ += kChecksumBytes;
@@ -144,9 +153,8 @@ void CopyWriter::label(std::uint64_t version, Part part, Slot saver) {
 void CopyWriter::write_until(Bytes copy, std::size_t end) {
   while (written_bytes_ < end && next_source_ < sources_.size()) {
     ConstBytes& source = sources_[next_source_];
-    const Bytes stretch = copy.subspan(written_bytes_, std::min(source.size(), kStretchBytes));
-    std::memcpy(stretch.data(), source.data(), stretch.size());
-    checksum_ = extend_checksum(checksum_, stretch);
+    const ConstBytes stretch = source.first(std::min(source.size(), kStretchBytes));
+    checksum_ = copy_stretches(stretch, &copy[written_bytes_], checksum_);
     written_bytes_ += stretch.size();
     source = source.subspan(stretch.size());
     if (source.empty()) ++next_source_;
@@ -154,6 +162,41 @@ void CopyWriter::write_until(Bytes copy, std::size_t end) {
   if (next_source_ < sources_.size() || written_bytes_ == size_bytes_) return;
   store(copy.data() + written_bytes_, checksum_);
   written_bytes_ = size_bytes_;
+}
+
+std::vector<std::uint64_t> CopyWriter::write_at_once(Bytes copy, const ForEach& for_each) {
+  struct Piece {
+    ConstBytes from;
+    std::size_t offset;
+    std::uint64_t checksum = 0;
+  };
+  // A turn fills one huge page of the copy, so no piece lies in two.
+  std::vector<std::vector<Piece>> turns(size_bytes_ / kHugePage + 1);
+  for (ConstBytes source : std::exchange(sources_, {})) {
+    while (!source.empty()) {
+      const std::size_t size_bytes = std::min(source.size(), kHugePage - written_bytes_ % kHugePage);
+      turns[written_bytes_ / kHugePage].push_back({source.first(size_bytes), written_bytes_});
+      source = source.subspan(size_bytes);
+      written_bytes_ += size_bytes;
+    }
+  }
+  for_each(turns.size(), [&](std::size_t turn) {
+    for (auto& [from, offset, checksum] : turns[turn]) checksum = copy_stretches(from, &copy[offset], 0);
+  });
+
+  std::vector<std::uint64_t> digests(places_.size());
+  std::size_t buffer = 0;
+  for (const std::vector<Piece>& pieces : turns) {
+    for (const auto& [from, offset, checksum] : pieces) {
+      checksum_ = join_checksums(checksum_, checksum, from.size());
+      while (buffer < places_.size() && places_[buffer].end() <= offset) ++buffer;
+      if (buffer < places_.size() && places_[buffer].offset <= offset)
+        digests[buffer] = join_checksums(digests[buffer], checksum, from.size());
+    }
+  }
+  for (buffer = 0; buffer < places_.size(); ++buffer) digests[buffer] ^= mix(places_[buffer].size_bytes);
+  write_until(copy, size_bytes_);
+  return digests;
 }
 
 }  // namespace sennit::checkpoint

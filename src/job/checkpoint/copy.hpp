@@ -83,6 +83,20 @@ class BufferIndex {
   std::map<std::string_view, ConstBytes> by_name_;  ///< A tree, since a peer could choose names whose hashes collide.
 };
 
+/// Some adjoining bytes of a copy.
+struct Extent {
+  std::size_t end() const { return offset + size_bytes; }
+
+  std::size_t offset = 0, size_bytes = 0;
+};
+
+/// Calls `work` once with each number below `count`, in any order and on any threads, and returns when all calls have.
+using ForEach = std::function<void(std::size_t count, const std::function<void(std::size_t)>& work)>;
+
+inline void one_by_one(std::size_t count, const std::function<void(std::size_t)>& work) {
+  for (std::size_t index = 0; index < count; ++index) work(index);
+}
+
 /// Writes a copy from front to back, a stretch at a time.
 class CopyWriter {
  public:
@@ -94,12 +108,17 @@ class CopyWriter {
   void label(std::uint64_t version, Part part, Slot saver);
   /// Writes on until at least the first `end` bytes of the copy are done. Pass the same `copy` in every call.
   void write_until(Bytes copy, std::size_t end);
+  /// Writes the whole copy, in place of `write_until`. Returns a digest of each buffer's size and data.
+  std::vector<std::uint64_t> write_at_once(Bytes copy, const ForEach& for_each);
+  /// Where each buffer's data lies in the copy.
+  const std::vector<Extent>& places() const { return places_; }
 
  private:
   std::vector<std::byte> table_;  ///< The start of the copy: its header, and the sizes and names of the buffers.
   /// The stretches of bytes that make up the copy, without its checksum. Those from `next_source_` on are still to be
   /// written.
   std::vector<ConstBytes> sources_;
+  std::vector<Extent> places_;
   std::size_t next_source_ = 0;
   std::size_t size_bytes_ = 0, written_bytes_ = 0;
   std::uint64_t checksum_ = 0;  ///< The CRC-64 of the bytes that have been written so far.

@@ -25,6 +25,7 @@ Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, s
   holders.assign(all[rank].begin() + 1, all[rank].end());
   for (Rank owner = 0; owner < all.size(); ++owner) {
     if (owner != rank && std::ranges::count(all[owner], rank) != 0) owners.push_back(owner);
+    neighbours += placement.share_machine(owner, rank) ? 1 : 0;
   }
 }
 

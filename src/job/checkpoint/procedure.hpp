@@ -23,8 +23,9 @@ struct Seat {
   std::uint32_t first_size;   ///< The size that the job began with. No version that it saved has more parts.
   std::vector<Slot> dropped;  ///< The slots that the job has gone on without, in ascending order.
   Slot slot;
-  std::vector<Rank> holders;  ///< The other ranks that get a copy of what this one saves.
-  std::vector<Rank> owners;   ///< The other ranks whose copies this one gets.
+  std::vector<Rank> holders;   ///< The other ranks that get a copy of what this one saves.
+  std::vector<Rank> owners;    ///< The other ranks whose copies this one gets.
+  std::size_t neighbours = 0;  ///< How many ranks this one's machine has, itself included.
 };
 
 /// Starts a collective on a group of all ranks that nothing else uses, and returns at once.
@@ -63,6 +64,8 @@ class Procedure {
     /// Both are 0 if the ledger has no list.
     std::uint64_t longest_list = 0, shortest_list = 0;
     std::uint64_t disk_every = 0, inverted_disk_every = 0;  ///< As in `Store`.
+    /// For a save: 1 if this rank asks to skip alike buffers, and the inverse of how many buffers it has.
+    std::uint64_t skips_alike = 0, inverted_buffers = 0;
   };
 
   void start_opening(Opening own, const NamedBuffers& buffers);

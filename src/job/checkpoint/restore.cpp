@@ -32,6 +32,8 @@ void Restore::count_holdings() {
     next_step_ = &Restore::finish;
     return start_({Kind::barrier});
   }
+  for (const auto& [part, holes] : version.holes) version.fill_holes(part);
+  version.holes.clear();
   corrupt_copies_ = std::erase_if(
       version.copies, [&](const auto& entry) { return !is_intact(entry.second.bytes(), version.number, entry.first); });
   for (const auto& [part, copy] : version.copies)

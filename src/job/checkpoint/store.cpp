@@ -1,11 +1,11 @@
 #include "job/checkpoint/store.hpp"
 
 #include <fmt/core.h>
-#include <isa-l/crc64.h>
 
 #include <utility>
 
 #include "base/assert.hpp"
+#include "job/checkpoint/crc64.hpp"
 
 namespace sennit::checkpoint {
 namespace {
@@ -14,10 +14,17 @@ std::uint64_t word_of(const Version& version) { return version.number << kPartsB
 
 }  // namespace
 
+void Version::fill_holes(Part part) const {
+  const auto found = holes.find(part);
+  if (found == holes.end()) return;
+  for (const auto& [offset, from] : found->second)
+    std::memcpy(&copies.at(part).bytes()[offset], &copies.at(own_part).bytes()[from.offset], from.size_bytes);
+}
+
 Store::Store(std::shared_ptr<Ledger> ledger, std::string name, std::uint64_t disk_every)
     : ledger_(std::move(ledger)),
       name_(std::move(name)),
-      name_hash_(crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(name_.data()), name_.size())),
+      name_hash_(extend_checksum(0, std::as_bytes(std::span(name_)))),
       disk_every_(disk_every) {}
 
 std::string Store::title() const {

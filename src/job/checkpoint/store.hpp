@@ -12,10 +12,21 @@
 
 namespace sennit::checkpoint {
 
+/// Bytes of another rank's copy that were not sent, since this rank's own copy has the same.
+struct Hole {
+  std::size_t offset = 0;
+  Extent in_own_copy;
+};
+
 struct Version {
+  /// Completes the copy of this part, if it has holes. Call it before looking at that.
+  void fill_holes(Part part) const;
+
   std::uint64_t number = 0;  ///< The version's number, counting saves from 1. It is 0 until something has been saved.
   std::uint32_t parts = 0;
   std::map<Part, Copy> copies{};
+  Part own_part = 0;  ///< The part from which holes are filled.
+  std::map<Part, std::vector<Hole>> holes{};
 };
 
 /// What a rank says at the start of a save or restore. The ranks' votes are combined by taking the largest of each

@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "job/checkpoint/spare_cores.hpp"
 
 namespace sennit::checkpoint {
 namespace {
@@ -30,6 +34,22 @@ TEST(Copy, GivesBackItsBuffersAlignedHoweverItWasWritten) {
     EXPECT_EQ(BufferIndex(saved).find("").value().size(), 0U);
     EXPECT_FALSE(BufferIndex(saved).find("other"));
   }
+}
+
+TEST(Copy, IsTheSameWhenWrittenAtOnceAndItsDigestsDependOnlyOnTheBuffers) {
+  std::vector<std::uint32_t> large(1'500'001);
+  std::iota(large.begin(), large.end(), 0);
+  std::vector<std::uint32_t> changed = large;
+  changed[700'000] ^= 1;
+  const std::string text = "odd", nothing, zero(1, 0);
+  const NamedBuffers buffers{{"a", large}, {"b", text}, {"c", nothing}, {"d", large}, {"e", changed}, {"f", zero}};
+  CopyWriter writer(buffers);
+  const Copy copy(writer.size_bytes());
+  writer.label(7, 3, 5);
+  const std::vector<std::uint64_t> digests = writer.write_at_once(copy.bytes(), on_spare_cores(1));
+  EXPECT_TRUE(std::ranges::equal(copy.bytes(), copy_of(buffers, 1000).bytes()));
+  EXPECT_EQ(digests[0], digests[3]);
+  EXPECT_EQ(std::set(digests.begin(), digests.end()).size(), 5U);
 }
 
 TEST(Copy, IsNotIntactWithAnyBitFlippedOrAsAnotherPartOrVersion) {

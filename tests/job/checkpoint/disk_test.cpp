@@ -79,6 +79,13 @@ TEST(OnDisk, OwnDisksMayComeBackInAnyOrderAndOneMayBeLost) {
   expect_count(result, "restore has failed with data_lost: version 1", 2);
 }
 
+TEST(OnDisk, CopiesWhoseAlikeBuffersWereNotSentAreWholeOnDisk) {
+  const ShellResult result =
+      run("job 012 m@ alike,save,save,save,flush; sennit checkpoint verify m?; rm -r m1; job 20 m@ restore");
+  expect_count(result, "in at least 2 of the folders", 1);
+  expect_count(result, "restored 3 from disk", 2);
+}
+
 TEST(OnDisk, ADamagedFileGivesAnotherCopyOrAnErrorAndNeverAnOlderVersion) {
   const ShellResult result =
       run(R"(job 01 m@ save,flush; cp -r m0 old; job 01 m@ restore,save,flush; mkdir good; cp -r m? good
@@ -151,6 +158,12 @@ TEST(OnDisk, TheSampleOfFormat1IsRestored) {
   expect_count(result, "restored 2 from disk", 2);
   expect_count(result, "inherited 2", 1);
   expect_count(result, "durable 3", 2);
+}
+
+TEST(OnDisk, TheCommandKeepsTheCheckpointsOfTeamsApart) {
+  const ShellResult result = run("job 0 a save; job 0 a/team-1 save,save; sennit checkpoint verify a");
+  EXPECT_THAT(result.output, HasSubstr("\nteam-1/checkpoint\n  version 2: each"));
+  expect_count(result, "version 1: each", 1);
 }
 
 TEST(OnDisk, NoNameOfACheckpointLeavesItsFolder) {

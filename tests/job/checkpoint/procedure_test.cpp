@@ -68,6 +68,46 @@ TEST(Procedure, NoAbsurdWordFromAPeerDoesMoreThanFailASaveOrARestore) {
   }
 }
 
+// Each rank has a first buffer of another size, so the alike ones lie at other offsets.
+TEST(Procedure, WhatAllRanksHoldAlikeIsNotSentAndYetOutlivesItsRank) {
+  constexpr std::size_t kLarge = 100'000;
+  const auto state_of = [](Rank rank) {
+    std::string nearly(kLarge, 'n');
+    nearly[kLarge / 2] = rank == 2 ? '!' : 'n';
+    return std::vector{std::string(100 * rank, 'o'), std::string(kLarge, 'a'), std::string(7, 'b'), nearly,
+                       std::string(kLarge, 'c')};
+  };
+  std::array stores{Store(founder()), Store(founder()), Store(founder())};
+  std::array states{state_of(0), state_of(1), state_of(2)};
+  const auto bytes_moved_by = [&](bool saves) {
+    const std::vector addresses{Address::ipv4(1, 1), Address::ipv4(2, 1), Address::ipv4(3, 1)};
+    LockStep collectives(kRanks);
+    std::deque<Seat> seats;
+    std::vector<std::unique_ptr<Procedure>> procedures;
+    for (Rank rank = 0; rank < kRanks; ++rank) {
+      const Seat& seat = seats.emplace_back(0, rank, Placement(addresses, 1), kRanks);
+      NamedBuffers buffers;
+      for (std::string& each : states[rank]) buffers.emplace_back(std::to_string(buffers.size()), each);
+      auto save = std::make_unique<Save>(stores[rank], seat, collectives.starter(rank), buffers);
+      if (rank == 1) save->skip_alike();
+      procedures.push_back(std::move(save));
+      if (!saves) procedures.back() = std::make_unique<Restore>(stores[rank], seat, collectives.starter(rank), buffers);
+    }
+    std::size_t bytes = 0;
+    EXPECT_TRUE(collectives.run(procedures, [&](Rank, Bytes result) { bytes += result.size(); }));
+    EXPECT_FALSE(procedures[0]->refusal());
+    return bytes;
+  };
+  EXPECT_EQ(bytes_moved_by(true) / kLarge, kRanks);
+  for (Rank lost = 0; lost < kRanks; ++lost) {
+    bytes_moved_by(true);
+    stores[lost] = Store(newcomer());
+    states[lost].assign(states[lost].size(), "");
+    bytes_moved_by(false);
+    EXPECT_TRUE(states[lost] == state_of(lost)) << lost;
+  }
+}
+
 TEST(Procedure, AVoteForAVersionThatCannotExistCostsNoCopy) {
   SmallJob job;
   ASSERT_EQ(job.call<Save>(), Errc::ok);

@@ -83,7 +83,7 @@ void CheckpointingApplication::advance_restore() {
 }
 
 void CheckpointingApplication::check_data(const Restored& restored) const {
-  bool right = data_ == data_of(attempt_, restored.part);
+  bool right = data_ == data_of(attempt_, restored.part) && (!skips_alike_ || alike_ == data_of(attempt_, -1));
   for (const int part : restored.inherited) {
     const std::vector<SavedBuffer> saved = buffers_in(store_.committed().copies.at(part).bytes()).value();
     right = right && std::ranges::equal(saved.at(0).bytes, bytes_of(attempt_)) &&
@@ -96,12 +96,15 @@ void CheckpointingApplication::advance_save(Time now) {
   if (!save_) {
     attempt_ = {seat_->epoch, ++saves_begun_};
     data_ = data_of(attempt_, static_cast<int>(seat_->rank));
+    if (skips_alike_) alike_ = data_of(attempt_, -1);
     save_.emplace(store_, *seat_, start_, buffers_, kFirstSliceBytes);
+    if (skips_alike_) save_->skip_alike();
   }
   const bool had_snapshot = save_->has_snapshot();
   save_->advance();
   if (save_->has_snapshot() != had_snapshot) {
     std::ranges::fill(data_, std::byte{0});
+    alike_.clear();
     if (world_.random.chance(0.3)) computes_until_ = now + any_magnitude(world_.random, program_.most_computing);
   }
   if (!save_->done()) return;

@@ -8,6 +8,9 @@
 
 namespace sennit::sim {
 
+/// From here on, for ten million seeds, the ranks also save a buffer that is the same on all, and skip it.
+inline constexpr std::uint64_t kFirstAlikeSeed = 70'000'000, kAlikeSeeds = 10'000'000;
+
 /// What the ranks of one job that keeps a checkpoint have in common.
 struct CheckpointingJob {
   int copies = 1;
@@ -43,7 +46,10 @@ class CheckpointingApplication final : public Application {
   const membership::Member self_;
   Attempt attempt_;  ///< This and `data_` are the buffers.
   std::vector<std::byte> data_;
-  const NamedBuffers buffers_{{"attempt", attempt_}, {"data", data_}};
+  std::vector<std::byte> alike_;  ///< A third buffer, if `skips_alike_`.
+  const bool skips_alike_ = program_.seed - kFirstAlikeSeed < kAlikeSeeds;
+  const NamedBuffers buffers_ = skips_alike_ ? NamedBuffers{{"attempt", attempt_}, {"data", data_}, {"alike", alike_}}
+                                             : NamedBuffers{{"attempt", attempt_}, {"data", data_}};
   const std::shared_ptr<checkpoint::Ledger> ledger_ = std::make_shared<checkpoint::Ledger>();
   checkpoint::Store store_{ledger_};
 

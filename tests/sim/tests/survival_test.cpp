@@ -5,6 +5,7 @@
 
 #include "sim/faults/seed_sweep.hpp"
 #include "sim/scenarios/large_checkpoint.hpp"
+#include "sim/survival/checkpointing_application.hpp"
 #include "sim/survival/combined_plan.hpp"
 #include "sim/survival/large_join.hpp"
 #include "sim/survival/large_recovery.hpp"
@@ -103,6 +104,13 @@ TEST(Checkpoints, NoVersionIsLostOrMixedUnderAnyFault) {
     if (std::ranges::all_of(reached, [](const auto& mark) { return mark.second != 0; })) break;
   }
   for (const auto& [name, count] : reached) EXPECT_NE(count, 0U) << name;
+}
+
+TEST(Checkpoints, NoVersionIsLostOrMixedWhenAlikeBuffersAreSkipped) {
+  const SeedSweepResult result =
+      run_seed_sweep({.first_seed = kFirstAlikeSeed, .runs = 40, .jobs = kWorkers, .run = run_checkpoints});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  EXPECT_NE(result.marks.restores_returned, 0U);
 }
 
 TEST(Checkpoints, NoMachineGetsAPacketFromEveryProcessOfALargeJob) {

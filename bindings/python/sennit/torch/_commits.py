@@ -64,17 +64,17 @@ class Commits:
             self._resumed, self._uncommitted_steps = restored, None
         return True
 
-    def save(self) -> None:
+    def save(self, wait: bool = True) -> None:
         storages, wrappers = StorageWriter(), self._wrappers.records()
         together = self._inventories.values()
         documents = {name: each.pack(storages, wrappers, together) for name, each in self._inventories.items()}
-        self._checkpoint.save(**documents, **storages.buffers())
+        (self._checkpoint.save if wait else self._checkpoint.begin_save)(**documents, **storages.buffers())
 
-    def commit(self) -> None:
+    def commit(self, wait: bool) -> None:
         self._resumed, self._may_restore = None, False
         self.lost_state.check()
-        with self._resizing.if_due() if self._resizing else contextlib.nullcontext():
-            self.save()
+        with self._resizing.if_due() if self._resizing else contextlib.nullcontext(False) as resizes:
+            self.save(wait or resizes)
         self._uncommitted_steps = None
 
     def restore(self, made_by_train: dict[str, Any]) -> None:

@@ -18,11 +18,11 @@ class Resizing:
         self._job, self._grow_to, self.may_grow = job, grow_to, grow_to is not None
 
     @contextlib.contextmanager
-    def if_due(self) -> Iterator[None]:
-        """Goes round a save. If the job is to change, it then ends `train` as a failure would."""
+    def if_due(self) -> Iterator[bool]:
+        """Goes round a save, and tells whether the job is to change. If so, it then ends `train` as a failure would."""
         size = self._grow_to or self._job.size
         is_due = self._job.should_resize(size)
-        yield
+        yield is_due
         if is_due:
             self._job.resize(size)
             raise error_for("revoked", "the job changes its ranks, and `train` goes on from this commit")

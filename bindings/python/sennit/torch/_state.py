@@ -22,11 +22,16 @@ class State:
     def __init__(self, step: int = 0, **attributes: Any):
         vars(self).update(step=step, **attributes)
 
-    def commit(self) -> None:
+    # `wait=False` hides the sending of what differs between ranks, as shards do. It is off because a commit that has
+    # returned may then be lost. Turn it on where commits are frequent. See journal/cheap-commits.md.
+    def commit(self, *, wait: bool = True) -> None:
         """Makes this the point from which every rank goes on after a failure. All ranks must call it equally often.
-        Outside `survive` it does nothing."""
+        Outside `survive` it does nothing.
+
+        With `wait=False` it returns once the state is copied, and the copies travel while training goes on. Until the
+        next commit, a failure may then lead back to the one before. All ranks must give the same."""
         if self._commits is not None:
-            self._commits.commit()
+            self._commits.commit(wait)
 
     def restore(self, **made_by_train: Any) -> None:
         """Goes back to the last commit once more, if the loop has made one. `train` may call this once, before its

@@ -29,7 +29,7 @@ BackgroundWriter::~BackgroundWriter() {
 }
 
 void BackgroundWriter::offer(const Version& version) {
-  Version shared{version.number, version.parts};
+  Version shared{version.number, version.parts, {}, version.own_part, version.holes};
   for (const auto& [part, copy] : version.copies) shared.copies[part] = copy.share();
   change([&] {
     if (!is_choosing_) offers_.erase(offers_.upper_bound(taken_), offers_.end());

@@ -67,6 +67,7 @@ void Write::write_parts() {
 }
 
 void Write::write_copy(Part part) {
+  version_.fill_holes(part);
   const ConstBytes copy = version_.copies.at(part).bytes();
   write_part(site_.files, path_as(Kind::partial) / file_name_of(part), id_, copy);
   // A copy that was overwritten in memory must not take the place of a good version.

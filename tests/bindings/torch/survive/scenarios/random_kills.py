@@ -1,4 +1,4 @@
-"""random_kills.py ddp|fsdp FOLDER [EPOCHS]: trains for so many epochs, or else until FOLDER/stop exists.
+"""random_kills.py ddp|fsdp|unwaited FOLDER [EPOCHS]: trains for so many epochs, or else until FOLDER/stop exists.
 
 It has dropout, batch normalization, a scheduler, accumulated gradients, leftover batches and three random generators.
 Each process writes its id to FOLDER/pid.RANK as it starts, and to FOLDER/ready.RANK once it has committed.
@@ -23,6 +23,7 @@ from torch.utils.data import DataLoader, DistributedSampler, TensorDataset
 import sennit.torch
 
 is_sharded, folder, rank = sys.argv[1] == "fsdp", Path(sys.argv[2]), int(os.environ["RANK"])
+waits = sys.argv[1] != "unwaited"
 returned_commits = 0
 
 
@@ -60,7 +61,7 @@ def is_finished(state: sennit.torch.State) -> bool:
 
 def train(state: sennit.torch.State) -> str:
     global returned_commits
-    assert state.commits >= returned_commits, "a commit was lost"
+    assert state.commits >= returned_commits - (not waits), "a commit was lost"
     if is_sharded:
         state.restore(**(made := make_trained()))
     model, optimizer, schedule = (made if is_sharded else trained).values()
@@ -79,7 +80,7 @@ def train(state: sennit.torch.State) -> str:
                 optimizer.zero_grad()
                 state.step += 1
             state.losses, state.batch, state.commits = state.losses + loss.item(), state.batch + 1, state.commits + 1
-            state.commit()
+            state.commit(wait=waits)
             if returned_commits == 0:
                 (folder / f"ready.{rank}").write_text(str(os.getpid()))
             returned_commits = state.commits
