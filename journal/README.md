@@ -22,6 +22,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 ## Decisions of version 0.5
 
 - [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
+- [checkpoints-on-disk.md](checkpoints-on-disk.md): a commit that outlives a power cut, with no lock and no option for a shared folder.
+- [cheap-commits.md](cheap-commits.md): a commit sends only what differs between ranks, and what is left of its cost.
 - [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.
 - [identities.md](identities.md): the caller says which incarnation is meant.
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.

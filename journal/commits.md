@@ -70,4 +70,4 @@ Milliseconds for a step of one sample with Adam and a commit, on two ranks with 
 | 6 layers of 1,024 (25 MB) | 148, 147, 171 | 169, 257, 273 | 71, 98, 92 |
 | 80 layers of 64 | 94, 91, 55 | 304, 191, 198 | 258, 170, 176 |
 
-So a commit at every step is slower than 0.4 was. The last row has little data, and its time is Python's: each commit walks the objects, encodes them and loads them again as a check. Nothing has been tried against that yet.
+So a commit at every step is slower than 0.4 was. The last row has little data, and its time is Python's: each commit walks the objects, encodes them and loads them again as a check. Nothing has been tried against that yet. [The sending has since been cut](cheap-commits.md).

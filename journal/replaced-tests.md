@@ -88,3 +88,6 @@ A reviewer who did not write these changes compared each with its predecessor, a
 |---|---|
 | `strangers_overload_slow_root`, an expected failure | It passed at 170 µs, so it now has 1,999 strangers at 900 µs. `overload_gives_up_live_peers/slow_root` takes its old case over, in place of 150 µs. |
 | `crowded_detour_gives_up_live_peers`, an expected failure | It passed at 5 Mbit/s, so it now has 3. `crowded_detour_carries_sessions` has its old case, on three seeds. |
+## Cheap commits (unreviewed)
+
+`random_kills.py` has a third kind, `unwaited`, which may lose one commit. For `ddp` and `fsdp` it asserts what it did. In the fuzz target `saves`, half of the saves now skip alike buffers.

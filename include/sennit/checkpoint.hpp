@@ -127,7 +127,7 @@ class SENNIT_API Checkpoint {
   /// recovery, which abandons it.
   std::uint64_t end_save(const OnWait& on_wait = {});
 
-  // 75 MB that are alike are saved in a fifth of the time. It is off because the copies of other data then leave only
+  // It saved a third of a commit of 75 MB on one machine. It is off because the copies of other data then leave only
   // once all is copied, which takes up to a third longer. Turn it on if ranks share large buffers, as a model's
   // weights. See journal/cheap-commits.md.
   /// From now on, a save does not send the buffers whose CRC-64 and place in the list are the same on all ranks. Each

@@ -81,6 +81,8 @@ class Checkpoint:
         self._core = _core.Checkpoint(
             job._core, copies, name, b"" if folder is None else os.fsencode(folder), disk_every
         )
+        if folder is not None:
+            job._checkpoints_on_disk.add(self)
 
     @guarded
     def save(self, /, **values: Any) -> int:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import weakref
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -13,7 +13,7 @@ from . import _core, _values
 from ._guard import guarded
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
-from .errors import Closed, InvalidArgument, PeerFailed, WrittenOff
+from .errors import Closed, Error, InvalidArgument, PeerFailed, WrittenOff
 from .group import Group
 
 T = TypeVar("T")
@@ -100,6 +100,7 @@ class Job(Endpoint):
             self._wide._adopt(core.wide())
         self.world = Group(_core.Group(core))
         self._survives = survive
+        self._checkpoints_on_disk: weakref.WeakSet[Any] = weakref.WeakSet()
         if survive:
             # To the others, leaving without `finish` is a failure, and must not wait for them.
             self._close.detach()
@@ -107,7 +108,10 @@ class Job(Endpoint):
 
     def close(self) -> None:
         """Closes the endpoint and, unless the job survives failures, its groups. Then the process may exit in any
-        way."""
+        way. Checkpoints with a folder are closed first, so that their last version is written."""
+        for checkpoint in list(self._checkpoints_on_disk):
+            with contextlib.suppress(Error):  # Another thread is using it, or this is a forked child.
+                checkpoint.close()
         was_open = self._close.alive
         super().close()
         if self._wide is not None:

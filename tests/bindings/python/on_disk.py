@@ -1,4 +1,6 @@
-"""on_disk.py FOLDER: checks what an earlier job has stored, if any, and saves one more version."""
+"""on_disk.py FOLDER [close]: checks what an earlier job has stored, if any, and saves one more version.
+
+With "close", it then saves several more, and closes the job without a flush."""
 
 import sys
 from pathlib import Path
@@ -26,3 +28,8 @@ if restored := checkpoint.restore():
 assert checkpoint.durable() == 0
 assert checkpoint.save(**values_of(job.rank)) == checkpoint.flush() == checkpoint.durable() == restored.version + 1
 sys.stdout.write(f"restored {restored.version}\nok {job.rank} of {job.size}\n")
+if "close" in sys.argv[2:]:
+    for _ in range(3):
+        checkpoint.save(ballast=np.zeros(2_000_000))
+    checkpoint.save(**values_of(job.rank))
+    job.close()

@@ -51,6 +51,13 @@ TEST(Python, ATeamReplacesALeavingRankByASpareWhileAnotherGoesOn) {
   expect_all_ok(python("-n 5", "tests/bindings/python/teams.py"), 4);
 }
 
+TEST(Python, ClosingTheJobWaitsForTheLastVersionOfACheckpointOnDisk) {
+  const ShellResult result = job_script(fmt::format(R"(export PYTHONPATH={}/python OPENBLAS_NUM_THREADS=1
+    for end in close exit; do sennit run -n 2 -- /usr/bin/python3 {}/tests/bindings/python/on_disk.py $dir $end; done)",
+                                                    SENNIT_BUILD_DIR, SENNIT_SOURCE_DIR));
+  EXPECT_EQ(occurrences(result, "restored 5"), 2) << result;
+}
+
 TEST(Python, ACheckpointGoesOnAfterARefresh) {
   expect_all_ok(python("-n 3 --restart 1", "tests/bindings/python/refreshed_checkpoint.py"), 3);
 }

@@ -171,6 +171,7 @@ void define_large_checkpoint(CLI::App& command) {
   const auto options = std::make_shared<sim::LargeCheckpointOptions>();
   add_count(command, "--ranks", options->ranks, "How many processes", 16);
   add_size(command, "--size", options->part_bytes, "Of each rank's data");
+  command.add_flag("--on-disk", options->on_disk, "Also write to the machines' own disks, and restore from there");
   const Scenario run = [options](const auto& scenario) { return sim::run_large_checkpoint(scenario, *options); };
   add_threads(command, define_scenario(command, 8, run));
 }

@@ -4,10 +4,14 @@
 #include <deque>
 #include <set>
 
+#include "job/checkpoint/disk/takeover.hpp"
+#include "job/checkpoint/disk/two_level_restore.hpp"
+#include "job/checkpoint/disk/write.hpp"
 #include "job/checkpoint/restore.hpp"
 #include "job/checkpoint/save.hpp"
 #include "sim/scenarios/cluster.hpp"
 #include "sim/scenarios/process_channel.hpp"
+#include "sim/storage/model_disk.hpp"
 
 namespace sennit::sim {
 namespace {
@@ -24,9 +28,9 @@ struct SimulatedRank {
     while (true) {
       channel.deliver_to(*engine);
       if (!std::ranges::all_of(calls, &collectives::Call::done)) return false;
-      if (procedure->done() || std::ranges::any_of(calls, &collectives::Call::stopped)) return true;
+      if (is_done() || std::ranges::any_of(calls, &collectives::Call::stopped)) return true;
       calls.clear();
-      procedure->advance();
+      advance();
     }
   }
 
@@ -35,7 +39,9 @@ struct SimulatedRank {
   Seat seat;
   Store store{std::make_shared<Ledger>()};
   std::vector<std::uint32_t> data;
-  std::unique_ptr<Procedure> procedure;
+  std::optional<Folder> folder;
+  std::function<void()> advance;  ///< This and `is_done` are those of the procedure that is being measured.
+  std::function<bool()> is_done;
   std::optional<collectives::Engine> engine;
   collectives::Communicator* group = nullptr;
   std::vector<std::shared_ptr<collectives::Call>> calls;
@@ -44,7 +50,9 @@ struct SimulatedRank {
 class LargeCheckpoint {
  public:
   LargeCheckpoint(const ScenarioOptions& scenario, const LargeCheckpointOptions& options)
-      : cluster_(scenario, options.ranks), values_(options.part_bytes / sizeof(std::uint32_t)) {
+      : cluster_(scenario, options.ranks),
+        values_(options.part_bytes / sizeof(std::uint32_t)),
+        on_disk_(options.on_disk) {
     std::vector<Address> addresses;
     for (Node node = 0; node < options.ranks; ++node) addresses.push_back(cluster_.topology().address_of(node));
     const Placement placement(addresses, 1);
@@ -66,23 +74,65 @@ class LargeCheckpoint {
       if (cluster_.topology().host_of(rank.seat.rank) == 0) rank.store = Store(std::make_shared<Ledger>());
     }
     measure<Restore>("restore");
-    const auto is_wrong = [this](const SimulatedRank& rank) {
-      return rank.data != std::vector(values_, rank.seat.rank);
-    };
-    figures_.expect("wrong", static_cast<double>(std::ranges::count_if(ranks_, is_wrong)), 0);
+    figures_.expect("wrong", wrong_ranks(), 0);
+    if (on_disk_) run_on_disk();
     figures_.expect("failures", static_cast<double>(cluster_.failures()), 0);
     return figures_;
   }
 
  private:
+  double wrong_ranks() const {
+    const auto is_wrong = [this](const SimulatedRank& rank) {
+      return rank.data != std::vector(values_, rank.seat.rank);
+    };
+    return static_cast<double>(std::ranges::count_if(ranks_, is_wrong));
+  }
+
+  void run_on_disk() {
+    const std::uint32_t hosts = cluster_.topology().hosts;
+    std::vector<ModelDisk> disks(hosts);
+    std::vector<std::uint32_t> calls(hosts);
+    for (std::uint32_t host = 0; host < hosts; ++host) disks[host].before_each = [&calls, host] { ++calls[host]; };
+    const auto site_of = [&](SimulatedRank& rank, StartCollective start, std::uint32_t shift) {
+      if (!rank.folder) rank.folder.emplace("/checkpoint");
+      return Site{disks[(cluster_.topology().host_of(rank.seat.rank) + shift) % hosts], *rank.folder, rank.seat,
+                  std::move(start)};
+    };
+    measure("takeover", [&](SimulatedRank& rank, StartCollective start) {
+      return std::make_shared<Takeover>(site_of(rank, std::move(start), 0), rank.store, NamedBuffers(), 1);
+    });
+    std::ranges::fill(calls, 0);
+    measure("write", [&](SimulatedRank& rank, StartCollective start) {
+      return std::make_shared<Write>(site_of(rank, std::move(start), 0), rank.store.committed());
+    });
+    figures_.add("write_calls_busiest_disk", std::ranges::max(calls));
+    measure("load", [&](SimulatedRank& rank, StartCollective start) {
+      rank.data.clear();
+      rank.folder.reset();
+      rank.store = Store(std::make_shared<Ledger>(), {}, 1);
+      return std::make_shared<TwoLevelRestore>(site_of(rank, std::move(start), 1), rank.store,
+                                               NamedBuffers{{"data", rank.data}});
+    });
+    figures_.expect("wrong_from_disk", wrong_ranks(), 0);
+  }
+
   template <class Kind>
   void measure(const std::string& name) {
+    measure(name, [](SimulatedRank& rank, StartCollective start) {
+      return std::make_shared<Kind>(rank.store, rank.seat, std::move(start), NamedBuffers{{"data", rank.data}});
+    });
+  }
+
+  template <class Make>
+  void measure(const std::string& name, Make make_procedure) {
     const Time start = cluster_.now();
     for (SimulatedRank& rank : ranks_) {
       const auto starter = [&rank](const Collective& call) {
         rank.calls.push_back(rank.engine->start(*rank.group, call));
       };
-      rank.procedure = std::make_unique<Kind>(rank.store, rank.seat, starter, NamedBuffers{{"data", rank.data}});
+      const auto procedure = make_procedure(rank, starter);
+      rank.advance = [procedure] { procedure->advance(); };
+      rank.is_done = [procedure] { return procedure->done(); };
       rank.member.start(start, [this, &rank] { return rank.drive(layout_); });
     }
     if (!cluster_.finish(std::chrono::minutes(10))) throw std::runtime_error("the " + name + " did not end");
@@ -101,6 +151,7 @@ class LargeCheckpoint {
 
   Cluster cluster_;
   const std::size_t values_;  ///< In each part.
+  const bool on_disk_;
   std::deque<SimulatedRank> ranks_;
   std::shared_ptr<const collectives::Layout> layout_;
   Figures figures_;

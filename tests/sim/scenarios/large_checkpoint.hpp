@@ -7,6 +7,9 @@ namespace sennit::sim {
 struct LargeCheckpointOptions {
   std::uint32_t ranks = 512;
   std::size_t part_bytes = 1000;
+  /// Whether to go on with a write to the machines' own disks, and a restore by a new job in which each machine has
+  /// another's disk. The disks take no time, so their calls are counted.
+  bool on_disk = false;
 };
 
 /// Saves twice, makes the ranks of the first machine forget everything as replacements would have, and restores. For

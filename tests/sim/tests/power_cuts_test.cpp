@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/faults/seed_sweep.hpp"
+#include "sim/scenarios/large_checkpoint.hpp"
 
 namespace sennit::sim {
 namespace {
@@ -16,6 +17,16 @@ TEST(PowerCuts, NoDurableVersionIsLostOrMixed) {
 TEST(PowerCuts, SeedsThatOnceFailedPass) {
   for (const std::uint64_t seed : {239, 1288, 1299, 8552})
     EXPECT_EQ(run_power_cuts(seed).violation, "") << "seed " << seed;
+}
+
+TEST(PowerCuts, AWriteAsksNoMoreOfADiskInALargerJob) {
+  const auto calls_with = [](std::uint32_t ranks) {
+    const Figures figures =
+        run_large_checkpoint({.topology = {.nodes_per_host = 8}}, {.ranks = ranks, .on_disk = true});
+    EXPECT_TRUE(figures.all_right());
+    return figures["write_calls_busiest_disk"];
+  };
+  EXPECT_EQ(calls_with(32), calls_with(256));
 }
 
 TEST(PowerCuts, ARunReplaysFromItsSeed) { EXPECT_EQ(run_power_cuts(7).trace_hash, run_power_cuts(7).trace_hash); }

@@ -1,0 +1,51 @@
+# Checkpoints on disk
+
+## The problem
+
+A checkpoint in memory ends with its job, so a queue's time limit or a power cut lost the night. [The format's page](../docs/internals/checkpoint-format.md) describes the result.
+
+## Choices
+
+Only the last option of each question was built. The others were weighed.
+
+| question | options | why the last |
+|---|---|---|
+| Is the folder shared? | The caller says; the ranks compare an id in the folder; **whoever makes a file first writes it.** | A wrong answer from the caller, or a cloned disk, would silently leave one copy. With `O_EXCL`, nobody needs to know. |
+| Who drives the commit? | The next save's vote; **a thread with a group of its own.** | A program that saves hourly would learn two hours late that a version is durable. |
+| What if saves outrun the disk? | They wait; those that find it busy are skipped; **the newest waiting one is written next.** | With skipping, the last version before a long pause would never be written. |
+| What commits a version? | All parts exist; a manifest; **the folder's name, and a mark beside it.** | Without a commit, a lost part looks like an unfinished write, and the version before is silently restored. A single file can go missing. |
+| What keeps two jobs apart? | `flock`; a claim at the restore; **a claim at the first save, if the job starts from the latest version.** | A paused process keeps a lock for ever, and a job that only reads should not stop the one that runs. |
+| Who reads a part? | Each machine lists its files; **each rank opens its own by name, and only missing ones are searched for.** | Listing a shared folder costs the square of the job's size. |
+
+The state `written` exists so that the remains of an interrupted write can be removed before the next. Without it, a keeper that was only paused could commit a folder that had lost files,
+and a disk with room for just two versions would stay full after a power cut.
+
+`sennit night --survive` has no option for a folder. It keeps only times and counts, outside `Checkpoint`, and a time that spans two jobs would mean nothing.
+
+## What the simulator found
+
+Three bugs, before the code was first committed. The first two are not among the first thousand seeds.
+
+- **A written-off rank was told that a version was durable, while its job had gone back to an older one** (seed 8552). A survivor had voted before the keeper committed, so the vote ended among the written-off ranks alone. A barrier now follows it.
+- **A written-off rank's late claim locked its own job out** (1288, 1299). All ranks now know the number before any makes the file.
+- A job that had been overtaken was told "No such file or directory" (239).
+
+Its checker at first demanded success for written-off ranks too, which no rule promises. Since then, 40,000 seeds have had no violation, with 492,148 unsynced changes lost and 883,073 restores from disk, counted by ranks.
+
+## Real power cuts
+
+`tests/job/checkpoint/power_cuts.py 200 5301` stops all ranks at a random instant, shuts their ext4 images down without flushing the journal, and kills them. The next job has another size and order.
+All 200 restored the last version that was called durable, or in 58 cases a later one. Half used one disk, and half three. An unsynced file was lost in every round.
+That drops the page cache but not a device's own, and ext4 keeps changes of names in order. So only the model tries the order of the syncs.
+
+## Speed
+
+`sennit bench checkpoint --folder`, on four cores of a busy virtual machine with ext4. Each figure is the speed of a save and its flush, over that of a plain write and `fsync` by every rank, from the medians of a run.
+
+SPEED_TABLE
+
+Large parts are written past the page cache, which gives back the time that the save in memory takes. Small ones miss the aim of 0.8, since a commit is four syncs in a row where the plain write has one.
+
+## Scale
+
+SCALE_TEXT
