@@ -47,10 +47,12 @@ class Commits:
         self.lost_state = LostState(lambda value: any(each.restores(value) for each in self._inventories.values()))
         self._uncommitted_steps: int | None = 0  # None once the loop has committed, in this call or an earlier one.
 
-    def go_back(self, ranks: int) -> bool:
-        """Gives the state what it held at the last commit. Returns false if there is none."""
+    def go_back(self, ranks: int | None = None) -> bool:
+        """Gives the state what it held at the last commit. Returns false if there is none. `ranks` is the job's size,
+        if the commit may be another job's."""
         if not (restored := self._checkpoint.restore()):
             return False
+        ranks = ranks or restored.parts
         may_grow = self._resizing is not None and self._resizing.may_grow
         if (restored.parts < ranks and not may_grow) or (restored.parts > ranks and not self._may_shrink):
             raise RuntimeError(
