@@ -14,6 +14,7 @@ The aim was that a step with 25 MB of weights, and so 75 MB with Adam, gets at m
 | Does a commit wait? | Never; **unless the loop says `wait=False`.** | A commit that has returned is never lost, and programs rely on that. With alike data left out, the wait took 0.1 ms. |
 
 `skip_alike` is off in a plain `Checkpoint`, since the digests need the whole copy before any of it can leave. [Without that overlap](checkpoints.md#saving-as-fast-as-sending), a save takes 1.3 times as long as a send.
+`survive` at first always used it, and unlike weights then made a step 79 and 83% longer. So it now does only where there is a DistributedDataParallel.
 
 ## The limit
 
@@ -38,8 +39,8 @@ Of the 20 ms, 12 are the copy, and 7 are Python's walk over the objects, their e
 
 | 25 MB of weights | a step without a commit, in ms | longer, before | longer, now | with `wait=False` |
 |---|---|---|---|---|
-| a batch of 1 | 77 to 97 | OLD_ALIKE | 21, 26, 28% | 20, 26, 28% |
+| a batch of 1 | 74 to 97 | 49, 49% | 21, 23, 24, 26, 28% | 20, 26, 27, 28% |
 | a batch of 64, with a slow BLAS | 910 to 1,065 | not measured | -2, 0, 3% | -1, -1, 6% |
-| a batch of 1, and each rank has other weights; one run | 57 | OLD_UNLIKE | 79% | 46% |
+| a batch of 1, and each rank has other weights; one run each | 53 to 60 | 61% | 76% | 55% |
 
-**The aim is missed for a step of one sample.** A commit adds 18 to 25 ms, so it is met from steps of about 170 ms. More cores for each rank, and ranks on several machines, were not measured.
+**The aim is missed for a step of one sample.** The last row is 40 ms against 37 before, which one run cannot tell apart. Where weights are alike, a commit adds 18 to 25 ms, so it is met from steps of about 170 ms. More cores for each rank, and ranks on several machines, were not measured.

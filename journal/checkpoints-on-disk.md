@@ -42,10 +42,19 @@ That drops the page cache but not a device's own, and ext4 keeps changes of name
 
 `sennit bench checkpoint --folder`, on four cores of a busy virtual machine with ext4. Each figure is the speed of a save and its flush, over that of a plain write and `fsync` by every rank, from the medians of a run.
 
-SPEED_TABLE
+| bytes for each rank | 1 rank | 2 ranks | 4 ranks |
+|---|---|---|---|
+| 100 MB | 1.10, 1.13, 1.18 | 0.83, 0.91, 0.94 | 0.79, 0.82, 0.85 |
+| 100 MB, with each copy verified after its write and not beside it | 0.93, 0.95, 1.02 | 0.84, 0.87, 0.93 | 0.76, 0.78, 0.87 |
+| 1 MB | 0.51 to 0.62 | 0.39 to 0.48 | 0.52 to 0.62 |
 
-Large parts are written past the page cache, which gives back the time that the save in memory takes. Small ones miss the aim of 0.8, since a commit is four syncs in a row where the plain write has one.
+Large parts are written past the page cache, which gives back some of the time that the save in memory takes. Small ones miss the aim of 0.8, since a commit is four syncs in a row where the plain write has one.
 
 ## Scale
 
-SCALE_TEXT
+Simulated with 2,048 ranks of 1 KB on 256 machines, whose own disks take no time, a write takes 42 ms and 419 packets at the busiest machine, about as a save in memory does. It makes 72 calls to a disk of 8 ranks, at any size of job.
+A new job in which every machine has another's disk restores in 232 ms.
+
+    sennit sim large-checkpoint --ranks 2048 --on-disk --round-trip-us 1000 --tunnel-us 100 --queue 4M --socket 8M
+
+Nothing was run with 65,536 ranks, or on a network file system. There a version would be 65,536 files in one folder. A rank's votes have a few words, except that a restore needs a byte for each part, and 8 for each rank if parts are missing.

@@ -70,6 +70,7 @@ class Commits:
         storages, wrappers = StorageWriter(), self._wrappers.records()
         together = self._inventories.values()
         documents = {name: each.pack(storages, wrappers, together) for name, each in self._inventories.items()}
+        self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         (self._checkpoint.save if wait else self._checkpoint.begin_save)(**documents, **storages.buffers())
 
     def commit(self, wait: bool) -> None:

@@ -98,7 +98,6 @@ def survive(
     job = join(timeout.total_seconds(), survive=True, **_joining.SETTINGS)
     joined, store = _joining.adopt(job, from_launcher=True, survives=True), NoStore()
     checkpoint = Checkpoint(job, copies, name="sennit.torch", folder=folder)
-    checkpoint.skip_alike()
     first_state = FirstState(job, state, allow_pickle)
     changes_size = wait_for_replacements is not None or grow_to is not None
     while True:

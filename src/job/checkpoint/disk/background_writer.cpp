@@ -104,7 +104,8 @@ std::uint64_t BackgroundWriter::choose() {
 
 void BackgroundWriter::write(std::uint64_t number, const Version& version) {
   KernelFileSystem files(abandoned_.get_token());
-  Write write({files, folder_, seat_, [this](const Collective& collective) { group_.run(collective); }}, version);
+  Write write({files, folder_, seat_, [this](const Collective& collective) { group_.run(collective); }}, version,
+              std::launch::async | std::launch::deferred);
   do {
     write.advance();
   } while (!write.done() && !write.is_durable());

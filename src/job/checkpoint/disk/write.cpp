@@ -69,9 +69,10 @@ void Write::write_parts() {
 void Write::write_copy(Part part) {
   version_.fill_holes(part);
   const ConstBytes copy = version_.copies.at(part).bytes();
-  write_part(site_.files, path_as(Kind::partial) / file_name_of(part), id_, copy);
   // A copy that was overwritten in memory must not take the place of a good version.
-  if (!is_intact(copy, id_.version, part)) throw std::system_error(std::make_error_code(std::errc::bad_message));
+  std::future<bool> is_good = std::async(checking_, is_intact, copy, id_.version, part);
+  write_part(site_.files, path_as(Kind::partial) / file_name_of(part), id_, copy);
+  if (!is_good.get()) throw std::system_error(std::make_error_code(std::errc::bad_message));
   own_files_.push_back(path_as(Kind::committed) / file_name_of(part));
 }
 

@@ -11,14 +11,18 @@
 // A vote follows each step. So a commit on any disk proves that every disk has synced its parts.
 #pragma once
 
+#include <future>
+
 #include "job/checkpoint/disk/steps.hpp"
 
 namespace sennit::checkpoint {
 
 class Write final : public DiskSteps {
  public:
-  /// A `Takeover` must have succeeded in this epoch. The version must last as long as this.
-  Write(Site site, const Version& version) : DiskSteps(std::move(site), [this] { begin(); }), version_(version) {}
+  /// A `Takeover` must have succeeded in this epoch. The version must last as long as this. `checking` says whether
+  /// another thread may verify a copy while this one waits for the disk.
+  Write(Site site, const Version& version, std::launch checking = std::launch::deferred)
+      : DiskSteps(std::move(site), [this] { begin(); }), version_(version), checking_(checking) {}
 
   /// Whether the version is durable. It may be so before the write is `done`.
   bool is_durable() const { return is_durable_; }
@@ -41,6 +45,7 @@ class Write final : public DiskSteps {
   Path path_as(Entry::Kind kind) const { return path_of({id_, kind}); }
 
   const Version& version_;
+  const std::launch checking_;
   WriteId id_;
   struct {
     std::uint64_t failure = 0, is_overtaken = 0, has_keeper = 0;
