@@ -186,7 +186,7 @@ class Node {
   void post_operations() {
     if (pace_ == "sink" || now() < next_post_ || me_.count > (pace_ == "flood" ? 50'000 : kRows / 2)) return;
     const bool flood = pace_ == "flood", sparse = pace_ == "sparse";
-    next_post_ = now() + draw(sparse || pace_ == "bulk" ? kSecond / 4 : kSecond / 100);
+    next_post_ = now() + draw(kSecond / (sparse ? 4 : pace_ == "bulk" ? 20 : 100));
     for (u64 left = flood ? 40 : sparse ? 1 : 1 + draw(16), n = draw(board_.nodes); left > 0; --left) {
       if (draw(2)) n = draw(board_.nodes);
       if (flood) n = 0;

@@ -462,6 +462,7 @@ def bundles(folder: str, seed: int) -> None:
 def lanes(folder: str, seed: int) -> None:
     """A storm for four nodes that move megabytes by lanes. Their threads need idle cores, so run it alone."""
     settings = dict(profile="clean", loss=[0, 0, 1][seed % 3], SENNIT_ENCRYPT=str(seed % 2))
+    settings["SHAPES"] = [None, "1"][seed // 2 % 2]
     with Mesh(folder, seed, ("node",) * 4, ["bulk"] * 4, per_host=1, **settings) as mesh:
         counters.insist_on(mesh, "bytes_on_lanes", "bytes_by_workers")
         mesh.later(mesh.flicker, 60)
