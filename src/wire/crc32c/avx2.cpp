@@ -5,6 +5,8 @@ namespace sennit::wire {
 namespace {
 
 struct TwoLanes {
+  static constexpr int kWordBytes = 32;  // See journal/clean-network.md.
+
   SENNIT_CRC_TARGET static __m256i load(const void* from) {
     return _mm256_loadu_si256(static_cast<const __m256i*>(from));
   }
