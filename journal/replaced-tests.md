@@ -91,3 +91,7 @@ A reviewer who did not write these changes compared each with its predecessor, a
 ## Cheap commits (unreviewed)
 
 `random_kills.py` has a third kind, `unwaited`, which may lose one commit. For `ddp` and `fsdp` it asserts what it did. In the fuzz target `saves`, half of the saves now skip alike buffers.
+## The push over datagrams (unreviewed)
+
+`ShortPath.PushedRecordsLeaveWithTheNextTransmitEvenAfterAnIdleTime` was deleted with the call that it tested, and has no successor. Those messages are now pulled, which the other
+tests of `ShortPath` cover. Pushes into shared memory keep their tests.
