@@ -5,7 +5,7 @@ an empty path back. **There is none.** The loss is the sum of three costs: the d
 
 ## Method
 
-The machine was an idle virtual AMD EPYC (Zen 3, without AVX-512) of 32 cores, and the builds had LTO. The trials are in 118886b3, with their tools.
+The machine was an idle virtual AMD EPYC (Zen 3, without AVX-512) of 32 cores, and the builds had LTO. The trials are in 118886b3 and 46508b6c, with their tools.
 
 - **Switches.** Each idea is a switch. Every 17 or 34 ms all ranks throw all switches together, each at random, and count their posts. `bench/trial.py` fits each switch's gain to those counts.
   Its standard errors were 0.2 to 0.7 points, and 0.9 to 1.4 for GROMACS and LAMMPS. A switch that did nothing on this processor once read +2.7 for LAMMPS, so the true errors are perhaps twice as large.
@@ -43,16 +43,23 @@ The progress thread [looks only every 10 ms](takeover.md#what-the-thread-costs-a
 | | night | night, no spare cores | all-to-all | `phases` | solver |
 |---|---|---|---|---|---|
 | The caller pushes the timer ahead, when it is idle if possible | -3.4 | | -2.3 | -1.7 | -7.2 |
-| **A look in every millisecond while a region is open to peers** | 0.0 | -3.0 | -1.4 | | has no region |
+| A look in every millisecond | 0.0 | -3.0 | -1.4 | | |
 | The gain from making all ranks' looks coincide | -2.4 | -0.8 | -0.2 | | |
 
-The second was chosen. It is one rule, it needs no guess, and it holds for every provider. Its row is the mean of looks that coincide and looks that do not. **The wrong guesses** were that a timer is cheap to move in idle time, and that
-a job in lock step would pay only once for looks that coincide. A socket by which a waiting peer wakes the thread would save the 3%. It was not built, since it needs a second port, and a counterpart in every provider.
+The second row is the mean of looks that coincide and looks that do not. Without spare cores, whole runs and [the earlier trial](takeover.md#what-the-thread-costs-a-busy-rank) put its cost nearer 8%.
+We first applied it whenever a region was open to peers (46508b6c). But then `phases` and the all-to-all paid too, for a region that nobody uses, and without spare cores they fell to 0.79 and 0.68 of the baseline's speed.
+**Chosen: a look in every millisecond once a peer has accessed the domain's memory.** It holds for every provider. Only the first access, and those of the next 10 ms, can still wait for long.
+
+In three alternating runs of `computing-target` over UDP, the longest read of a typical round took 1.20 to 1.24 ms, against 1.19 to 1.24 for 06e6643e. The worst of all took 1.34 ms against 1.39.
+
+**The wrong guesses** were that a timer is cheap to move in idle time, and that
+a job in lock step would pay only once for looks that coincide. A socket by which a waiting peer wakes the thread would save that cost. It was not built, since it needs a second port, and a counterpart in every provider.
 
 ## What was kept
 
 - **The CRC instruction beside the folding.** Zen 3's carry-less multiplier, and not memory, limits the checksum. With half of the bytes given to the CRC instruction, checking a packet takes 51 ns and not 65, and building one 67 and not 74.
-  We had expected half the time. Larger shares were slower (66 and 79 ns at three quarters), and interleaving the instruction's chains changed nothing. Processors with AVX-512 keep the old loop.
+  We had expected half the time. Larger shares were slower (66 and 79 ns at three quarters), and interleaving the instruction's chains changed nothing. The all-to-all gained 0.8 ± 0.8%, the stencil 0.7 ± 0.8, and the night nothing.
+  Processors with AVX-512 keep the old loop.
 - **A small message is no longer pushed over datagrams.** The solver's speed did not change (+0.1 ± 0.8%), although the push saved 6% of a message's instructions. Every record is now pulled in its session's turn, and `send_now` means what it says.
   A turn is built by `ShortPath` if it is one predicted packet, and otherwise by `Transmitter`.
 
@@ -78,7 +85,10 @@ Gains in per cent, at 4 x 2, or at 4 x 1 through MPI. Two figures are from two s
 | Read into a huge page | +0.7; +0.2 | +0.1; +0.2 | +0.8; -0.1 | +0.2 | +0.1 |
 | Do not prefetch the destination | -0.2 | +0.2 | -0.3 | -0.2 | -0.1 |
 | Do not pause between polls | -0.7 | +0.3 | +0.6 | -0.1 | -0.5 |
+| Pause four times as long | -0.6 | | -1.0 | | -0.5 |
 | Yield a tenth as often | -1.7 | +0.7 | -1.6 | | |
+| Yield four times as often | +0.4 | | +0.6 | | +1.5 |
+| The progress thread takes over after 0.3 ms, with cores to spare | -3.6 | | -5.0 | | -6.3 |
 
 The first is the only steady gain, but it lost 1% on steps of 4 MB, and one point is not worth letting unverified bytes into a receive's buffer.
 

@@ -36,7 +36,7 @@ class DomainState final : public ReplacementListener {
   Inspector inspector;
   ExitGuard exit_guard{*this};
   Progress progress{inspector.side_task(), std::bind_front(&ExitGuard::held_until, &exit_guard),
-                    [this] { abort_sessions_with_replaced(); }};
+                    [this] { abort_sessions_with_replaced(); }, regions};
 
  private:
   void disown(AddressRange gone);

@@ -37,8 +37,9 @@ Time note_call_at_exit(Time now) {
 
 }  // namespace
 
-Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements)
-    : exit_hold_(std::move(exit_hold)), on_replacements_(std::move(on_replacements)) {
+Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements,
+                   const messaging::RegionTable& regions)
+    : exit_hold_(std::move(exit_hold)), on_replacements_(std::move(on_replacements)), regions_(regions) {
   leader_event_.descriptor();  // Made now, since waiting must not fail.
   progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
 }
@@ -229,7 +230,7 @@ void Progress::run_progress_thread(const SideTask& side_task) {
     if (handoff_.caller_in_charge()) {
       const Time woke = now();
       if (woke < handoff_.due()) {  // The caller has been here lately, and need not be disturbed.
-        next_look = handoff_.next_look(woke);
+        next_look = handoff_.next_look(woke, !regions_.has_been_accessed());
         continue;
       }
       // It is not away, but has lost its core. Contending would cost it the core again.
@@ -259,7 +260,7 @@ bool Progress::take_over(PollList& watched) {
   while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
     const Time now = poller_.read_clock();
     if (const Time until = held_until(now); now < until) return handoff_.take_over(until), false;
-    ProgressThread::set_preempting(handoff_.has_exposed_regions() || !handoff_.caller_back_soon(now));
+    ProgressThread::set_preempting(!regions_.empty() || !handoff_.caller_back_soon(now));
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
         handoff_.take_over(*next_pass);

@@ -21,6 +21,7 @@
 #include "fabric/progress/progress_thread.hpp"
 #include "fabric/progress/spin_policy.hpp"
 #include "fabric/progress/transport_poller.hpp"
+#include "messaging/rma/region_table.hpp"
 
 namespace sennit::fabric {
 
@@ -38,8 +39,10 @@ class Progress {
   /// `leader_asleep` says that another thread is waiting in the library.
   using ExitHold = std::function<Time(Time now, bool leader_asleep)>;
 
-  /// `on_replacements` is called before a pass if `unannounced_replacements` has changed.
-  Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements);
+  /// `on_replacements` is called before a pass if `unannounced_replacements` has changed. `regions` must outlive this
+  /// object.
+  Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements,
+           const messaging::RegionTable& regions);
   ~Progress();
 
   /// Takes the domain's lock. Throws `Error` in a forked child, where it may be held by a thread that does not exist.
@@ -88,10 +91,6 @@ class Progress {
   }
   /// Lets the progress thread take over at once, because the caller is about to sleep outside the library.
   void hand_over();
-  /// Call when a region that peers may access is opened, and when it is closed. The progress thread is more watchful
-  /// while there is one.
-  void region_exposed() { handoff_.region_exposed(); }
-  void region_withdrawn() { handoff_.region_withdrawn(); }
   /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a
   /// thread would keep a closed socket's port bound.
   void recall_watchers();
@@ -138,6 +137,7 @@ class Progress {
   bool stopping_ = false;
   const ExitHold exit_hold_;
   const std::function<void()> on_replacements_;
+  const messaging::RegionTable& regions_;
   std::uint32_t replacements_seen_ = 0;  ///< The value of `unannounced_replacements` at the last pass.
   std::optional<ProgressThread> progress_thread_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <unordered_map>
 #include <vector>
@@ -75,6 +76,8 @@ class RegionTable {
   /// Removes the regions that have a piece in the range. A sparse region has none, and goes only with everything.
   void close_all_in(AddressRange range);
   bool empty() const { return regions_.empty(); }
+  /// Whether `find` has ever found a region for a peer. Any thread may ask at any time.
+  bool has_been_accessed() const { return has_been_accessed_.load(std::memory_order_relaxed); }
   /// While the table is suspended, `find` finds nothing.
   void set_suspended(bool suspended) { suspended_ = suspended; }
   bool suspended() const { return suspended_; }
@@ -83,7 +86,9 @@ class RegionTable {
   /// The region with this key, or null. The pointer is good until the table changes.
   const Region* find(RegionKey key) const {
     const auto found = regions_.find(key);
-    return found == regions_.end() || suspended_ ? nullptr : &found->second;
+    if (found == regions_.end() || suspended_) return nullptr;
+    has_been_accessed_.store(true, std::memory_order_relaxed);
+    return &found->second;
   }
   /// The region with this key and serial number, or null if it has been closed, even if the key is in use again.
   const Region* find(RegionKey key, std::uint64_t serial) const {
@@ -111,6 +116,7 @@ class RegionTable {
   std::uint64_t opened_ = 0;
   Revoking revoking_ = Revoking::none;
   bool suspended_ = false;
+  mutable std::atomic<bool> has_been_accessed_ = false;
 };
 
 }  // namespace sennit::messaging
