@@ -99,3 +99,23 @@ The first is the only steady gain, but it lost 1% on steps of 4 MB, and one poin
 | keeps its timer near, so that a returning caller need not move it | +0.3 | -1.5 | +1.4 | -0.1 | -1.5 |
 
 So takeovers now cost 2 to 5%. A later one would delay remote accesses and repairs by as much as it is later, and was not taken.
+
+## Against the aims
+
+These are medians of three whole runs of 46508b6c on `clean`, in shuffled turns, before lanes and bundles. They are microseconds for a step or iteration, or milliseconds for a run of LAMMPS or GROMACS.
+The patterns' baselines were libfabric 1.17's `tcp;ofi_rxm` and `net`, and MPI's was Open MPI over UCX, in version 4 and, except for GROMACS, in version 5. Two runs did not start. The first round of the MPI programs was up to twice as slow for everybody.
+
+| | Sennit | best baseline | speed | aim |
+|---|---|---|---|---|
+| night, 4 x 2 | 1,391 (1,339-1,451) | 1,802 (1,743-1,835) | 1.30 | 1.4 |
+| the same without spare cores | 1,585 (1,467-1,697) | 1,879 (1,752-2,067) | 1.19 | 1.4 |
+| `phases` | 1,762 (1,755-1,876) | 1,540 (1,534-1,544) | 0.87 | 1.1 |
+| all-to-all | 1,849 (1,600-1,884) | 1,381 (1,202-1,383) | 0.75 | 0.95 |
+| solver, 4 x 1 | 136 (126-311) | 114 (110-262) | 0.84 | 1.0 |
+| stencil, 4 x 1 | 1,482 (1,434-3,029) | 1,323 (1,087-2,566) | 0.89 | 1.0 |
+| LAMMPS | 1,038 (992-1,508) | 814 (798-830) | 0.78 | 1.0 |
+| GROMACS | 2,858 (2,729-2,984) | 2,399 (2,392-2,526) | 0.84 | 1.0 |
+| night at 1% loss, six runs against 06e6643e | 3,779 (3,573-4,108) | 4,060 (3,614-4,741) | 1.07 | 1.15 |
+
+**No aim of speed is met,** and what differs from [the earlier figures](speed-of-0.5.md) is the measurement, not a gain. The stencil varies most: six more runs against Open MPI 4 gave 1.03, and three on another machine 0.78, or 0.92 at 2 x 12.
+On that machine the solver took 110 µs under Open MPI 5 over Sennit (two runs), and 113 over the best baseline.
