@@ -9,7 +9,7 @@ The aim was that a step with 25 MB of weights, and so 75 MB with Adam, gets at m
 
 | question | options | why the last |
 |---|---|---|
-| How is it known what is alike? | What DistributedDataParallel wraps; the caller marks buffers; **a vote on each buffer's CRC-64.** | Local SGD and `no_sync` make wrapped weights differ. The digest is nearly free, since the copy's checksum is joined from the same pieces. |
+| How is it known what is alike? | What DistributedDataParallel wraps; the caller marks buffers; **a vote on each buffer's digest.** | Local SGD and `no_sync` make wrapped weights differ. The digest was at first the copy's CRC-64, which cost nothing and [gave a wrong answer](bugs/alike_by_crc.md). It is now OpenSSL's GMAC. |
 | Where is it kept? | In one further part that all ranks share; **each holder's copy has holes, which it fills from its own when needed.** | Restoring, inheriting and the stored format stay as they are. The price is that a disk gets every rank's whole part. |
 | Does a commit wait? | Never; **unless the loop says `wait=False`.** | A commit that has returned is never lost, and programs rely on that. With alike data left out, the wait took 0.1 ms. |
 

@@ -95,3 +95,7 @@ A reviewer who did not write these changes compared each with its predecessor, a
 
 `ShortPath.PushedRecordsLeaveWithTheNextTransmitEvenAfterAnIdleTime` was deleted with the call that it tested, and has no successor. Those messages are now pulled, which the other
 tests of `ShortPath` cover. Pushes into shared memory keep their tests.
+
+## A longer first vote (unreviewed)
+
+The first vote of a save has 17 words, and had 13. So has that of the rank that `forged_save` plays by hand. Its cases and their expectations are unchanged.

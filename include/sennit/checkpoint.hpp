@@ -130,7 +130,7 @@ class SENNIT_API Checkpoint {
   // It saved a third of a commit of 75 MB on one machine. It is off because the copies of other data then leave only
   // once all is copied, which takes up to a third longer. Turn it on if ranks share large buffers, as a model's
   // weights. See journal/cheap-commits.md.
-  /// From now on, a save does not send the buffers whose CRC-64 and place in the list are the same on all ranks. Each
+  /// From now on, a save does not send the buffers whose digest and place in the list are the same on all ranks. Each
   /// rank keeps its own, so they are as safe as before. It takes effect if any rank asks for it.
   void skip_alike(bool skips = true);
 

@@ -29,6 +29,7 @@ Of these 103, 102 are fixed and 1 is open.
 | [mpirun_confirms_unreceived_sends](mpirun_confirms_unreceived_sends.md) | wrong answer | fixed | By default, `sennit mpirun` reports sends as complete that nobody has received |
 | [survive_killed_by_exiting_rank](survive_killed_by_exiting_rank.md) | lost data | fixed | A rank that exits in an orderly way takes all of `survive`'s survivors, and the training state, with it |
 | [python_interrupt_shifts_collectives](python_interrupt_shifts_collectives.md) | wrong answer | fixed | Ctrl-C in a Python collective that ends within the next 100 ms does not abort the group |
+| [alike_by_crc](alike_by_crc.md) | wrong answer | fixed | With `skip_alike`, a rank restores the bytes of another, if both end in their own CRC |
 | [python_broadcast_of_buffers](python_broadcast_of_buffers.md) | wrong answer | fixed | Python's `broadcast` succeeds, and leaves a `bytearray` unchanged or cuts the zeros off the end of `bytes` |
 | [torch_barrier_overtakes](torch_barrier_overtakes.md) | wrong answer | fixed | torch's `barrier` does not wait for earlier calls, so a script that is right with gloo reads unreduced tensors |
 | [survive_forgets_zero_gradients](survive_forgets_zero_gradients.md) | wrong answer | fixed | After a recovery, `survive` skips optimizer updates that a run without faults makes |

@@ -10,6 +10,7 @@
 #include "base/byte_order.hpp"
 #include "base/random.hpp"
 #include "job/checkpoint/crc64.hpp"
+#include "job/checkpoint/digest.hpp"
 
 namespace sennit::checkpoint {
 namespace {
@@ -33,11 +34,12 @@ constexpr std::array<std::byte, kAlignment> kPadding{};
 constexpr std::size_t padding_after(std::size_t offset) { return -offset % kAlignment; }
 
 /// Copies the bytes, and returns the checksum extended by them.
-std::uint64_t copy_stretches(ConstBytes from, std::byte* to, std::uint64_t checksum) {
+std::uint64_t copy_stretches(ConstBytes from, std::byte* to, std::uint64_t checksum, Digest* digest = nullptr) {
   for (std::size_t at = 0; at < from.size(); at += kStretchBytes) {
     const Bytes stretch(to + at, std::min(from.size() - at, kStretchBytes));
     std::memcpy(stretch.data(), &from[at], stretch.size());
     checksum = extend_checksum(checksum, stretch);
+    if (digest != nullptr) digest->add(stretch);
   }
   return checksum;
 }
@@ -168,33 +170,40 @@ std::vector<std::uint64_t> CopyWriter::write_at_once(Bytes copy, const ForEach& 
   struct Piece {
     ConstBytes from;
     std::size_t offset;
+    std::optional<std::size_t> buffer;  ///< None for the table and for padding.
     std::uint64_t checksum = 0;
+    std::optional<std::uint64_t> digest{};
   };
-  // A turn fills one huge page of the copy, so no piece lies in two.
+  // Pieces are cut from their buffer's start, which lies elsewhere in each rank's copy. A turn has about a huge page.
   std::vector<std::vector<Piece>> turns(size_bytes_ / kHugePage + 1);
+  std::size_t next = 0;
   for (ConstBytes source : std::exchange(sources_, {})) {
+    while (next < places_.size() && places_[next].end() <= written_bytes_) ++next;
+    const bool is_data = next < places_.size() && places_[next].offset == written_bytes_;
     while (!source.empty()) {
-      const std::size_t size_bytes = std::min(source.size(), kHugePage - written_bytes_ % kHugePage);
-      turns[written_bytes_ / kHugePage].push_back({source.first(size_bytes), written_bytes_});
-      source = source.subspan(size_bytes);
-      written_bytes_ += size_bytes;
+      const ConstBytes from = source.first(std::min(source.size(), kHugePage));
+      turns[written_bytes_ / kHugePage].push_back({from, written_bytes_, is_data ? std::optional(next) : std::nullopt});
+      source = source.subspan(from.size());
+      written_bytes_ += from.size();
     }
   }
   for_each(turns.size(), [&](std::size_t turn) {
-    for (auto& [from, offset, checksum] : turns[turn]) checksum = copy_stretches(from, &copy[offset], 0);
+    for (Piece& piece : turns[turn]) {
+      std::optional<Digest> digest;
+      piece.checksum = copy_stretches(piece.from, &copy[piece.offset], 0, piece.buffer ? &digest.emplace() : nullptr);
+      if (digest) piece.digest = digest->finish();
+    }
   });
 
   std::vector<std::uint64_t> digests(places_.size());
-  std::size_t buffer = 0;
   for (const std::vector<Piece>& pieces : turns) {
-    for (const auto& [from, offset, checksum] : pieces) {
-      checksum_ = join_checksums(checksum_, checksum, from.size());
-      while (buffer < places_.size() && places_[buffer].end() <= offset) ++buffer;
-      if (buffer < places_.size() && places_[buffer].offset <= offset)
-        digests[buffer] = join_checksums(digests[buffer], checksum, from.size());
+    for (const Piece& piece : pieces) {
+      checksum_ = join_checksums(checksum_, piece.checksum, piece.from.size());
+      if (!piece.buffer) continue;
+      if (!piece.digest) throw std::bad_alloc();
+      digests[*piece.buffer] = mix(digests[*piece.buffer]) ^ *piece.digest;
     }
   }
-  for (buffer = 0; buffer < places_.size(); ++buffer) digests[buffer] ^= mix(places_[buffer].size_bytes);
   write_until(copy, size_bytes_);
   return digests;
 }

@@ -24,10 +24,10 @@ std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<
 }
 
 /// For each part, the rank that will read it: its own rank, or else whichever of its holders has inherited least.
-std::vector<Rank> readers(std::span<const Part> own_part, const Holders& holders) {
+std::vector<Rank> readers(std::uint32_t ranks, std::span<const Part> own_part, const Holders& holders) {
   std::vector<Rank> reader(holders.size(), kNobody);
   for (Rank rank = 0; rank < own_part.size(); ++rank) reader[own_part[rank]] = rank;
-  std::vector<std::uint32_t> inherited(own_part.size());
+  std::vector<std::uint32_t> inherited(ranks);
   for (Part part = 0; part < holders.size(); ++part) {
     if (reader[part] != kNobody) continue;
     reader[part] = std::ranges::min(holders[part], {}, [&](Rank rank) { return inherited[rank]; });
@@ -62,7 +62,7 @@ RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::spa
   if (!lost.empty()) return;
 
   own_part = own_parts(placement.size(), parts, holdings);
-  reader = readers(own_part, sources);
+  reader = readers(placement.size(), own_part, sources);
   Holders holders;
   std::vector<Rank> ranks;
   for (Part part = 0; part < parts; ++part) {

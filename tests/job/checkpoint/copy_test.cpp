@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "job/checkpoint/crc64.hpp"
 #include "job/checkpoint/spare_cores.hpp"
 
 namespace sennit::checkpoint {
@@ -50,6 +51,15 @@ TEST(Copy, IsTheSameWhenWrittenAtOnceAndItsDigestsDependOnlyOnTheBuffers) {
   EXPECT_TRUE(std::ranges::equal(copy.bytes(), copy_of(buffers, 1000).bytes()));
   EXPECT_EQ(digests[0], digests[3]);
   EXPECT_EQ(std::set(digests.begin(), digests.end()).size(), 5U);
+}
+
+TEST(Copy, BuffersThatEndInTheirOwnChecksumsHaveDifferentDigests) {
+  std::array<std::uint64_t, 2> one{1}, other{2};
+  for (auto* record : {&one, &other}) (*record)[1] = extend_checksum(0, bytes_of((*record)[0]));
+  ASSERT_EQ(extend_checksum(0, bytes_of(one)), extend_checksum(0, bytes_of(other)));
+  CopyWriter writer({{"one", one}, {"other", other}});
+  const std::vector<std::uint64_t> digests = writer.write_at_once(Copy(writer.size_bytes()).bytes(), one_by_one);
+  EXPECT_NE(digests[0], digests[1]);
 }
 
 TEST(Copy, IsNotIntactWithAnyBitFlippedOrAsAnotherPartOrVersion) {

@@ -75,6 +75,12 @@ TEST(RepairPlan, RanksThatWereAddedGetNoPart) {
   EXPECT_TRUE(plan.moves.empty());
 }
 
+TEST(RepairPlan, ARankThatWasAddedMayInherit) {
+  const std::vector addresses{Address::ipv4(1, 1), Address::ipv4(2, 1), Address::ipv4(3, 1)};
+  const RepairPlan plan(Placement(addresses, 1), 2, std::vector<Holding>{{1, 0, true}, {1, 1, true}, {2, 1, true}});
+  EXPECT_EQ(plan.reader, (std::vector<Rank>{1, 2}));
+}
+
 TEST(RepairPlan, MovesOnlyWhatTheLostMachineHeld) {
   const Placement placement(in_blocks(1000, 8), 1);
   const RepairPlan plan(placement, 8000, holdings_without(placement.holders(), {16, 17, 18, 19, 20, 21, 22, 23}));
