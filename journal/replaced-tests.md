@@ -88,14 +88,20 @@ A reviewer who did not write these changes compared each with its predecessor, a
 |---|---|
 | `strangers_overload_slow_root`, an expected failure | It passed at 170 µs, so it now has 1,999 strangers at 900 µs. `overload_gives_up_live_peers/slow_root` takes its old case over, in place of 150 µs. |
 | `crowded_detour_gives_up_live_peers`, an expected failure | It passed at 5 Mbit/s, so it now has 3. `crowded_detour_carries_sessions` has its old case, on three seeds. |
-## Cheap commits (unreviewed)
+## Cheap commits
+
+A reviewer who did not write this found it as strict.
 
 `random_kills.py` has a third kind, `unwaited`, which may lose one commit. For `ddp` and `fsdp` it asserts what it did. In the fuzz target `saves`, half of the saves now skip alike buffers.
-## The push over datagrams (unreviewed)
+## The push over datagrams
+
+A reviewer who did not write this agrees that the test held nothing but the deleted call.
 
 `ShortPath.PushedRecordsLeaveWithTheNextTransmitEvenAfterAnIdleTime` was deleted with the call that it tested, and has no successor. Those messages are now pulled, which the other
 tests of `ShortPath` cover. Pushes into shared memory keep their tests.
 
-## A longer first vote (unreviewed)
+## A longer first vote
+
+A reviewer who did not write this found only that number changed.
 
 The first vote of a save has 17 words, and had 13. So has that of the rank that `forged_save` plays by hand. Its cases and their expectations are unchanged.

@@ -563,6 +563,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [review-receives.md](review-receives.md)
 - [review-record-and-stall.md](review-record-and-stall.md)
 - [review-release.md](review-release.md)
+- [review-new-mechanisms.md](review-new-mechanisms.md)
 - [review-replay.md](review-replay.md)
 - [review-second.md](review-second.md)
 - [review-security.md](review-security.md)
