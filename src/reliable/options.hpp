@@ -56,6 +56,8 @@ struct Options {
   /// Opens the memory in which this machine's processes share what they know of paths: `MachineNotes::kSharedWords`
   /// words, or none.
   std::function<std::span<std::uint64_t>()> open_path_notes{};
+  /// Opens the memory of the `link::Inboxes` of the endpoints that share `machine_memory`, or returns none.
+  std::function<std::span<std::uint64_t>()> open_inboxes{};
   lanes::Crew* crew =
       nullptr;  ///< The workers for large transfers, which must outlive the transport, if there are any.
   std::size_t least_lane_bytes = lanes::kLeastBytes;  ///< The simulator lowers it.

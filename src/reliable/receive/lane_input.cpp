@@ -183,6 +183,7 @@ std::size_t LaneInput::take_in_order(Time lost_by, Time now) {
 void LaneInput::take(const Collected& collected, Time now) {
   const Slot& slot = lanes_[collected.lane].slots[collected.slot];
   last_wait_ = now - std::min(slot.arrival.at.value_or(now), now);
+  carrier_.hand_on(slot.arrival, now);
   // Anything but the packets of an open session may end one, and with it the operation that a copy is for.
   const ActiveSession* active = collected.session_id != 0 ? sessions_.active_for(collected.session_id) : nullptr;
   const bool shares_copies = active != nullptr && active->session->usable() && slot.inspection.is_complete();

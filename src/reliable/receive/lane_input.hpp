@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/aligned_bytes.hpp"
+#include "reliable/bundles/carrier.hpp"
 #include "reliable/receive/demultiplexer.hpp"
 
 namespace sennit::reliable {
@@ -21,7 +22,7 @@ class LaneInput final : public lanes::Work {
   /// `job_key` is null without encryption.
   LaneInput(DatagramProvider& provider, lanes::Crew& crew, lanes::SharedCopies& copies, const Secret* job_key,
             Sessions& sessions, const PacketProtection& protection, const NetworkEstimates& network, PacketInput& input,
-            Demultiplexer& demultiplexer, Statistics& statistics)
+            Carrier& carrier, Demultiplexer& demultiplexer, Statistics& statistics)
       : provider_(provider),
         crew_(crew),
         copies_(copies),
@@ -30,6 +31,7 @@ class LaneInput final : public lanes::Work {
         protection_(protection),
         network_(network),
         input_(input),
+        carrier_(carrier),
         demultiplexer_(demultiplexer),
         statistics_(statistics) {}
   ~LaneInput() override { crew_.dismiss(*this); }
@@ -98,6 +100,7 @@ class LaneInput final : public lanes::Work {
   const PacketProtection& protection_;
   const NetworkEstimates& network_;
   PacketInput& input_;
+  Carrier& carrier_;
   Demultiplexer& demultiplexer_;
   Statistics& statistics_;
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "reliable/bundles/repair_undo.hpp"
 #include "reliable/congestion/congestion_control.hpp"
 #include "reliable/congestion/lossy_sender.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
@@ -39,6 +40,9 @@ class ReceiveState {
   /// Whether the peer may send this stream over several adapters, so that gaps need not mean loss.
   bool striped = false;
   bool spread = false;  ///< Whether the peer's newest ACK frame said that it is sending by lanes.
+  /// The inbox that our ACK frames name, and the one that the peer's newest has named.
+  wire::InboxName own_inbox, peer_inbox;
+  RepairUndo repair_undo;
 
   /// Notes the truncated timestamp of a packet of the peer's, and returns it widened to 64 bits.
   wire::Timestamp saw_timestamp(wire::Timestamp short_timestamp, Time arrived);

@@ -47,8 +47,8 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
   const std::uint64_t packets_sent = statistics_.packets_sent;
   if (!jammed_) moved_at_ = now;
-  if (!jammed_ || packet_builder_.flush()) serve_ready_list(now);
-  jammed_ = !packet_builder_.flush();
+  if (!jammed_ || flush()) serve_ready_list(now);
+  jammed_ = !flush();
   if (!lanes_.idle() && !lanes_.help(now)) jammed_ = true;
 
   device_buffers_.settle();
@@ -65,8 +65,11 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
 }
 
 void TxScheduler::serve_ready_list(Time now) {
-  for (int i = 0; i < kPeersInSlice && ready_list_.has_quick() && has_room(); ++i)
+  // The turns that share bundles cost little each, and the more of them there are, the fewer sends.
+  for (std::size_t i = 0;
+       i < kPeersInSlice + bundler_.turns() && ready_list_.has_quick() && has_room() && !bundler_.full(); ++i)
     serve_quick(*ready_list_.next_quick(), now);
+  if (!bundler_.flush()) return;
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kPeersInSlice && ready_list_.has_bulk() && (i == 0 ? !packet_builder_.full() : has_room()); ++i) {
     ActiveSession& active = *ready_list_.next_bulk();
@@ -80,6 +83,11 @@ void TxScheduler::serve_ready_list(Time now) {
 Time TxScheduler::next_deadline() const {
   const bool has_work = !ready_list_.empty() || !packet_builder_.empty() || !lanes_.idle();
   return has_work && !jammed_ ? Time{} : std::min(retry_at_, grants_.next_deadline());
+}
+
+bool TxScheduler::flush() {
+  const bool has_all = bundler_.flush();
+  return packet_builder_.flush() && has_all;
 }
 
 bool TxScheduler::has_room() const { return !packet_builder_.full() && packet_builder_.waiting_bytes() < kSliceBytes; }
@@ -109,18 +117,25 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   const std::size_t payload = active.mtu.payload();
   if (acks_can_wait(active, backlog, now)) {
     ready_list_.hold(active);
+  } else if ((ready_list_.has_quick() || bundler_.turns() != 0) && bundler_.suits(active, backlog.bytes, now)) {
+    bundler_.collect(active, [&] { give_quick_turn(active, backlog, Bundler::kMostTurnBytes / payload + 2, now); });
   } else if (backlog.bytes <= kQuickPackets * payload) {
-    if (backlog.reply_bytes >= payload && !grants_.incast()) {
-      active.in.invite(backlog.reply_bytes, grants_);
-      issue_grants(now);
-    }
-    active.ack_hold.end();
-    if (!short_path_.send(active, backlog.bytes, now)) give_turn(active, kQuickPackets + 1, now);
+    give_quick_turn(active, backlog, kQuickPackets + 1, now);
   } else if (ready_list_.is_next(active) || !urgent) {
     ready_list_.add_bulk(active);
   } else {
     give_turn(active, 0, now);
   }
+}
+
+void TxScheduler::give_quick_turn(ActiveSession& active, const Backlog& backlog, std::size_t most_packets, Time now) {
+  if (backlog.reply_bytes >= active.mtu.payload() && !grants_.incast()) {
+    active.in.invite(backlog.reply_bytes, grants_);
+    issue_grants(now);
+  }
+  active.ack_hold.end();
+  bundler_.prepare(active, now);
+  if (!short_path_.send(active, backlog.bytes, now)) give_turn(active, most_packets, now);
 }
 
 bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const {
@@ -132,6 +147,7 @@ bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, T
 [[gnu::flatten]] void TxScheduler::give_turn(ActiveSession& active, std::size_t most_packets, Time now) {
   if (!active.session->usable()) return;
   active.ack_hold.end();
+  bundler_.prepare(active, now);
   if (transmitter_.run(active, most_packets, now)) ready_list_.add_bulk(active);
   active_sessions_.arm(active, now);
 }
