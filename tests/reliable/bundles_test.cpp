@@ -69,6 +69,28 @@ TEST(Bundles, ALoneMessageAndBulkGoDirectly) {
   EXPECT_EQ(network[0].statistics.packets_bundled, bundled);
 }
 
+TEST(Bundles, TheDeliveryAcksOfAnExchangeWaitForEachOtherButNotForLong) {
+  struct Case {
+    std::uint32_t pending_receives;
+    std::size_t acks, sends_at_once, sends_in_all;
+  };
+  for (const Case& each : {Case{1, 6, 1, 1}, Case{1, 3, 0, 1}, Case{0, 3, 3, 3}}) {
+    DenseMachine network(6);
+    ASSERT_TRUE(network.warm_up() && network.scatter(100));
+    DenseMachine::Member& sender = network[0];
+    sender.sends_delivery_acks = true;
+    sender.pending_receives = each.pending_receives;
+    const std::uint64_t sends = sender.sends;
+    for (std::size_t peer = 1; peer <= each.acks; ++peer) {
+      sender.send_to(peer, 5);
+      network.run(2us);
+    }
+    EXPECT_EQ(sender.sends - sends, each.sends_at_once);
+    network.run(5 * Allowance::kSavedPerSend);
+    EXPECT_EQ(sender.sends - sends, each.sends_in_all);
+  }
+}
+
 TEST(Bundles, TheSettingTurnsThemOff) {
   DenseMachine network(4, {.bundles = false});
   ASSERT_TRUE(network.warm_up());

@@ -68,7 +68,8 @@ class DenseMachine final : public VirtualNetwork<Flight> {
     };
     static constexpr std::size_t kLargestRecord = 20'000;
 
-    Backlog backlog(PeerIndex peer) const override { return {streams_[peer].unsent}; }
+    Backlog backlog(PeerIndex peer) const override { return {streams_[peer].unsent, sends_delivery_acks}; }
+    CallerState caller_state() const override { return {.receives = pending_receives}; }
     bool next_record(PeerIndex peer, std::size_t room, OutRecord& record) override {
       static const Packet pattern = [] {
         Packet bytes(kLargestRecord + 256);
@@ -107,9 +108,11 @@ class DenseMachine final : public VirtualNetwork<Flight> {
    public:
     Statistics statistics;
     std::uint64_t sends = 0, received = 0, wrong = 0;
-    Time away_until{};       ///< Until then it does nothing, as if it computed or were paused.
-    bool sleeps = false;     ///< Whether it prepares to sleep after each pass. It is polled all the same.
-    bool is_jammed = false;  ///< Whether its provider takes nothing.
+    Time away_until{};                 ///< Until then it does nothing, as if it computed or were paused.
+    bool sleeps = false;               ///< Whether it prepares to sleep after each pass. It is polled all the same.
+    bool is_jammed = false;            ///< Whether its provider takes nothing.
+    bool sends_delivery_acks = false;  ///< Whether its bytes pass for those.
+    std::uint32_t pending_receives = 0;
     std::unique_ptr<Transport> transport;
   };
 

@@ -25,11 +25,11 @@ bool Bundler::suits_with_care(const ActiveSession& active, std::size_t backlog_b
          !carrier_.is_suspended(now) && paths_.is_plain(*active.address);
 }
 
-void Bundler::take_back(ActiveSession& active, PacketBuilder::Ticket before) {
+void Bundler::take_back(ActiveSession& active, PacketBuilder::Ticket before, bool has_messages) {
   if (!store_) store_ = make_aligned_bytes(kStoreBytes);
   const std::uint64_t group = static_cast<std::uint64_t>(paths::machine_of(*active.address)) ^
                               (std::uint64_t{active.in.peer_inbox.group()} << 16 | active.mtu.packet_bytes());
-  Turn turn{group, packets_.size(), 0, &active, false};
+  Turn turn{group, packets_.size(), 0, &active, false, has_messages};
   packet_builder_.take_back(before, kStoreBytes - used_bytes_, [&](const Burst& burst) {
     turn.ecn |= burst.ecn;
     std::byte* const start = &store_[used_bytes_];
@@ -65,16 +65,19 @@ bool Bundler::send_collected() {
 
 void Bundler::plan() {
   std::ranges::sort(turns_, {}, [](const Turn& turn) { return std::pair(turn.group, turn.first); });
+  std::size_t peers = 0;
   for (auto first = turns_.begin(); first != turns_.end();) {
     const auto end = std::find_if(first, turns_.end(), [&](const Turn& turn) { return turn.group != first->group; });
     const std::span<const Turn> turns(first, end);
     if (const Turn* carrier = choose_carrier(turns)) {
       plan_bundle(turns, *carrier->active);
+      peers += std::ranges::count_if(turns, &Turn::has_messages);
     } else {
       plan_direct(*first);
     }
     first = end;
   }
+  if (peers > 1) exchange_.began(peers, collected_at_);
   turns_.clear();
   packets_.clear();
 }

@@ -10,6 +10,7 @@
 
 #include "paths/paths.hpp"
 #include "reliable/bundles/carrier.hpp"
+#include "reliable/bundles/exchange.hpp"
 #include "reliable/session/active_session.hpp"
 
 namespace sennit::reliable {
@@ -41,12 +42,13 @@ class Bundler {
   }
   /// Calls `give_turn`, and keeps the packets that it has built until `flush`, which must follow in the same slice.
   template <class GiveTurn>
-  void collect(ActiveSession& active, GiveTurn give_turn) {
+  void collect(ActiveSession& active, const Backlog& backlog, Time now, GiveTurn give_turn) {
     const PacketBuilder::Ticket before = packet_builder_.begin_apart();
     active.mtu.reserve(wire::Segment::kOverheadBytes);
     give_turn();
     active.mtu.reserve(0);
-    take_back(active, before);
+    take_back(active, before, backlog.bytes != 0 && !backlog.only_delivery_acks);
+    collected_at_ = now;
   }
   /// How many turns have been collected since the last `flush`.
   std::size_t turns() const { return turns_.size(); }
@@ -54,6 +56,7 @@ class Bundler {
   bool full() const { return used_bytes_ > kMostBytes || turns_.size() >= kMostTurns; }
   /// Gives what was collected to the packet builder. Returns false if that has no room yet for the rest.
   bool flush() { return used_bytes_ == 0 || send_collected(); }
+  const Exchange& exchange() const { return exchange_; }
 
  private:
   static constexpr std::size_t kMostBytes = 128 << 10, kMostTurns = 256;
@@ -68,7 +71,7 @@ class Bundler {
     std::uint64_t group;  ///< A hash of all that the turns of one bundle have in common.
     std::size_t first, end;
     ActiveSession* active;
-    bool ecn;
+    bool ecn, has_messages;
   };
   /// The `queue_` up to `end`, as one bundle or directly.
   struct Send {
@@ -79,7 +82,7 @@ class Bundler {
   };
 
   bool suits_with_care(const ActiveSession& active, std::size_t backlog_bytes, Time now) const;
-  void take_back(ActiveSession& active, PacketBuilder::Ticket before);
+  void take_back(ActiveSession& active, PacketBuilder::Ticket before, bool has_messages);
   [[gnu::noinline]] bool send_collected();
   void plan();
   const Turn* choose_carrier(std::span<const Turn> turns) const;
@@ -96,12 +99,14 @@ class Bundler {
   Statistics& statistics_;
   wire::BundleMask mask_;
   Allowance allowance_;
+  Exchange exchange_;
 
   // What has been collected.
   AlignedBytes store_;
   std::size_t used_bytes_ = 0;
   std::vector<Packet> packets_;
   std::vector<Turn> turns_;
+  Time collected_at_{};
 
   // What has been planned, and how much of each list the packet builder has taken.
   std::vector<Packet> queue_;

@@ -72,7 +72,9 @@ class AbsenceEstimator {
   void came_back(Time now) {
     if (left_at_ == kNever) return;
     const Duration absence = std::min(now - std::exchange(left_at_, kNever), kLongest);
-    place_->absence += (absence - place_->absence) / (absence > place_->absence ? kRise : kDecay);
+    // Within a run of posts, erring towards sending is no safe side: it costs a send that all others wait for.
+    const bool moves_quickly = absence > place_->absence || place_->posts_again > 0;
+    place_->absence += (absence - place_->absence) / (moves_quickly ? kRise : kDecay);
     place_ = nullptr;
     if (absence == kLongest) posts_in_run_ = 0;
   }

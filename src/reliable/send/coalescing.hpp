@@ -54,6 +54,7 @@ class AckHold {
   /// Notes that an acknowledgement is being held back from now on, unless an earlier one already is.
   void begin(Time now) { since_ = std::min(since_, now); }
   void end() { since_ = kNever; }
+  Duration age(Time now) const { return now - std::min(since_, now); }
   bool may_last(Time now) const { return now - since_ < Coalescing::kLongestHold; }
 
  private:

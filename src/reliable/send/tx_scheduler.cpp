@@ -20,9 +20,21 @@ std::size_t packets_in_turn(const ActiveSession& active) {
 }  // namespace
 
 Coalescing::Plan TxScheduler::make_plan(Time now, Moment moment, bool arrivals_flowing) {
-  if (moment == Moment::waiting) return coalescing_.waiting(arrivals_flowing || ready_list_.has_bulk());
+  if (moment == Moment::waiting)
+    return coalescing_.waiting(arrivals_flowing || ready_list_.has_bulk() || expects_messages(now));
   const std::size_t sends = ready_list_.small() + kSendsInBurst * ready_list_.large();
-  return coalescing_.leaving(client_.caller_state(), moment, sends, now);
+  const CallerState state = client_.caller_state();
+  const Coalescing::Plan plan = coalescing_.leaving(state, moment, sends, now);
+  const bool ends_exchange = moment == Moment::returning && state.receives == 0 && ready_list_.small() > 1 &&
+                             bundler_.exchange().is_under_way(now);
+  return ends_exchange ? Coalescing::Plan::send_all : plan;
+}
+
+bool TxScheduler::expects_messages(Time now) const {
+  const Exchange& exchange = bundler_.exchange();
+  if (!exchange.is_under_way(now) || ready_list_.empty() || client_.caller_state().receives == 0) return false;
+  const ActiveSession* held = ready_list_.first_held();
+  return exchange.expects_more(ready_list_.small(), held != nullptr ? held->ack_hold.age(now) : Duration::zero());
 }
 
 bool TxScheduler::idle() const {
@@ -118,7 +130,8 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   if (acks_can_wait(active, backlog, now)) {
     ready_list_.hold(active);
   } else if ((ready_list_.has_quick() || bundler_.turns() != 0) && bundler_.suits(active, backlog.bytes, now)) {
-    bundler_.collect(active, [&] { give_quick_turn(active, backlog, Bundler::kMostTurnBytes / payload + 2, now); });
+    bundler_.collect(active, backlog, now,
+                     [&] { give_quick_turn(active, backlog, Bundler::kMostTurnBytes / payload + 2, now); });
   } else if (backlog.bytes <= kQuickPackets * payload) {
     give_quick_turn(active, backlog, kQuickPackets + 1, now);
   } else if (ready_list_.is_next(active) || !urgent) {

@@ -44,6 +44,8 @@ class TxScheduler {
   [[gnu::noinline]] bool serve(Time now, Moment moment, Coalescing::Plan plan);
   [[gnu::noinline]] void issue_grants(Time now);
   Coalescing::Plan make_plan(Time now, Moment moment, bool arrivals_flowing);
+  /// Whether a caller that waits is in an exchange whose ACKs should wait for each other.
+  bool expects_messages(Time now) const;
   void serve_ready_list(Time now);
   void serve_quick(ActiveSession& active, Time now);
   void give_quick_turn(ActiveSession& active, const Backlog& backlog, std::size_t most_packets, Time now);
