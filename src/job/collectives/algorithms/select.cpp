@@ -18,6 +18,9 @@ using Kind = Collective::Kind;
 // Blocks that are smaller than these cost more as messages of their own than bundled. See journal/collectives.md.
 constexpr std::size_t kLeastBroadcastBlockBytes = 16 << 10;
 constexpr std::size_t kLeastDirectBlockBytes = 2 << 10;
+// Gateways cost a rank about four messages for each rank of its machine. Up to so many machines the direct way has no
+// more, and they share a send for each machine too. See journal/bundles.md.
+constexpr std::size_t kMostMachinesWithoutGateways = 4;
 
 /// How many bytes the tree exchange would carry, if the call's data went inside it.
 std::size_t exchanged_bytes(const Call& call) {
@@ -149,8 +152,9 @@ Task all_gather_large(Call& call) {
 Task all_to_all_large(Call& call) {
   const Blocks& blocks = call.arguments().blocks;
   const Hierarchy& tree = call.layout().by_machine();
-  const bool bundles_save_packets = tree.machines().size() > 1 && tree.machines().size() < tree.size() &&
-                                    blocks.is_even() && blocks.size(0) < kLeastDirectBlockBytes;
+  const bool bundles_save_packets = tree.machines().size() > kMostMachinesWithoutGateways &&
+                                    tree.machines().size() < tree.size() && blocks.is_even() &&
+                                    blocks.size(0) < kLeastDirectBlockBytes;
   return tree.size() > kMostPartners || bundles_save_packets ? all_to_all_forwarded(call) : all_to_all_direct(call);
 }
 
