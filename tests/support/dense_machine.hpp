@@ -179,7 +179,8 @@ class DenseMachine final : public VirtualNetwork<Flight> {
           continue;
         }
         while (member.transport->receive(now)) busy = true;
-        while (member.transport->transmit(now, Moment::waiting)) continue;
+        // One that holds ACKs back wants further turns until time has passed.
+        for (int turns = 0; turns < 64 && member.transport->transmit(now, Moment::waiting); ++turns) continue;
         if (member.sleeps && !member.transport->prepare_to_sleep()) busy = true;
         next = std::min(next, member.transport->next_deadline());
       }
