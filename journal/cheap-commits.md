@@ -16,6 +16,8 @@ The aim was that a step with 25 MB of weights, and so 75 MB with Adam, gets at m
 `skip_alike` is off in a plain `Checkpoint`, since the digests need the whole copy before any of it can leave. [Without that overlap](checkpoints.md#saving-as-fast-as-sending), a save takes 1.3 times as long as a send.
 `survive` at first always used it, and unlike weights then made a step 79 and 83% longer. So it now does only where there is a DistributedDataParallel.
 
+All figures below are from while the digest was the CRC, except the one row that says otherwise.
+
 ## The limit
 
 Each rank must still copy its state once, before the next step changes it. For 75 MiB, one core of this machine took 17 ms for a `memcpy`, 11 ms for the CRC alone, and 16 ms for both in stretches of 4 KiB.
@@ -37,9 +39,10 @@ Of the 20 ms, 12 are the copy, and 7 are Python's walk over the objects, their e
 
     sennit run -n 2 -- python3 bench/python/commits.py 6 1024 1
 
-| 25 MB of weights | a step without a commit, in ms | longer, before | longer, now | with `wait=False` |
+| 25 MB of weights | a step without a commit, in ms | longer, before | longer, after | with `wait=False` |
 |---|---|---|---|---|
 | a batch of 1 | 74 to 97 | 49, 49% | 21, 23, 24, 26, 28% | 20, 26, 27, 28% |
+| the same, with GMAC as the digest, as it is now | 83 to 84 | | 23, 28, 28% | 24, 28, 32% |
 | a batch of 64, with a slow BLAS | 910 to 1,065 | not measured | -2, 0, 3% | -1, -1, 6% |
 | a batch of 1, and each rank has other weights; one run each | 53 to 60 | 61% | 76% | 55% |
 

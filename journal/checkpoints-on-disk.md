@@ -58,3 +58,7 @@ A new job in which every machine has another's disk restores in 232 ms.
     sennit sim large-checkpoint --ranks 2048 --on-disk --round-trip-us 1000 --tunnel-us 100 --queue 4M --socket 8M
 
 Nothing was run with 65,536 ranks, or on a network file system. There a version would be 65,536 files in one folder. A rank's votes have a few words, except that a restore needs a byte for each part, and 8 for each rank if parts are missing.
+
+## A bug that the fuzzer found
+
+Letting a job be larger than its version made a restore count inherited parts in an array that had no room for the added ranks. The corpus of `checkpoints` showed it at once, but had not been run. No release had it.
