@@ -16,9 +16,9 @@ void ask(sennit::Checkpoint& checkpoint, u64 stamp, u64 version) {
 
 void work(sennit::Job& job, sennit::Checkpoint& checkpoint, u64 number) {
   for (u64 stamp = number << 40 | u64(job.epoch()) << 24 | 1;; ++stamp) {
-    Words data = new_part(stamp, job.rank());
-    checkpoint.begin_save({{"data", data}});
-    std::ranges::fill(data, 0xbad);
+    Part part = new_part(checkpoint, stamp, job.rank());
+    checkpoint.begin_save(part.buffers());
+    std::ranges::fill(part.data, 0xbad), std::ranges::fill(part.common, 0xbad);
     call(job.world(), job.epoch(), stamp);
     const u64 version = checkpoint.end_save();
     note_saved(checkpoint, stamp, version);

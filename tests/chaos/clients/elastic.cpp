@@ -27,8 +27,8 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, int team_size) {
     const int size = team_size ? team_size : job.world().all_reduce(job.rank() == 0 ? wanted_size() : 0);
     const bool resizes = job.should_resize(size);
     note("asked", "'stamp':%lu,'resizes':%d,'leaving':%s", stamp, resizes, listed(job.leaving()).c_str());
-    const Words data = new_part(stamp, job.rank());
-    note_saved(checkpoint, stamp, checkpoint.save({{"data", data}}));
+    Part part = new_part(checkpoint, stamp, job.rank());
+    note_saved(checkpoint, stamp, checkpoint.save(part.buffers()));
     if (job.world().all_reduce(int(is_told_to_stop()))) return job.finish(), true;
     if (resizes) return note("resizes", "'most':%d", size), job.resize(size), false;
     usleep(20'000);

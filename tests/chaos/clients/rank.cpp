@@ -109,11 +109,11 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, std::optional<Field>
       note("halved", "'right':%d", gossip(*machine, stamp) && right);
       if (stamp % 16 == 0) usleep(word(stamp, rank) % 700'000);  // Idle sessions give their memory back.
     }
-    const Words data = new_part(stamp, rank);
-    if (stamp % 2) checkpoint.begin_save({{"data", data}});
+    Part part = new_part(checkpoint, stamp, rank);
+    if (stamp % 2) checkpoint.begin_save(part.buffers());
     if (field && (leaves_here() || !read_all(*field, size, stamp))) return false;
     call(job.world(), job.epoch(), 2 * stamp + 1);
-    const u64 version = stamp % 2 ? checkpoint.end_save() : checkpoint.save({{"data", data}});
+    const u64 version = stamp % 2 ? checkpoint.end_save() : checkpoint.save(part.buffers());
     note_saved(checkpoint, stamp, version);
     if (job.world().all_reduce(int(is_told_to_stop()))) return job.finish(), true;
     if (stamp % 4 == 0) usleep(30'000);

@@ -19,12 +19,40 @@ inline void note_entry(const sennit::Job& job, const std::string& change) {
 
 inline bool is_told_to_stop() { return access((std::string(getenv("FOLDER")) + "/stop").c_str(), F_OK) == 0; }
 
-/// The data that this rank is about to save.
-inline Words new_part(u64 stamp, int rank) {
-  Words data(1 + word(stamp, rank) % (stamp % 8 ? 1000 : 100'000));
-  fill(data.data(), 8 * data.size(), stamp << 8 | rank);
-  note("saves", "'stamp':%lu,'part':%d,'digest':%lu", stamp, rank, digest(data));
-  return data;
+/// With $ALIKE a part has a second buffer, which in most steps is the same on all ranks, and then is not sent.
+inline const bool kSkipsAlike = getenv("ALIKE") != nullptr;
+
+struct Part {
+  sennit::NamedBuffers buffers() {
+    sennit::NamedBuffers all{{"data", data}};
+    if (kSkipsAlike) all.insert(all.begin(), {"common", common});
+    return all;
+  }
+  u64 hash() const { return digest(data) + 3 * digest(common); }
+
+  Words data, common;
+};
+
+/// What this rank is about to save.
+inline Part new_part(sennit::Checkpoint& checkpoint, u64 stamp, int rank) {
+  Part part{Words(1 + word(stamp, rank) % (stamp % 8 ? 1000 : 100'000)), {}};
+  fill(part.data.data(), 8 * part.data.size(), stamp << 8 | rank);
+  if (kSkipsAlike) {
+    checkpoint.skip_alike();
+    part.common.resize(1 + word(stamp, 3) % 40'000);
+    fill(part.common.data(), 8 * part.common.size(), stamp);
+    if (word(stamp, 5) % 23 == u64(rank)) ++part.common[word(stamp, 7) % part.common.size()];
+  }
+  note("saves", "'stamp':%lu,'part':%d,'digest':%lu", stamp, rank, part.hash());
+  return part;
+}
+
+inline Part inherited_part(const sennit::Checkpoint& checkpoint, int number) {
+  const auto read = [&](const char* name) {
+    const std::span<const u64> words = checkpoint.read<u64>(number, name);
+    return Words(words.begin(), words.end());
+  };
+  return {read("data"), kSkipsAlike ? read("common") : Words()};
 }
 
 inline void note_saved(const sennit::Checkpoint& checkpoint, u64 stamp, u64 version) {
@@ -33,15 +61,15 @@ inline void note_saved(const sennit::Checkpoint& checkpoint, u64 stamp, u64 vers
 
 /// A rank that has no part cannot know the stamp, and logs -1.
 inline void restore(sennit::Checkpoint& checkpoint) {
-  Words data;
+  Part own;
   try {
-    const sennit::Restored restored = checkpoint.restore({{"data", data}});
+    const sennit::Restored restored = checkpoint.restore(own.buffers());
     const auto entry = [](int part, u64 hash) { return "[" + std::to_string(part) + "," + std::to_string(hash) + "]"; };
-    const bool has_part = !data.empty() || (restored && restored.part != sennit::Restored::kNoPart);
-    std::string parts = has_part ? entry(restored.part, digest(data)) : "";
+    const bool has_part = !own.data.empty() || (restored && restored.part != sennit::Restored::kNoPart);
+    std::string parts = has_part ? entry(restored.part, own.hash()) : "";
     for (const int part : restored.inherited)
-      parts += (parts.empty() ? "" : ",") + entry(part, digest(checkpoint.read<u64>(part, "data")));
-    const long stamp = has_part ? long(data.at(0) >> 8) : -long(bool(restored));
+      parts += (parts.empty() ? "" : ",") + entry(part, inherited_part(checkpoint, part).hash());
+    const long stamp = has_part ? long(own.data.at(0) >> 8) : -long(bool(restored));
     note("restored", "'version':%lu,'stamp':%ld,'count':%d,'parts':[%s],'spare':%d,'from_disk':%d", restored.version,
          stamp, restored.parts, parts.c_str(), checkpoint.protection().machines, restored.from_disk);
   } catch (const sennit::Error& error) {

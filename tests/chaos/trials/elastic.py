@@ -17,7 +17,9 @@ class ElasticJob(Job):
         self.want(self.wanted)
         flags = ["--start-with", 6, "--notice", "USR2", "--restart", 100]
         command = [f"{CLIENTS}/elastic", 1, patience, team_size]
-        super().__init__(folder, seed, HOSTS, PER_HOST, flags, command, loss=[0, 1, 5][seed % 3])
+        super().__init__(
+            folder, seed, HOSTS, PER_HOST, flags, command, loss=[0, 1, 5][seed % 3], ALIKE=[None, "1"][seed // 2 % 2]
+        )
         self.truth.update(statuses=[], short_of=[])
 
     def want(self, size: int) -> None:

@@ -208,6 +208,13 @@ def shrink(folder, seed):
         job.suffer(80, ALL, MILD + ["pause"], least_hosts=4)
 
 
+def alike(folder: str, seed: int) -> None:
+    """A job that shrinks or takes replacements, and sends no copies of a buffer while all ranks hold it alike."""
+    flags, patience = [(["--restart", 100], -1), (["--keep-going"], 0)][seed % 2]
+    with Job(folder, seed, 6, 2, flags, [f"{CLIENTS}/rank", 1, patience], loss=[0, 1, 10][seed % 3], ALIKE="1") as job:
+        job.suffer(60, MILD + ["kill", "kill all", "pause"], MILD, least_hosts=4)
+
+
 def sick(folder, seed):
     """One host at a time, half of the time the leader's, has a link that loses 60 to 95% of its packets."""
     with Job(folder, seed, 5, 2, ["--restart", 100], [f"{CLIENTS}/rank", 1, -1]) as job:
@@ -630,4 +637,4 @@ def distributed(folder, seed):
 
 TRIALS = [replace, shrink, sick, sealed, adapters, joins, leavers, flaps, torch, distributed, exits, sequels, repeats]
 TRIALS += [keepers, plain, proofs, overtaken, rollbacks, few_ports, dense, dense_shrink, dense_proofs, flurries]
-TRIALS += [carriers]
+TRIALS += [carriers, alike]
