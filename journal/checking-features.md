@@ -23,6 +23,8 @@ Somebody who wrote none of these features took their authors' rules, added them 
 - **Fixed: a machine that was cut off for 9 s stopped every team.** As the cut healed, its ranks' suspicions of all others revoked four teams that had no rank there.
 - **Fixed: a rank with notice waited for ever.** The launcher's notice fell between the calls of `should_resize` of its two ranks. One left, and the other waited for its replacement.
   Both seeds then passed unchanged. The trial's teams waited without a limit, and now wait for 3 s: a launcher with notice restarts no killed rank, and nothing promises its team a spare.
+- **A fault of the check:** in `sealed_bindings` with seed 43657, the libfabric worker had five receives from any peer fail at the instant at which all its operations with a killed neighbour did.
+  It took their source from their buffers, which were empty, and so blamed rank 0, which was well. It now reads the source from the error's text.
 - Once, with five trials on four cores, reads over `direct` took 5.2 s at 10% loss in `shapes` (seed 933439). Data flowed throughout, at 0.5 MB/s, a few seconds after a fault had shrunk its packets.
 
 ## Still open

@@ -105,3 +105,11 @@ tests of `ShortPath` cover. Pushes into shared memory keep their tests.
 A reviewer who did not write this found only that number changed.
 
 The first vote of a save has 17 words, and had 13. So has that of the rank that `forged_save` plays by hand. Its cases and their expectations are unchanged.
+## The recorded check (unreviewed)
+
+| test | change |
+|---|---|
+| The libfabric worker of `sennit chaos` | For a receive from any peer that fails, it takes the source from `fi_cq_strerror`. It took it from the buffer, and so named rank 0 if no byte had come. The judge is the same. |
+| Promise 46 in `judge_jobs.py` | A `data_lost` is no longer excused by an incomplete record, and the library's figure for its protection is checked. |
+| The mutant `exits` | The report must also give the worker's status. |
+| `rank.cpp` | Its saves and restores moved to `saves.hpp`. Without `$ALIKE` and `$GOSSIP` it does what it did. |

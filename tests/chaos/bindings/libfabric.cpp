@@ -199,6 +199,14 @@ class Libfabric final : public Library {
     return accepted(posted, call(endpoint_.get(), &message, flags(options)));
   }
 
+  /// An error has no field for its source. Sennit's text names it. Otherwise the buffer does, if any byte has come.
+  static Peer source_of_failure(const Posted& posted, std::string_view text) {
+    constexpr std::string_view kLead = "from peer ";
+    if (const std::size_t at = text.find(kLead); at != text.npos)
+      return Peer(std::stoi(std::string(text.substr(at + kLead.size()))));
+    return Peer(rank_of(static_cast<Stamp*>(posted.bytes.iov_base)->incarnation));
+  }
+
   std::optional<Completion> translate(const fi_cq_err_entry& entry, fi_addr_t source) {
     const auto found = pending_.find(entry.op_context);
     if (found == pending_.end()) return std::nullopt;
@@ -207,13 +215,12 @@ class Libfabric final : public Library {
     done.claim = Claim(reinterpret_cast<std::uintptr_t>(&posted));
     done.has_data = (entry.flags & FI_REMOTE_CQ_DATA) != 0;
     done.peer = posted.peer == kAnyPeer ? Peer(source) : posted.peer;
-    // An error names no source.
-    if (posted.peer == kAnyPeer && entry.err != 0)
-      done.peer = Peer(rank_of(static_cast<Stamp*>(posted.bytes.iov_base)->incarnation));
-    if (entry.err != 0) done.status = status_of(entry.err);
-    if (entry.err != 0 && among_bindings_) {
-      const char* text = fi_cq_strerror(endpoint_.queue(), entry.prov_errno, entry.err_data, nullptr, 0);
-      if (std::strstr(text, "did not happen") != nullptr) done.status = {done.status.code(), Outcome::did_not_happen};
+    if (entry.err != 0) {
+      const std::string_view text = fi_cq_strerror(endpoint_.queue(), entry.prov_errno, entry.err_data, nullptr, 0);
+      done.status = status_of(entry.err);
+      if (among_bindings_ && text.find("did not happen") != text.npos)
+        done.status = {done.status.code(), Outcome::did_not_happen};
+      if (posted.peer == kAnyPeer) done.peer = source_of_failure(posted, text);
     }
     if (!posted.claims || entry.err != 0) pending_.erase(found);
     if (done.context != nullptr) return done;
