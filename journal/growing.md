@@ -38,3 +38,41 @@ The cost is that one silent member holds up the recoveries of all struck teams u
 At first a member that accused another struck that one's team, if it believed that it had a quorum. A machine that is cut off watches only a few others, so it did believe that, and a cut of 9 s stopped every team when it healed.
 The simulator had allowed any team to halt after any cut, and the recorded check found it. A member now strikes only its own team for silence, and the simulator checks single cuts and pauses.
 
+## What the first users found
+
+- A leaving rank has no links in the view that removes it, so nobody told it, and it learned only by its own repeat 4 s later. If the job had finished by then, it took itself for stranded.
+- When all ranks left, the last save was still on its way to the disk, and the revocation dropped it. Such a save now flushes.
+- A machine that held all the founders, and came back with `--root`, began a second job. A founder that finds its predecessor's record on its machine now waits for the running job's call first, as a restart does.
+
+## The farm
+
+The keeper could have taken accumulates with a tally for each shot. But it would then have had to stop all adders for each save, so the images are messages.
+A counter of tickets at the keeper would have made every team wait while the keeper is silent, so the shots are dealt out by the list of teams.
+
+    sudo bench/run farm --faults 200 --seed 2
+
+That is 15 hosts of one rank on `clean`, in teams of three, with shots of 0.1 s, on four cores of a busy machine. A shot is a sleep, so the figures leave out any contest for cores.
+
+| | 200 faults | 25 faults, an earlier run |
+|---|---|---|
+| ranks killed; killed with their launcher; cut off for 11 s; taken back; added | 75, 24, 29, 35, 37 | 10, 1, 6, 3, 5 |
+| shots, and how many were imaged | 27,887 and 28,026 | 5,460 and 6,066 |
+| the image | exact | exact |
+| useful time of running teams, when calm and among the faults | 97.4% and 97.5% | 98.9% and 98.6% |
+
+The first column's calm stretch ran beside a build. Against the second's, its teams lost 1.4%. Time that a team spends in its own recoveries is not counted. That includes a team which has begun to grow just as another machine falls silent,
+and then waits 10 s, as happened once. In the earlier run, teams that had done their own shots all helped from the same end, and so imaged the same ones.
+
+## A spare in the night
+
+    sudo bench/run survive --spare --hosts 5 --per-host 2 --profile clean --gap 1.2
+
+| seconds until the night goes on | faults | median | worst |
+|---|---|---|---|
+| a machine's ranks are killed, with a spare machine | 15 | 0.12 | 0.14 |
+| the same on `lossy` | 20 | 0.12 | 0.21 |
+| the same on `clean`, with restarts and no spare | 10 | 0.16 | 0.19 |
+| its launcher is killed too, and started again at once, with a spare machine | 30 | 0.27 | 0.39 |
+
+The night starts in about 0.04 s, so a spare gains it little. In the last row nothing proves the exits until the new launcher is there, which takes 0.15 s. A machine that stays silent is written off after 9 s or more, with a spare or without.
+Of the 0.12 s, 0.05 are the gap between two floods of news.

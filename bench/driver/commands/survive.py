@@ -33,7 +33,6 @@ class Night:
         self.report = None
         self.hosts = list(range(options.hosts))
         self.spare = options.hosts
-        self.idle = options.hosts - 1  # With `--spare`, the machine whose ranks wait.
         self.contacts = [["--root", f"h0:{PORT}"]] * options.hosts
         self.launchers = [self.launch(machine) for machine in range(options.hosts)]
 
@@ -131,6 +130,10 @@ def descendants(launcher):
     return found[1:]
 
 
+def has_joined(pid):
+    return any(read(name) == "sennit-groups\n" for name in Path(f"/proc/{pid}/task").glob("*/comm"))
+
+
 def send(pids, number):
     for pid in pids:
         try:
@@ -140,9 +143,8 @@ def send(pids, number):
 
 
 def any_machine(night):
-    if night.options.spare:  # The victim's restarts are the next spares.
-        night.idle = random.choice([each for each in range(len(night.hosts)) if each != night.idle])
-        return night.idle
+    if night.options.spare:  # The loss of spares costs no recovery.
+        return random.choice([each for each in range(len(night.hosts)) if any(map(has_joined, night.ranks(each)))])
     return 0 if random.random() < 0.25 else random.randrange(len(night.hosts))
 
 
