@@ -113,3 +113,9 @@ The first vote of a save has 17 words, and had 13. So has that of the rank that 
 | Promise 46 in `judge_jobs.py` | A `data_lost` is no longer excused by an incomplete record, and the library's figure for its protection is checked. |
 | The mutant `exits` | The report must also give the worker's status. |
 | `rank.cpp` | Its saves and restores moved to `saves.hpp`. Without `$ALIKE` and `$GOSSIP` it does what it did. |
+
+## Elastic jobs (unreviewed)
+
+The request that `many_requests` makes by hand, in `forgeries.bootstrap_answers_pile_up`, has the bootstrap's version 5 and its longer layout. Its cases and limits are unchanged.
+The body of the fuzz target `membership` has moved to `harness/members.hpp`, which `rosters` shares. It reads its input as before.
+`sennit sim survival` shares its code with `sennit sim elastic`. Its draws and its checks of a job of a fixed size are meant to be unchanged.

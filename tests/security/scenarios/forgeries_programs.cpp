@@ -226,14 +226,14 @@ SENNIT_PROGRAM(many_notices) {
 // in the mode `reads`. It has them sent to itself (`deaf`), to `many` endpoints of its own, or to `absent` ones.
 namespace many_requests {
 struct [[gnu::packed]] Question {  // bootstrap::Request, with members of a job of another size.
-  std::uint8_t version = 4, kind = 0;
+  std::uint8_t version = 5, kind = 0;
   std::uint32_t epoch = 0;
   std::uint64_t job = 0, name = 0xb495cf1171d8bd46;  // `hash_of_name("flood")`
-  std::uint8_t reply_to[18]{}, adapters = 0;
+  std::uint8_t reply_to[18]{}, shape[8]{}, adapters = 0;
   struct [[gnu::packed]] {
     std::uint32_t rank = 0, job_size = 99;
     std::array<std::uint8_t, 16> ip;
-    std::uint16_t port, control_port, monitor_port = 0, joining_port, unused[4]{};
+    std::uint16_t port, control_port, monitor_port = 0, joining_port, unused[8]{};
   } members[64];
 };
 
