@@ -50,7 +50,8 @@ The second row is the mean of looks that coincide and looks that do not. Without
 We first applied it whenever a region was open to peers (46508b6c). But then `phases` and the all-to-all paid too, for a region that nobody uses, and without spare cores they fell to 0.79 and 0.68 of the baseline's speed.
 **Chosen: a look in every millisecond once a peer has accessed the domain's memory.** It holds for every provider. Only the first access, and those of the next 10 ms, can still wait for long.
 
-In three alternating runs of `computing-target` over UDP, the longest read of a typical round took 1.20 to 1.24 ms, against 1.19 to 1.24 for 06e6643e. The worst of all took 1.34 ms against 1.39.
+With the first rule, in three alternating runs of `computing-target` over UDP, the longest read of a typical round took 1.20 to 1.24 ms, against 1.19 to 1.24 for 06e6643e. The worst of all took 1.34 ms against 1.39.
+The chosen rule was timed only on a very busy Intel machine. In nine runs that read took 1.15 ms (1.12-2.16) against 1.14 (1.12-1.17), and the worst of all 6.1 ms against 7.7. `phases` and the all-to-all were not timed again.
 
 **The wrong guesses** were that a timer is cheap to move in idle time, and that
 a job in lock step would pay only once for looks that coincide. A socket by which a waiting peer wakes the thread would save that cost. It was not built, since it needs a second port, and a counterpart in every provider.
