@@ -21,23 +21,25 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 ## Decisions of version 0.5
 
+- [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
+- [bundles.md](bundles.md): one send for all the ranks of a machine, and what a carrier that computes may cost.
 - [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
-- [checkpoints-on-disk.md](checkpoints-on-disk.md): a commit that outlives a power cut, with no lock and no option for a shared folder.
 - [cheap-commits.md](cheap-commits.md): a commit sends only what differs between ranks, and what is left of its cost.
+- [checkpoints-on-disk.md](checkpoints-on-disk.md): a commit that outlives a power cut, with no lock and no option for a shared folder.
+- [clean-network.md](clean-network.md): where a step's time goes on a network without loss, beside TCP's, and some twenty changes that did not shorten it.
 - [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.
+- [growing.md](growing.md): spares, growing, leaving on notice, and teams that fail alone.
+- [heavy-loss.md](heavy-loss.md): why 30% of random loss was taken for a full queue.
 - [identities.md](identities.md): the caller says which incarnation is meant.
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
 - [lanes.md](lanes.md): several threads and flows for one large transfer.
 - [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it.
-- [starved-gather.md](starved-gather.md): why a gather among polling ranks that share cores took minutes.
 - [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
 - [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
 - [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
-- [heavy-loss.md](heavy-loss.md): why 30% of random loss was taken for a full queue.
 - [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
 - [plain-keys.md](plain-keys.md): why Python's plain data refuses keys with their own hash or comparison.
 - [plain-recovery.md](plain-recovery.md): `recover` without `survive`, and the rule for counters.
-- [growing.md](growing.md): spares, growing, leaving on notice, and teams that fail alone.
 - [proof-on-disk.md](proof-on-disk.md): a minority waits for proof, which a later launcher reads from its disk.
 - [pytorch-backend.md](pytorch-backend.md): an adapter for PyTorch 2's dispatcher that is compiled on first use, and the wheel and the conda package.
 - [real-sites.md](real-sites.md): ranges of ports, choosing an address, and checking what a path can carry.
@@ -45,8 +47,11 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
 - [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
 - [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.
+- [starved-gather.md](starved-gather.md): why a gather among polling ranks that share cores took minutes.
+- [strides.md](strides.md): faces that are packed record by record.
 - [tables.md](tables.md): the job layer at 65,536 ranks, with its lists kept once on a machine.
 - [tcp-provider.md](tcp-provider.md): packets in TCP connections, for networks without UDP.
+- [top.md](top.md): how `sennit top` reaches every machine, and finds the slowest.
 - [trying-the-new-interfaces.md](trying-the-new-interfaces.md): a user's attempts on commits, identities, owned regions and plain keys.
 - [ulfm.md](ulfm.md): an MPI job that survives a lost machine.
 
@@ -69,8 +74,6 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [routes.md](routes.md): one order of messages for a peer that two transports can reach.
 - [progress.md](progress.md): the lock, the polling and the sleeping.
 - [waiting.md](waiting.md): why a waiting thread yields its core before it sleeps.
-- [top.md](top.md): how `sennit top` reaches every machine, and finds the slowest.
-- [clean-network.md](clean-network.md): where a step's time goes on a network without loss, beside TCP's, and some twenty changes that did not shorten it.
 - [takeover.md](takeover.md): how the progress thread learns that the application has left the library.
 - [requests.md](requests.md): request handles that cost the completion queue nothing.
 
@@ -78,7 +81,6 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [short-path-udp.md](short-path-udp.md): header prediction for datagrams.
 - [two-hosts.md](two-hosts.md): where a small message's time goes between two hosts.
-- [bundles.md](bundles.md): one send for all the ranks of a machine, and what a carrier that computes may cost.
 - [fewer-sends.md](fewer-sends.md): where a step's time goes, a way to measure 1%, and some thirty ideas of which four paid.
 - [coalescing.md](coalescing.md): what may wait to share a packet.
 - [ack-policy.md](ack-policy.md): from two or three packets for each small message to about 1.3.
@@ -129,8 +131,6 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 **Testing and security**
 
 - [simulator.md](simulator.md): the bugs that it found in the library, and the mistakes in its checkers.
-- [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
-- [strides.md](strides.md): faces that are packed record by record.
 - [second-look.md](second-look.md): defects where two features meet, from two reviews.
 - [memory-creep.md](memory-creep.md): what grows in a long run, allocation by allocation.
 - [security.md](security.md): reviews, attacks and fuzzing.

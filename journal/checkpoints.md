@@ -53,6 +53,27 @@ since the version would then die with the machine of its one other copy.
 Every rank gets the list of all intact copies, and computes the same plan. With ranks and sizes in the list it had 40 bytes a rank, and cost the busiest of 150 simulated
 machines 852 packets. With one word for each copy, and sizes sent only along with the copies that move, it has 12 bytes and costs 332.
 
+## What a save costs
+
+These figures are from before version 0.5.
+
+    sennit run -n 4 ... -- sennit bench checkpoint --sizes 100000000
+
+| 100 MB a rank, on netlab with 8 cores | a send, in ms | a save, over the send | `begin_save`, in ms |
+|---|---|---|---|
+| `clean`, 2 hosts of 1 rank | 45 to 75 | 0.98 to 1.21 | 17 to 22 |
+| `clean`, 4 hosts of 1 rank | 64 to 75 | 1.06 to 1.11; up to 1.40 in other runs | 25 to 29 |
+| `clean`, 4 hosts of 2 ranks, so with no core to spare | 73 to 79 | 1.30 to 1.40 | 52 to 56 |
+| `lossy`, 4 hosts of 1 rank | 129 to 155 | 1.01 to 1.06 | 27 to 28 |
+| `shallow`, 4 hosts of 1 rank, one run | 837 | 1.01 | 70 |
+
+The first two saves also pay for touching new memory, which took from 10 to 500 ms more. A save of 4 KB takes 0.13 ms.
+
+Simulated, with 8,000 ranks of 1 KB on 1,000 machines that take 100 µs for a packet, a save takes 59 ms and the busiest machine sends and receives 580 packets.
+A restore after the loss of a machine takes 282 ms and 2,562 packets, since every rank is told who holds what.
+
+    sennit sim large-checkpoint --ranks 8000 --round-trip-us 1000 --tunnel-us 100 --queue 4M --socket 8M
+
 ## Tests
 
 `sennit sim checkpoints` aims a fault at a step of a save or restore in each of the first few epochs. Its checker sees only what callers got back and which processes were lost.

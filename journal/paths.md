@@ -21,7 +21,7 @@ completion order, and a second copy of each packet. Instead the packet builder a
 
 ## Patience, turns and proof
 
-Trials are now packets of their own, and [docs/paths.md](../docs/paths.md#how-it-works) has the rules. Each came from a measurement, all of them simulated.
+Trials are now packets of their own, and [docs/paths.md](../docs/internals/paths.md) has the rules. Each came from a measurement, all of them simulated.
 
 | rule | what happened without it |
 |---|---|

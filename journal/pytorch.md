@@ -55,7 +55,7 @@ one to a few; DistributedDataParallel broadcasts the weights to all straight aft
 There is no store, since it would die with rank 0's machine. Results do not depend on how gradients fall into buckets, which a new DistributedDataParallel
 chooses afresh. That is why the weights are bit for bit those of a run without faults.
 
-`bench/run torch-faults` gave those weights in all four runs of 50 faults that ended, one with seed 2807 and three with 6541. The guide has the last, which was also the slowest of those three.
+`bench/run torch-faults` gave those weights in all four runs of 50 faults that ended, one with seed 2807 and three with 6541. [Below](#fifty-faults) is the last, which was also the slowest of those three.
 The driver itself had two defects. A paused rank of gloo's got SIGHUP from the driver's process group, so that three faults fell into one outage. And a fifth run of Sennit's
 waited for a replacement that was never started, because `nsenter` had stopped with its child. Both runs were repeated with the driver mended.
 
@@ -65,6 +65,27 @@ reaches the job through the root. One on the first machine finds only its own ne
 
 Now one member on another machine watches that server with a receive that never matches, and announces the job again when the server has restarted. That costs the whole job the keepalives of one session.
 With the driver changed to kill only rank 0 and its launcher, six times, the kills cost 1.05 s once and 8.9 to 9.1 s five times before, and 1.0 to 1.4 s after. The weights were right in both runs.
+
+## Fifty faults
+
+![The loss over time through 50 faults, with Sennit and with gloo restarted by torchrun](../docs/images/training.png)
+
+The picture is of version 0.4, with `training.py` on four [netlab](../bench/README.md) hosts. Every kind of fault struck rank 0's host too, and the final weights had the digest of a run
+without faults. gloo has a timeout of 10 s and a checkpoint every 20 steps, and torchrun's rendezvous is on a host that nothing strikes.
+
+    sudo bench/run torch-faults --seed 6541 --picture training.png
+
+| seconds lost: median and worst | faults | Sennit | of those, after the replacement had started | gloo |
+|---|---|---|---|---|
+| a rank is killed | 22 | 1.1, 1.7 | 0.10, 0.14 | 4.4, 4.7 |
+| a rank and its launcher are killed, and started again at once | 8 | 1.3, 8.8 | 0.30, 7.8 | 14.5, 15.9 |
+| a pause of 0.5 to 4 s | 6 | 2.3, 2.8 | | 2.2, 2.7 |
+| a cut of 0.5 to 4 s | 6 | 2.8, 3.6 | | 4.3, 4.5 |
+| a pause of 11 to 12 s | 4 | 12.8, 13.0 | 0.10, 0.12 | 15.0, 15.6 |
+| a cut of 11 to 12 s | 4 | 13.0, 13.2 | 0.11, 0.12 | 20.1, 20.6 |
+
+The slow cases of the second row are the two on rank 0's host, and were measured before the job watched for a new launcher there.
+Six such kills now cost 1.0 to 1.4 s.
 
 ## Large all-reduces
 
