@@ -114,6 +114,10 @@ class ReliableTransport final : public Transport {
     paths_.begin_close();
   }
   void cut_close_short(Time now) override { close_.cut_short(now); }
+  void close_lanes() override {
+    lane_input_.close();
+    lane_output_.close();
+  }
   std::size_t lingering_peers() const override {
     return std::max<std::size_t>(close_.lingering_peers(), paths_.lingers() ? 1 : 0);
   }

@@ -244,6 +244,8 @@ class Transport : public TransportNotes {
   /// Call when the time for closing has run out. Announces the close once to each peer that still lingers, unless the
   /// destructor does so anyway.
   virtual void cut_close_short(Time /*now*/) {}
+  /// Call before the provider is destroyed, if that comes first. The transport may then only be destroyed too.
+  virtual void close_lanes() {}
 
   // Exits, for a transport whose peers may be on other machines.
 

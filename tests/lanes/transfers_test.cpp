@@ -29,6 +29,7 @@ class Stalling final : public DatagramProvider {
   }
   Stalling(const Settings& settings, std::function<void()> stall)
       : stall_(std::move(stall)), inner_(udp::make_provider(settings)) {}
+  ~Stalling() override { EXPECT_EQ(token_.use_count(), 1) << "a lane outlives its provider"; }
 
   ProviderLimits limits() const override { return inner_->limits(); }
   Address address() const override { return inner_->address(); }
@@ -36,7 +37,9 @@ class Stalling final : public DatagramProvider {
   int wait_descriptor() const override { return inner_->wait_descriptor(); }
   std::size_t receive(std::span<Arrival> arrivals) override { return inner_->receive(arrivals); }
   std::unique_ptr<DatagramLane> open_lane(std::size_t number) override {
-    return number == 0 ? inner_->open_lane(0) : std::make_unique<Lane>(inner_->open_lane(number), stall_);
+    return std::make_unique<Lane>(inner_->open_lane(number), [this, number, token = token_] {
+      if (number != 0) stall_();
+    });
   }
 
  private:
@@ -50,6 +53,7 @@ class Stalling final : public DatagramProvider {
     std::function<void()> stall;
   };
 
+  std::shared_ptr<int> token_ = std::make_shared<int>();  ///< Each lane holds a copy.
   std::function<void()> stall_;
   std::unique_ptr<DatagramProvider> inner_;
 };

@@ -476,6 +476,7 @@ void Stack::stop(Status cause) {
   polled_datagrams_.reset();
   if (shm_ && !closed_in_order_) shm_->leave_as_if_crashed();
   shm_.reset();
+  if (datagrams_) datagrams_->close_lanes();
   // A device may still be reading the transport's buffers. Deregistering them stops it, and otherwise only its own end.
   if (datagrams_ && !port_.provider()->limits().needs_registration) port_.release();
   datagrams_.reset();

@@ -34,7 +34,13 @@ class LaneInput final : public lanes::Work {
         carrier_(carrier),
         demultiplexer_(demultiplexer),
         statistics_(statistics) {}
-  ~LaneInput() override { crew_.dismiss(*this); }
+  ~LaneInput() override { close(); }
+
+  /// Waits until no worker is in the provider, and closes its lanes.
+  void close() {
+    crew_.dismiss(*this);
+    lanes_.clear();
+  }
 
   /// Whether arrivals must be taken in by `receive`, and not from the provider.
   bool engaged() const { return engaged_; }

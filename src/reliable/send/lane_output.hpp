@@ -43,7 +43,13 @@ class LaneOutput final : public lanes::Work {
   LaneOutput(DatagramProvider& provider, lanes::Crew& crew, const Secret* job_key, std::size_t least_bytes,
              Statistics& statistics)
       : provider_(provider), crew_(crew), job_key_(job_key), least_bytes_(least_bytes), statistics_(statistics) {}
-  ~LaneOutput() override { crew_.dismiss(*this); }
+  ~LaneOutput() override { close(); }
+
+  /// Waits until no worker is in the provider, and closes its lanes.
+  void close() {
+    crew_.dismiss(*this);
+    lanes_.clear();
+  }
 
   /// Whether so large a backlog for one peer should go by lanes.
   bool suits(std::uint64_t backlog, Time now) { return backlog >= least_bytes_ && has_use(backlog, now); }
