@@ -45,6 +45,37 @@ On the same machine a bare program with our packets and no loss recovery took 11
 **Shared memory was tried, and lost** (also in 91314782). The lanes shared a single copy by `process_vm_readv`. That took 102 to 191 ms for a GB, with up to four times the processor time, where two copies
 through the bounce pool took 90 to 114. Only where the two processes seemed to be on different dies did it win, by 177 to 257. Sharing the two copies themselves would need a far larger pool, and was not tried.
 
+## Results
+
+These are from `bench/run bulk` on idle AMD Zen 3 machines, with eight cores for the two ranks and 16 queues in each adapter. The rivals were Debian's Open MPI over TCP and `tcp;ofi_rxm`; today's versions were not run.
+The three 64 MiB cases ran at the same time, on cores of their own. Each cell has the ms for a GB with their range, and the speed against the better rival's median. The last column has both ranks' processor ms for a GB of sends.
+
+| | runs | send | read | write | aim | processor, and the rival's |
+|---|---|---|---|---|---|---|
+| 32 MiB, `clean` | 3 | 124 (102-152), 1.33 | 163 (151-170), 1.19 | 124 (116-124), 1.39 | 2.5 | 981, 318 |
+| through MPI | 3 | 131 (124-133), 1.27 | 128 (111-135), 1.51 | 121 (119-149), 1.42 | 2.5 | 1,033, 318 |
+| encrypted, against plain TCP | 3 | 191 (186-224), 0.87 | 242 (237-257), 0.80 | 216 (194-238), 0.80 | 2 | 1,516, 318 |
+| 4 MiB, `clean` | 2 | 163 (143-183), 1.73 | 225 (223-227), 1.54 | 150 (149-151), 2.00 | 1.7 | 1,269, 552 |
+| 64 MiB, `wire` | 2 | 482 (444-519), 2.94 | 544 (510-578), 2.59 | 457 (423-491), 2.88 | 2 | 3,200, 2,802 |
+| 64 MiB, `lossy` | 2 | 548 (493-603), 4.12 | 592 (466-717), 3.87 | 518 (515-521), 4.53 | 2 | 3,536, 4,289 |
+| 64 MiB, `capped`, against `tcp;ofi_rxm` alone | 2 | 482 (421-543), 3.47 | 444 (427-462), 3.77 | 483 (420-545), 3.47 | 3 | 2,775, 3,344 |
+| 1 MiB, `clean`, one core a side, so without lanes | 2 | 539 (510-568), 0.80 | 524 (489-560), 0.74 | 366 (290-442), 0.91 | 1.0 | 1,074, 851 |
+
+**The aims on `clean` were missed.** One TCP stream takes anything from 154 to 386 ms there, which we put down to whether its two ends share a die. Open MPI's was at the quick end in the first three rows.
+Four bare TCP streams took 106 ms and 670 of processor time, and our bare packets on four threads 119 and 920. So even those would have had only 1.6 times that rival's speed.
+Reads are slower than sends, presumably because one lane copies the reply and another builds its packets.
+
+| | | aim |
+|---|---|---|
+| the 99th percentile of a round trip of 8 bytes to the same peer, beside 32 MiB sends | 876 µs, and 55 when idle; the better rival's are 34,134 and 24 | 3 times the idle one: **missed** |
+| PyTorch 1.13's all-reduce of 25 MB at 2 x 1, in 2 runs | 11.8 ms (9.8-13.7), and 25.7 with one lane; gloo 14.7 (13.5-15.9), so 1.25 | 1.5: **missed** |
+| the NCCL plug-in under its stand-in driver, 256 MiB each way from a warm buffer, in 3 runs | 137 ms (122-139), and 204 with one lane; one TCP stream 211 (173-235), so 1.54 | 1.5 |
+| the same on `lossy` | 315 ms (308-412); TCP with BBR 1,028 (845-1,156), so 3.3 | 2 |
+| the night at 4 x 2 with no core to spare, in 7 runs | 0.677 s (0.615-0.691), and 0.697 (0.649-0.798) before | within 3% |
+| the all-to-all, likewise | 0.792 s (0.741-0.882), and 0.774 (0.699-0.819) before | |
+
+The scripts and the TCP program for the NCCL rows are in 5e4ad3bb. That commit also has a patch by which one lane both copies a part of a reply and builds its packets. It was never measured.
+
 ## Wrong guesses
 
 - **Reordering was to be the only new thing that the protocol saw.** At 1% loss the first version moved 35 MB/s. A turn's ACK frame overtook its bursts, and the receiver took the gap for a full queue. It did so whenever it had just woken,
@@ -52,3 +83,4 @@ through the bounce pool took 90 to 114. Only where the two processes seemed to b
 - **A receiver could spin while it waits behind a gap.** On busy cores each such wait gave the core away for milliseconds. It now sleeps, and a lone burst leaves before its ACK frame.
 - **A run's own length would say how long its packets wait for each other.** A loss cuts a burst into short runs, so exactly the runs that showed a loss seemed to have met a queue.
 - **An echo would show which bursts have been overtaken.** A burst bears the time at which it left, but the sender knows only when it was queued. With a receiver that was 1 ms behind, 2% of all bursts were sent twice.
+- **A transport would always end before its provider.** An endpoint closes its sockets first, to stop a device from reading. So a worker could use a provider that had been freed. No test failed until the thread sanitizer ran.

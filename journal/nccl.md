@@ -10,6 +10,6 @@ communicator, with a tag for each connection, is enough. Reading NCCL's source s
 | Before version 11 there is no context, so one abort would fail every communicator's connections to that peer. | An endpoint for the process, for each connection, or for each connecting thread. | For each thread, since each communicator connects from its own. |
 
 The layouts were compared once with the headers of NCCL 2.32. **Nothing has run on a GPU,** since none could be had, and so neither has `tests/bindings/nccl/on_gpu.py`.
-The speed against TCP has not been measured: it will follow that of [large transfers](bursts.md) until there are [lanes](lanes.md).
+[The page on lanes](lanes.md#results) has its speed against TCP.
 
 One guess was wrong. The first version listed the errors that blame a peer, and a tester found that it lacked the commonest, `peer_exited`. It now asks `is_peer_failure`.
