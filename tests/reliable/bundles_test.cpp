@@ -69,6 +69,13 @@ TEST(Bundles, ALoneMessageAndBulkGoDirectly) {
   EXPECT_EQ(network[0].statistics.packets_bundled, bundled);
 }
 
+TEST(Bundles, TheyRestWhileBulkFlows) {
+  DenseMachine network(4);
+  ASSERT_TRUE(network.warm_up() && network.scatter(60'000));
+  EXPECT_TRUE(overhear(network, 100).empty());
+  EXPECT_EQ(overhear(network, 100).size(), 1U);
+}
+
 TEST(Bundles, TheDeliveryAcksOfAnExchangeWaitForEachOtherButNotForLong) {
   struct Case {
     std::uint32_t pending_receives;

@@ -36,9 +36,14 @@ class Bundler {
       carrier_.charge(allowance_, active.out.stuck_since(), now);
     }
   }
+  /// Call after each turn for bulk. Where that flows, carriers read bundles behind it, and sends are a small part of
+  /// the cost. So bundles rest for a while. See journal/bundles.md.
+  void sent_bulk(std::size_t bytes, Time now) {
+    if (bytes > kMostTurnBytes) rests_until_ = now + kRestAfterBulk;
+  }
   /// Whether the session's next turn, with this backlog, may go in a bundle.
   bool suits(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {
-    return active.in.peer_inbox && suits_with_care(active, backlog_bytes, now);
+    return active.in.peer_inbox && now >= rests_until_ && suits_with_care(active, backlog_bytes, now);
   }
   /// Calls `give_turn`, and keeps the packets that it has built until `flush`, which must follow in the same slice.
   template <class GiveTurn>
@@ -60,6 +65,7 @@ class Bundler {
 
  private:
   static constexpr std::size_t kMostBytes = 128 << 10, kMostTurns = 256;
+  static constexpr Duration kRestAfterBulk = std::chrono::milliseconds(2);
   static constexpr std::size_t kStoreBytes = kMostBytes + 4 * kMostTurnBytes;
 
   struct Packet {
@@ -100,6 +106,7 @@ class Bundler {
   wire::BundleMask mask_;
   Allowance allowance_;
   Exchange exchange_;
+  Time rests_until_{};
 
   // What has been collected.
   AlignedBytes store_;

@@ -86,7 +86,9 @@ void TxScheduler::serve_ready_list(Time now) {
   for (int i = 0; i < kPeersInSlice && ready_list_.has_bulk() && (i == 0 ? !packet_builder_.full() : has_room()); ++i) {
     ActiveSession& active = *ready_list_.next_bulk();
     if (active.out.was_spreading()) packet_builder_.flush();
+    const wire::Offset sent = active.out.sent();
     give_turn(active, packets_in_turn(active), now);
+    bundler_.sent_bulk(active.out.sent() - sent, now);
     // The turn's ACK frame would otherwise overtake the burst, and the peer would wait for that.
     if (lanes_.has_lone_burst()) lanes_.help(now);
   }
