@@ -25,10 +25,20 @@ Somebody who wrote none of these features took their authors' rules, added them 
   Both seeds then passed unchanged. The trial's teams waited without a limit, and now wait for 3 s: a launcher with notice restarts no killed rank, and nothing promises its team a spare.
 - **A fault of the check:** in `sealed_bindings` with seed 43657, the libfabric worker had five receives from any peer fail at the instant at which all its operations with a killed neighbour did.
   It took their source from their buffers, which were empty, and so blamed rank 0, which was well. It now reads the source from the error's text.
+- **Another:** in `carriers` with seed 677250, a short pause fell within a long one of the same ranks, and its end woke them, although the record said that they were stopped. They now stay stopped.
 - Once, with five trials on four cores, reads over `direct` took 5.2 s at 10% loss in `shapes` (seed 933439). Data flowed throughout, at 0.5 MB/s, a few seconds after a fault had shrunk its packets.
 
 ## Still open
 
-In `bundles` with seed 788163, a node posted while its machine was cut off, and was then paused for 2.5 s, during which its peer was killed. It had no error 10.8 s after the post, when the peer's successor answered.
-By the code, the peer's machine then vouches for it up to its death, because `Liveness::ask` takes the waiter's own pause for time in which the question could not be repeated. Five scripted replays did not show it, so it has no test.
-Counting only the time awake would cure it, but could give up a live peer after a short pause where keepalives are rationed.
+Two runs of `bundles` broke P4 in the same way. With eight nodes a host, a node posted to a peer that it had never met, while their machines were cut apart. The peer was killed 2 s later, and the cut healed some seconds after that.
+
+| seed | the error came | the waiter |
+|---|---|---|
+| 677251 | 10.4 s after the post, and 8.1 s after the death | ran throughout |
+| 788163 | not within 10.8 s, when the peer's successor answered | was paused for 2.5 s |
+
+The times fit this reading of the code, which no experiment has confirmed. Keepalives are rationed during the cut, and `Liveness::ask` moves the question's start on by the time in which it could not be repeated.
+Once the cut heals, the peer's machine vouches for it up to its death, and that word then counts as a proof. Bundles have no part in this. Five scripted replays did not show it, so it has no test.
+
+The cure may be to move that start only while the machine's word is fresh, since the link is asking all along. But a rationed session would then have fewer tries after a short outage, which could give up a live peer.
+That needs the simulator's seeds with hubs, and has not been tried.

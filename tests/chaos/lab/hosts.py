@@ -1,5 +1,6 @@
 """Hosts, processes and faults for one trial. Every fault is recorded, and the judge knows nothing else of them."""
 
+import collections
 import contextlib
 import ctypes
 import json
@@ -107,6 +108,7 @@ class Lab:
         self.truth = {"faults": [], "overload": [], "loss": loss, "wall_clock": time.time_ns() - now()}
         self.rules, self.lock, self.threads = [], threading.Lock(), []
         self.started, self.errors, self.is_up = [], [], True
+        self.pauses, self.pauses_lock = collections.Counter(), threading.Lock()
         self.earlier_memory_kills = memory_kills()
         self.netlab("up", hosts, profile)
         self.netlab("loss", loss)
@@ -296,13 +298,19 @@ class Lab:
         self.drop(seconds, [rule], kind="flows")
 
     def pause(self, pids, seconds, **facts):
-        return self.fault(
-            seconds,
-            lambda: send_signal(pids, signal.SIGSTOP),
-            lambda: send_signal(pids, signal.SIGCONT),
-            kind="pause",
-            **facts,
-        )
+        """A process that is under several pauses at once runs again when the last has ended."""
+
+        def stop():
+            with self.pauses_lock:
+                self.pauses.update(pids)
+                send_signal(pids, signal.SIGSTOP)
+
+        def resume():
+            with self.pauses_lock:
+                self.pauses.subtract(pids)
+                send_signal([pid for pid in pids if not self.pauses[pid]], signal.SIGCONT)
+
+        return self.fault(seconds, stop, resume, kind="pause", **facts)
 
     def finish(self):
         """What comes last, before the hosts go."""
