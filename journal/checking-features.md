@@ -26,6 +26,7 @@ Somebody who wrote none of these features took their authors' rules, added them 
 - **A fault of the check:** in `sealed_bindings` with seed 43657, the libfabric worker had five receives from any peer fail at the instant at which all its operations with a killed neighbour did.
   It took their source from their buffers, which were empty, and so blamed rank 0, which was well. It now reads the source from the error's text.
 - **Another:** in `carriers` with seed 677250, a short pause fell within a long one of the same ranks, and its end woke them, although the record said that they were stopped. They now stay stopped.
+- **And another:** in `own_disks` with seed 607558, on busy cores, the disks lost their power before the ranks were killed, and the ranks rightly reported failed writes. The kill now comes first.
 - Once, with five trials on four cores, reads over `direct` took 5.2 s at 10% loss in `shapes` (seed 933439). Data flowed throughout, at 0.5 MB/s, a few seconds after a fault had shrunk its packets.
 
 ## Still open

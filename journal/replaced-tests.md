@@ -113,6 +113,7 @@ The first vote of a save has 17 words, and had 13. So has that of the rank that 
 | Promise 46 in `judge_jobs.py` | A `data_lost` is no longer excused by an incomplete record, and the library's figure for its protection is checked. |
 | The mutant `exits` | The report must also give the worker's status. |
 | `rank.cpp` | Its saves and restores moved to `saves.hpp`. Without `$ALIKE` and `$GOSSIP` it does what it did. |
+| The power cut in `disks.py` | The disks were shut down 50 ms after the kill was begun, and so sometimes before it. Now they are after it. The judge is the same. |
 | `Lab.pause` | Of two pauses of one process that overlap, the first to end woke it, against the record. Now only the last does. |
 
 ## Elastic jobs (unreviewed)

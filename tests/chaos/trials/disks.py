@@ -143,9 +143,8 @@ def jobs_on_disks(folder: str, seed: int, disks: list[Disk]) -> None:
                 job.suffer(0, [], [])
             else:
                 time.sleep(dice.random())
-                job.later(job.kill_machines, range(HOSTS))
+                job.kill_machines(range(HOSTS))
                 for disk in disks:
-                    time.sleep(0.05)
                     disk.cut_power()
         if is_last or job.truth["stuck"]:
             break
