@@ -88,11 +88,13 @@ A reviewer who did not write these changes compared each with its predecessor, a
 |---|---|
 | `strangers_overload_slow_root`, an expected failure | It passed at 170 µs, so it now has 1,999 strangers at 900 µs. `overload_gives_up_live_peers/slow_root` takes its old case over, in place of 150 µs. |
 | `crowded_detour_gives_up_live_peers`, an expected failure | It passed at 5 Mbit/s, so it now has 3. `crowded_detour_carries_sessions` has its old case, on three seeds. |
+
 ## Cheap commits
 
 A reviewer who did not write this found it as strict.
 
 `random_kills.py` has a third kind, `unwaited`, which may lose one commit. For `ddp` and `fsdp` it asserts what it did. In the fuzz target `saves`, half of the saves now skip alike buffers.
+
 ## The push over datagrams
 
 A reviewer who did not write this agrees that the test held nothing but the deleted call.
@@ -105,7 +107,11 @@ tests of `ShortPath` cover. Pushes into shared memory keep their tests.
 A reviewer who did not write this found only that number changed.
 
 The first vote of a save has 17 words, and had 13. So has that of the rank that `forged_save` plays by hand. Its cases and their expectations are unchanged.
-## The recorded check (unreviewed)
+
+## The recorded check
+
+A reviewer who did not write these found promise 46 and the mutant stricter, and the rest as strict, with one exception. The judge passed over a restore that gave no part to any rank, at which
+the old program would have crashed. The reviewer has made that a violation of promise 47, and nobody has checked that edit.
 
 | test | change |
 |---|---|
@@ -116,8 +122,14 @@ The first vote of a save has 17 words, and had 13. So has that of the rank that 
 | The power cut in `disks.py` | The disks were shut down 50 ms after the kill was begun, and so sometimes before it. Now they are after it. The judge is the same. |
 | `Lab.pause` | Of two pauses of one process that overlap, the first to end woke it, against the record. Now only the last does. |
 
-## Elastic jobs (unreviewed)
+## Elastic jobs
+
+A reviewer who did not write these read their differences, and found the same draws and checks for a job of a fixed size.
 
 The request that `many_requests` makes by hand, in `forgeries.bootstrap_answers_pile_up`, has the bootstrap's version 5 and its longer layout. Its cases and limits are unchanged.
 The body of the fuzz target `membership` has moved to `harness/members.hpp`, which `rosters` shares. It reads its input as before.
 `sennit sim survival` shares its code with `sennit sim elastic`. Its draws and its checks of a job of a fixed size are meant to be unchanged.
+
+## The checker of power cuts
+
+Before it landed, it stopped demanding success of the ranks of an epoch that has ended. A reviewer who did not write it agrees: only their refusals go unjudged. What they call durable, and what any job restores, is still checked.

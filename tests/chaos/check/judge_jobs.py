@@ -404,6 +404,14 @@ def checkpoints(events, verdict):
     for event in only(events, "restored"):
         if event.stamp == -1 and not event.parts:
             event.stamp = stamps.get((event.epoch, event.version), -1)
+    partless = grouped([event for event in only(events, "restored") if event.stamp == -1 and not event.parts], "epoch")
+    each(
+        verdict,
+        47,
+        [entry for entry in only(events, "entered") if entry.epoch in partless],
+        lambda entry: len(partless[entry.epoch]) < entry.size,
+        "no rank of its epoch got a part",
+    )
     events = [event for event in events if event.what != "restored" or event.stamp != -1 or event.parts]
     protection(events, verdict)
     digests = {(save.stamp, save.part): save.digest for save in only(events, "saves")}
