@@ -43,3 +43,6 @@ Once the cut heals, the peer's machine vouches for it up to its death, and that 
 
 The cure may be to move that start only while the machine's word is fresh, since the link is asking all along. But a rationed session would then have fewer tries after a short outage, which could give up a live peer.
 That needs the simulator's seeds with hubs, and has not been tried.
+
+A second reader saw another way, which has not been tried either. `take_list` dates a stopped process's proof back by its age, and so claims that its machine was within reach at a moment inside the cut.
+Such a proof could be dated back to the last echo before the cut. That would leave running peers alone, but not cure a death just before the cut heals.
