@@ -45,10 +45,11 @@ void DeviceBuffers::retire(SentRecord& record) {
 
 void DeviceBuffers::settle() {
   while (!waiting_.empty() && packet_builder_.finished(waiting_.front().ticket)) {
-    const Waiting done = std::move(waiting_.front());
+    Waiting done = std::move(waiting_.front());
     SENNIT_ASSERT((done.loan != 0) != done.key.has_value());
     waiting_.pop_front();
     if (done.key) provider_.deregister_memory(*done.key);
+    if (done.snapshot) snapshots_.give_back(std::move(done.snapshot));
     if (done.loan != 0) client_.released(done.loan);
   }
 }

@@ -16,8 +16,9 @@ namespace sennit::reliable {
 
 class DeviceBuffers {
  public:
-  DeviceBuffers(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client)
-      : provider_(provider), packet_builder_(packet_builder), client_(client) {}
+  DeviceBuffers(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client,
+                Snapshots& snapshots)
+      : provider_(provider), packet_builder_(packet_builder), client_(client), snapshots_(snapshots) {}
   /// Deregisters all memory from the provider, which may go on to serve another epoch.
   ~DeviceBuffers();
   DeviceBuffers(const DeviceBuffers&) = delete;
@@ -52,6 +53,7 @@ class DeviceBuffers {
   DatagramProvider& provider_;
   const PacketBuilder& packet_builder_;
   TransportClient& client_;
+  Snapshots& snapshots_;
   std::multimap<const std::byte*, Registration> registered_;
   std::deque<Waiting> waiting_;
 };

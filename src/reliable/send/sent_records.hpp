@@ -11,7 +11,7 @@ class SentRecords {
  public:
   SentRecords(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client,
               LaneOutput& lanes, lanes::SharedCopies& copies)
-      : lanes_(lanes), device_buffers_(provider, packet_builder, client), snapshots_(copies) {}
+      : lanes_(lanes), snapshots_(copies), device_buffers_(provider, packet_builder, client, snapshots_) {}
   ~SentRecords() { lanes_.withdraw_all(); }
 
   /// Whether the stream may take another record. Past the endpoint's cap, each stream still gets a few.
@@ -48,9 +48,9 @@ class SentRecords {
   static constexpr std::size_t kFewRecords = 4;
 
   LaneOutput& lanes_;
+  Snapshots snapshots_;
   DeviceBuffers device_buffers_;
   Pool<SentRecord> pool_;
-  Snapshots snapshots_;
 };
 
 }  // namespace sennit::reliable

@@ -68,7 +68,7 @@ Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead
 }
 
 Snapshots::Pointer Snapshots::take_on_lanes(ConstBytes payload, Time now) {
-  if (!is_stocked_) stock_up();
+  for (std::size_t size_class = 0; size_class < kClasses.size(); ++size_class) stock_up(size_class);
   Pointer snapshot = allocate(payload.size());
   std::byte* const to = snapshot->memory.get();
   copies_.share(
@@ -84,20 +84,18 @@ void Snapshots::give_back(Pointer snapshot) {
   if (spare.size() < spare.capacity()) spare.push_back(std::move(snapshot));
 }
 
-void Snapshots::stock_up() {
-  for (std::size_t size_class = 0; size_class < kClasses.size(); ++size_class) {
-    std::vector<Pointer>& spare = spare_[size_class];
-    spare.reserve(kClasses[size_class].most_spare);
-    while (spare.size() < spare.capacity()) spare.push_back(make_block(size_class));
-  }
-  is_stocked_ = true;
+void Snapshots::stock_up(std::size_t size_class) {
+  std::vector<Pointer>& spare = spare_[size_class];
+  if (spare.capacity() != 0) return;
+  spare.reserve(kClasses[size_class].most_spare);
+  while (spare.size() < spare.capacity()) spare.push_back(make_block(size_class));
 }
 
 Snapshots::Pointer Snapshots::allocate(std::size_t size) {
   if (size <= kBlockBytes / 2 || size > kClasses.back().bytes) return make_snapshot(size);
   const std::size_t size_class = std::ranges::lower_bound(kClasses, size, {}, &SizeClass::bytes) - kClasses.begin();
   std::vector<Pointer>& spare = spare_[size_class];
-  spare.reserve(kClasses[size_class].most_spare);
+  stock_up(size_class);
   if (spare.empty()) return make_block(size_class);
   Pointer snapshot = std::move(spare.back());
   spare.pop_back();

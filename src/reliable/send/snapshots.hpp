@@ -49,12 +49,12 @@ class Snapshots {
 
  private:
   Pointer allocate(std::size_t size);
-  /// Takes all the spare blocks at once, so that the heap does not grow later. Their pages cost nothing until used.
-  void stock_up();
+  /// Takes all spare blocks of a size at its first use, so that the heap does not grow later. Their pages cost nothing
+  /// until they are used.
+  void stock_up(std::size_t size_class);
 
   lanes::SharedCopies& copies_;
   std::array<std::vector<Pointer>, 3> spare_;  ///< By size: for 1, 4 and 16 bursts.
-  bool is_stocked_ = false;
 };
 
 }  // namespace sennit::reliable
