@@ -105,8 +105,8 @@ Slot Membership::failed_slot() const {
       if (seat.is_vacant != 0) return seat.slot;
     }
   }
-  const SlotSet exited = news_.suspicions.exited() & team_;
-  return exited.empty() ? reported_failure_ : exited.bounds.front();
+  const Slot exited = news_.suspicions.exited().lowest_in(team_);
+  return exited == kNoSlot ? reported_failure_ : exited;
 }
 
 void Membership::set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints, std::uint32_t size) {

@@ -126,6 +126,7 @@ class Membership {
     return !present_.contains(member.slot) && !minority_.has_words_of(member);
   }
   /// A member whose failure has ended the epoch, or `kNoSlot`. It serves error messages, and decides nothing.
+  /// It allocates nothing, since a monitor that has run out of memory must still end the epoch.
   Slot failed_slot() const;
   const News& news() const { return news_; }
   const Tally& tally() const { return tally_; }

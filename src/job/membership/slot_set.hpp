@@ -30,6 +30,16 @@ struct SlotSet {
   bool empty() const { return bounds.empty(); }
   bool contains(Slot slot) const { return (std::ranges::upper_bound(bounds, slot) - bounds.begin()) % 2 == 1; }
   bool includes(const SlotSet& other) const { return (other - *this).empty(); }
+  /// The lowest slot that is in both sets, or `kNoSlot`. It allocates nothing.
+  Slot lowest_in(const SlotSet& other) const {
+    Slot lowest = kNoSlot;
+    for (const SlotSet* set : {this, &other}) {
+      for (const Slot bound : set->bounds) {
+        if (contains(bound) && other.contains(bound)) lowest = std::min(lowest, bound);
+      }
+    }
+    return lowest;
+  }
   std::size_t size() const {
     std::size_t count = 0;
     for (std::size_t i = 0; i < bounds.size(); i += 2) count += bounds[i + 1] - bounds[i];

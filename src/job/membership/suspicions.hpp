@@ -21,7 +21,10 @@ struct Suspicions {
     return found == by_counter.end() ? 0 : found->first;
   }
   bool suspected(Slot slot) const { return counter(slot) % 2 == 1; }
-  SlotSet exited() const { return by_counter.contains(kExited) ? by_counter.at(kExited) : SlotSet{}; }
+  const SlotSet& exited() const {
+    static const SlotSet none;
+    return by_counter.contains(kExited) ? by_counter.at(kExited) : none;
+  }
   /// The slots of all members that are suspected or have exited.
   SlotSet suspected() const {
     SlotSet all;
