@@ -133,3 +133,9 @@ The body of the fuzz target `membership` has moved to `harness/members.hpp`, whi
 ## The checker of power cuts
 
 Before it landed, it stopped demanding success of the ranks of an epoch that has ended. A reviewer who did not write it agrees: only their refusals go unjudged. What they call durable, and what any job restores, is still checked.
+
+## Regions under the thread sanitizer
+
+`AccumulatesOfAnySizeFromSeveralRanksAllCount` and `StridedReadsWritesAndAccumulatesTouchOnlyTheirElements` failed under the thread sanitizer, which cannot see a barrier between processes. Their barriers now also take the domain's lock. No assertion has changed. Unreviewed.
+
+`random_kills` failed on a busy machine before its first kill, because its job compiled the adapter for PyTorch 2 within the first wait. `.ci/run` now compiles that beforehand. The scenario is unchanged.

@@ -37,6 +37,13 @@ struct Rank : Node {
   /// In a test of two.
   Peer other() const { return Peer(1 - id); }
   void barrier() const { team.barrier(); }
+  /// A barrier around looks at a region. It takes the domain's lock, since the thread sanitizer cannot see that an
+  /// exchange with other processes orders this thread and the progress thread.
+  void fence_regions() {
+    endpoint.statistics();
+    barrier();
+    endpoint.statistics();
+  }
   /// Every rank calls this, and gets what `root` gave.
   template <class T>
   T from(int root, const T& mine) const {

@@ -26,6 +26,7 @@ TEST(SlotSet, BehavesAsASetOfBits) {
       EXPECT_EQ(both, set_of(a | b));
       EXPECT_EQ(set_of(a) & set_of(b), set_of(a & b));
       EXPECT_EQ(set_of(a) - set_of(b), set_of(a & ~b));
+      EXPECT_EQ(set_of(a).lowest_in(set_of(b)), (a & b) != 0 ? Slot(std::countr_zero(a & b)) : kNoSlot);
       EXPECT_EQ(set_of(a).includes(set_of(b)), (a & b) == b);
     }
   }
