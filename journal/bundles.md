@@ -26,7 +26,7 @@ So it had two thirds of UCX's speed. On bare sockets, sending all that a rank ha
 
 ## Keeping an exchange together
 
-Bundles alone gained little, because posts and ACKs still left in many small slices. These are µs for a step of 64-byte sends to all ranks, through Open MPI, in two runs each. Commit 20da1266 has the switches and the counters.
+Bundles alone gained little, because posts and ACKs still left in many small slices. These are µs for a step of 64-byte sends to all ranks, through Open MPI, in two runs each. Commit ed0289ce has the switches and the counters.
 
 | | 2 x 14 | its sends a step | 3 x 8 | its sends a step |
 |---|---|---|---|---|

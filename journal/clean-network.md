@@ -5,7 +5,7 @@ an empty path back. **There is none.** The loss is the sum of three costs: the d
 
 ## Method
 
-The machine was an idle virtual AMD EPYC (Zen 3, without AVX-512) of 32 cores, and the builds had LTO. The trials are in 118886b3 and 46508b6c, with their tools.
+The machine was an idle virtual AMD EPYC (Zen 3, without AVX-512) of 32 cores, and the builds had LTO. The trials are in 5b15d1dc and 89ca05be, with their tools.
 
 - **Switches.** Each idea is a switch. Every 17 or 34 ms all ranks throw all switches together, each at random, and count their posts. `bench/trial.py` fits each switch's gain to those counts.
   Its standard errors were 0.2 to 0.7 points, and 0.9 to 1.4 for GROMACS and LAMMPS. A switch that did nothing on this processor once read +2.7 for LAMMPS, so the true errors are perhaps twice as large.
@@ -47,7 +47,7 @@ The progress thread [looks only every 10 ms](takeover.md#what-the-thread-costs-a
 | The gain from making all ranks' looks coincide | -2.4 | -0.8 | -0.2 | | |
 
 The second row is the mean of looks that coincide and looks that do not. Without spare cores, whole runs and [the earlier trial](takeover.md#what-the-thread-costs-a-busy-rank) put its cost nearer 8%.
-We first applied it whenever a region was open to peers (46508b6c). But then `phases` and the all-to-all paid too, for a region that nobody uses, and without spare cores they fell to 0.79 and 0.68 of the baseline's speed.
+We first applied it whenever a region was open to peers (89ca05be). But then `phases` and the all-to-all paid too, for a region that nobody uses, and without spare cores they fell to 0.79 and 0.68 of the baseline's speed.
 **Chosen: a look in every millisecond once a peer has accessed the domain's memory.** It holds for every provider. Only the first access, and those of the next 10 ms, can still wait for long.
 
 With the first rule, in three alternating runs of `computing-target` over UDP, the longest read of a typical round took 1.20 to 1.24 ms, against 1.19 to 1.24 for 06e6643e. The worst of all took 1.34 ms against 1.39.
@@ -103,7 +103,7 @@ So takeovers now cost 2 to 5%. A later one would delay remote accesses and repai
 
 ## Against the aims
 
-These are medians of three whole runs of 46508b6c on `clean`, in shuffled turns, before lanes and bundles. They are microseconds for a step or iteration, or milliseconds for a run of LAMMPS or GROMACS.
+These are medians of three whole runs of 89ca05be on `clean`, in shuffled turns, before lanes and bundles. They are microseconds for a step or iteration, or milliseconds for a run of LAMMPS or GROMACS.
 The patterns' baselines were libfabric 1.17's `tcp;ofi_rxm` and `net`, and MPI's was Open MPI over UCX, in version 4 and, except for GROMACS, in version 5. Two runs did not start. The first round of the MPI programs was up to twice as slow for everybody.
 
 | | Sennit | best baseline | speed | aim |

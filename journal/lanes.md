@@ -25,7 +25,7 @@ The price is that a small message to the same peer stays behind the bulk.
 
 ## What each change gains
 
-In a trial (91314782) both processes changed the switches between passes of 1 GiB. These are the medians of 9 passes of 16 MiB sends, and of 2 of reads, in ms for a GB, on `clean` with four cores a side of an idle AMD Zen 3 machine.
+In a trial (67a4a87c) both processes changed the switches between passes of 1 GiB. These are the medians of 9 passes of 16 MiB sends, and of 2 of reads, in ms for a GB, on `clean` with four cores a side of an idle AMD Zen 3 machine.
 
 | | sends | reads |
 |---|---|---|
@@ -42,7 +42,7 @@ In a trial (91314782) both processes changed the switches between passes of 1 Gi
 
 On the same machine a bare program with our packets and no loss recovery took 115 on four threads, and four bare TCP streams took 109 (one took 159 to 273). So sends are at the limit of this processor's kernel path.
 
-**Shared memory was tried, and lost** (also in 91314782). The lanes shared a single copy by `process_vm_readv`. That took 102 to 191 ms for a GB, with up to four times the processor time, where two copies
+**Shared memory was tried, and lost** (also in 67a4a87c). The lanes shared a single copy by `process_vm_readv`. That took 102 to 191 ms for a GB, with up to four times the processor time, where two copies
 through the bounce pool took 90 to 114. Only where the two processes seemed to be on different dies did it win, by 177 to 257. Sharing the two copies themselves would need a far larger pool, and was not tried.
 
 ## Results
@@ -74,7 +74,7 @@ Reads are slower than sends, presumably because one lane copies the reply and an
 | the night at 4 x 2 with no core to spare, in 7 runs | 0.677 s (0.615-0.691), and 0.697 (0.649-0.798) before | within 3% |
 | the all-to-all, likewise | 0.792 s (0.741-0.882), and 0.774 (0.699-0.819) before | |
 
-The scripts and the TCP program for the NCCL rows are in 5e4ad3bb. That commit also has a patch by which one lane both copies a part of a reply and builds its packets. It was never measured.
+The scripts and the TCP program for the NCCL rows are in 600330a3. That commit also has a patch by which one lane both copies a part of a reply and builds its packets. It was never measured.
 
 ## Wrong guesses
 

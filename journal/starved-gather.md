@@ -24,7 +24,7 @@ As its share nears that, the time of a step grows without bound. The rule that s
 | An idle poll sleeps whenever its core is wanted. | Not built. An MPI that polls its own shared memory in the same loop would stall for each message. |
 | `SENNIT_EAGER_BYTES=4K`, as a bound on what reading each message once could gain | The root needs 410 to 444 ms for 511 senders, against 514 to 525. Not built, since a sender cannot know in time. |
 
-The two that lost are commits 8ea45e54 and 9100744b. These are the slower of two steps, in seconds, for 256 ranks on one core. Old and new ran side by side, on a core each.
+The two that lost are commits 483a9263 and 89d567c8. These are the slower of two steps, in seconds, for 256 ranks on one core. Old and new ran side by side, on a core each.
 
 | before | now | `tcp;ofi_rxm` |
 |---|---|---|
