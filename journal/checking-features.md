@@ -28,10 +28,28 @@ Somebody who wrote none of these features took their authors' rules, added them 
 - **Another:** in `carriers` with seed 677250, a short pause fell within a long one of the same ranks, and its end woke them, although the record said that they were stopped. They now stay stopped.
 - **And another:** in `own_disks` with seed 607558, on busy cores, the disks lost their power before the ranks were killed, and the ranks rightly reported failed writes. The kill now comes first.
 - Once, with five trials on four cores, reads over `direct` took 5.2 s at 10% loss in `shapes` (seed 933439). Data flowed throughout, at 0.5 MB/s, a few seconds after a fault had shrunk its packets.
+- **The planted bug `calls-silence-death` was missed again** when the cut came early. The judge excused a false report of an exit for whatever was posted within 3 s of the peer's first start, and so saw one or two of twenty.
+  It now goes by when the report came.
+
+## The last runs
+
+These were of 6a8c8bc2, on four cores that a full run of the tests used too.
+
+| seed | trials | faults | operations | result |
+|---|---|---|---|---|
+| 607558 | `bindings`, `plugin`, `storm`, `teams`, `own_disks` | 188 | 1.5 million | only the early power cut above; that seed passed once the lab was mended |
+| 345626 | `sealed_bindings`, `python`, `shapes`, `elastic`, `shared_disk` | 160 | 1.1 million | no violation |
+| 848665 | `loners`, `c`, `keepers`, `torch` | 137 | 0.45 million | no violation |
+| 1579930705 | a load with `--hosts 8 --per-host 3 --faults 1000 --gap 6 --rate 100 --largest 524288` | 1,000 | 6.3 million | **P4 was broken 96 times**, by errors after up to 12.8 s; every other check held |
+
+The workers of that load waited up to 4 s for a core. Where the waiter ran throughout, the longest wait for an error was 9.0 s. Most of the cases that the report prints are faults of one port, which [P4 may report later under overload](../docs/promises.md#what-p4-needs).
+Two are waits of 10.2 s for an address at which nobody was. The others were not looked at one by one.
+
+Before those, nine trials of lanes moved 4.4 GB by lanes, 1.2 GB of it by their own threads, without a violation. In ten of bundles, with eight ranks a host, carriers handed on 230,000 packets. Those figures are samples, and so too low.
 
 ## Still open
 
-Two runs of `bundles` broke P4 in the same way. With eight nodes a host, a node posted to a peer that it had never met, while their machines were cut apart. The peer was killed 2 s later, and the cut healed some seconds after that.
+Two of five runs of `bundles` broke P4 in the same way. With eight nodes a host, a node posted to a peer that it had never met, while their machines were cut apart. The peer was killed 2 s later, and the cut healed some seconds after that.
 
 | seed | the error came | the waiter |
 |---|---|---|

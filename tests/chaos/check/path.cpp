@@ -85,7 +85,7 @@ bool Path::explains_event(Span raised, Errc reason) const {
 
 bool Path::may_seem_gone(Span pending) const {
   return after_exits_.overlap({pending.begin, pending.end + 1}) != 0 ||
-         vacant_.overlap({pending.begin - kSettling, pending.end}) != 0;
+         vacant_.overlap({pending.end - kSettling, pending.end}) != 0;
 }
 
 bool Path::excuses(Span pending) const { return excused_by_death(pending) || excused_by_silence(pending); }
