@@ -111,7 +111,7 @@ The first vote of a save has 17 words, and had 13. So has that of the rank that 
 ## The recorded check
 
 A reviewer who did not write these found promise 46 and the mutant stricter, and the rest as strict, with one exception. The judge passed over a restore that gave no part to any rank, at which
-the old program would have crashed. The reviewer has made that a violation of promise 47, and nobody has checked that edit.
+the old program would have crashed. The reviewer has made that a violation of promise 47, and nobody has checked that edit. The two changes of the lab only make its faults agree with its record.
 
 | test | change |
 |---|---|

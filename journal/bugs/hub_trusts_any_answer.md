@@ -8,6 +8,9 @@
 at which time the peer was indeed within reach. That much cannot be changed without giving up slow machines. A hub may take 7 s for an answer. One that takes 6 s answers at 6 s what was asked at 0, and at 10 s what was asked at 4. So does a network that holds all answers
 for 6 s, and from 4 s on drops all questions. The two look the same up to 10 s, when one must fail and the other must not. Likewise an overloaded hub may lose a sender's data for seconds and answer its probes.
 
+**It came back in about one run of seven on busy cores,** with the error after 12.0 s. The sender's questions were rationed, 1.5 s apart, and any time for which one was overdue let the lone answer count in full.
+Now that also takes a later word from the peer's machine, which the link is asking meanwhile.
+
 **Test.** The scenario `hub_trusts_any_answer`.
 
 **Attempts that failed.** Ending a session whose data was stuck for a deadline, hub or not, failed 15 to 85 operations of an overloaded all-to-all that has no fault: see [the table](rare_probes_delay_error.md).

@@ -240,7 +240,8 @@ Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time
     if (unasked > Duration::zero()) {
       hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);
       hearsay.asked_at = ticks(now - asked.longest_gap);
-      unconfirmed_.erase(peer);  // No second answer can be demanded.
+      // No second answer can be demanded of the peer, but its machine is being asked, and must give one.
+      if (hearsay.alive_at != 0 && is_news(peer, time_of(hearsay.alive_at, now))) unconfirmed_.erase(peer);
     }
   }
   if (asked.sent) hearsay.asked_at = ticks(now);

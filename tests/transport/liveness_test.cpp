@@ -222,6 +222,21 @@ TEST_F(Watch, AnswersThatWereAllAskedForBeforeTheFirstCameDoNotPutTheErrorBeyond
   EXPECT_TRUE(given_up);
 }
 
+TEST_F(Watch, WithNoPacketToSpareALoneAnswerIsConfirmedOnlyByTheMachinesWord) {
+  has_data_in_flight = true;
+  for (const bool vouches : {false, true}) {
+    const Time began = now;
+    liveness.watch(kPeer, now);
+    has_spare_packets = true, given_up.reset();
+    run_for(4s);
+    ASSERT_TRUE(liveness.answered(kPeer, now - 500ms, now));
+    has_spare_packets = false, machine_vouches = vouches;
+    run_for(1min);
+    EXPECT_EQ(given_up.has_value(), !vouches);
+    EXPECT_LE(given_up.value_or(began) - began, 10s);
+  }
+}
+
 TEST_F(Watch, ASecondAnswerAfterALongSilenceRenewsTheWholeDeadline) {
   run_for(8s);
   EXPECT_TRUE(liveness.answered(kPeer, now - 1ms, now));
