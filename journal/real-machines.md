@@ -230,3 +230,13 @@ always rank 0's. It looks like endpoints that linger for their whole 10 s, one a
 **The one later change to the protocol** lets real losses lower the reordering window. So `1028e231` ran on 32 machines with 25 ranks each. Two slices took 52.9 and 52.2 s. Then every machine lost 1% of its
 packets and held 1% back for 10 ms. The slice took 97.2 s, and half of its 418,000 retransmissions were needless; the code before the change was not run under those conditions. A surviving night under them went through a crash,
 a pause, a partition and the loss of rank 0's machine, which cost 4.1, 15.7, 16.0 and 5.1 s. Every night had `wrong` 0.
+
+## The fifth version
+
+**The question, written before any machine was borrowed.** The machine link, the pacer and bundles have only run where all hosts share a few cores, one clock and one disk. There a host cannot be slow
+by itself, and a power cut is one file system's. Do they hold when 64 ranks share each machine's own cores, clock and adapter? That needs nights with bundles on and off and over `tcp;ofi_rxm`, a killed rank,
+a silent machine, the slow gather, a power cut under a durable checkpoint, and `sennit top` among more than 1,000 ranks. The smallest cluster for it has 24 machines and one spare. They have four cores, since
+64 ranks of the rival need 8 GB and the tunnel takes a core.
+
+**The second question,** written once those had passed: does a night of 16,000 ranks on 250 machines, and the slow gather, finish with nobody given up, and survive the loss of 5% of the machines at once?
+One machine cannot hold so many processes, and the simulator charges nothing for a shared core. Each machine has one core, which is the least that there is.

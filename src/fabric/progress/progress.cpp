@@ -129,6 +129,11 @@ void Progress::recall_watchers() {
   while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
 }
 
+Duration Progress::idle_between(Time from, Time now) const {
+  if (leader_ != nullptr) return now - std::max(from, spin_.began());
+  return std::max(last_offer_ended_ - std::max(from, last_offer_began_), Duration::zero());
+}
+
 Time Progress::last_call_at_exit() { return last_call; }
 
 inline Time Progress::held_until(Time now) const {
@@ -163,7 +168,8 @@ void Progress::rest(SpinPolicy::Step step) {
   sched_yield();
   lock_.lock();
   --yielding_;
-  spin_.offered_core(offered, poller_.read_clock());
+  last_offer_began_ = offered, last_offer_ended_ = poller_.read_clock();
+  spin_.offered_core(last_offer_began_, last_offer_ended_);
 }
 
 inline void Progress::leave(Time now) {

@@ -96,6 +96,9 @@ class Progress {
   void recall_watchers();
   /// Call when `ExitHold` may give another answer than last time.
   void reconsider_hold();
+  /// How much of the time from `from` to `now` a caller is known to have spent in the library with nothing to do: in
+  /// the wait that it is in, or else in its last offer of its core.
+  Duration idle_between(Time from, Time now) const;
   /// When a thread of the program was last seen to wait or poll during the exit, in any domain.
   static Time last_call_at_exit();
 
@@ -134,6 +137,7 @@ class Progress {
   std::atomic<int> watchers_ = 0;  ///< How many threads are asleep on the transports' descriptors.
   /// How many callers have yielded their core inside the library, and will go on when they get it back.
   std::atomic<int> yielding_ = 0;
+  Time last_offer_began_{}, last_offer_ended_{};
   bool stopping_ = false;
   const ExitHold exit_hold_;
   const std::function<void()> on_replacements_;

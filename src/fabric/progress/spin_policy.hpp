@@ -27,6 +27,7 @@ class SpinPolicy {
     spin_until_ = now + allowance_;
     saw_traffic(now, Duration::zero());
   }
+  Time began() const { return began_; }
   /// Call when something arrives that is not what the caller waits for. Spinning goes on for `likely_for`, since more
   /// may follow.
   void saw_traffic(Time now, Duration likely_for = kAfterTraffic) {

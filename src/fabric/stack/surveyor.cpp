@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A program that waits or polls reads a packet sooner than this, even if it has to be woken.
+/// A program that waits or polls reads a packet sooner than this, apart from the time that it waits for a core.
 constexpr Duration kPromptRead = 250us;
 constexpr std::size_t kPendingOfAKind = 64;
 
@@ -30,7 +30,7 @@ bool Surveyor::take(ConstBytes packet, Duration lag, const Send& send, Time now)
     const auto sign_and_send = [&](const wire::Survey& reply, const Address& to) {
       send(wire::sign(reply, to, survey_key), to);
     };
-    desk().take(*survey, [&] { return sample(lag); }, sign_and_send, now);
+    desk().take(*survey, [&] { return sample(lag, now); }, sign_and_send, now);
   }
   return survey.has_value();
 }
@@ -55,9 +55,10 @@ observe::SurveyDesk& Surveyor::desk() {
 }
 
 // The collectives have an endpoint of their own, which is part of the same rank.
-wire::RankSample Surveyor::sample(Duration lag) const {
+wire::RankSample Surveyor::sample(Duration lag, Time now) const {
+  const Duration away = lag - stack_.peers().domain().progress.idle_between(now - lag, now);
   wire::RankSample sample{.rank = launcher_rank().value_or(wire::RankSample::kUnknownRank),
-                          .is_waiting = !ProgressThread::is_current() && lag < kPromptRead};
+                          .is_waiting = !ProgressThread::is_current() && away < kPromptRead};
   std::size_t others = 0;
   Duration youngest = Duration::max();
   for (Stack* stack : stack_.peers().domain().inspector.stacks()) {

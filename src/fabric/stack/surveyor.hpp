@@ -26,7 +26,7 @@ class Surveyor {
   bool answers() const;
   Secret key() const;
   observe::SurveyDesk& desk();
-  wire::RankSample sample(Duration lag) const;
+  wire::RankSample sample(Duration lag, Time now) const;
 
   Stack& stack_;
   std::shared_ptr<const MachineMemory> memory_;

@@ -13,6 +13,17 @@ static const sennit::test::Scenarios kTable{
       has 1 "The slowest machine is $(netlab addr 2)\.\$"
     )sh"},
 
+    // One call wakes all ranks of a machine, and most of them then wait for the core.
+    {.name = "top_sees_waits_on_one_core", .seconds = 10, .script = R"sh(
+      lab 3 clean
+      machines 3 7000 60 -n 48 -- taskset -c "$(taskset -cp $$ | grep -oE '[0-9]+$')" sh -c \
+        'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 2 ? 20000 : 0))'
+      sees_all() { logged netlab on 1 sennit top --once --job night; (($(count '^night: 48 ranks on 3 machines') == 1)); }
+      must within 30 sees_all
+      has 1 "^$(netlab addr 2) .* [0-4]?[0-9]% +[0-9]+%"
+      has 2 "^($(netlab addr 0)|$(netlab addr 1)) .* ([89][0-9]|100)% +[0-9]+%"
+    )sh"},
+
     {.name = "top_serves_metrics_on_loopback", .seconds = 10, .script = R"sh(
       SENNIT_JOB_NAME=dusk job 60 -n 3 -- sennit night --survive --steps 100000 --step-bytes 20KB --sleep-ms 20 &
       fetch() { logged "$python" -c 'import urllib.request as web; print(web.urlopen("http://127.0.0.1:9464/metrics").read().decode())'; }
