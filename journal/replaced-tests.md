@@ -136,9 +136,11 @@ Before it landed, it stopped demanding success of the ranks of an epoch that has
 
 ## Regions under the thread sanitizer
 
-`AccumulatesOfAnySizeFromSeveralRanksAllCount` and `StridedReadsWritesAndAccumulatesTouchOnlyTheirElements` failed under the thread sanitizer, which cannot see a barrier between processes. Their barriers now also take the domain's lock. No assertion has changed. Unreviewed.
+`AccumulatesOfAnySizeFromSeveralRanksAllCount` and `StridedReadsWritesAndAccumulatesTouchOnlyTheirElements` failed under the thread sanitizer, which cannot see a barrier between processes. Their barriers now also take the domain's lock. No assertion has changed. A reviewer who did not write this found them as strict.
 
 `random_kills` failed on a busy machine before its first kill, because its job compiled the adapter for PyTorch 2 within the first wait. `.ci/run` now compiles that beforehand. The scenario is unchanged.
-## A false report of an exit (unreviewed)
+## A false report of an exit
+
+A reviewer who did not write this agrees: the new span of time lies within the old.
 
 `Path::may_seem_gone` excused such a report if its operation was posted within 3 s of the peer's first start. It now does so only if the report came by then, which is stricter. The mutants and their faults are the same.

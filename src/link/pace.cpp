@@ -11,6 +11,8 @@ using std::chrono::microseconds;
 // A machine takes part in at most 1,800 exchanges of heartbeats a second, as far as the timeout allows.
 constexpr Duration kHeartbeatGapPerMachine = microseconds(550);
 constexpr Duration kKeepaliveGapPerMachine = microseconds(2500);
+// A tenth of that pace costs even a starved process little, and a slower one would only make errors late.
+constexpr Duration kSlowestKeepaliveGap = 10 * kKeepaliveGapPerMachine;
 constexpr int kMachinesThatHalveSpotChecks = 128;  // Their heartbeats need the room.
 // Where heartbeats wait in a queue, the gap between two grows by so many times that wait.
 constexpr int kQueuesInGap = 8;
@@ -59,7 +61,7 @@ Pace::Admission Pace::admit_keepalive(const Address& peer, Need need, bool urgen
   if (is_spot_check) gap += gap * crowd / kMachinesThatHalveSpotChecks;
   // So about one at a time waits for a process that the whole crowd asks, however little of a core that has.
   if (is_spot_check || need == Need::grant)
-    gap = std::max(gap, std::min(machine.keepalive_wait.get() * crowd, timeout_));
+    gap = std::max(gap, std::min(std::min(machine.keepalive_wait.get(), kSlowestKeepaliveGap) * crowd, timeout_));
   if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
   SharedTime& turn = is_spot_check ? machine.spot_turn : need == Need::grant ? machine.grant_turn : machine.doubt_turn;
   const bool admitted = turn.take_turn(gap, now, interval()) &&

@@ -45,7 +45,7 @@ TEST_F(KeepalivePace, APeerThatWaitsForItsCoreIsAskedNoFasterThanItAnswers) {
 }
 
 TEST_F(KeepalivePace, SlowAnswersNeitherEndTheChecksNorHoldUpAQuestionInDoubt) {
-  EXPECT_GE(questions(spot_check, 3s), 2);
+  EXPECT_GE(questions(spot_check, 3s), 8);
   EXPECT_GE(questions(doubt, 3s), 80);
 }
 
