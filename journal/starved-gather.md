@@ -34,7 +34,7 @@ Among 512 ranks on four cores the root's own questions fell from 4,997 to about 
 
 **The cost** is that a fault of one idle pair of ports is found later while keepalives wait, as [the promise](../docs/promises.md#what-p4-needs) allows under overload. A question that has gone unanswered is repeated as before.
 At first nothing but the timeout bounded the gap. Then [a load whose workers waited up to 4 s for a core](checking-features.md#the-last-runs) had 96 late errors, and this rule may have had a part in them.
-So the pace now never falls below a tenth, or 40 questions a second. The figures above are from before that, and the load has not been run with it.
+So the pace now never falls below a tenth, or 40 questions a second. The figures above are from before that. One run with it took 10.5 s, and the load has not been run with it.
 
 **The aim is missed.** Sennit is still 1.5 to 2.3 times slower than `tcp;ofi_rxm` here, whose kernel does much of the root's work in the senders' time. 1,000 ranks were not run again.
 
