@@ -33,7 +33,7 @@ class Watched final : paths::Directory {
     }
   }
 
-  JobView view{kTop, address_of(0)};
+  JobView view{kTop, Address::ipv4(0x0a000000, 100)};
   std::function<RankSample(int rank)> behaviour = [](int) { return RankSample{}; };
   std::set<int> stopped;
   int successor = -1;  ///< It has taken the number of the rank before it.
