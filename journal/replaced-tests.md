@@ -82,7 +82,7 @@ A reviewer who did not write these changes compared each with its predecessor, a
 | The simulator's `one-completion` checker | It expects `write` of an atomic that was posted as an accumulate. Only seeds from 5,000,000,000,000 post any. |
 | The fuzzers' `Operations::post` | One of the three choices that injected now posts a strided access or an accumulate. |
 
-## Limits that had moved (unreviewed)
+## Limits that had moved (reviewed: each old case still runs, and must now pass)
 
 | test | change |
 |---|---|
