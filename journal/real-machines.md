@@ -240,3 +240,55 @@ a silent machine, the slow gather, a power cut under a durable checkpoint, and `
 
 **The second question,** written once those had passed: does a night of 16,000 ranks on 250 machines, and the slow gather, finish with nobody given up, and survive the loss of 5% of the machines at once?
 One machine cannot hold so many processes, and the simulator charges nothing for a shared core. Each machine has one core, which is the least that there is.
+
+[docs/real-machines.md](../docs/real-machines.md) has the tables. The nights, the killed ranks, the first gather and the first silent machine on 24 machines are of `b2950f31` with the first commit of bundles.
+All else is of `52abc984`, which has lanes, with bundles as they were before they stopped during bulk, and with the mend of `sennit top`. Nothing later has run on real machines.
+
+### The first question: they hold
+
+Nobody was given up wrongly on 24 machines, and no byte was wrong.
+
+- **Bundles neither help nor harm the night** within this noise: 15.3 s on average with them and 16.0 without. They carried 1.4% of its packets.
+- **The pacer does not end the drops in a sender's own device.** 1.3 to 1.8% of packets were sent again, where 0.2 had 2.8% with 125 ranks on other such machines. No socket overflowed in the run that was looked at, but the device dropped packets.
+  With one core the rate is too low for that, and 0.04% were.
+- **The step with a killed rank** was at most 3.7, 2.4 and 1.5 median steps, where the aim is five.
+- **A silent machine misses the aim of 9 s.** From the cut until the night went on took 10.8, 10.3 and 10.0 s. Agreeing took 2.6 s in the first and 1.3 in the others.
+- **The slow gather is level with `tcp;ofi_rxm`** once the root's machine has four cores of its own.
+- **`sennit top` named nobody,** three times of three. [top.md](top.md#on-real-machines) has the cause and the mend.
+- **An all-to-all among all 1,536** took 10 s a step with bundles, sent 5% of its packets again, and bundled under 1%. The run without them had not ended after the 50 s that I gave it, and the one with them had not exited, so they were not compared.
+
+### The second question: the plain night does, and the surviving one does not
+
+The plain night of 16,000 ranks finished at the first attempt, and was run once. Rank 0's sockets overflowed 20,509 times, and all others' 5 times. The surviving night failed in three ways in three attempts.
+
+1. **Needless recoveries.** It recovered from both losses of 13 machines, and only their ranks were written off. But 13.5 to 13.8 s after each, the epoch ended again with nobody lost, and after two minutes the night was still going on from step 0.
+   No monitor suspected anybody, so an operation of the night itself had failed. The second time, three machines said that one restarted rank had never answered. The first time, no log said anything.
+2. **With no fault and `SENNIT_LOG=info`,** about 24 monitors of one machine were suspected just after joining, and two peers gave one up. After that recovery, six steps had not ended in the 40 s that were left.
+3. **The same again never joined.** The first machine had 100 to 300 runnable threads and lost a quarter of its core to other guests. Its sockets dropped about 2.6 million packets, and ranks gave the bootstrap server up, even those beside it.
+   On three other machines the contact point's thread took 33 to 47% of the core meanwhile: each waiting rank inquires there ten times a second, and it spins in between.
+
+The cause is not proven. All three look like processes that wait seconds for the one core, which `survive` loads further. With 32 ranks on each of the same machines the night went through both faults with no needless recovery.
+Its median step there was 3.6 s, where 0.3's plain night had 1.9 on other machines; the versions did not take turns. Machines with more cores were not tried at this size, and neither were 1,000 machines.
+
+**The slow gather of 16,000 finished** in 285 s, in one run of one step, and gave nobody up. In the first half of that the root took in 2.9 GB and matched only 1,011 messages, since [it reads most of them twice](starved-gather.md).
+
+### The figures of 0.3 that the manual had
+
+`tcp;ofi_rxm` was untuned. The [raw results](results/real-machines/runs-0.3.jsonl), [the surviving night's log](results/real-machines/surviving-night-0.3.txt) and [the checker's report](results/real-machines/chaos-0.3.txt) remain.
+
+| | |
+|---|---|
+| 12 steps on 250 machines, 2,000 ranks | 7.0 to 9.8 s; 0.2 took 12.4 to 15.4 |
+| the same with 8,000 | 27.1 to 28.2 s; 0.2 took 57 to 58, and failed once |
+| the slow gather of 8,000 | 103 s a step |
+| 100 steps on 4 machines of 1 rank | 3.1 to 3.4 s; `tcp;ofi_rxm` took 3.9 to 4.3 |
+| 25 steps on 4 of 8 | 5.1 to 5.7 s; `tcp;ofi_rxm` took 6.7 to 7.2 |
+| 0.2 on 1,000 machines of 8, the 1% slice | 94 s, and no recovery from a killed machine in two minutes |
+
+### Simulated, at 65,536 ranks
+
+These are of `b2950f31`, in one run each; [docs/scale.md](../docs/scale.md#the-largest-jobs) has the table. Joining took 0.73 s where it had taken 0.39, and the cause was not looked for. All ranks had reported after 0.43 s.
+The loss of 5% took the simulator 11 minutes of processor time.
+
+The figures for one process with many peers were measured again too, and are worse than 0.4's. An idle peer costs 120 B against 115, and keepalives to 8,000 take 0.87% of the link against 0.12%.
+8,000 active peers take 16.9 MiB against 15.4, or 18.9 against 17.6 with 256 KB each, and 100,000 take 61.9 against 39.6. The gather from 7,999 strangers takes 4.6 to 13.1 s against 4.5 to 13.0.

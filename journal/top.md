@@ -31,3 +31,17 @@ libevent's server was chosen, since PMIx already depends on it wherever Sennit i
 ## Results
 
 On six emulated hosts of a busy machine, `sennit top --once` named the host that slept in each step after 3.6 s: in the night with 24 ranks (57% of the blame, against 18% for the next), and in an mpi4py program with 12 (97%, against 3%).
+
+## On real machines
+
+With 64 ranks on each machine's four cores it named nobody, three times of three, although one of 24 machines slept in every step. One call wakes all ranks of a machine at once, so most read it after more than 250 µs and counted as busy:
+idle machines showed 26 to 30% of waiting. The time that a rank spent in its wait, or in offering its core, no longer counts. They then showed 99 to 100%, and the sleeper had 62 to 75% of the blame against at most 13% for the next.
+
+Three limits remain.
+
+- Ranks that wait for each other keep blame that belongs elsewhere. With three hosts of 16, the sleeper had 44% and the next 36%, which is too close for a verdict.
+- A machine with 128 busy loops beside its ranks was named in one view of three, and another machine in one. The job was hardly slower for them.
+- Started while the job was still joining, it found ranks slowly in three runs, and had 1,313 of 1,536 after 19 views in one. That was not traced.
+
+The aim of slowing a job by under 1% could not be shown. Ten steps took 16.0, 18.7 and 18.3 s with it, and 16.2, 12.8 and 15.7 without. Forty small steps took 14.2, 12.8, 10.1 and 7.6 s with it, and 9.6, 11.8, 10.0 and 10.6 without.
+So the runs with it were 14% and 6% slower on average, which is within the spread of runs that are alike.
