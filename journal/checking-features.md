@@ -42,12 +42,18 @@ These were of 6a8c8bc2, on four cores that a full run of the tests used too.
 | 848665 | `loners`, `c`, `keepers`, `torch` | 137 | 0.45 million | no violation |
 | 1579930705 | a load with `--hosts 8 --per-host 3 --faults 1000 --gap 6 --rate 100 --largest 524288` | 1,000 | 6.3 million | **P4 was broken 96 times**, by errors after up to 12.8 s; every other check held |
 
-The workers of that load waited up to 4 s for a core. Where the waiter ran throughout, the longest wait for an error was 9.0 s. Most of the cases that the report prints are faults of one port, which [P4 may report later under overload](../docs/promises.md#what-p4-needs).
-Two are waits of 10.2 s for an address at which nobody was. The others were not looked at one by one.
+The workers of that load waited up to 4 s for a core, so the first guess was overload. That was wrong: see below. Four more trials on 53822094 had no violation.
 
 Before those, nine trials of lanes moved 4.4 GB by lanes, 1.2 GB of it by their own threads, without a violation. In ten of bundles, with eight ranks a host, carriers handed on 230,000 packets. Those figures are samples, and so too low.
 
 ## Still open
+
+**The load of 1,000 faults breaks P4 without any overload.** It was run again with the same seed, on 53822094 with the later fix for lone answers, while no worker waited over 0.34 s for a core.
+P4 was broken 338 times, by errors after up to 13.7 s. The same command with 240 faults broke it 39 times on 7854d96f, by up to 12.2 s, so the fault is older than these features.
+The cases that the report prints are all faults of one port, on sessions with sends pending. Half of the addresses that each worker waits for have nobody behind them, so keepalives are rationed.
+The likely cause is the one below, that rationed time does not count against a peer. No experiment has confirmed it, and it has no test but this command. No run lost data.
+
+That second run also had three needless failures. In the two that the report prints, a worker woke from a pause of 11 s, and its receives from a peer that had closed and been back for 15 s failed at once with `peer_closed`. They are not traced.
 
 Two of five runs of `bundles` broke P4 in the same way. With eight nodes a host, a node posted to a peer that it had never met, while their machines were cut apart. The peer was killed 2 s later, and the cut healed some seconds after that.
 
