@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "reliable/reliable_transport.hpp"
 
 #include <array>
@@ -41,7 +42,7 @@ class ReliableTransport final : public Transport {
     starter_.want(peer);
   }
 
-  bool send_now(PeerIndex peer, const PushedRecords& records) override { return short_path_.push(peer, records); }
+  bool send_now(PeerIndex peer, const PushedRecords& records) override { return !trial::on(21) && short_path_.push(peer, records); }
 
   bool watching(PeerIndex peer) const override {
     const Session* session = sessions_.find(peer);
@@ -61,9 +62,9 @@ class ReliableTransport final : public Transport {
   }
 
   [[gnu::flatten]] bool receive(Time now) override {
-    tx_scheduler_.caller_polls(now);
+    if (!trial::in_post) tx_scheduler_.caller_polls(now);
     const std::size_t count = read_arrivals(now);
-    more_may_have_arrived_ = count != 0;
+    more_may_have_arrived_ = count != 0 && !trial::on(4);
     timer_slack_ = count != 0 ? kTimerSlack : Duration::zero();
     if (count > 1 || (count == 1 && !take_predicted(arrivals_[0], now))) {
       read_on(count, now);

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "wire/checksum.hpp"
 
 #include "wire/crc32c/crc32c.hpp"
@@ -7,13 +8,19 @@ namespace {
 
 const Crc32c& fastest() {
   static const Crc32c chosen = Crc32c::available().front();
-  return chosen;
+  static const Crc32c second = Crc32c::hybrid();
+  return trial::on(14) ? second : chosen;
 }
 
 }  // namespace
 
 Checksum& Checksum::add(ConstBytes bytes) {
   state_ = fastest().sum(state_, bytes.data(), bytes.size());
+  return *this;
+}
+
+Checksum& Checksum::add_place(ConstBytes bytes, std::byte* to) {
+  state_ = fastest().sum_and_place(state_, bytes.data(), bytes.size(), to);
   return *this;
 }
 

@@ -12,6 +12,7 @@ class Checksum {
   Checksum& add(ConstBytes bytes);
   /// Copies the bytes to `to`, and adds the copy to the checksum.
   Checksum& add_copy(ConstBytes bytes, std::byte* to);
+  Checksum& add_place(ConstBytes bytes, std::byte* to);
   std::uint32_t value() const { return ~state_; }
 
  private:

@@ -157,6 +157,16 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   }
 }
 
+bool copy_if_intact(ConstBytes packet, const Header& header, std::byte* to) {
+  Reader reader(&packet[kChecksumBytes]);
+  if (!(reader.get<8>() == header.session_id && reader.get<1>() == flags_of(header) &&
+         reader.get<kOffsetBytes>() == (header.offset & kMostIn<kOffsetBytes>) &&
+         reader.get<kTimestampBytes>() == (header.timestamp & kMostIn<kTimestampBytes>))) return false;
+  Checksum checksum;
+  checksum.add(packet.first(Header::kBytes).subspan(kChecksumBytes));
+  return checksum.add_place(packet.subspan(Header::kBytes), to).value() == load<std::uint32_t>(packet.data());
+}
+
 bool is_intact_with_header(ConstBytes packet, const Header& header) {
   Reader reader(&packet[kChecksumBytes]);
   return reader.get<8>() == header.session_id && reader.get<1>() == flags_of(header) &&

@@ -145,6 +145,7 @@ void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& 
 /// Fills `to` with a train of whole packets of `packet_bytes`, with their checksums. The first has this header.
 void write_train(Bytes to, std::size_t packet_bytes, Header header, const std::byte* data);
 /// Whether the packet has exactly this header, and its checksum holds. It must be at least as long as a header.
+bool copy_if_intact(ConstBytes packet, const Header& header, std::byte* to);
 bool is_intact_with_header(ConstBytes packet, const Header& header);
 
 /// Cuts the hello that follows a session packet off it, and returns that. Neither has been verified.

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "fabric/progress/handoff_timer.hpp"
 
 #include <sys/timerfd.h>
@@ -44,17 +45,31 @@ void HandoffTimer::came_back(Time now) {
   if (!caller_in_charge_.exchange(true)) wake_by(std::max(due(), now + least_gap_.load(std::memory_order_relaxed)));
 }
 
+void HandoffTimer::push(Time now, bool idle) {
+  if (alarm_ - now > std::chrono::microseconds(idle ? 700 : 200) && alarm_ - now < std::chrono::milliseconds(2)) return;
+  alarm_ = kNever;
+  wake_by(now + std::chrono::microseconds(1250));
+}
+
 void HandoffTimer::acknowledge() {
   std::uint64_t firings = 0;
   std::ignore = read(timer_.get(), &firings, sizeof firings);
 }
 
 Duration HandoffTimer::slack(Time now) const {
+  if (trial::on(2)) return {};
   const Duration earned = (now - earning_since_.load(std::memory_order_relaxed)) / kPresencePerSlack;
   return std::clamp(earned, Duration::zero(), kMostSlack);
 }
 
-Time HandoffTimer::next_look(Time now) { return std::max(due(), now + std::max(slack(now), shrink_gap())); }
+Time HandoffTimer::next_look(Time now) {
+  if (trial::on(16)) {
+    const Time latest = due() + std::chrono::microseconds(300);
+    if (!trial::on(17)) return due();
+    const Time beat = latest - latest.time_since_epoch() % kAbsence;
+    return beat > now ? beat : due();
+  }
+  return std::max(due(), now + std::max(slack(now), shrink_gap())); }
 
 Time HandoffTimer::next_look_after_preemption(Time now) {
   const Duration gap = std::clamp(2 * least_gap_.load(std::memory_order_relaxed), kAbsence, kLongestGap);

@@ -11,6 +11,7 @@
 // such find doubles the gap between looks, and any other halves it. See journal/takeover.md.
 #pragma once
 
+#include "base/trial.hpp"
 #include <atomic>
 
 #include "base/file_descriptor.hpp"
@@ -53,7 +54,8 @@ class HandoffTimer {
   /// Whether an application thread has been in the library since the last `take_over`.
   bool caller_in_charge() const { return caller_in_charge_.load(); }
   /// When the progress thread should take over, unless the application comes back before then.
-  Time due() const { return served_at_.load(std::memory_order_relaxed) + kAbsence; }
+  Time due() const { return served_at_.load(std::memory_order_relaxed) + (trial::on(1) ? 10 * kAbsence : trial::on(2) ? kAbsence * 3 / 10 : trial::on(20) ? kAbsence * 2 : kAbsence); }
+  void push(Time now, bool idle);
   /// When the progress thread should next wake to check `due`.
   Time next_look(Time now);
   /// When the progress thread should next wake, if the application is overdue only because it has lost its core inside

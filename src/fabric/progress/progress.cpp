@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "fabric/progress/progress.hpp"
 
 #include <sched.h>
@@ -152,6 +153,7 @@ inline Time Progress::held_until(Time now) const {
   const bool traffic = poller_.receive(now, idle);
   const bool satisfied = predicate.met();
   const bool more = poller_.transmit(now, satisfied ? Moment::returning : Moment::waiting);
+  if (trial::on(0) && handoff_.caller_in_charge() && !ProgressThread::is_current()) handoff_.push(now, !traffic && !more && !satisfied);
   return {traffic || more, satisfied || predicate.met()};
 }
 
@@ -265,7 +267,7 @@ bool Progress::take_over(PollList& watched) {
     ProgressThread::set_preempting(has_regions_() || !handoff_.caller_back_soon(now));
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
-        handoff_.take_over(*next_pass);
+        handoff_.take_over(trial::on(15) && handoff_.caller_back_soon(now) ? std::min(*next_pass, now + HandoffTimer::kAbsence) : *next_pass);
         return true;
       }
     }

@@ -10,6 +10,7 @@
 // wake by the hand-off timer.
 #pragma once
 
+#include "base/trial.hpp"
 #include <functional>
 #include <optional>
 
@@ -69,6 +70,7 @@ class Progress {
   /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
+    ++trial::posts;
     if (more) {
       poller_.more_follows();
     } else {

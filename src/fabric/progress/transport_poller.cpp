@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "fabric/progress/transport_poller.hpp"
 
 #include <sys/epoll.h>
@@ -174,14 +175,24 @@ bool TransportPoller::transmit_on_socket(PolledTransport& polled, Time& now, Mom
   // Datagrams carry timestamps, and taking in a batch of them takes a while.
   if (polled.last_traffic_ >= clock_) now = read_clock();
   polled.holding_ = false;
+  if (trial::on(19) && moment == Moment::waiting && polled.last_traffic_ < now - 5us) {
+    if (!polled.transport_.transmit(now, moment)) return false;
+    now = read_clock();
+  }
   return moment == Moment::waiting ? polled.transport_.transmit(now, moment) : transmit_and_leave(polled, now, moment);
 }
 
 bool TransportPoller::transmit_and_leave(PolledTransport& polled, Time now, Moment moment) {
   bool more = true;
-  for (int slices = 0; more && slices < kMostSlicesBeforeLeaving; ++slices) {
+  const Time began = now;
+  for (int slices = 0; more && slices < (trial::on(23) ? 64 : kMostSlicesBeforeLeaving); ++slices) {
     more = polled.transport_.transmit(now, moment);
     now = read_clock();
+  }
+  if (trial::on(22) && moment == Moment::posting && now - began > 50us) {
+    trial::in_post = true;
+    for (int reads = 0; reads < 4 && polled.transport_.receive(now); ++reads) now = read_clock();
+    trial::in_post = false;
   }
   polled.transport_.caller_left(now);
   polled.holding_ = polled.transport_.next_deadline() <= now;
@@ -232,7 +243,7 @@ std::optional<Time> TransportPoller::prepare_to_sleep(Time now, PollList& watche
   return deadline;
 }
 
-Time TransportPoller::read_clock() { return clock_ = sennit::now(); }
+Time TransportPoller::read_clock() { clock_ = sennit::now(); trial::tick(clock_); return clock_; }
 
 Time TransportPoller::recent_time() { return coarse_now() > clock_ ? read_clock() : clock_; }
 

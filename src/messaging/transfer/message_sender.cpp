@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "messaging/transfer/message_sender.hpp"
 
 #include "base/assert.hpp"
@@ -61,9 +62,10 @@ Status MessageSender::post_pieces(const Requests::Draft& draft, Tag tag) { retur
 
 inline Status MessageSender::post(const Requests::Draft& draft, Tag tag) {
   const auto describe = [&](Request& request) {
+    request.big = trial::on(6);
     request.untagged = draft.options.untagged;
     request.tag = draft.options.untagged ? 0 : tag;
-    request.until = eager_size(request);
+    request.until = trial::on(6) ? std::min<std::uint64_t>(request.buffer.size, 2 << 20) : eager_size(request);
     ++statistics_.messages_sent;
   };
   return requests_.post(draft, describe, [&](PeerState& peer_state, Request& request) {
@@ -160,8 +162,8 @@ bool MessageSender::next_message(PeerState& peer_state, std::size_t room, OutRec
 bool MessageSender::next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
   if (Request* request = peer_state.streaming) {
     begin_header(record, RecordKind::eager);
-    peer_state.owed_bytes -= attach_next(*request, eager_size(*request), room, record);
-    if (request->moved == eager_size(*request)) peer_state.streaming = nullptr;
+    peer_state.owed_bytes -= attach_next(*request, eager_of(*request), room, record);
+    if (request->moved == eager_of(*request)) peer_state.streaming = nullptr;
     return true;
   }
   Request* request = peer_state.requests[Stage::queued].front();

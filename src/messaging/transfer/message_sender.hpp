@@ -60,8 +60,9 @@ class MessageSender {
   [[gnu::noinline, gnu::flatten, gnu::hot]] std::optional<Status> send_buffered(PeerIndex to, Tag tag,
                                                                                 const ConstIoVec& data,
                                                                                 const SendOptions& options);
+  std::uint64_t eager_of(const Request& r) const { return r.big ? std::min<std::uint64_t>(r.buffer.size, 2 << 20) : eager_size(r); }
   std::uint64_t eager_size(const Request& request) const {
-    return request.buffer.size <= kInlineBytes ? request.buffer.size : std::min(request.buffer.size, eager_bytes_);
+    return request.buffer.size <= kInlineBytes ? request.buffer.size : std::min<std::uint64_t>(request.buffer.size, eager_bytes_);
   }
   [[gnu::noinline]] bool next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record);
   static void announce(Request& request, std::uint8_t flags, std::size_t room, OutRecord& record);

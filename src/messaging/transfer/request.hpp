@@ -51,7 +51,7 @@ struct Request {
   /// Whether its delivery ACK is wanted at once. False while nobody could see it complete: see `UnawaitedSends`.
   bool awaited = true;
   bool quiet = false;
-  bool fence = false;
+  bool fence = false, big = false;
   bool has_data = false;
   bool untagged = false;
   /// Whether it is the library's own test that the peer is alive, which has no completion: see `Initiator::ping`.

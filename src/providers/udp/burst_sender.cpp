@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "providers/udp/burst_sender.hpp"
 
 #include <netinet/udp.h>
@@ -7,6 +8,8 @@
 #include <cstring>
 
 #include "base/clock.hpp"
+#include "wire/packet.hpp"
+#include <algorithm>
 #include "base/obstacles.hpp"
 #include "providers/burst_cutter.hpp"
 
@@ -51,6 +54,20 @@ BurstSender::BurstSender(const Socket& socket)
 std::size_t BurstSender::send(std::span<const Burst> bursts) {
   if (bursts.empty() || !tx_socket_.has_room()) return 0;
   if (device_queue_.refusing()) return now() < device_queue_.retry_at() ? 0 : send_any(bursts);
+  if (trial::on(9) && trial::log.size > 10 && bursts.size() == 1 && bursts[0].pieces.size() == 1 && wire::belongs_to_session(bursts[0].pieces[0].bytes)) {
+    static std::vector<std::pair<Address, int>> sockets;
+    const Burst& burst = bursts[0];
+    auto at = std::ranges::find(sockets, burst.to, &std::pair<Address, int>::first);
+    if (at == sockets.end()) {
+      const int fd = ::socket(AF_INET, SOCK_DGRAM, 0), size = burst.packet_bytes, big = 4 << 20;
+      const SocketAddress to = SocketAddress::from(burst.to);
+      ::connect(fd, &to.generic, to.size());
+      setsockopt(fd, SOL_UDP, UDP_SEGMENT, &size, sizeof size);
+      setsockopt(fd, SOL_SOCKET, SO_SNDBUF, &big, sizeof big);
+      at = sockets.insert(at, {burst.to, fd});
+    }
+    if (::syscall(SYS_sendto, at->second, burst.pieces[0].bytes.data(), burst.pieces[0].bytes.size(), 0, 0, 0) >= 0) return 1;
+  }
   return bursts.size() == 1 && send_lone_packet(bursts.front()) ? 1 : send_any(bursts);
 }
 

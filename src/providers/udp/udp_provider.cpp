@@ -1,5 +1,7 @@
+#include "base/trial.hpp"
 #include "providers/udp/udp_provider.hpp"
 
+#include <sys/mman.h>
 #include "base/aligned_bytes.hpp"
 #include "providers/udp/arrival_reader.hpp"
 #include "providers/udp/burst_sender.hpp"
@@ -26,7 +28,7 @@ class UdpProvider final : public DatagramProvider {
   [[gnu::flatten]] std::size_t receive(std::span<Arrival> arrivals) override {
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
     const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;
-    const std::size_t count = reader_.read({space_.get(), spinning ? kLargestArrival : kReceiveSpace}, arrivals);
+    const std::size_t count = reader_.read({trial::on(11) ? huge_ : space_.get(), spinning ? kLargestArrival : trial::on(8) ? 2 * kLargestArrival : kReceiveSpace}, arrivals);
     empty_reads_ = count == 0 ? empty_reads_ + 1 : 0;
     return count;
   }
@@ -41,6 +43,7 @@ class UdpProvider final : public DatagramProvider {
   BurstSender sender_{socket_};
   ArrivalReader reader_{socket_};
   std::size_t empty_reads_ = 0;
+  std::byte* huge_ = [] { void* p = aligned_alloc(2 << 20, 2 << 20); madvise(p, 2 << 20, MADV_HUGEPAGE); return (std::byte*)p; }();
   AlignedBytes space_ = make_aligned_bytes(kReceiveSpace);
 };
 

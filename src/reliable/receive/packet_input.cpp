@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "reliable/receive/packet_input.hpp"
 
 namespace sennit::reliable {
@@ -37,6 +38,12 @@ std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_
   for (; packets.size() >= packet_bytes && active_.session->usable();
        packets = packets.subspan(packet_bytes), ++count) {
     const ConstBytes packet = packets.first(packet_bytes), data = packet.subspan(wire::Header::kBytes);
+    if (std::byte* to = trial::on(3) ? reader_.scratch_for(data.size()) : nullptr) {
+      if (!wire::copy_if_intact(packet, next, to)) break;
+      reader_.filled(data.size());
+      next.offset += data.size();
+      continue;
+    }
     if (!wire::is_intact_with_header(packet, next)) break;
     deliver(data);
     next.offset += data.size();

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "reliable/receive/record_reader.hpp"
 
 #include <algorithm>
@@ -27,7 +28,7 @@ std::size_t RecordReader::read_payload(ConstBytes bytes) {
   SENNIT_ASSERT(filled_ < landing_.size);
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
   if (landing_.data != nullptr) {
-    prefetch_for_writing_ahead({landing_.data, landing_.size}, filled_, size);
+    if (!trial::on(10)) prefetch_for_writing_ahead({landing_.data, landing_.size}, filled_, size);
     std::memcpy(landing_.data + filled_, bytes.data(), size);
   }
   filled_ += size;

@@ -32,6 +32,11 @@ class RecordReader {
   /// Hands the stream's next bytes to the client. Returns false if they are not well-formed records.
   bool read(ConstBytes bytes);
   void finish();
+  std::byte* scratch_for(std::size_t size) const {
+    return filled_ != 0 && landing_.scratch && size < position_.payload_left && size < landing_.size - filled_ ? landing_.data + filled_ : nullptr;
+  }
+  Bytes rest_of_landing() const { return {landing_.data + filled_, landing_.size - filled_}; }
+  void filled(std::size_t size) { filled_ += size, position_.payload_left -= size; }
   /// Tells the client that the rest of the current record's payload is filler.
   void lose_payload() {
     finish();

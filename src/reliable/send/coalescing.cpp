@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "reliable/send/coalescing.hpp"
 
 namespace sennit::reliable {
@@ -28,9 +29,10 @@ Coalescing::Plan Coalescing::leaving(const CallerState& state, Moment moment, st
     // brings messages to acknowledge.
     const bool worth_waiting = estimate.posts_again || estimate.absence < time_to_send(1);
     const Duration delay = now - first_post_at_ + estimate.absence;
-    if (worth_waiting && delay < time_to_send(posts_held_ + 1, bytes_held_)) return Plan::hold_everything;
+    if (!trial::on(5) && worth_waiting && delay < (trial::on(24) ? 3 : 1) * time_to_send(posts_held_ + 1, bytes_held_)) return Plan::hold_everything;
   }
   posts_held_ = 0;
+  if (trial::on(12) && moment == Moment::posting && !estimate.posted && estimate.absence < std::chrono::microseconds(100)) return Plan::hold_acks;
   return estimate.absence < time_to_send(sends) ? Plan::hold_acks : Plan::send_all;
 }
 

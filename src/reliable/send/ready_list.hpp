@@ -34,6 +34,11 @@ class ReadyList {
     bulk_.push_back(active);
     ++large_;
   }
+  void add_bulk_first(ActiveSession& active) {
+    if (active.bulk_hook_.linked()) return;
+    bulk_.push_front(active);
+    ++large_;
+  }
   void release_held() {
     while (!held_.empty()) mark_ready(*held_.front());
   }

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "reliable/send/tx_scheduler.hpp"
 
 namespace sennit::reliable {
@@ -114,6 +115,8 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
     if (!short_path_.send(active, backlog.bytes, now)) give_turn(active, kQuickPackets + 1, now);
   } else if (ready_list_.is_next(active) || !urgent) {
     ready_list_.add_bulk(active);
+  } else if (trial::on(18)) {
+    give_turn(active, packets_in_turn(active), now);
   } else {
     give_turn(active, 0, now);
   }
@@ -128,7 +131,7 @@ bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, T
 [[gnu::flatten]] void TxScheduler::give_turn(ActiveSession& active, std::size_t most_packets, Time now) {
   if (!active.session->usable()) return;
   active.ack_hold.end();
-  if (transmitter_.run(active, most_packets, now)) ready_list_.add_bulk(active);
+  if (transmitter_.run(active, most_packets, now)) { if (trial::on(13)) ready_list_.add_bulk_first(active); else ready_list_.add_bulk(active); }
   active_sessions_.arm(active, now);
 }
 

@@ -26,6 +26,7 @@ struct TwoLanes {
 }  // namespace
 
 Crc32c Crc32c::with_avx2() { return Folding<TwoLanes>::functions(); }
+Crc32c Crc32c::hybrid() { return Folding<TwoLanes, SCALAR>::functions(); }
 
 }  // namespace sennit::wire
 #endif

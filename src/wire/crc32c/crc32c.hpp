@@ -13,10 +13,12 @@ struct Crc32c {
   std::uint32_t (*sum)(std::uint32_t state, const std::byte* from, std::size_t size);
   /// Copies the bytes to `to` and sums them. The sum is that of the copy, even if the source is changing.
   std::uint32_t (*sum_and_copy)(std::uint32_t state, const std::byte* from, std::size_t size, std::byte* to);
+  decltype(sum_and_copy) sum_and_place = sum_and_copy;
 
   /// The implementations that this processor can run, fastest first.
   static std::span<const Crc32c> available();
 
+  static Crc32c hybrid();
  private:
   static Crc32c with_avx512();
   static Crc32c with_avx2();

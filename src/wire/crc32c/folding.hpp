@@ -16,22 +16,29 @@
 #define SENNIT_CRC_TARGET [[gnu::target("avx2,vpclmulqdq,pclmul,sse4.2")]]
 #endif
 
+#ifndef SCALAR
+#define SCALAR 64
+#define GPR 1
+#define WAYS 3
+#define PF 1
+#endif
 namespace sennit::wire {
 
-template <class Lanes>
+template <class Lanes, int kScalar = 0>
 class Folding {
  public:
   static Crc32c functions() {
     return {[](std::uint32_t state, const std::byte* from, std::size_t size) {
               return sum<Mode::read>(state, from, size, nullptr);
             },
-            sum<Mode::copy>};
+            sum<Mode::copy>, sum<Mode::place>};
   }
 
  private:
-  enum class Mode : std::uint8_t { read, copy };
+  enum class Mode : std::uint8_t { read, copy, place };
   using Vector = decltype(Lanes::load(nullptr));
   static constexpr int kWidth = sizeof(Vector);
+  static constexpr int kBlock = kScalar + kWidth;
   static constexpr std::size_t kLeastFoldedBytes = 192;
 
   /// x^power modulo the polynomial, with its bits reflected as the CRC's are.
@@ -54,15 +61,62 @@ class Folding {
     std::byte* to;
     std::size_t left;
 
-    SENNIT_CRC_TARGET Vector block() {
+    SENNIT_CRC_TARGET Vector vector() {
       Vector value = Lanes::load(from);
       if constexpr (M != Mode::read) {
         asm("" : "+v"(value));  // The compiler must not read the source a second time.
         Lanes::store(to, value);
-        prefetch_next_page(from);
       }
       advance(sizeof value);
       return value;
+    }
+    SENNIT_CRC_TARGET Vector block(std::uint32_t state = 0) {
+#pragma GCC unroll 4
+      for (int at = 0; M != Mode::read && at < kBlock; at += 64)
+        if constexpr (M == Mode::place) prefetch_for_write(to + at + 4096); else prefetch_next_page(from + at);
+      std::uint64_t sum = state;
+#if GPR
+#pragma GCC unroll 16
+      for (int at = 0; at < kScalar; at += 8) sum = _mm_crc32_u64(sum, word<std::uint64_t>());
+#else
+      const std::byte* words = M == Mode::read ? from : to;
+#pragma GCC unroll 4
+      for (int at = 0; at < kScalar; at += kWidth) vector();
+      if constexpr (M != Mode::read) asm("" : "+r"(words));
+#pragma GCC unroll 16
+      for (int at = 0; at < kScalar; at += 8) sum = _mm_crc32_u64(sum, load<std::uint64_t>(words + at));
+#endif
+      return vector() ^ Vector{static_cast<long long>(sum)};
+    }
+    template <int N>
+    SENNIT_CRC_TARGET void blocks(Vector (&out)[N], std::uint32_t state = 0) {
+      std::uint64_t sums[N]{state};
+#pragma GCC unroll 16
+      for (int at = 0; M != Mode::read && PF && at < N * kBlock; at += 64)
+        if constexpr (M == Mode::place) prefetch_for_write(to + at + 4096); else prefetch_next_page(from + at);
+      const std::byte* words = M == Mode::read || GPR ? from : to;
+      std::byte* copy = to;
+#pragma GCC unroll 16
+      for (int n = 0; n < N; ++n) {
+        if (GPR) advance(kScalar); else {
+#pragma GCC unroll 16
+          for (int at = 0; at < kScalar; at += kWidth) vector();
+        }
+        out[n] = vector();
+      }
+      asm("" : "+r"(words));
+#pragma GCC unroll 16
+      for (int at = 0; at < kScalar; at += 8) {
+#pragma GCC unroll 16
+        for (int n = 0; n < N; ++n) {
+          std::uint64_t word = load<std::uint64_t>(words + n * kBlock + at);
+          if constexpr (M != Mode::read && GPR) { asm("" : "+r"(word)); store(copy + n * kBlock + at, word); }
+          sums[n] = _mm_crc32_u64(sums[n], word);
+          asm volatile("" : "+r"(sums[n]));
+        }
+      }
+#pragma GCC unroll 16
+      for (int n = 0; n < N; ++n) out[n] ^= Vector{static_cast<long long>(sums[n])};
     }
     template <class Word>
     Word word() {
@@ -83,18 +137,19 @@ class Folding {
 
   template <Mode M>
   SENNIT_CRC_TARGET static std::uint32_t sum_blocks(std::uint32_t state, Source<M>& source) {
-    Vector sum = source.block() ^ Vector { state };
-    if (source.left >= 3 * kWidth) {
-      Vector second = source.block(), third = source.block(), fourth = source.block();
-      while (source.left >= 4 * kWidth) {
-        sum = fold<4 * kWidth>(sum, source.block());
-        second = fold<4 * kWidth>(second, source.block());
-        third = fold<4 * kWidth>(third, source.block());
-        fourth = fold<4 * kWidth>(fourth, source.block());
+    Vector sum;
+    if (source.left >= WAYS * kBlock) {
+      Vector sums[WAYS], next[WAYS];
+      source.blocks(sums, state);
+      while (source.left >= WAYS * kBlock) {
+        source.blocks(next);
+#pragma GCC unroll 16
+        for (int n = 0; n < WAYS; ++n) sums[n] = fold<WAYS * kBlock>(sums[n], next[n]);
       }
-      sum = fold<3 * kWidth>(sum, fold<2 * kWidth>(second, fold<kWidth>(third, fourth)));
-    }
-    while (source.left >= kWidth) sum = fold<kWidth>(sum, source.block());
+      sum = fold<2 * kBlock>(sums[WAYS - 3], fold<kBlock>(sums[WAYS - 2], sums[WAYS - 1]));
+      if constexpr (WAYS == 4) sum = fold<3 * kBlock>(sums[0], sum);
+    } else sum = source.block(state);
+    while (source.left >= kBlock) sum = fold<kBlock>(sum, source.block());
     if constexpr (kWidth == 64) sum = fold<32>(sum, Lanes::template shift_down<32>(sum));
     sum = fold<16>(sum, Lanes::template shift_down<16>(sum));
     return _mm_crc32_u64(_mm_crc32_u64(0, sum[0]), sum[1]);
@@ -116,7 +171,7 @@ class Folding {
                                                               std::size_t size, std::byte* to) {
     Source<M> source{from, to, size};
     if (size < kLeastFoldedBytes) return sum_words(state, source, size);
-    return sum_blocks(sum_words(state, source, size % kWidth), source);
+    return sum_blocks(sum_words(state, source, size % kBlock), source);
   }
 };
 
