@@ -73,6 +73,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [short-path-udp.md](short-path-udp.md): header prediction for datagrams.
 - [two-hosts.md](two-hosts.md): where a small message's time goes between two hosts.
+- [bundles.md](bundles.md): one send for all the ranks of a machine, and what a carrier that computes may cost.
 - [fewer-sends.md](fewer-sends.md): where a step's time goes, a way to measure 1%, and some thirty ideas of which four paid.
 - [coalescing.md](coalescing.md): what may wait to share a packet.
 - [ack-policy.md](ack-policy.md): from two or three packets for each small message to about 1.3.

@@ -9,6 +9,7 @@ import re
 import subprocess
 from pathlib import Path
 
+from .contenders import Contender
 from .lab import reports_in
 
 
@@ -40,6 +41,11 @@ class Stencil(Collectives):
 class Accumulate(Collectives):
     def command(self, contender):
         return [contender.program("mpi-accumulate")]
+
+
+class Exchanges(Collectives):
+    def command(self, contender: Contender) -> list[str]:
+        return [contender.program("mpi-exchanges")]
 
 
 class Lammps:
@@ -104,6 +110,7 @@ PROGRAMS = {
     "stencil": Stencil,
     "collectives": Collectives,
     "accumulate": Accumulate,
+    "exchanges": Exchanges,
     "lammps": Lammps,
     "gromacs": Gromacs,
     "hpcc": Hpcc,

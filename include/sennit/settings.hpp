@@ -66,6 +66,8 @@ struct SENNIT_API Settings {
   std::size_t socket_bytes = 4 << 20;   ///< The size in bytes of socket buffer to ask the kernel for. It may give less.
   std::size_t mtu = 0;                  ///< The MTU in bytes, or 0 for that of the interface.
   bool offload = true;                  ///< Use segmentation and receive offload where the kernel has them.
+  bool bundles =
+      true;            ///< Send small packets for several processes of one machine to one of them, which hands them on.
   bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< How many descriptors each ring of the `direct` adapter holds.
   /// The most connections that one endpoint of `tcp` keeps open. It also keeps within a quarter of `ulimit -n`.

@@ -54,6 +54,10 @@ namespace sennit {
   X(packets_relayed, "packets forwarded for others")                                               \
   X(relay_refusals, "packets not forwarded or answered: over budget, or not allowed")              \
   X(dropped_envelopes, "envelopes that were damaged, forged, or relayed with detours off")         \
+  X(bundles_sent, "sends that took packets for several processes of one machine")                  \
+  X(packets_bundled, "packets in those bundles")                                                   \
+  X(packets_handed_on, "packets taken out of bundles, for this process or its neighbours")         \
+  X(packets_sent_on, "of those, packets for a process that slept or had no room")                  \
   X(packets_predicted, "small packets that were taken in by the short path") \
   X(offset_wraps, "packets in which the stream offset wrapped")                                    \
   X(hellos_repeated, "handshake packets sent again")                                               \

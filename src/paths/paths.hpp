@@ -60,6 +60,10 @@ class Paths {
   [[gnu::noinline]] void answered(const Address& peer, Time now);
   /// Whether the peer's bulk may come by several adapters, and so out of order.
   bool may_stripe(const Address& peer) const { return !peers_.empty() && peers_.has_several_pairs(peer); }
+  /// Whether the peer is reached at its own address, with ECN and offload.
+  bool is_plain(const Address& peer) const {
+    return (peers_.empty() || peers_.route(peer) == nullptr) && ecn_.allows(peer) && offload_.allows(peer);
+  }
   bool on_detour(const Address& peer) const { return peers_.path_to(peer).relayed; }
   /// When the peer last responded to a trial of the present search, or else when its path was last chosen.
   std::optional<Time> found_at(const Address& peer) const;

@@ -55,6 +55,8 @@ struct Options {
   /// Opens the memory in which this machine's processes share what they know of paths: `MachineNotes::kSharedWords`
   /// words, or none.
   std::function<std::span<std::uint64_t>()> open_path_notes{};
+  /// Opens the memory of the `link::Inboxes` of the endpoints that share `machine_memory`, or returns none.
+  std::function<std::span<std::uint64_t>()> open_inboxes{};
   std::optional<FixedPolicy> fixed_policy{};
   TraceEventObserver* observer = nullptr;
   /// The job's addresses, from which relays are chosen. If null, no detours are taken.

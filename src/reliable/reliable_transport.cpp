@@ -85,7 +85,10 @@ class ReliableTransport final : public Transport {
     return tx_scheduler_.run(now, moment, arrivals_flowing) || starter_.has_wanted() || can_send_unsent();
   }
 
-  void caller_left(Time now) override { tx_scheduler_.caller_left(now); }
+  void caller_left(Time now) override {
+    tx_scheduler_.caller_left(now);
+    carrier_.caller_left();
+  }
 
   [[gnu::flatten]] Time next_deadline() const override {
     if (starter_.has_wanted() || can_send_unsent()) return Time{};
@@ -93,7 +96,7 @@ class ReliableTransport final : public Transport {
   }
 
   int wait_descriptor() const override { return provider_.wait_descriptor(); }
-  bool prepare_to_sleep() override { return provider_.prepare_to_sleep(); }
+  bool prepare_to_sleep() override { return provider_.prepare_to_sleep() && carrier_.prepare_to_sleep(); }
 
   void memory_registered(ConstBytes range) override { records_.device_buffers().register_memory(range); }
   void memory_deregistered(ConstBytes range) override {
@@ -211,7 +214,8 @@ class ReliableTransport final : public Transport {
   }
 
   std::size_t read_arrivals(Time now) {
-    const std::size_t count = provider_.receive(arrivals_);
+    const std::size_t count =
+        carrier_.sort_in(arrivals_, provider_.receive(std::span(arrivals_).first(kArrivalsInSlice)), now);
     if (count != 0) sessions_.read_age_clock(now);
     return count;
   }
@@ -284,17 +288,18 @@ class ReliableTransport final : public Transport {
   LinkClient link_client_{options_, provider_, packet_builder_, paths_, pacer_, network_, statistics_};
   link::MachineLink link_{*machine_, link_client_, link_client_.link_options()};
   ProofOfLife proof_of_life_{liveness_, paths_, link_, pacer_};
+  Carrier carrier_{options_, sessions_, machine_->roster, packet_builder_, statistics_};
 
   // Sending.
+  Bundler bundler_{options_, carrier_, paths_, packet_builder_, statistics_};
   HelloSender hellos_{sessions_, proof_of_life_, pacer_, packet_builder_, paths_, options_.job_key};
   Transmitter transmitter_{client_, sessions_,      records_, packet_builder_, protection_,
                            paths_,  proof_of_life_, grants_,  statistics_,     tracer_};
   ShortPath short_path_{
       client_.record_handler(), sessions_, active_sessions_, network_,    liveness_,  pacer_, records_,
       packet_builder_,          paths_,    grants_,          ready_list_, statistics_};
-  TxScheduler tx_scheduler_{client_,     ready_list_, active_sessions_, transmitter_,
-                            short_path_, grants_,     packet_builder_,  records_.device_buffers(),
-                            network_,    statistics_, tracer_};
+  TxScheduler tx_scheduler_{client_, ready_list_,     active_sessions_,          transmitter_, short_path_, bundler_,
+                            grants_, packet_builder_, records_.device_buffers(), network_,     statistics_, tracer_};
 
   // The life of a session.
   Teardown teardown_{client_,  sessions_, active_sessions_, transmitter_, hellos_,
@@ -322,7 +327,7 @@ class ReliableTransport final : public Transport {
   Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_, handshake_,   exit_proofs_, paths_,
                                network_,  read_lag_,        link_,         link_client_, statistics_,  tracer_};
 
-  std::array<Arrival, kArrivalsInSlice> arrivals_;
+  std::array<Arrival, kArrivalsInSlice + Carrier::kMostLetters> arrivals_;
   bool more_may_have_arrived_ = false;
   /// How long the next `transmit` lets a due timer wait, because its ACK may be among the packets still unread.
   Duration timer_slack_{};

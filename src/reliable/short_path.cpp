@@ -11,7 +11,7 @@ namespace sennit::reliable {
   if (active == nullptr || !predicted(*active, now) || !wire::checksum_holds(packet)) return false;
   const wire::WholeTurn turn =
       wire::parse_whole_turn(packet, {active->in.reassembly.in_order(), active->out.sent(), wire::timestamp_of(now)});
-  const ConstBytes data = packet.subspan(wire::WholeTurn::kBytes);
+  const ConstBytes data = packet.subspan(turn.size_bytes());
   if (!active->in.predicts(turn) || !active->out.take_if_predicted(turn, now)) return false;
 
   ++statistics_.packets_received;
@@ -83,9 +83,9 @@ bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
 
   wire::WholeTurn turn{.offset = range.begin, .timestamp = out.sent_whole_turn(now)};
   active.in.describe(turn, grants_, now);
-  std::byte* to = packet_builder_.extend(wire::WholeTurn::kBytes + range.size());
+  std::byte* to = packet_builder_.extend(turn.size_bytes() + range.size());
   wire::write_whole_turn(to, active.ids.outgoing, turn, range.size(), active.session->packet_bytes, pacer_.crowd());
-  out.stream.copy_last(range.size(), to + wire::WholeTurn::kBytes);
+  out.stream.copy_last(range.size(), to + turn.size_bytes());
   packet_builder_.end_packet();
   packet_builder_.bind_to_envelope();
 

@@ -52,7 +52,8 @@ class ShortPath {
   }
   /// The stream bytes that fit in a short-path packet, leaving room for the envelope that some paths need.
   static std::size_t room_in_packet(const ActiveSession& active) {
-    return active.mtu.packet_bytes() - wire::WholeTurn::kBytes - wire::Envelope::kBytes;
+    return active.mtu.packet_bytes() - wire::WholeTurn::kBytes - active.in.own_inbox.size_bytes() -
+           wire::Envelope::kBytes;
   }
   void deliver(ActiveSession& active, ConstBytes data, Time now);
   /// Pulls records from the client until the unsent bytes would exceed `room`. Returns whether that took all that it

@@ -23,6 +23,7 @@ enum class Kind : std::uint8_t {
   exit_query,    ///< Asks the witness at a vacant address for an exit notice.
   envelope = 8,  ///< Belongs to the paths layer, and may hold a packet of any other kind.
   heartbeat,     ///< Belongs to the machine link.
+  bundle,        ///< A segment of a bundle, which holds session packets for the endpoints of one machine.
   survey = 11,   ///< Between `sennit top` and a machine.
 };
 

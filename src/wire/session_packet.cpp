@@ -24,8 +24,20 @@ constexpr unsigned kMoreSackBlocks = 0x10;
 constexpr unsigned kPaddedProbe = 0x20;
 constexpr unsigned kPaddedAnswer = 0x40;
 
+// In its second, beside the count of SACK blocks.
+constexpr unsigned kHasInbox = 0x80;
+
 constexpr std::size_t kBytesFromSentOn = 9;  // In the fixed part of an ACK frame.
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
+
+InboxName read_inbox(Reader& reader) {
+  return std::bit_cast<InboxName>(static_cast<std::uint32_t>(reader.get<InboxName::kBytes>()));
+}
+
+/// The bytes that the name of an inbox takes in the ACK frame that starts here.
+std::size_t inbox_bytes_in(const std::byte* frame) {
+  return (Reader(frame + 1).get<1>() & kHasInbox) != 0 ? InboxName::kBytes : 0;
+}
 
 bool parse_sack_blocks(Reader& reader, std::size_t count, Offset received, std::vector<Range>& ranges) {
   ranges.clear();
@@ -42,9 +54,9 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   if (out.data.size() < AckFrame::kFixedBytes) return false;
   Reader reader(out.data.data());
   const std::uint64_t flags = reader.get<1>();
-  const std::size_t range_count = reader.get<1>();
+  const std::size_t range_count = reader.get<1>() & ~kHasInbox, inbox_bytes = inbox_bytes_in(out.data.data());
   if (AckRequest(flags & kAckRequestMask) > AckRequest::reset) return false;
-  if (out.data.size() < AckFrame::kFixedBytes + range_count * AckFrame::kBytesPerSackBlock) return false;
+  if (out.data.size() < AckFrame::kFixedBytes + inbox_bytes + range_count * AckFrame::kBytesPerSackBlock) return false;
 
   AckFrame& ack = out.ack;
   ack.ack_request = AckRequest(flags & kAckRequestMask);
@@ -62,7 +74,9 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.sent = out.header.offset + reader.get<3>();
   ack.backlog = reader.get<4>();
   ack.crowd = std::bit_cast<Crowd>(static_cast<std::uint16_t>(reader.get<2>()));
-  if (!parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage)) return false;
+  ack.inbox = inbox_bytes != 0 ? read_inbox(reader) : InboxName{};
+  if (ack.inbox.size_bytes() != inbox_bytes || !parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage))
+    return false;
   ack.sack_blocks = storage;
   out.data = out.data.subspan(ack.size_bytes());
   if (!ack.padded_probe && !ack.padded_answer) return true;
@@ -98,7 +112,7 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   writer
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
               (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0))
-      .put<1>(ack.sack_blocks.size())
+      .put<1>(ack.sack_blocks.size() | (ack.inbox ? kHasInbox : 0))
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
       .put<kTimestampBytes>(ack.echo.value_or(0))
@@ -108,15 +122,18 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
       .put_clamped<3>(ack.sent - offset)
       .put_clamped<4>(ack.backlog)
       .put<2>(std::bit_cast<std::uint16_t>(ack.crowd));
+  if (ack.inbox) writer.put<InboxName::kBytes>(std::bit_cast<std::uint32_t>(ack.inbox));
   for (const Range& range : ack.sack_blocks) writer.put<3>(range.begin - ack.cumulative_ack).put<3>(range.size());
 }
 
 bool is_whole_turn(ConstBytes packet) {
   if (packet.size() < WholeTurn::kBytes) return false;
   Reader frame(&packet[Header::kBytes]), writers_stream(&packet[WholeTurn::kBytes - kBytesFromSentOn]);
+  const std::size_t inbox_bytes = inbox_bytes_in(&packet[Header::kBytes]);
   return Reader(&packet[kPrefixBytes - 1]).get<1>() == (unsigned(Kind::session) | kHasAck) &&
-         frame.get<2>() == kHasEcho && writers_stream.get<3>() == packet.size() - WholeTurn::kBytes &&
-         writers_stream.get<4>() == 0;
+         (frame.get<2>() & ~(kHasInbox << 8)) == kHasEcho &&
+         writers_stream.get<3>() + WholeTurn::kBytes + inbox_bytes == packet.size() && writers_stream.get<4>() == 0 &&
+         (inbox_bytes == 0 || load<std::uint32_t>(&packet[WholeTurn::kBytes]) != 0);
 }
 
 WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
@@ -128,6 +145,7 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   turn.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   turn.limit = turn.cumulative_ack + reader.get<3>();
   turn.echo = widen_own_timestamp(reader.get<kTimestampBytes>(), expected.now);
+  if (inbox_bytes_in(&packet[Header::kBytes]) != 0) turn.inbox = load<InboxName>(&packet[WholeTurn::kBytes]);
   return turn;
 }
 
@@ -136,6 +154,7 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   write_header(to, {.session_id = session_id, .offset = turn.offset, .timestamp = turn.timestamp, .has_ack = true});
   AckFrame ack;
   ack.crowd = crowd;
+  ack.inbox = turn.inbox;
   ack.cumulative_ack = turn.cumulative_ack;
   ack.limit = turn.limit;
   ack.echo = turn.echo;

@@ -67,6 +67,26 @@ class Crowd {
   std::array<std::uint8_t, 2> roots_{};
 };
 
+/// Names the inbox through which an endpoint takes packets that came in a bundle, or none. Endpoints at one IP address
+/// that have the same `group` can hand packets on to each other.
+class InboxName {
+ public:
+  static constexpr std::size_t kBytes = 4;
+  static constexpr std::uint32_t kMostGroup = (1 << 24) - 1;
+
+  InboxName() = default;
+  InboxName(std::uint32_t group, std::uint8_t slot) : bits_(group << 8 | slot) {}
+
+  explicit operator bool() const { return bits_ != 0; }
+  std::uint32_t group() const { return bits_ >> 8; }
+  std::uint8_t slot() const { return static_cast<std::uint8_t>(bits_); }
+  /// The bytes that it adds to an ACK frame.
+  std::size_t size_bytes() const { return bits_ != 0 ? kBytes : 0; }
+
+ private:
+  std::uint32_t bits_ = 0;
+};
+
 struct AckFrame {
   static constexpr std::size_t kFixedBytes = 32;
   static constexpr std::size_t kBytesPerSackBlock = 6;
@@ -78,6 +98,7 @@ struct AckFrame {
   bool padded_probe = false;   ///< Whether the frame is a keepalive that asks for a padded answer.
   bool padded_answer = false;  ///< Whether the frame answers a padded probe.
   Crowd crowd;
+  InboxName inbox;  ///< The writer's.
 
   // About the reader's stream.
   Offset cumulative_ack = 0;           ///< The offset before which all of the reader's stream has arrived.
@@ -96,7 +117,7 @@ struct AckFrame {
   Offset sent = 0;
   std::uint64_t backlog = 0;  ///< The bytes that the writer has yet to send, beyond the offset `sent`.
 
-  std::size_t size_bytes() const { return kFixedBytes + sack_blocks.size() * kBytesPerSackBlock; }
+  std::size_t size_bytes() const { return kFixedBytes + inbox.size_bytes() + sack_blocks.size() * kBytesPerSackBlock; }
 };
 
 /// Writes a packet's header, except for the checksum, which is added when the packet is complete.
@@ -132,6 +153,10 @@ struct WholeTurn {
   Timestamp echo = 0;
   /// As in `AckFrame`. They are written to a packet, but the short path does not read them.
   Duration ack_delay{}, reordering{};
+  InboxName inbox{};
+
+  /// The bytes before the data.
+  std::size_t size_bytes() const { return kBytes + inbox.size_bytes(); }
 };
 
 bool is_whole_turn(ConstBytes packet);

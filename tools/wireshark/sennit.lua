@@ -7,10 +7,10 @@ local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO, DISMISSAL, EXIT_NOTICE, EXIT_QUERY, ENVELOPE, HEARTBEAT = 0, 1, 4, 6, 7, 8, 9
-local EXIT_BYTES = 61
+local EXIT_BYTES, BUNDLE, HAS_INBOX = 61, 10, 0x80
 
 local KINDS = { [0] = "session", "hello", "no-session", "refusal", "dismissal", "translated", [EXIT_NOTICE] = "exit notice",
-  [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope", [HEARTBEAT] = "heartbeat", [11] = "survey" }
+  [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope", [HEARTBEAT] = "heartbeat", [BUNDLE] = "bundle", [11] = "survey" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }
@@ -116,6 +116,7 @@ local exit_steps = compile("exit.", EXIT_LAYOUT)
 local heartbeat_steps = compile("heartbeat.", HEARTBEAT_LAYOUT)
 local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
+local inbox_steps = compile("inbox.", "slot:1 group:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "nothing_taken", "padded", "introduction" })
 local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission", "has_hello", "filler" })
 local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer" })
@@ -243,6 +244,7 @@ local function add_control(tree, packet, summary)
   add_flags(item, control_flags, first)
   local at, values = add_fields(item, control_steps, packet, HEADER_BYTES + 1)
   local ranges = values.ranges:tonumber()
+  if has(ranges, HAS_INBOX) then at, ranges = add_fields(item, inbox_steps, packet, at), ranges - HAS_INBOX end
   for _ = 1, ranges do at = at and add_fields(item, range_steps, packet, at) end
   if at and has(first:uint(), 0x60) then -- Padding follows, after its size.
     at = at + 2 <= packet:len() and at + 2 + packet(at, 2):le_uint()
@@ -306,6 +308,7 @@ local function add_packet(root, packet, pinfo, state)
   if kind == EXIT_QUERY then sound = packet:len() == EXIT_BYTES end
   if kind == EXIT_NOTICE then sound = packet:len() == EXIT_BYTES and add_fields(tree, exit_steps, packet, PREFIX_BYTES) end
   if kind == ENVELOPE then sound = add_envelope(tree, packet, summary) end
+  if kind == BUNDLE then sound = true end -- Its packets are masked, so they are left undecoded.
   if kind == HEARTBEAT then
     summary[2] = HEARTBEAT_PURPOSES[purpose_of(packet)]
     sound = summary[2] and add_fields(tree, heartbeat_steps, packet, PREFIX_BYTES)

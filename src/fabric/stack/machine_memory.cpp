@@ -72,7 +72,7 @@ std::pair<Segment, int> find(std::uint64_t name, std::size_t size) {
 }
 
 Segment propose(std::uint64_t name, std::size_t size) {
-  const int id = shmget(IPC_PRIVATE, size, kOnlyOwner);
+  const int id = shmget(IPC_PRIVATE, size, kOnlyOwner | SHM_NORESERVE);
   if (id < 0) return nullptr;
   Segment segment = attach(id);
   shmctl(id, IPC_RMID, nullptr);
@@ -120,7 +120,9 @@ MachineMemory::MachineMemory(std::uint64_t topic, std::size_t words) : words_(wo
   const std::uint64_t name = (mix(mix(topic + network) + clock) | 1ULL << 63) & ~kProposed;
   const ForksHeldOff held_off;
   segment_ = find_or_make(name, size_for(name, words)).release();
-  if (segment_ != nullptr) madvise(segment_, size_for(name, words), MADV_DONTFORK);
+  if (segment_ == nullptr) return;
+  // Most pages are never used, and a core dump would allocate them all.
+  for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP}) madvise(segment_, size_for(name, words), advice);
 }
 
 MachineMemory::~MachineMemory() {

@@ -10,6 +10,7 @@
 #include "base/replaced_incarnations.hpp"
 #include "base/try_allocating.hpp"
 #include "base/uncancelable.hpp"
+#include "link/inboxes.hpp"
 #include "link/machine_state.hpp"
 #include "paths/machine_notes.hpp"
 #include "reliable/reliable_transport.hpp"
@@ -133,6 +134,7 @@ void Stack::open_datagrams() {
       .epoch = port_.epoch(),
       .machine_memory = open_machine_state(),
       .open_path_notes = [this] { return open_path_notes(); },
+      .open_inboxes = [this] { return open_inboxes(); },
       .observer = &observer_,
       .directory = peers_.get(),
       .interfaces = interfaces_of(port_.provider()->adapters()),
@@ -212,11 +214,22 @@ std::span<std::uint64_t> Stack::open_path_notes() {
 }
 
 // An endpoint cannot answer for one that another provider serves.
+std::uint64_t Stack::machine_topic() const {
+  return MachineMemory::topic_of(port_.key(), port_.address(), port_.settings().peer_timeout) ^
+         port_.key().derive(port_.provider_name());
+}
+
 std::span<std::uint64_t> Stack::open_machine_state() {
-  const std::uint64_t topic = MachineMemory::topic_of(port_.key(), port_.address(), port_.settings().peer_timeout);
-  machine_state_ = peers_->domain().fabric->machine_memory(topic ^ port_.key().derive(port_.provider_name()),
-                                                           link::MachineState::words());
+  machine_state_ = peers_->domain().fabric->machine_memory(machine_topic(), link::MachineState::words());
   return machine_state_->words();
+}
+
+// The library's own endpoints send too little to gain. Over `tcp` a bundle would need connections to the neighbours.
+std::span<std::uint64_t> Stack::open_inboxes() {
+  if (port_.epoch() == kLibraryEpoch || (port_.provider_name() != "udp" && port_.provider_name() != "direct"))
+    return {};
+  if (!inboxes_) inboxes_.emplace(machine_topic() ^ port_.key().derive("inboxes 1"), link::Inboxes::words());
+  return inboxes_->words();
 }
 
 void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost) {

@@ -117,7 +117,9 @@ class Stack {
   void met_obstacle(const Address& peer, Obstacle obstacle);
   void register_with_witnesses();
   std::span<std::uint64_t> open_path_notes();
+  std::uint64_t machine_topic() const;
   std::span<std::uint64_t> open_machine_state();
+  std::span<std::uint64_t> open_inboxes();
   void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
   std::size_t lingering_peers() const;
   void count_drops();
@@ -141,7 +143,7 @@ class Stack {
   std::map<PeerIndex, std::uint64_t> successors_;     ///< `Restart::successor` of the last restart at each address.
   std::optional<Registration> registration_;
   std::shared_ptr<const MachineMemory> machine_state_;
-  std::optional<MachineMemory> path_notes_;
+  std::optional<MachineMemory> path_notes_, inboxes_;
   Surveyor surveyor_{*this};
   std::unique_ptr<shm::LocalTransport> shm_;
   std::unique_ptr<Transport> datagrams_;

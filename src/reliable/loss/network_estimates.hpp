@@ -37,6 +37,10 @@ class NetworkEstimates {
     lossy_until_packet_ = clock_.now() + kPacketsOfRecentLoss;
     ack_latency_.lost();
   }
+  /// What `forget_losses_since` needs to go back to this moment.
+  std::uint64_t loss_mark() const { return lossy_until_packet_; }
+  /// Call when a packet that was taken for lost has come after all.
+  void forget_losses_since(std::uint64_t mark) { lossy_until_packet_ = std::min(lossy_until_packet_, mark); }
   /// Whether a packet was lost within the last `kPacketsOfRecentLoss` packets.
   bool lossy() const { return clock_.now() < lossy_until_packet_; }
   /// Takes congestion control's latest estimate of the fraction of packets that are lost at random.

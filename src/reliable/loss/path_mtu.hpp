@@ -29,9 +29,11 @@ class PathMtu {
   /// Starts a session with packets of `packet_bytes`, of which `overhead_bytes` are header and trailer.
   void start(std::uint16_t packet_bytes, std::size_t overhead_bytes) {
     packet_bytes_ = packet_bytes;
-    overhead_bytes_ = static_cast<std::uint16_t>(overhead_bytes);
+    overhead_bytes_ = static_cast<std::uint8_t>(overhead_bytes);
   }
   void limit(std::uint16_t most_bytes) { packet_bytes_ = std::min(packet_bytes_, most_bytes); }
+  /// Makes packets smaller by so many bytes until the next call, so that they fit in a bundle.
+  void reserve(std::uint8_t bytes) { reserved_bytes_ = bytes; }
 
   /// Call whenever a timer of the session is due. Its oldest unacknowledged byte has been so for `stuck`, and has been
   /// retransmitted `failures` times. Packets that have been small for long enough grow back to `agreed_bytes`.
@@ -41,9 +43,9 @@ class PathMtu {
   void shrink(int failures, std::optional<std::size_t> known_bytes, Time now);
 
   /// The size of a full packet: what the two ends agreed on, or less while larger packets have been vanishing.
-  std::uint16_t packet_bytes() const { return packet_bytes_; }
+  std::uint16_t packet_bytes() const { return packet_bytes_ - reserved_bytes_; }
   /// The bytes that a full packet has left after its header and trailer.
-  std::size_t payload() const { return packet_bytes_ - overhead_bytes_; }
+  std::size_t payload() const { return packet_bytes() - overhead_bytes_; }
   /// The stream bytes that fit in one packet together with an ACK frame that has no SACK blocks.
   std::size_t lone_payload() const { return payload() - wire::AckFrame::kFixedBytes; }
   /// When packets that have shrunk may grow back. In the past if they have not shrunk.
@@ -54,7 +56,7 @@ class PathMtu {
   /// How often the stuck byte had been retransmitted when packets last shrank. Only later failures count at this size.
   int failures_at_last_shrink_ = 0;
   std::uint16_t packet_bytes_ = 0;
-  std::uint16_t overhead_bytes_ = 0;
+  std::uint8_t overhead_bytes_ = 0, reserved_bytes_ = 0;
 };
 
 }  // namespace sennit::reliable

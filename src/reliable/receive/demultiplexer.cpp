@@ -1,5 +1,6 @@
 #include "reliable/receive/demultiplexer.hpp"
 
+#include "wire/bundle.hpp"
 #include "wire/survey.hpp"
 
 namespace sennit::reliable {
@@ -32,6 +33,7 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
     Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
     rest = rest.subspan(packet.size());
     ++statistics_.packets_received;
+    if (wire::is_segment(packet)) continue;  // The carrier has handed its packets on, ours too.
     const Address* from = &arrival.from;
     const std::size_t arrived_bytes = packet.size();
     if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {

@@ -95,6 +95,8 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
 
   if (kept == Reassembly::Kept::duplicate) {
     ++rx_.statistics_.dropped_duplicate;
+    if (!packet.header.retransmission && active_.in.own_inbox)
+      active_.in.repair_undo.came_late(timestamp, rx_.network_);
     if (!packet.header.retransmission) active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
   } else if (kept == Reassembly::Kept::no_room) {
     ++rx_.statistics_.dropped_no_room;
@@ -108,6 +110,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
   } else if (packet.header.retransmission) {
     if (active_.in.widen_gap(highest, offset + packet.data.size()) != 0) ++sample_.repaired_tails;
     sample_.filled_gap = true;
+    active_.in.repair_undo.repaired(timestamp, rx_.network_);
     rx_.network_.saw_loss();
     active_.in.saw_gap_repaired();
   } else if (offset < highest) {

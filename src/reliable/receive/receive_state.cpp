@@ -18,8 +18,9 @@ constexpr int kLevelOfStall = 3;
 // seems not to hear it, it gets smaller still.
 constexpr std::size_t kMostSackBlocks = 60;
 constexpr std::size_t kFewSackBlocks = 4;
-static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBytes + AckFrame::kPaddingSizeBytes +
-                  kMostSackBlocks * AckFrame::kBytesPerSackBlock + wire::Cipher::kTrailerBytes <
+static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBytes + wire::InboxName::kBytes +
+                  AckFrame::kPaddingSizeBytes + kMostSackBlocks * AckFrame::kBytesPerSackBlock +
+                  wire::Cipher::kTrailerBytes <
               ProviderLimits::least_packet_bytes);
 
 }  // namespace
@@ -57,6 +58,7 @@ bool ReceiveState::is_newest_ack(wire::Timestamp timestamp) {
 }
 
 void ReceiveState::take(const AckFrame& ack) {
+  peer_inbox = ack.inbox;
   credit.demand = ack.sent + ack.backlog;
   credit.limit = std::max(credit.limit, std::min(ack.sent, reassembly.in_order() + kMaxWindow));
 }
@@ -111,7 +113,7 @@ std::span<const wire::Range> ReceiveState::blocks_to_report(bool brief) const {
 }
 
 std::size_t ReceiveState::ack_bytes(bool brief) const {
-  return AckFrame{.sack_blocks = blocks_to_report(brief)}.size_bytes();
+  return AckFrame{.inbox = own_inbox, .sack_blocks = blocks_to_report(brief)}.size_bytes();
 }
 
 void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, bool brief, Time now) {
@@ -122,6 +124,7 @@ void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, bool br
   ack.echo = timestamp_;
   ack.ack_delay = timestamp_ ? std::max(now - timestamp_arrived_, Duration::zero()) : Duration::zero();
   ack.reordering = reordering_;
+  ack.inbox = own_inbox;
   acks.sent();
 }
 
@@ -133,6 +136,7 @@ bool ReceiveState::predicts(const wire::WholeTurn& turn) const {
 void ReceiveState::take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived) {
   *timestamp_ = ack_timestamp_ = wire::widen_peer_timestamp(turn.timestamp, *timestamp_);
   timestamp_arrived_ = arrived;
+  peer_inbox = turn.inbox;
   reassembly.pass(data_bytes);
   credit.arrived = credit.demand = reassembly.in_order();
   credit.ceiling = credit.arrived + kMaxWindow;
@@ -146,6 +150,7 @@ void ReceiveState::describe(wire::WholeTurn& turn, const GrantScheduler& grants,
   turn.echo = *timestamp_;
   turn.ack_delay = std::max(now - timestamp_arrived_, Duration::zero());
   turn.reordering = reordering_;
+  turn.inbox = own_inbox;
   acks.sent();
 }
 

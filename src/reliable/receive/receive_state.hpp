@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "reliable/bundles/repair_undo.hpp"
 #include "reliable/congestion/congestion_control.hpp"
 #include "reliable/congestion/lossy_sender.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
@@ -38,6 +39,9 @@ class ReceiveState {
   std::unique_ptr<CongestionControl> own_control;  ///< Null unless the sender loses far more than the others.
   /// Whether the peer may send this stream over several adapters, so that gaps need not mean loss.
   bool striped = false;
+  /// The inbox that our ACK frames name, and the one that the peer's newest has named.
+  wire::InboxName own_inbox, peer_inbox;
+  RepairUndo repair_undo;
 
   /// Notes the truncated timestamp of a packet of the peer's, and returns it widened to 64 bits.
   wire::Timestamp saw_timestamp(wire::Timestamp short_timestamp, Time arrived);

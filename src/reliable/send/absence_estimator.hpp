@@ -16,7 +16,7 @@
 #include <utility>
 
 #include "transport/transport.hpp"
-
+#include "reliable/bundles/x.hpp"
 namespace sennit::reliable {
 
 class AbsenceEstimator {
@@ -48,7 +48,7 @@ class AbsenceEstimator {
     if (moment == Moment::posting && new_posts != 0) {
       settle_last_post(true);
       posts_in_run_ = std::min<std::size_t>(posts_in_run_ + new_posts, kLongestRun);
-      place_ = last_post_ = &after_post_[receives][posts_in_run_ - 1];
+      place_ = last_post_ = &after_post_[XV("XP",0) ? 0 : receives][posts_in_run_ - 1];
     } else if (place_ == nullptr) {
       place_ = &otherwise_[receives][std::min<std::size_t>(state.awaited_sends, kCounts - 1)];
     }
@@ -72,7 +72,7 @@ class AbsenceEstimator {
   void came_back(Time now) {
     if (left_at_ == kNever) return;
     const Duration absence = std::min(now - std::exchange(left_at_, kNever), kLongest);
-    place_->absence += (absence - place_->absence) / (absence > place_->absence ? kRise : kDecay);
+    place_->absence += (absence - place_->absence) / (absence > place_->absence ? kRise : XV("XD",8));
     place_ = nullptr;
     if (absence == kLongest) posts_in_run_ = 0;
   }

@@ -30,6 +30,7 @@ Coalescing::Plan Coalescing::leaving(const CallerState& state, Moment moment, st
     const Duration delay = now - first_post_at_ + estimate.absence;
     if (worth_waiting && delay < time_to_send(posts_held_ + 1, bytes_held_)) return Plan::hold_everything;
   }
+  if (moment == Moment::posting && sends != 0) ++xc[!estimate.posted ? (estimate.absence < time_to_send(sends) ? 15 : 12) : posts_held_ == 0 ? (estimate.posts_again ? 11 : 9) : estimate.posts_again ? 11 : 10];
   posts_held_ = 0;
   return estimate.absence < time_to_send(sends) ? Plan::hold_acks : Plan::send_all;
 }

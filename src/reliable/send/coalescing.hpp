@@ -53,6 +53,7 @@ class AckHold {
  public:
   /// Notes that an acknowledgement is being held back from now on, unless an earlier one already is.
   void begin(Time now) { since_ = std::min(since_, now); }
+  Duration age(Time now) const { return now - since_; }
   void end() { since_ = kNever; }
   bool may_last(Time now) const { return now - since_ < Coalescing::kLongestHold; }
 

@@ -7,7 +7,7 @@
 #include "providers/burst_cutter.hpp"
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
-
+#include "reliable/bundles/x.hpp"
 namespace sennit::reliable {
 namespace {
 
@@ -209,11 +209,23 @@ void PacketBuilder::append(ConstBytes bytes) {
 
 bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes packet) {
   if (departure.envelope.size() + packet.size() > limits_.packet_bytes) return true;
-  if (!begin_packet(departure, limits_.packet_bytes)) return false;
+  return add_copy(departure, limits_.packet_bytes, packet);
+}
+
+bool PacketBuilder::add_copy(const paths::Departure& departure, std::size_t packet_bytes, ConstBytes packet) {
+  if (!begin_packet(departure, packet_bytes)) return false;
   if (!packet.empty()) add_plain(packet);
   end_plain_packet();
   bind_to_envelope();
   return true;
+}
+
+Burst PacketBuilder::burst_at(std::size_t index) const {
+  const Draft& draft = waiting_[index];
+  const std::size_t end = index + 1 < waiting_.size() ? waiting_[index + 1].first_piece : pieces_.size();
+  return {draft.to,           {&pieces_[draft.first_piece], end - draft.first_piece},
+          draft.packet_bytes, draft.flow,
+          draft.adapter,      draft.ecn};
 }
 
 [[gnu::flatten]] bool PacketBuilder::offer() {
@@ -221,17 +233,9 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
   while (!waiting_.empty() && accepted_ - finished_ < limits_.send_depth) {
     offered_.clear();
     const std::size_t count = std::min<std::size_t>(waiting_.size(), limits_.send_depth - (accepted_ - finished_));
-    for (std::size_t i = 0; i < count; ++i) {
-      const Draft& draft = waiting_[i];
-      const std::size_t end = i + 1 < waiting_.size() ? waiting_[i + 1].first_piece : pieces_.size();
-      offered_.push_back({draft.to,
-                          {&pieces_[draft.first_piece], end - draft.first_piece},
-                          draft.packet_bytes,
-                          draft.flow,
-                          draft.adapter,
-                          draft.ecn});
-    }
+    for (std::size_t i = 0; i < count; ++i) offered_.push_back(burst_at(i));
     const std::size_t taken = provider_.send(offered_);
+    xc[0]+=taken;
     retire(taken);
     if (taken < count) break;
   }

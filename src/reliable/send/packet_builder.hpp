@@ -65,6 +65,28 @@ class PacketBuilder {
   void bind_to_envelope();
   /// Sends a finished packet, or returns false if there is no room. One that is too large is dropped.
   bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
+  /// Adds a finished packet to a burst of packets of `packet_bytes`, or returns false if there is no room.
+  bool add_copy(const paths::Departure& departure, std::size_t packet_bytes, ConstBytes packet);
+
+  /// Makes the next packet start a burst of its own, and returns the ticket for `take_back`.
+  Ticket begin_apart() {
+    if (!waiting_.empty()) waiting_.back().most_packets = waiting_.back().packets;
+    return ticket();
+  }
+  /// Calls `visit(burst)` for each waiting burst that was built since the ticket, and forgets them. It does nothing if
+  /// they have over `most_bytes`, or a packet has been refused. No ticket may have been taken in between.
+  template <class Visit>
+  void take_back(Ticket since, std::size_t most_bytes, Visit visit) {
+    const std::size_t first = since - std::min(since, accepted_);
+    std::size_t bytes = 0;
+    for (std::size_t i = first; i < waiting_.size(); ++i) bytes += waiting_[i].bytes;
+    if (bytes == 0 || bytes > most_bytes || full()) return;
+    for (std::size_t i = first; i < waiting_.size(); ++i) visit(burst_at(i));
+    head_ = waiting_[first].staging_start;
+    waiting_bytes_ -= bytes;
+    pieces_.resize(waiting_[first].first_piece);
+    waiting_.resize(first);
+  }
 
   /// Offers the waiting bursts to the provider. Returns whether it took them all, and there is room for more.
   bool flush() { return idle() ? !full() : offer(); }
@@ -92,6 +114,7 @@ class PacketBuilder {
     std::size_t staging_start;
   };
 
+  Burst burst_at(std::size_t index) const;
   bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);

@@ -204,14 +204,19 @@ bool SendState::take_if_predicted(const wire::WholeTurn& turn, Time now) {
 }
 
 void SendState::detect_lost(Time now) {
-  const Duration reordering_window = reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4;
+  Duration reordering_window = reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4;
+  // A carrier is one more queue, which what goes directly does not pass. Only while nothing is being lost is that the
+  // likelier cause of a gap.
+  if (stream.acknowledged() < bundled_end_ && !network_->lossy())
+    reordering_window += rtt_.pto() + kLeastSkew + network_->ack_allowance();
   const auto first_lost = [this] { return loss_detector.has_losses() ? loss_detector.first_loss().begin : sent_; };
   const wire::Offset first_lost_before = first_lost();
   // In a striped session, the reordering that the peer reports is the skew between the lanes.
   loss_time_ = loss_detector.striped() ? loss_detector.detect_lost(now, {}, reordering_window + rtt_.pto() + kLeastSkew)
                                        : loss_detector.detect_lost(now, reordering_window);
   // A retransmission that is lost counts too, or none would for as long as later bytes wait for theirs.
-  if (first_lost() < first_lost_before) network_->saw_loss();
+  // Whether a bundle was lost or only held up, its receivers alone find out.
+  if (first_lost() < first_lost_before && first_lost() >= bundled_end_) network_->saw_loss();
 }
 
 void SendState::declare_tail_lost(std::size_t most_bytes, Time sent_by) {

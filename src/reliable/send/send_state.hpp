@@ -67,6 +67,13 @@ class SendState {
   /// Declares all that is in flight lost, if it is at most `most_bytes` and had left by `sent_by`.
   void declare_tail_lost(std::size_t most_bytes, Time sent_by);
 
+  /// Call when the latest turn has left in a bundle, so that it may overtake other turns, or be overtaken.
+  void sent_in_bundle() { bundled_end_ = sent_; }
+  /// Whether bytes must be sent again that a bundle may have lost, or whose repair it has put off.
+  bool must_repair_bundle() const { return must_retransmit() && loss_detector.first_loss().begin < bundled_end_; }
+  /// Whether the probe timeout has expired since the peer last answered.
+  bool is_overdue() const { return probe_.level() != 0; }
+
   // For the short path.
 
   /// Whether the short path may send up to `bytes` of new data: nothing is lost or awaited, and the grant allows it.
@@ -120,6 +127,8 @@ class SendState {
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;
   wire::Offset told_demand_ = 0;
+  wire::Offset bundled_end_ =
+      0;  ///< The offset up to which the stream had been sent when a turn last left in a bundle.
   /// How many bytes may be retransmitted until the next ACK refills this. Any remainder is enough for a whole packet.
   std::uint64_t may_retransmit_ = 0;
   wire::Timestamp timestamp_ = 0;  ///< The timestamp of our latest transmission. Each new one is higher.

@@ -1,5 +1,5 @@
 #include "reliable/send/tx_scheduler.hpp"
-
+#include "reliable/bundles/x.hpp"
 namespace sennit::reliable {
 namespace {
 
@@ -20,9 +20,21 @@ std::size_t packets_in_turn(const ActiveSession& active) {
 }  // namespace
 
 Coalescing::Plan TxScheduler::make_plan(Time now, Moment moment, bool arrivals_flowing) {
+  static Time flowed;
+  if (arrivals_flowing) flowed = now;
+  else if (moment == Moment::waiting && now - flowed < std::chrono::microseconds(XV("XQ",0)) && !ready_list_.empty() && client_.caller_state().receives != 0) arrivals_flowing = true;
+  if (moment == Moment::waiting && XV("XH",0) && !ready_list_.empty() && client_.caller_state().receives != 0) {
+    const ActiveSession* held = ready_list_.first_held();
+    if (!held || held->ack_hold.age(now) < std::chrono::microseconds(XV("XH",0))) arrivals_flowing = true;
+  }
   if (moment == Moment::waiting) return coalescing_.waiting(arrivals_flowing || ready_list_.has_bulk());
-  const std::size_t sends = ready_list_.small() + kSendsInBurst * ready_list_.large();
-  return coalescing_.leaving(client_.caller_state(), moment, sends, now);
+  const std::size_t small = ready_list_.small();
+  const long k = XV("XK",0);
+  const std::size_t sends = (k && k < 3 && small >= 2 && statistics_.bundles_sent != 0 ? 2 - k : small) + kSendsInBurst * ready_list_.large();
+  const CallerState state = client_.caller_state();
+  const Coalescing::Plan plan = coalescing_.leaving(state, moment, sends, now);
+  if (k >= 3 && plan == Coalescing::Plan::hold_acks && moment == Moment::returning && state.receives == 0 && small >= 2 && statistics_.bundles_sent != 0) return Coalescing::Plan::send_all;
+  return plan;
 }
 
 bool TxScheduler::idle() const {
@@ -40,6 +52,8 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   // Under heavy loss most packets draw a probe, and the acknowledgement is what the sender is waiting for.
   holding_acks_ = plan == Plan::hold_acks && !network_.high_random_loss();
   const ActiveSession* held = ready_list_.first_held();
+  const long before=xc[0];
+  xc[4]+=network_.lossy(); ++xc[5];
   const bool keeps_holding = held && holding_acks_ && moment == Moment::posting && held->ack_hold.may_last(now);
   if (!keeps_holding) ready_list_.release_held();
   if (!grants_.idle()) issue_grants(now);
@@ -47,9 +61,10 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
   const std::uint64_t packets_sent = statistics_.packets_sent;
   if (!jammed_) moved_at_ = now;
-  if (!jammed_ || packet_builder_.flush()) serve_ready_list(now);
-  jammed_ = !packet_builder_.flush();
+  if (!jammed_ || flush()) serve_ready_list(now);
+  jammed_ = !flush();
 
+  xc[6+int(moment)]+=xc[0]-before;
   device_buffers_.settle();
   retry_at_ = kNever;
   if (jammed_ || device_buffers_.waiting()) [[unlikely]] {
@@ -63,8 +78,11 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
 }
 
 void TxScheduler::serve_ready_list(Time now) {
-  for (int i = 0; i < kPeersInSlice && ready_list_.has_quick() && has_room(); ++i)
+  // The turns that share bundles cost little each, and the more of them there are, the fewer sends.
+  for (std::size_t i = 0;
+       i < kPeersInSlice + bundler_.turns() && ready_list_.has_quick() && has_room() && !bundler_.full(); ++i)
     serve_quick(*ready_list_.next_quick(), now);
+  if (!bundler_.flush()) return;
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kPeersInSlice && ready_list_.has_bulk() && (i == 0 ? !packet_builder_.full() : has_room()); ++i) {
     ActiveSession& active = *ready_list_.next_bulk();
@@ -75,6 +93,11 @@ void TxScheduler::serve_ready_list(Time now) {
 Time TxScheduler::next_deadline() const {
   const bool has_work = !ready_list_.empty() || !packet_builder_.empty();
   return has_work && !jammed_ ? Time{} : std::min(retry_at_, grants_.next_deadline());
+}
+
+bool TxScheduler::flush() {
+  const bool has_all = bundler_.flush();
+  return packet_builder_.flush() && has_all;
 }
 
 bool TxScheduler::has_room() const { return !packet_builder_.full() && packet_builder_.waiting_bytes() < kSliceBytes; }
@@ -105,18 +128,25 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   const std::size_t payload = active.mtu.payload();
   if (!pushed && acks_can_wait(active, backlog, now)) {
     ready_list_.hold(active);
+  } else if ((ready_list_.has_quick() || bundler_.turns() != 0) && !(XV("XL",0) && network_.lossy()) && bundler_.suits(active, backlog.bytes, now)) {
+    bundler_.collect(active, [&] { give_quick_turn(active, backlog, Bundler::kMostTurnBytes / payload + 2, now); });
   } else if (backlog.bytes <= kQuickPackets * payload) {
-    if (backlog.reply_bytes >= payload && !grants_.incast()) {
-      active.in.invite(backlog.reply_bytes, grants_);
-      issue_grants(now);
-    }
-    active.ack_hold.end();
-    if (!short_path_.send(active, backlog.bytes, now)) give_turn(active, kQuickPackets + 1, now);
+    give_quick_turn(active, backlog, kQuickPackets + 1, now);
   } else if (ready_list_.is_next(active) || !urgent) {
     ready_list_.add_bulk(active);
   } else {
     give_turn(active, 0, now);
   }
+}
+
+void TxScheduler::give_quick_turn(ActiveSession& active, const Backlog& backlog, std::size_t most_packets, Time now) {
+  if (backlog.reply_bytes >= active.mtu.payload() && !grants_.incast()) {
+    active.in.invite(backlog.reply_bytes, grants_);
+    issue_grants(now);
+  }
+  active.ack_hold.end();
+  bundler_.prepare(active, now);
+  if (!short_path_.send(active, backlog.bytes, now)) give_turn(active, most_packets, now);
 }
 
 bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const {
@@ -128,6 +158,7 @@ bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, T
 [[gnu::flatten]] void TxScheduler::give_turn(ActiveSession& active, std::size_t most_packets, Time now) {
   if (!active.session->usable()) return;
   active.ack_hold.end();
+  bundler_.prepare(active, now);
   if (transmitter_.run(active, most_packets, now)) ready_list_.add_bulk(active);
   active_sessions_.arm(active, now);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reliable/bundles/bundler.hpp"
 #include "reliable/send/transmitter.hpp"
 #include "reliable/short_path.hpp"
 
@@ -10,13 +11,14 @@ namespace sennit::reliable {
 class TxScheduler {
  public:
   TxScheduler(TransportClient& client, ReadyList& ready_list, ActiveSessions& active_sessions, Transmitter& transmitter,
-              ShortPath& short_path, GrantScheduler& grants, PacketBuilder& packet_builder,
+              ShortPath& short_path, Bundler& bundler, GrantScheduler& grants, PacketBuilder& packet_builder,
               DeviceBuffers& device_buffers, const NetworkEstimates& network, Statistics& statistics, Tracer tracer)
       : client_(client),
         ready_list_(ready_list),
         active_sessions_(active_sessions),
         transmitter_(transmitter),
         short_path_(short_path),
+        bundler_(bundler),
         grants_(grants),
         packet_builder_(packet_builder),
         device_buffers_(device_buffers),
@@ -43,16 +45,20 @@ class TxScheduler {
   Coalescing::Plan make_plan(Time now, Moment moment, bool arrivals_flowing);
   void serve_ready_list(Time now);
   void serve_quick(ActiveSession& active, Time now);
+  void give_quick_turn(ActiveSession& active, const Backlog& backlog, std::size_t most_packets, Time now);
   /// Whether all that the session has is acknowledgements, grants and delivery ACKs, and they are better sent later.
   bool acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const;
   [[gnu::noinline]] void give_turn(ActiveSession& active, std::size_t most_packets, Time now);
   bool has_room() const;
+  /// Offers all that has been built to the provider. Returns whether it took it, and there is room for more.
+  bool flush();
 
   TransportClient& client_;
   ReadyList& ready_list_;
   ActiveSessions& active_sessions_;
   Transmitter& transmitter_;
   ShortPath& short_path_;
+  Bundler& bundler_;
   GrantScheduler& grants_;
   PacketBuilder& packet_builder_;
   DeviceBuffers& device_buffers_;

@@ -36,8 +36,15 @@ void add_hubs(Plan& plan, Random& random) {
     process.library.job_size = job_size;
     process.library.phantom_peers = all_are_hubs || node == 0 ? job_size : 0;
     process.core_wait = core_wait;
-    process.socket.clock = plan.processes[node - node % topology.nodes_per_host].socket.clock;
-    process.shares_liveness = true;
+  }
+  share_hosts(plan);
+}
+
+void share_hosts(Plan& plan) {
+  const Topology& topology = plan.topology;
+  for (Node node = 0; node < topology.nodes(); ++node) {
+    plan.processes[node].socket.clock = plan.processes[node - node % topology.nodes_per_host].socket.clock;
+    plan.processes[node].shares_liveness = true;
   }
   std::vector<Fault> faults;
   for (const Fault& fault : plan.faults) {

@@ -17,5 +17,7 @@ inline bool has_hubs(std::uint64_t seed) { return kFirstHubSeed <= seed && seed 
 void reshape_for_hubs(Topology& topology, Random& random);
 /// After the processes and the faults are.
 void add_hubs(Plan& plan, Random& random);
+/// Lets the processes of each host share a clock and memory, and makes faults of the path strike pairs of hosts.
+void share_hosts(Plan& plan);
 
 }  // namespace sennit::sim

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 
+#include "sim/faults/bundle_plan.hpp"
 #include "sim/faults/hub_plan.hpp"
 #include "sim/faults/relay_plan.hpp"
 
@@ -168,7 +169,7 @@ Plan Plan::draw(std::uint64_t seed) {
   const Duration until_wrap = any_magnitude(random, 40s);
   plan.start = Time(Duration(kWrap * (1 + random.below(100))) - until_wrap);
   plan.topology = draw_topology(random);
-  plan.detours = seed >= kFirstSeedWithDetours;
+  plan.detours = seed >= kFirstSeedWithDetours && !has_bundles(seed);
   if (plan.detours) {
     plan.topology.hosts = std::max(plan.topology.hosts, 3U);
     plan.topology.path_faults = {.broken_flows = pick(random, {0.0, 0.0, 0.1, 0.3}), .seed = seed};
@@ -177,6 +178,7 @@ Plan Plan::draw(std::uint64_t seed) {
   }
   if (has_hubs(seed)) reshape_for_hubs(plan.topology, random);
   if (has_broken_relays(seed)) reshape_for_relays(plan.topology, random);
+  if (has_bundles(seed)) reshape_for_bundles(plan.topology, random);
   plan.climate = draw_climate(random, plan.topology);
   plan.climate_lasts = random.chance(0.5);
   plan.mix = draw_mix(random);
@@ -197,6 +199,7 @@ Plan Plan::draw(std::uint64_t seed) {
   plan.post_bursts = draw_post_bursts(random, plan);
   if (has_hubs(seed)) add_hubs(plan, random);
   if (has_broken_relays(seed)) break_relays(plan, random);
+  if (has_bundles(seed)) add_bundles(plan, random);
   plan.healed = plan.start;
   for (const Fault& fault : plan.faults)
     plan.healed = std::max(plan.healed, fault.end == kNever ? fault.begin : fault.end);

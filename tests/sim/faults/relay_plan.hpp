@@ -6,13 +6,13 @@
 // search has left of the deadline. The processes of a host share a clock and their notes about paths.
 #pragma once
 
-#include "sim/faults/plan.hpp"
+#include "sim/faults/bundle_plan.hpp"
 
 namespace sennit::sim {
 
 inline constexpr std::uint64_t kFirstSeedWithBrokenRelays = 2 * kFirstSeedWithDetours;
 
-inline bool has_broken_relays(std::uint64_t seed) { return seed >= kFirstSeedWithBrokenRelays; }
+inline bool has_broken_relays(std::uint64_t seed) { return seed >= kFirstSeedWithBrokenRelays && !has_bundles(seed); }
 
 /// Before the processes are drawn.
 void reshape_for_relays(Topology& topology, Random& random);

@@ -8,14 +8,15 @@
 namespace sennit::sim {
 namespace {
 
-void expect_clean(SeedSweepOptions sweep) {
+SeedSweepResult expect_clean(SeedSweepOptions sweep) {
   sweep.jobs = 4;
-  const SeedSweepResult result = run_seed_sweep(sweep);
+  SeedSweepResult result = run_seed_sweep(sweep);
   EXPECT_EQ(result.runs, sweep.runs);
   for (const Finding& finding : result.findings) {
     ADD_FAILURE() << finding.checker << " " << finding.violation << "\nreplay: sennit sim faults --seed "
                   << finding.seed << " --trace";
   }
+  return result;
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -28,6 +29,13 @@ INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
 
 TEST(Faults, AccumulatesAndStridedAccessesBreakNoPromise) {
   expect_clean({.first_seed = kFirstSeedWithAccumulates, .runs = 150});
+}
+
+TEST(Faults, CarriersThatArePausedOrKilledFailNothingOfTheirNeighbours) {
+  const SeedSweepResult result = expect_clean({.first_seed = kFirstSeedWithBundles, .runs = 300});
+  const Statistics& library = result.marks.library;
+  EXPECT_GT(library.packets_sent_on, 0U);
+  EXPECT_GT(library.packets_handed_on, library.packets_sent_on);
 }
 
 TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {

@@ -32,6 +32,11 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
       return world.host_memories[world.topology().host_of(node)].open_path_notes();
     };
   }
+  if (process.has_inbox) {
+    options.open_inboxes = [&world, node, epoch = process.epoch] {
+      return world.host_memories[world.topology().host_of(node)].open_inboxes(epoch);
+    };
+  }
   if (options.incarnation == 0) options.incarnation = world.random.next() | 1;
   options.born = process.socket.clock.read(world.now());
   options.named_by = [born = options.born] { return born; };
@@ -62,18 +67,21 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       wake_delay_(options.wake_delay),
       core_wait_(options.core_wait),
       send_time_(options.send_time),
+      spins_(options.spins),
       clock_(options.socket.clock),
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
                                           for_new_incarnation(options, directory_, peers_, world, node))) {
   socket_->set_owner(*this);
+  if (spins_) host().spinners[node] = [this] { packet_waiting(); };
   messenger_.attach(*transport_);
   world.witnesses.opened(node, transport_->incarnation());
 }
 
 Process::~Process() {
   world_.scheduler.cancel(*this);
+  if (spins_) host().spinners.erase(node_);
   if (transport_) world_.witnesses.closed(node_, false);
 }
 
@@ -126,6 +134,11 @@ void Process::fire() {
   const Time local = clock_.read(now);
   ++turns_;
   bool busy = transport_->receive(local);
+  if (std::exchange(handed_on_, statistics_.packets_handed_on) != statistics_.packets_handed_on) {
+    for (const auto& [node, look] : host().spinners) {
+      if (node != node_) look();
+    }
+  }
   if (has_news_) {
     busy |= transport_->transmit(local, Moment::returning);
     transport_->caller_left(local);
@@ -136,7 +149,8 @@ void Process::fire() {
   if (stage_ == Stage::closed) return;
   busy |= transport_->transmit(local, Moment::waiting);
   busy = busy || has_news_ || (stage_ == Stage::settling && messenger_.settled()) ||
-         (stage_ == Stage::lingering && transport_->lingering_peers() == 0) || !transport_->prepare_to_sleep();
+         (stage_ == Stage::lingering && transport_->lingering_peers() == 0) ||
+         (!spins_ && !transport_->prepare_to_sleep());
 
   const Time due = busy ? now : clock_.when(transport_->next_deadline());
   free_at_ = std::max(free_at_, now + charge_turn(now, due <= now));

@@ -34,8 +34,10 @@ struct ProcessOptions {
   std::optional<DeviceOptions> device;
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.
   bool shares_liveness = false;  ///< With the other processes of its host, which must have the same clock.
-  Duration core_wait{};          ///< If not 0, a process that a packet wakes first waits up to so long for its core.
-  Duration send_time{};          ///< What sending a burst adds to a turn. Reading one adds a quarter of that.
+  bool has_inbox = false;        ///< Whether it takes part in bundles, for which it must share its liveness.
+  bool spins = false;    ///< Whether it waits without sleeping, and so notices what neighbours put in its inbox.
+  Duration core_wait{};  ///< If not 0, a process that a packet wakes first waits up to so long for its core.
+  Duration send_time{};  ///< What sending a burst adds to a turn. Reading one adds a quarter of that.
 };
 
 class Process final : private Event, private Socket::Owner, private messaging::Sink {
@@ -74,6 +76,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   /// One turn of the progress loop.
   void fire() override;
   void packet_waiting() override;
+  HostMemory& host() { return world_.host_memories[world_.topology().host_of(node_)]; }
   void continue_closing(Time now);
   /// The processor time of the turn that has just ended.
   Duration charge_turn(Time now, bool busy);
@@ -88,6 +91,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Program& program_;
   Duration wake_delay_;
   Duration core_wait_, send_time_;
+  bool spins_;
   Clock clock_;
   Statistics statistics_;
   PeerTable peers_;
@@ -100,6 +104,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Time free_at_{};  ///< No turn starts before this.
   std::uint64_t turns_ = 0;
   std::uint64_t charged_packets_ = 0, charged_bytes_ = 0;
+  std::uint64_t handed_on_ = 0;  ///< `packets_handed_on` when the neighbours were last told.
   Time spinning_since_ = kNever;
   bool has_news_ = false;  ///< Something has completed since the program's last turn.
 

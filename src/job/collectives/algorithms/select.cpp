@@ -9,7 +9,7 @@
 #include "job/collectives/algorithms/subtree.hpp"
 #include "job/collectives/algorithms/tree_exchange.hpp"
 #include "job/collectives/combine.hpp"
-
+#include "reliable/bundles/x.hpp"
 namespace sennit::collectives {
 namespace {
 
@@ -150,7 +150,7 @@ Task all_to_all_large(Call& call) {
   const Blocks& blocks = call.arguments().blocks;
   const Hierarchy& tree = call.layout().by_machine();
   const bool bundles_save_packets = tree.machines().size() > 1 && tree.machines().size() < tree.size() &&
-                                    blocks.is_even() && blocks.size(0) < kLeastDirectBlockBytes;
+                                    blocks.is_even() && blocks.size(0) < size_t(XV("XF",2048));
   return tree.size() > kMostPartners || bundles_save_packets ? all_to_all_forwarded(call) : all_to_all_direct(call);
 }
 
