@@ -11,6 +11,9 @@ target_link_libraries(pingpong PRIVATE Sennit::sennit)
 add_executable(faces faces.cpp)
 target_link_libraries(faces PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
 
+add_executable(computing-target computing_target.cpp)
+target_link_libraries(computing-target PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
+
 add_executable(dense-machine dense_machine.cpp)
 target_link_libraries(dense-machine PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
 

@@ -66,6 +66,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [progress.md](progress.md): the lock, the polling and the sleeping.
 - [waiting.md](waiting.md): why a waiting thread yields its core before it sleeps.
 - [top.md](top.md): how `sennit top` reaches every machine, and finds the slowest.
+- [clean-network.md](clean-network.md): where a step's time goes on a network without loss, beside TCP's, and some twenty changes that did not shorten it.
 - [takeover.md](takeover.md): how the progress thread learns that the application has left the library.
 - [requests.md](requests.md): request handles that cost the completion queue nothing.
 

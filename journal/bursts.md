@@ -72,4 +72,4 @@ Bare TCP took 17.3 µs in that program (quartiles 14.3 and 17.9). We did not fin
 ## A small message keeps its three ways out
 
 Without `ShortPath::push`, an 8-byte send and its receive take 8,277 instructions and not 7,745. Without `ShortPath::send` as well they take 9,747, and the latency over loopback is 3.71 µs (3.59-4.62)
-and not 3.56 (3.37-4.14), in 10 runs each. Removing the push alone did not show in the latency. Both stay, since programs that are bound by latency are where we lose to TCP.
+and not 3.56 (3.37-4.14), in 10 runs each. Removing the push alone did not show in the latency. Both stayed at first, since programs that are bound by latency are where we lose to TCP. [The push has since gone](clean-network.md#what-was-kept).

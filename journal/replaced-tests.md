@@ -79,3 +79,8 @@ These stay weaker:
 | `HostileFuzz.GarbledRecords…` | Its body is a function that a new test shares. Its seeds and operations are the same. |
 | The simulator's `one-completion` checker | It expects `write` of an atomic that was posted as an accumulate. Only seeds from 5,000,000,000,000 post any. |
 | The fuzzers' `Operations::post` | One of the three choices that injected now posts a strided access or an accumulate. |
+
+## The push over datagrams (unreviewed)
+
+`ShortPath.PushedRecordsLeaveWithTheNextTransmitEvenAfterAnIdleTime` was deleted with the call that it tested, and has no successor. Those messages are now pulled, which the other
+tests of `ShortPath` cover. Pushes into shared memory keep their tests.

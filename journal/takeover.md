@@ -99,6 +99,7 @@ With two or three cores to spare, single runs of the first three took 5,700, 3,9
 **What is left.** A rank with regions that computes for up to 2 ms in a step, with no core to spare, still loses about 15%, and one that sleeps about 17%. In such a step of 4,150 µs the old thread ran for 450.
 By the counts, about 110 of that was 7.5 wake-ups, 110 was eleven more small sends, and 75 was moving the timer, of which a half has gone. The rest is work that the caller would have done.
 **Not built:** a second socket, by which a peer that has waited for a millisecond wakes the thread. It would need no looks at all, and would remove the price above.
+That price is [no longer paid while a region is open to peers](clean-network.md#a-read-of-a-rank-that-has-just-begun-to-compute).
 
 ## Real-time ranks
 

@@ -27,8 +27,6 @@ class Pool {
   void trim() {
     if (lent() == 0) *this = {};
   }
-  /// How many objects can be taken without allocating.
-  std::size_t spare() const { return free_.size(); }
   std::size_t lent() const { return lent_; }
 
   /// Calls `visit(object)` for every object, lent or not.

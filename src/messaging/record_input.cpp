@@ -117,7 +117,7 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
       return payload.size == 0;
     case RecordKind::rendezvous_data: {
       const auto id = header.take<std::uint32_t>();
-      RendezvousReceiver& deliveries = mechanisms_.matcher.deliveries();
+      MessageReceiver& deliveries = mechanisms_.matcher.deliveries();
       if (!payload.settle(header) || !deliveries.find_rendezvous(peer_state_, id, payload.size)) return false;
       if ((first_byte & kWithdrawn) == 0) return pour(Into::delivery, id, payload);
       deliveries.withdrawn(peer_state_, deliveries.get(id));
@@ -305,7 +305,7 @@ RecordInput::Staged RecordInput::find_staged() const {
   const Delivery* delivery =
       arrival.into == Into::eager ? peer_state_.eager_delivery : &mechanisms_.matcher.deliveries().get(arrival.id);
   if (delivery == nullptr || delivery->parked || !delivery->receive->buffer.is_staged()) return {};
-  return {std::min<std::uint64_t>(arrival.left, RendezvousReceiver::end_of_part(*delivery) - delivery->filled),
+  return {std::min<std::uint64_t>(arrival.left, MessageReceiver::end_of_part(*delivery) - delivery->filled),
           &delivery->receive->buffer, delivery->start + delivery->filled};
 }
 
@@ -333,7 +333,7 @@ Landing RecordInput::landing_in_place() {
       place = TagMatcher::eager_landing(peer_state_);
       break;
     case Into::delivery:
-      place = RendezvousReceiver::landing(mechanisms_.matcher.deliveries().get(arrival.id));
+      place = MessageReceiver::landing(mechanisms_.matcher.deliveries().get(arrival.id));
       break;
     case Into::access:
       place = mechanisms_.responder.landing(peer_state_);
@@ -350,7 +350,7 @@ void RecordInput::advance(std::size_t size) {
   PeerState::Arrival& arrival = peer_state_.arrival;
   if (peer_state_.aborted || arrival.left == 0) return;
   arrival.left -= size;
-  RendezvousReceiver& deliveries = mechanisms_.matcher.deliveries();
+  MessageReceiver& deliveries = mechanisms_.matcher.deliveries();
   switch (arrival.into) {
     case Into::eager:
       return mechanisms_.matcher.eager_landed(peer_state_, size);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <utility>
-
 #include "sennit/time.hpp"
 
 namespace sennit::reliable {
@@ -16,14 +14,8 @@ class Prediction {
   void withdraw() { until_ = {}; }
   bool holds(Time now) const { return now < until_; }
 
-  /// Call when the client has put records straight into the session's stream.
-  void note_pushed() { pushed_ = true; }
-  /// Whether the client has pushed records since the last call. They must leave in the session's next turn.
-  bool take_pushed() { return std::exchange(pushed_, false); }
-
  private:
   Time until_{};
-  bool pushed_ = false;
 };
 
 }  // namespace sennit::reliable

@@ -41,8 +41,6 @@ class ReliableTransport final : public Transport {
     starter_.want(peer);
   }
 
-  bool send_now(PeerIndex peer, const PushedRecords& records) override { return short_path_.push(peer, records); }
-
   bool watching(PeerIndex peer) const override {
     const Session* session = sessions_.find(peer);
     return session != nullptr && session->state != Session::State::closed && liveness_.watching(peer);
@@ -289,9 +287,8 @@ class ReliableTransport final : public Transport {
   HelloSender hellos_{sessions_, proof_of_life_, pacer_, packet_builder_, paths_, options_.job_key};
   Transmitter transmitter_{client_, sessions_,      records_, packet_builder_, protection_,
                            paths_,  proof_of_life_, grants_,  statistics_,     tracer_};
-  ShortPath short_path_{
-      client_.record_handler(), sessions_, active_sessions_, network_,    liveness_,  pacer_, records_,
-      packet_builder_,          paths_,    grants_,          ready_list_, statistics_};
+  ShortPath short_path_{client_.record_handler(), sessions_, active_sessions_, network_,   pacer_, records_,
+                        packet_builder_,          paths_,    grants_,          statistics_};
   TxScheduler tx_scheduler_{client_,     ready_list_, active_sessions_, transmitter_,
                             short_path_, grants_,     packet_builder_,  records_.device_buffers(),
                             network_,    statistics_, tracer_};

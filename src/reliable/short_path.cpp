@@ -49,26 +49,6 @@ bool ShortPath::pull_all(ActiveSession& active, std::size_t room) {
   return false;
 }
 
-[[gnu::hot, gnu::flatten]] bool ShortPath::push(PeerIndex peer, const PushedRecords& records) {
-  const Session* session = sessions_.find(peer);
-  ActiveSession* active = session != nullptr ? session->active : nullptr;
-  // A post reads no clock, so the prediction may have run out. The general path then sends what was pushed.
-  if (active == nullptr || !records.payload.empty() || !predicted(*active, Time{}) || !liveness_.watching(peer)) {
-    return false;
-  }
-  SendStream& stream = active->out.stream;
-  const std::size_t room = room_in_packet(*active);
-  const std::size_t unsent = stream.end() - active->out.sent();
-  if (unsent + 2 * kLeastUsefulGrant > room || !active->out.may_send_whole_turn(room) || !records_.can_push()) {
-    return false;
-  }
-  if (!records.first_header.empty()) records_.push(stream, records.first_header);
-  records_.push(stream, records.header);
-  active->prediction.note_pushed();
-  ready_list_.mark_ready(*active);
-  return true;
-}
-
 bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
   SendState& out = active.out;
   const std::size_t room = room_in_packet(active);

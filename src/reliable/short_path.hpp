@@ -21,29 +21,23 @@ class ShortPath {
  public:
   /// `client` is the record handler of the transport's client.
   ShortPath(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
-            const NetworkEstimates& network, Liveness& liveness, const ProbePacer& pacer, SentRecords& records,
-            PacketBuilder& packet_builder, paths::Paths& paths, const GrantScheduler& grants, ReadyList& ready_list,
-            Statistics& statistics)
+            const NetworkEstimates& network, const ProbePacer& pacer, SentRecords& records,
+            PacketBuilder& packet_builder, paths::Paths& paths, const GrantScheduler& grants, Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
         network_(network),
-        liveness_(liveness),
         pacer_(pacer),
         records_(records),
         packet_builder_(packet_builder),
         paths_(paths),
         grants_(grants),
-        ready_list_(ready_list),
         statistics_(statistics) {}
 
   /// Takes the arrival in and returns true, if it is a predicted packet. Otherwise changes nothing.
   [[gnu::noinline]] bool receive(const Arrival& arrival, Time now);
-  /// Appends records without payload to the peer's stream, to leave in its next turn. Returns false, and does nothing,
-  /// unless the session may take the short path.
-  bool push(PeerIndex peer, const PushedRecords& records);
-  /// Sends what was pushed, and all of the client's `backlog` bytes, in one packet, and returns whether it did. If not,
-  /// it may have pulled records into the stream.
+  /// Gives the session its turn, if all of the client's `backlog` bytes fit in one predicted packet, and returns
+  /// whether it did. If not, it may have pulled records into the stream.
   bool send(ActiveSession& active, std::uint64_t backlog, Time now);
 
  private:
@@ -63,13 +57,11 @@ class ShortPath {
   Sessions& sessions_;
   ActiveSessions& active_sessions_;
   const NetworkEstimates& network_;
-  Liveness& liveness_;
   const ProbePacer& pacer_;
   SentRecords& records_;
   PacketBuilder& packet_builder_;
   paths::Paths& paths_;
   const GrantScheduler& grants_;
-  ReadyList& ready_list_;
   Statistics& statistics_;
 };
 

@@ -151,9 +151,9 @@ class TransportNotes {
 
   /// The client has records for the peer: open a session if need be, and pull until the backlog is empty.
   virtual void request_send(PeerIndex peer) = 0;
-  /// In place of `request_send`, and only from a post. Either copies the records into an open session whose peer is
-  /// watched, or does nothing and returns false. Shared memory then needs no `transmit`. It neither calls the client
-  /// nor throws.
+  /// In place of `request_send`, and only from a post. Either sends the records in an open session whose peer is
+  /// watched, so that no `transmit` is needed, or does nothing and returns false. It neither calls the client nor
+  /// throws.
   virtual bool send_now(PeerIndex /*peer*/, const PushedRecords& /*records*/) { return false; }
   /// Open a session if need be, and end it if the peer falls silent while `waiting_on` holds.
   /// `request_send` implies this.

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "wire/checksum.hpp"
 
 #include "wire/crc32c/crc32c.hpp"
@@ -7,7 +8,8 @@ namespace {
 
 const Crc32c& fastest() {
   static const Crc32c chosen = Crc32c::available().front();
-  return chosen;
+  static const Crc32c old = Crc32c::old();
+  return trial::on(14) ? old : chosen;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "fabric/progress/handoff_timer.hpp"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 
 namespace sennit::fabric {
 namespace {
@@ -46,6 +47,28 @@ TEST(HandoffTimer, EachAbsenceTakesItsLengthFromTheSlack) {
   EXPECT_EQ(timer.next_look(now), now + 8ms);
   timer.served(now += 7ms);
   EXPECT_EQ(timer.next_look(now), now + 1ms);
+}
+
+TEST(HandoffTimer, ThereIsNoSlackWhilePeersMayAccessARegion) {
+  HandoffTimer timer;
+  const Time now = keep_coming_back(timer, Time(1s), 1s);
+  timer.region_exposed();
+  timer.region_exposed();
+  timer.region_withdrawn();
+  EXPECT_EQ(timer.next_look(now), now + 1ms);
+  timer.region_withdrawn();
+  EXPECT_EQ(timer.next_look(now), now + 10ms);
+}
+
+TEST(HandoffTimer, ExposingARegionEndsASleepThatTheSlackAllowed) {
+  HandoffTimer timer;
+  pollfd alarm{timer.descriptor(), POLLIN, 0};
+  keep_coming_back(timer, Time(1s), 1s);
+  ASSERT_EQ(poll(&alarm, 1, 5000), 1);
+  timer.acknowledge();
+  ASSERT_EQ(poll(&alarm, 1, 0), 0);
+  timer.region_exposed();
+  EXPECT_EQ(poll(&alarm, 1, 5000), 1);
 }
 
 TEST(HandoffTimer, OnlyACallerWhoseAbsencesAreShortIsExpectedBackSoon) {

@@ -132,29 +132,5 @@ TEST(ShortPathUnderFaults, EveryByteArrivesOnceAndInOrder) {
   EXPECT_GT(predicted, 10'000U);
 }
 
-// The side's client checks no headers, so a pushed record shows only in the bytes that the stream has carried.
-TEST_F(ShortPath, PushedRecordsLeaveWithTheNextTransmitEvenAfterAnIdleTime) {
-  warm_up();
-  // A push never allocates, so several records must have been in flight before.
-  for (int i = 0; i < 4; ++i) {
-    a.send_to(b, kMessageBytes);
-    b.send_to(a, kMessageBytes);
-    sent += kMessageBytes;
-    wire.run(a, b, 1us);
-  }
-  for (const Duration pause : {0us, 1500us}) {
-    for (int i = 0; i < 3; ++i) exchange();
-    const std::array<std::byte, kMaxRecordHeader> header{};
-    const PushedRecords records{.first_header = std::span(header).first(3), .header = std::span(header).first(9)};
-    ASSERT_TRUE(a.transport->send_now(a.peers.intern(b.address()), records));
-    wire.now += pause;
-    a.transport->transmit(wire.now, Moment::waiting);
-    ASSERT_EQ(a.outgoing.size(), 1U);
-    EXPECT_EQ(a.outgoing.front().size(), wire::WholeTurn::kBytes + 2 * wire::kRecordPrefixBytes + 12);
-  }
-  exchange();
-  EXPECT_EQ(a.statistics.retransmissions, 0U);
-}
-
 }  // namespace
 }  // namespace sennit::reliable::testing

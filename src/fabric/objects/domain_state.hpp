@@ -34,7 +34,7 @@ class DomainState final : public ReplacementListener {
   Inspector inspector;
   ExitGuard exit_guard{*this};
   Progress progress{inspector.side_task(), std::bind_front(&ExitGuard::held_until, &exit_guard),
-                    [this] { abort_sessions_with_replaced(); }, [this] { return !regions.empty(); }};
+                    [this] { abort_sessions_with_replaced(); }};
 
  private:
   void disown(AddressRange gone);

@@ -58,7 +58,8 @@ class RegionState : public InDomain {
   RegionState(std::shared_ptr<DomainState> owner, IoVec memory, const RegionOptions& options, Allocation owned = {})
       : InDomain(std::move(owner)),
         start_{options.key ? *options.key : RegionKey{unguessable_number()}, options.base},
-        owned_(std::move(owned)) {
+        owned_(std::move(owned)),
+        is_exposed_(options.rights != Rights::none) {
     require_own(options.write_counter);
     if (options.rights > Rights::read_write) {
       throw Error(Errc::invalid_argument, "a region's rights can only be to read, to write, both or neither");
@@ -83,12 +84,14 @@ class RegionState : public InDomain {
                               static_cast<std::uint64_t>(start_.key)));
     }
     mark_as_remote(options.write_counter);
+    if (is_exposed_) progress().region_exposed();
     tell_transports(&Transport::memory_registered);
   }
 
   ~RegionState() {
     const auto locked = lock();
     domain().regions.close(start_.key, std::uncaught_exceptions() != 0);
+    if (is_exposed_) progress().region_withdrawn();
     tell_transports(&Transport::memory_deregistered);
   }
 
@@ -123,6 +126,7 @@ class RegionState : public InDomain {
 
   const RemoteAddress start_;
   const Allocation owned_;  ///< Empty if the memory was lent.
+  const bool is_exposed_;   ///< Whether peers have any right to it.
   std::vector<ConstBytes> pieces_;
 };
 

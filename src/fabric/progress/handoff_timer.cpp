@@ -33,6 +33,11 @@ void HandoffTimer::hand_over(Time now) {
   take_over(now);
 }
 
+void HandoffTimer::region_exposed() {
+  // The progress thread may have begun a sleep as long as the slack was.
+  if (exposed_regions_.fetch_add(1, std::memory_order_relaxed) == 0 && caller_in_charge()) wake_by(due());
+}
+
 bool HandoffTimer::caller_back_soon(Time now) const {
   return std::max(last_absence_, now - served_at_.load(std::memory_order_relaxed)) < kLongAbsence;
 }
@@ -50,6 +55,7 @@ void HandoffTimer::acknowledge() {
 }
 
 Duration HandoffTimer::slack(Time now) const {
+  if (has_exposed_regions()) return Duration::zero();
   const Duration earned = (now - earning_since_.load(std::memory_order_relaxed)) / kPresencePerSlack;
   return std::clamp(earned, Duration::zero(), kMostSlack);
 }

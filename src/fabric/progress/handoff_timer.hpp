@@ -5,12 +5,14 @@
 // In a virtual machine a look costs some rank's core about 30 µs, for which the whole of a lock-step job then waits,
 // and moving a kernel timer costs 13. So the timer is only ever moved to an earlier time. And a caller that keeps
 // coming back earns slack, which is the least gap between looks. It earns no more than the looks would have cost, and
-// every absence takes its own length away again.
+// every absence takes its own length away again. While peers may access the domain's memory there is no slack: their
+// accesses need no call of ours, so nothing that the caller has done says when one will be kept waiting.
 //
 // Where processes outnumber cores, the looks mostly find a caller that is in the library and waiting for its core. Each
 // such find doubles the gap between looks, and any other halves it. See journal/takeover.md.
 #pragma once
 
+#include "base/trial.hpp"
 #include <atomic>
 
 #include "base/file_descriptor.hpp"
@@ -43,6 +45,10 @@ class HandoffTimer {
   void take_over(Time when);
   /// Call when the application says that it leaves. It then loses its slack, and is not expected back soon.
   void hand_over(Time now);
+  /// Call when a region that peers may access is opened, and when it is closed.
+  void region_exposed();
+  void region_withdrawn() { exposed_regions_.fetch_sub(1, std::memory_order_relaxed); }
+  bool has_exposed_regions() const { return exposed_regions_.load(std::memory_order_relaxed) != 0; }
   /// Whether the application's last absence was short, and this one is so far.
   bool caller_back_soon(Time now) const;
 
@@ -53,7 +59,7 @@ class HandoffTimer {
   /// Whether an application thread has been in the library since the last `take_over`.
   bool caller_in_charge() const { return caller_in_charge_.load(); }
   /// When the progress thread should take over, unless the application comes back before then.
-  Time due() const { return served_at_.load(std::memory_order_relaxed) + kAbsence; }
+  Time due() const { return served_at_.load(std::memory_order_relaxed) + (trial::on(2) ? kAbsence * 3 / 10 : kAbsence); }
   /// When the progress thread should next wake to check `due`.
   Time next_look(Time now);
   /// When the progress thread should next wake, if the application is overdue only because it has lost its core inside
@@ -74,6 +80,7 @@ class HandoffTimer {
   std::atomic<Time> served_at_{};
   /// From when the application has been earning slack. Each absence moves it forwards.
   std::atomic<Time> earning_since_{};
+  std::atomic<std::size_t> exposed_regions_ = 0;  ///< How many open regions give peers a right.
   Duration last_absence_ = kForever;
   /// The least time between two wake-ups of the progress thread. It doubles whenever that finds a preempted caller, and
   /// else halves.

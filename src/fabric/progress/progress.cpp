@@ -37,11 +37,8 @@ Time note_call_at_exit(Time now) {
 
 }  // namespace
 
-Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements,
-                   std::function<bool()> has_regions)
-    : exit_hold_(std::move(exit_hold)),
-      on_replacements_(std::move(on_replacements)),
-      has_regions_(std::move(has_regions)) {
+Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements)
+    : exit_hold_(std::move(exit_hold)), on_replacements_(std::move(on_replacements)) {
   leader_event_.descriptor();  // Made now, since waiting must not fail.
   progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
 }
@@ -262,7 +259,7 @@ bool Progress::take_over(PollList& watched) {
   while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
     const Time now = poller_.read_clock();
     if (const Time until = held_until(now); now < until) return handoff_.take_over(until), false;
-    ProgressThread::set_preempting(has_regions_() || !handoff_.caller_back_soon(now));
+    ProgressThread::set_preempting(handoff_.has_exposed_regions() || !handoff_.caller_back_soon(now));
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
         handoff_.take_over(*next_pass);

@@ -10,6 +10,7 @@
 // wake by the hand-off timer.
 #pragma once
 
+#include "base/trial.hpp"
 #include <functional>
 #include <optional>
 
@@ -38,10 +39,8 @@ class Progress {
   /// `leader_asleep` says that another thread is waiting in the library.
   using ExitHold = std::function<Time(Time now, bool leader_asleep)>;
 
-  /// `on_replacements` is called before a pass if `unannounced_replacements` has changed. `has_regions` says whether
-  /// peers may be reading or writing our memory.
-  Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements,
-           std::function<bool()> has_regions);
+  /// `on_replacements` is called before a pass if `unannounced_replacements` has changed.
+  Progress(SideTask side_task, ExitHold exit_hold, std::function<void()> on_replacements);
   ~Progress();
 
   /// Takes the domain's lock. Throws `Error` in a forked child, where it may be held by a thread that does not exist.
@@ -69,6 +68,7 @@ class Progress {
   /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
+    ++trial::posts;
     if (more) {
       poller_.more_follows();
     } else {
@@ -90,6 +90,10 @@ class Progress {
   }
   /// Lets the progress thread take over at once, because the caller is about to sleep outside the library.
   void hand_over();
+  /// Call when a region that peers may access is opened, and when it is closed. The progress thread is more watchful
+  /// while there is one.
+  void region_exposed() { handoff_.region_exposed(); }
+  void region_withdrawn() { handoff_.region_withdrawn(); }
   /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a
   /// thread would keep a closed socket's port bound.
   void recall_watchers();
@@ -136,7 +140,6 @@ class Progress {
   bool stopping_ = false;
   const ExitHold exit_hold_;
   const std::function<void()> on_replacements_;
-  const std::function<bool()> has_regions_;
   std::uint32_t replacements_seen_ = 0;  ///< The value of `unannounced_replacements` at the last pass.
   std::optional<ProgressThread> progress_thread_;
 };

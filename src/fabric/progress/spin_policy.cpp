@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "fabric/progress/spin_policy.hpp"
 
 #include <sys/resource.h>
@@ -19,7 +20,7 @@ SpinPolicy::Step SpinPolicy::next_step(Time now) const {
 }
 
 SpinPolicy::Step SpinPolicy::waking_step(Time now) const {
-  if (shared_ || now >= next_offer_) return Step::offer_core;
+  if (shared_ || now >= next_offer_ - (trial::on(25) ? 30us : 0us)) return Step::offer_core;
   return now - quiet_since_ < kRelaxAfter ? Step::spin : Step::relax;
 }
 
@@ -38,7 +39,7 @@ bool SpinPolicy::thread_has_slept() {
 }
 
 void SpinPolicy::relax() {
-  for (int i = 0; i < kPauses; ++i) pause();
+  for (int i = 0; i < (trial::on(7) ? 4 * kPauses : kPauses); ++i) pause();
 }
 
 }  // namespace sennit::fabric

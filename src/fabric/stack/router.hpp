@@ -60,10 +60,7 @@ class Router final : public TransportNotes {
   }
   // A session in shared memory that has not been aborted is the one that serves its peer.
   bool send_now(PeerIndex peer, const PushedRecords& records) override {
-    if (locator_ != nullptr && polled_shm_->in_pass() && locator_->send_now(peer, records)) return true;
-    const Record* record = records_.find(peer);
-    return record != nullptr && record->route == Route::datagram && polled_datagrams_->in_pass() &&
-           polled_datagrams_->noted().send_now(peer, records);
+    return locator_ != nullptr && polled_shm_->in_pass() && locator_->send_now(peer, records);
   }
   void watch(PeerIndex peer) override {
     const PolledTransport* polled = in_use_for(peer);

@@ -267,7 +267,7 @@ void TagMatcher::refuse(PeerState& peer_state, const MessageHeader& message) {
 }
 
 Bytes TagMatcher::eager_landing(const PeerState& peer_state) {
-  if (peer_state.eager_delivery) return RendezvousReceiver::landing(*peer_state.eager_delivery);
+  if (peer_state.eager_delivery) return MessageReceiver::landing(*peer_state.eager_delivery);
   return peer_state.unexpected.arriving ? UnexpectedMessages::landing(*peer_state.unexpected.arriving) : Bytes{};
 }
 

@@ -9,7 +9,7 @@
 #include "messaging/matching/unexpected_messages.hpp"
 #include "messaging/peers/peer_states.hpp"
 #include "messaging/transfer/control_messages.hpp"
-#include "messaging/transfer/rendezvous_receiver.hpp"
+#include "messaging/transfer/message_receiver.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
 
@@ -58,7 +58,7 @@ class TagMatcher {
   void eager_part_withdrawn(PeerState& peer_state);
 
   static bool waiting_on(const PeerState& peer_state) {
-    return !peer_state.posted.empty() || RendezvousReceiver::waiting_on(peer_state);
+    return !peer_state.posted.empty() || MessageReceiver::waiting_on(peer_state);
   }
   void session_ended(PeerState& peer_state, Errc reason);
   /// As `session_ended`, but unmatched receives that name the peer stay posted for its next session.
@@ -73,7 +73,7 @@ class TagMatcher {
 
   Receives& receives() { return receives_; }
   ReturnedMessages& returned() { return returned_; }
-  RendezvousReceiver& deliveries() { return receiver_; }
+  MessageReceiver& deliveries() { return receiver_; }
   const UnexpectedMessages& unexpected() const { return unexpected_; }
 
  private:
@@ -98,7 +98,7 @@ class TagMatcher {
   Completions& completions_;
   Statistics& statistics_;
   Receives receives_;
-  RendezvousReceiver receiver_;
+  MessageReceiver receiver_;
   UnexpectedMessages unexpected_;
   ReturnedMessages returned_{peer_states_, completions_, receives_};
   ReceiverBackpressure backpressure_;

@@ -26,12 +26,6 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
   return &record;
 }
 
-void SendStream::push(ConstBytes header, Pool<SentRecord>& pool) {
-  SentRecord& record = pool.take();
-  std::memcpy(&record.head[wire::kRecordPrefixBytes], header.data(), kMaxRecordHeader);
-  append(record, {.header_size = header.size()});
-}
-
 void SendStream::append(SentRecord& record, const OutRecord& out) {
   SENNIT_ASSERT(out.header_size != 0 && out.header_size <= kMaxRecordHeader && out.payload.size() <= kMaxRecordPayload);
   wire::Writer(record.head.data()).put<1>(out.header_size).put<3>(out.payload.size());

@@ -61,9 +61,6 @@ class SendStream {
   /// Asks the client for a record and appends it. Null if it has none.
   SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool);
 
-  /// Appends a record that is only a header, of which `kMaxRecordHeader` bytes may be read.
-  void push(ConstBytes header, Pool<SentRecord>& pool);
-
   struct Piece {
     ConstBytes bytes;
     std::optional<MemoryKey> key;  ///< As in `SentRecord`.

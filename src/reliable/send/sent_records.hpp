@@ -27,10 +27,6 @@ class SentRecords {
     record.lent = record.key.has_value();
   }
 
-  /// Whether the pool has two spare records, so that a push allocates nothing.
-  bool can_push() const { return pool_.spare() >= 2; }
-  void push(SendStream& stream, ConstBytes header) { stream.push(header, pool_); }
-
   /// Takes back the stream's records that end by this offset.
   void acknowledge(SendStream& stream, wire::Offset offset) {
     stream.acknowledge(offset, pool_, [&](SentRecord& record) {

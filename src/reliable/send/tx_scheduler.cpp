@@ -93,17 +93,16 @@ void TxScheduler::issue_grants(Time now) {
 void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   if (!active.session->usable()) return;
   Backlog backlog = record_handler_.backlog(active.peer);
-  const bool pushed = active.prediction.take_pushed();
-  if (backlog.deferrable && !pushed) {  // It leaves with the next packet, which is the delayed ACK at the latest.
+  if (backlog.deferrable) {  // It leaves with the next packet, which is the delayed ACK at the latest.
     active.in.acks.schedule(AckUrgency::delayed, now);
     active_sessions_.arm_for_streams(active, now);
     backlog = {};
   }
   const bool urgent = active.is_urgent();
-  if (!urgent && !pushed && backlog.bytes == 0 && active.in.acks.urgency() != AckUrgency::soon) return;
+  if (!urgent && backlog.bytes == 0 && active.in.acks.urgency() != AckUrgency::soon) return;
 
   const std::size_t payload = active.mtu.payload();
-  if (!pushed && acks_can_wait(active, backlog, now)) {
+  if (acks_can_wait(active, backlog, now)) {
     ready_list_.hold(active);
   } else if (backlog.bytes <= kQuickPackets * payload) {
     if (backlog.reply_bytes >= payload && !grants_.incast()) {

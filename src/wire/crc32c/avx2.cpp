@@ -5,6 +5,8 @@ namespace sennit::wire {
 namespace {
 
 struct TwoLanes {
+  static constexpr int kWordBytes = 32;  // See journal/clean-network.md.
+
   SENNIT_CRC_TARGET static __m256i load(const void* from) {
     return _mm256_loadu_si256(static_cast<const __m256i*>(from));
   }
@@ -23,7 +25,9 @@ struct TwoLanes {
   }
 };
 
+struct OldLanes : TwoLanes { static constexpr int kWordBytes = 0; };
 }  // namespace
+Crc32c Crc32c::old() { return Folding<OldLanes>::functions(); }
 
 Crc32c Crc32c::with_avx2() { return Folding<TwoLanes>::functions(); }
 

@@ -6,6 +6,8 @@ namespace sennit::wire {
 namespace {
 
 struct FourLanes {
+  static constexpr int kWordBytes = 0;
+
   SENNIT_CRC_TARGET static __m512i load(const void* from) { return _mm512_loadu_si512(from); }
   SENNIT_CRC_TARGET static void store(void* to, __m512i value) { _mm512_storeu_si512(to, value); }
   /// The sum of each lane's two halves, each times its factor.

@@ -17,6 +17,7 @@ struct Crc32c {
   /// The implementations that this processor can run, fastest first.
   static std::span<const Crc32c> available();
 
+  static Crc32c old();
  private:
   static Crc32c with_avx512();
   static Crc32c with_avx2();

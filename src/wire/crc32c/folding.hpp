@@ -2,6 +2,9 @@
 // register. A register's worth of message, multiplied by x^distance modulo the polynomial, can be added to the bytes
 // that far on without changing the remainder. So the message is folded onto its end, and only that is divided.
 //
+// Where the multiplier is narrow it is the limit, so the CRC instruction takes a share. Each *block* then starts with
+// `Lanes::kWordBytes` that the instruction reduces to 4, which are added to the register's worth that follows them.
+//
 // The file that includes this defines SENNIT_CRC_TARGET, the attribute that enables its instructions, and supplies
 // `Lanes`: the operations on a register of several 16-byte lanes.
 #pragma once
@@ -32,6 +35,7 @@ class Folding {
   enum class Mode : std::uint8_t { read, copy };
   using Vector = decltype(Lanes::load(nullptr));
   static constexpr int kWidth = sizeof(Vector);
+  static constexpr int kBlock = Lanes::kWordBytes + kWidth;
   static constexpr std::size_t kLeastFoldedBytes = 192;
 
   /// x^power modulo the polynomial, with its bits reflected as the CRC's are.
@@ -54,7 +58,10 @@ class Folding {
     std::byte* to;
     std::size_t left;
 
-    SENNIT_CRC_TARGET Vector block() {
+    /// Returns a register's worth with the same remainder as the next block, which follows bytes whose sum is `state`.
+    SENNIT_CRC_TARGET Vector block(std::uint64_t state = 0) {
+#pragma GCC unroll 4
+      for (int at = 0; at < Lanes::kWordBytes; at += 8) state = _mm_crc32_u64(state, word<std::uint64_t>());
       Vector value = Lanes::load(from);
       if constexpr (M != Mode::read) {
         asm("" : "+v"(value));  // The compiler must not read the source a second time.
@@ -62,7 +69,7 @@ class Folding {
         prefetch_next_page(from);
       }
       advance(sizeof value);
-      return value;
+      return value ^ Vector { static_cast<long long>(state) };
     }
     template <class Word>
     Word word() {
@@ -83,18 +90,18 @@ class Folding {
 
   template <Mode M>
   SENNIT_CRC_TARGET static std::uint32_t sum_blocks(std::uint32_t state, Source<M>& source) {
-    Vector sum = source.block() ^ Vector { state };
-    if (source.left >= 3 * kWidth) {
+    Vector sum = source.block(state);
+    if (source.left >= 3 * kBlock) {
       Vector second = source.block(), third = source.block(), fourth = source.block();
-      while (source.left >= 4 * kWidth) {
-        sum = fold<4 * kWidth>(sum, source.block());
-        second = fold<4 * kWidth>(second, source.block());
-        third = fold<4 * kWidth>(third, source.block());
-        fourth = fold<4 * kWidth>(fourth, source.block());
+      while (source.left >= 4 * kBlock) {
+        sum = fold<4 * kBlock>(sum, source.block());
+        second = fold<4 * kBlock>(second, source.block());
+        third = fold<4 * kBlock>(third, source.block());
+        fourth = fold<4 * kBlock>(fourth, source.block());
       }
-      sum = fold<3 * kWidth>(sum, fold<2 * kWidth>(second, fold<kWidth>(third, fourth)));
+      sum = fold<3 * kBlock>(sum, fold<2 * kBlock>(second, fold<kBlock>(third, fourth)));
     }
-    while (source.left >= kWidth) sum = fold<kWidth>(sum, source.block());
+    while (source.left >= kBlock) sum = fold<kBlock>(sum, source.block());
     if constexpr (kWidth == 64) sum = fold<32>(sum, Lanes::template shift_down<32>(sum));
     sum = fold<16>(sum, Lanes::template shift_down<16>(sum));
     return _mm_crc32_u64(_mm_crc32_u64(0, sum[0]), sum[1]);
@@ -109,14 +116,14 @@ class Folding {
     return state;
   }
 
-  /// Sums the bytes, and copies them if the mode says so. Those beyond a whole number of vectors go first, since a full
+  /// Sums the bytes, and copies them if the mode says so. Those beyond a whole number of blocks go first, since a full
   /// packet ends on a cache line.
   template <Mode M>
   [[gnu::flatten]] SENNIT_CRC_TARGET static std::uint32_t sum(std::uint32_t state, const std::byte* from,
                                                               std::size_t size, std::byte* to) {
     Source<M> source{from, to, size};
     if (size < kLeastFoldedBytes) return sum_words(state, source, size);
-    return sum_blocks(sum_words(state, source, size % kWidth), source);
+    return sum_blocks(sum_words(state, source, size % kBlock), source);
   }
 };
 

@@ -15,10 +15,10 @@ namespace sennit::messaging {
 /// The receiving half of the eager and rendezvous protocols. It places a matched message's eager part in the receive's
 /// buffer, and sends a clear-to-send for the rest. Only when the last byte is in place does it complete the receive and
 /// queue the delivery ACK that lets the send complete (P1, which libfabric calls `FI_DELIVERY_COMPLETE`).
-class RendezvousReceiver {
+class MessageReceiver {
  public:
-  RendezvousReceiver(PeerStates& peer_states, ControlMessages& control_messages, Sink& sink, Statistics& statistics,
-                     Receives& receives)
+  MessageReceiver(PeerStates& peer_states, ControlMessages& control_messages, Sink& sink, Statistics& statistics,
+                  Receives& receives)
       : peer_states_(peer_states),
         control_messages_(control_messages),
         sink_(sink),

@@ -1,12 +1,12 @@
-#include "messaging/transfer/rendezvous_receiver.hpp"
+#include "messaging/transfer/message_receiver.hpp"
 
 #include "base/assert.hpp"
 #include "base/try_allocating.hpp"
 
 namespace sennit::messaging {
 
-void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive, const MessageHeader& message,
-                                        ConstBytes first) {
+void MessageReceiver::begin_in_steps(PeerState& peer_state, Receive& receive, const MessageHeader& message,
+                                     ConstBytes first) {
   const Receives::Share share = receives_.assign(receive, message);
   first = first.first(std::min<std::uint64_t>(first.size(), share.size));
   const bool is_parked = parks_ && share.size != 0;
@@ -34,8 +34,8 @@ void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive,
   landed(peer_state, *delivery, first.size());
 }
 
-Delivery* RendezvousReceiver::begin_in_doubt(PeerState& peer_state, Receive& receive, const MessageHeader& message,
-                                             ConstBytes bytes) {
+Delivery* MessageReceiver::begin_in_doubt(PeerState& peer_state, Receive& receive, const MessageHeader& message,
+                                          ConstBytes bytes) {
   Delivery* doubted = try_allocating([&] { doubted_.try_emplace(peer_state.peer); }) ? slab_.take() : nullptr;
   if (doubted == nullptr) {
     receives_.fail(receive, Errc::out_of_resources);
@@ -49,7 +49,7 @@ Delivery* RendezvousReceiver::begin_in_doubt(PeerState& peer_state, Receive& rec
   return doubted;
 }
 
-[[gnu::noinline]] void RendezvousReceiver::heard_from(PeerState& peer_state) {
+[[gnu::noinline]] void MessageReceiver::heard_from(PeerState& peer_state) {
   if (doubted_.erase(peer_state.peer) == 0) return;
   for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
     Delivery& delivery = *std::exchange(next, next->hook.next);
@@ -57,13 +57,13 @@ Delivery* RendezvousReceiver::begin_in_doubt(PeerState& peer_state, Receive& rec
   }
 }
 
-Delivery* RendezvousReceiver::find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const {
+Delivery* MessageReceiver::find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const {
   Delivery* delivery = slab_.find(id);
   if (delivery == nullptr || delivery->message.envelope.peer != peer_state.peer) return nullptr;
   return delivery != peer_state.eager_delivery && size <= delivery->wanted - delivery->filled ? delivery : nullptr;
 }
 
-Bytes RendezvousReceiver::landing(const Delivery& delivery) {
+Bytes MessageReceiver::landing(const Delivery& delivery) {
   const std::uint64_t end = end_of_part(delivery);
   if (delivery.parked) [[unlikely]] {
     return {delivery.parked + (delivery.filled - delivery.parked_from), end - delivery.filled};
@@ -72,7 +72,7 @@ Bytes RendezvousReceiver::landing(const Delivery& delivery) {
   return piece.first(std::min<std::uint64_t>(piece.size(), end - delivery.filled));
 }
 
-void RendezvousReceiver::landed(PeerState& peer_state, Delivery& delivery, std::size_t size) {
+void MessageReceiver::landed(PeerState& peer_state, Delivery& delivery, std::size_t size) {
   delivery.filled += size;
   SENNIT_ASSERT(delivery.filled <= delivery.wanted);
   if (delivery.filled == delivery.wanted) {
@@ -85,20 +85,20 @@ void RendezvousReceiver::landed(PeerState& peer_state, Delivery& delivery, std::
   }
 }
 
-void RendezvousReceiver::begin_parking() {
+void MessageReceiver::begin_parking() {
   parks_ = true;
   slab_.for_each([this](Delivery& delivery) {
     if (!delivery.in_doubt) park(delivery);
   });
 }
 
-void RendezvousReceiver::park(Delivery& delivery) {
+void MessageReceiver::park(Delivery& delivery) {
   const std::uint64_t size = delivery.wanted - delivery.filled;
   delivery.parked = parking_.emplace_back(std::make_unique_for_overwrite<std::byte[]>(size)).get();
   delivery.parked_from = delivery.filled;
 }
 
-void RendezvousReceiver::end_parking() {
+void MessageReceiver::end_parking() {
   if (!std::exchange(parks_, false)) return;
   peer_states_.for_each([this](PeerState& peer_state) {
     for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
@@ -113,7 +113,7 @@ void RendezvousReceiver::end_parking() {
   parking_.clear();
 }
 
-void RendezvousReceiver::complete(PeerState& peer_state, Delivery& delivery) {
+void MessageReceiver::complete(PeerState& peer_state, Delivery& delivery) {
   Receive& receive = *delivery.receive;
   if (receive.role == Role::peek_look || receive.role == Role::peek_claim) [[unlikely]] {
     receives_.conclude(receive, delivery.message, {}, {}, delivery.claim);
@@ -123,7 +123,7 @@ void RendezvousReceiver::complete(PeerState& peer_state, Delivery& delivery) {
   remove(peer_state, delivery);
 }
 
-void RendezvousReceiver::withdrawn(PeerState& peer_state, Delivery& delivery) {
+void MessageReceiver::withdrawn(PeerState& peer_state, Delivery& delivery) {
   control_messages_.urgent(peer_state, Failed{delivery.message.id, Errc::peer_closed, Outcome::may_have_happened});
   receives_.conclude(*delivery.receive, delivery.message, {delivery.start, 0},
                      {Errc::peer_closed, Outcome::may_have_happened});
@@ -131,13 +131,13 @@ void RendezvousReceiver::withdrawn(PeerState& peer_state, Delivery& delivery) {
   remove(peer_state, delivery);
 }
 
-void RendezvousReceiver::eager_part_withdrawn(PeerState& peer_state) {
+void MessageReceiver::eager_part_withdrawn(PeerState& peer_state) {
   Delivery& delivery = *std::exchange(peer_state.eager_delivery, nullptr);
   if (delivery.wanted <= delivery.message.eager) return withdrawn(peer_state, delivery);
   delivery.message.eager = 0;
 }
 
-void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
+void MessageReceiver::fail_all(PeerState& peer_state, Errc reason) {
   doubted_.erase(peer_state.peer);
   for (Delivery* next = peer_state.deliveries.front(); next != nullptr;) {
     Delivery* delivery = std::exchange(next, next->hook.next);
@@ -153,8 +153,8 @@ void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
   }
 }
 
-void RendezvousReceiver::finish(PeerState& peer_state, Receive& receive, const MessageHeader& message,
-                                Receives::Share share) {
+void MessageReceiver::finish(PeerState& peer_state, Receive& receive, const MessageHeader& message,
+                             Receives::Share share) {
   if (receive.disowned) [[unlikely]] {
     if (!message.orphaned)
       control_messages_.urgent(peer_state, Failed{message.id, Errc::peer_closed, Outcome::may_have_happened});
@@ -171,7 +171,7 @@ void RendezvousReceiver::finish(PeerState& peer_state, Receive& receive, const M
   receives_.conclude(receive, message, share, {});
 }
 
-void RendezvousReceiver::remove(PeerState& peer_state, Delivery& delivery) {
+void MessageReceiver::remove(PeerState& peer_state, Delivery& delivery) {
   if (peer_state.eager_delivery == &delivery) peer_state.eager_delivery = nullptr;
   peer_state.deliveries.remove(delivery);
   slab_.give_back(delivery);
