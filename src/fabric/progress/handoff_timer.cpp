@@ -37,10 +37,14 @@ bool HandoffTimer::caller_back_soon(Time now) const {
   return std::max(last_absence_, now - served_at_.load(std::memory_order_relaxed)) < kLongAbsence;
 }
 
-void HandoffTimer::came_back(Time now) {
+void HandoffTimer::note_return(Time now) {
   last_absence_ = now - served_at_.exchange(now, std::memory_order_relaxed);
   const Duration left = std::max(slack(now - last_absence_) - last_absence_, Duration::zero());
   earning_since_.store(now - kPresencePerSlack * left, std::memory_order_relaxed);
+}
+
+void HandoffTimer::came_back(Time now) {
+  note_return(now);
   if (!caller_in_charge_.exchange(true)) wake_by(std::max(due(), now + least_gap_.load(std::memory_order_relaxed)));
 }
 

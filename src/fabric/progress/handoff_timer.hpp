@@ -39,6 +39,10 @@ class HandoffTimer {
   void posted(Time now) {
     if (!caller_in_charge()) came_back(now);
   }
+  /// Whether the application's last visit was so long ago that the progress thread would have taken over.
+  bool visit_is_rare(Time now) const { return now > due(); }
+  /// Records a visit that leaves the progress thread in charge, and wakes that by `when`.
+  void visited(Time now, Time when) { note_return(now), wake_by(when); }
   /// Records that no application thread is expected back, and sets the timer to wake the progress thread by `when`.
   void take_over(Time when);
   /// Call when the application says that it leaves. It then loses its slack, and is not expected back soon.
@@ -65,6 +69,7 @@ class HandoffTimer {
  private:
   Duration slack(Time now) const;
   Duration shrink_gap();
+  void note_return(Time now);
   [[gnu::noinline]] void came_back(Time now);
   void wake_by(Time when);
 

@@ -59,7 +59,7 @@ void Progress::poll(WaitPredicate predicate) {
     const Time now = poller_.read_clock();
     const auto [busy, satisfied] = pass(now, predicate);
     if (!satisfied && busy && passes < kMostPassesPerPoll) continue;
-    leave(now);
+    if (passes > 1 || satisfied || busy || !leaves_watch_to_thread(now)) leave(now);
     if (leader_ != nullptr) return;
     if (satisfied || busy || passes > 1) return spin_.poll_found_work();
     // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never
@@ -168,6 +168,20 @@ void Progress::rest(SpinPolicy::Step step) {
   spin_.offered_core(offered, poller_.read_clock());
 }
 
+// Taking the charge would only make the progress thread wake in a millisecond, to take it back.
+inline bool Progress::leaves_watch_to_thread(Time now) {
+  if (handoff_.caller_in_charge()) [[likely]] {
+    return false;
+  }
+  static const bool off = getenv("OFF");
+  if (off || leader_ != nullptr || watchers_ == 0 || !handoff_.visit_is_rare(now)) return false;
+  PollList watched = thread_watches_.first(2);
+  const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched);
+  if (!next_pass || watched != thread_watches_) return false;
+  handoff_.visited(now, *next_pass);
+  return true;
+}
+
 inline void Progress::leave(Time now) {
   if (leader_ == nullptr) handoff_.served(now);
 }
@@ -266,6 +280,7 @@ bool Progress::take_over(PollList& watched) {
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
         handoff_.take_over(*next_pass);
+        thread_watches_ = watched;
         return true;
       }
     }

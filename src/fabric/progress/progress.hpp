@@ -107,6 +107,9 @@ class Progress {
   Time held_until(Time now) const;
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   [[gnu::noinline]] void rest(SpinPolicy::Step step);
+  /// Call after a poll that found nothing. If the progress thread sleeps on the transports and the caller has been away,
+  /// it may sleep on. Returns whether it does.
+  bool leaves_watch_to_thread(Time now);
   void leave(Time now);
   /// Waits as the leader. Returns whether the predicate was met in time, or nothing if it steps down because it is in
   /// other callers' way.
@@ -131,6 +134,7 @@ class Progress {
   Followers followers_;
 
   std::atomic<int> watchers_ = 0;  ///< How many threads are asleep on the transports' descriptors.
+  PollList thread_watches_{-1};    ///< What the progress thread last went to sleep on.
   /// How many callers have yielded their core inside the library, and will go on when they get it back.
   std::atomic<int> yielding_ = 0;
   bool stopping_ = false;

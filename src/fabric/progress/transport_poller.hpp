@@ -42,6 +42,16 @@ class PollList {
   bool sleep_until(Time deadline);
   /// Whether the descriptor at this index was readable when the last sleep ended.
   bool readable(std::size_t index) const { return entries_[index].revents != 0; }
+  /// The list as it was when it had `count` descriptors.
+  PollList first(std::size_t count) const {
+    PollList list = *this;
+    list.size_ = count;
+    return list;
+  }
+  bool operator==(const PollList& other) const {
+    return std::ranges::equal(std::span(entries_).first(size_), std::span(other.entries_).first(other.size_), {},
+                              &pollfd::fd, &pollfd::fd);
+  }
 
  private:
   std::array<pollfd, kCapacity> entries_{};

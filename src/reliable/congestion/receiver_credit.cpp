@@ -1,6 +1,9 @@
 #include "reliable/congestion/receiver_credit.hpp"
 
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include "base/clock.hpp"
 
 #include "base/assert.hpp"
 
@@ -113,6 +116,9 @@ std::uint64_t GrantScheduler::size_grant(const Credit& credit, std::uint64_t wor
 }
 
 Credit* GrantScheduler::grant_next(Time now) {
+  static Time dbg{}; static int calls, paced; ++calls; paced += paced_until_ != kNever;
+  if (getenv("DBG") && senders_>20 && !queue_.empty() && now>dbg) { dbg=now+std::chrono::milliseconds(500); timespec c; clock_gettime(CLOCK_PROCESS_CPUTIME_ID,&c);
+    fprintf(stderr,"t=%.1f cpu=%ld win=%zuK fl=%zuK q=%zu granted=%luK calls=%d paced=%d drain=%d\n", to_seconds(now.time_since_epoch()),c.tv_sec*1000+c.tv_nsec/1000000,cwnd_.window()>>10,in_flight_>>10,queue_.size(),granted_>>10,calls,paced,cwnd_.draining()); calls=paced=0; }
   paced_until_ = kNever;
   for (; !queue_.empty(); leave_queue()) {
     Credit& credit = *queue_.front().credit;
