@@ -1,9 +1,9 @@
 // A job that is hard on single ranks, written as many libfabric programs are: every rank polls without ever sleeping.
 //
 // In each step every rank takes a ticket from a counter at rank 0, and sends 64 to 256 KB to that step's root. The root
-// posts 32 receives at a time, in rank order, so nearly all senders wait for it while it holds their unexpected
-// messages. It checks every byte and every ticket, and then starts the next step through a tree. bench/run gather runs
-// this on netlab.
+// posts 32 receives at a time, from any source, whose tags name the senders in rank order. So nearly all senders wait
+// for it while it holds their unexpected messages. It checks every byte and every ticket, and then starts the next step
+// through a tree. bench/run gather runs this on netlab.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -22,7 +22,9 @@ using Words = std::vector<std::uint64_t>;
 
 constexpr std::size_t kLeastWords = 8 << 10, kMostWords = 32 << 10;
 constexpr int kReceivesAtOnce = 32, kFanOut = 8;
-constexpr std::uint32_t kData = 0, kRelease = 1;
+constexpr std::uint32_t kRelease = 0;
+
+std::uint32_t tag_of(int sender) { return sender + 1; }
 
 /// The first word is left for the ticket.
 Words contribution(int rank, int step) {
@@ -59,13 +61,13 @@ class Gather {
     await(children);
   }
 
- private:
+ public:
   int rank_at(int place) const { return (root_ + place) % ranks_; }
 
   void contribute(int step) {
     Words words = contribution(rank_, step);
     complete({.kind = Request::Kind::fetch_add, .buffer = bytes_in(words).first(sizeof words[0])});
-    complete({.kind = Request::Kind::send, .peer = root_, .tag = kData, .buffer = bytes_in(words)});
+    complete({.kind = Request::Kind::send, .peer = root_, .tag = tag_of(rank_), .buffer = bytes_in(words)});
   }
 
   void collect(int step) {
@@ -76,7 +78,7 @@ class Gather {
     const auto post = [&](Token slot) {
       if (next == ranks_) return;
       senders[slot] = rank_at(next++);
-      library_.post({Request::Kind::receive, senders[slot], kData, 0, bytes_in(buffers[slot]), slot});
+      library_.post({Request::Kind::receive, kAnyRank, tag_of(senders[slot]), 0, bytes_in(buffers[slot]), slot});
     };
     for (Token slot = 0; slot < kReceivesAtOnce; ++slot) post(slot);
     while (std::ssize(tickets) < ranks_ - 1) {
@@ -113,7 +115,10 @@ int run(const std::string& provider, int steps, bool yields) {
   std::vector<double> seconds;
   for (int step = 0; step < steps; ++step) {
     const Time start = now();
+    timespec a,b; clock_gettime(CLOCK_PROCESS_CPUTIME_ID,&a);
     gather.run_step(step, steps);
+    clock_gettime(CLOCK_PROCESS_CPUTIME_ID,&b);
+    if (gather.root_==gather.rank_) fmt::print(stderr,"[{:.1f}s cpu {}]\n",to_seconds(now()-start),(b.tv_sec-a.tv_sec)*1000+(b.tv_nsec-a.tv_nsec)/1000000);
     seconds.push_back(to_seconds(now() - start));
   }
   if (gather.reports()) {

@@ -71,6 +71,7 @@ void Progress::poll(WaitPredicate predicate) {
       poller_.rest_sockets(now);
     } else if (step == SpinPolicy::Step::offer_core) {
       rest(step);
+      sit_out(predicate);
     }
     // Looking at memory alone is over so soon that the clock would take as long again.
     return spin_.poll_ended(step != SpinPolicy::Step::offer_core && !poller_.made_system_call() ? now
@@ -166,6 +167,19 @@ void Progress::rest(SpinPolicy::Step step) {
   lock_.lock();
   --yielding_;
   spin_.offered_core(offered, poller_.read_clock());
+}
+
+void Progress::sit_out(WaitPredicate predicate) {
+  Time now = poller_.clock();
+  const Duration nap = spin_.nap_after_offer(now, poller_.busy_until());
+  if (nap == Duration::zero() || leader_ != nullptr) return;
+  leader_ = &predicate;
+  if (const auto [busy, satisfied] = pass(now, predicate); !busy && !satisfied) {
+    sleep_as_leader(now, now + nap);
+    pass(now = poller_.read_clock(), predicate);
+  }
+  leader_ = nullptr;
+  leave(now);
 }
 
 inline void Progress::leave(Time now) {

@@ -107,6 +107,7 @@ class Progress {
   Time held_until(Time now) const;
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   [[gnu::noinline]] void rest(SpinPolicy::Step step);
+  [[gnu::noinline]] void sit_out(WaitPredicate predicate);
   void leave(Time now);
   /// Waits as the leader. Returns whether the predicate was met in time, or nothing if it steps down because it is in
   /// other callers' way.

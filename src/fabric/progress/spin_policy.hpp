@@ -59,8 +59,9 @@ class SpinPolicy {
   bool naps_in_vain(Time now, Time busy_until) {
     if (now < std::max(busy_until + kLongestSpin, next_look_for_naps_)) return false;
     next_look_for_naps_ = now + kNapInterval;
-    return thread_has_slept();
+    return thread_has_slept() | (idle_ = thread_is_idle(now));
   }
+  Duration nap_after_offer(Time now, Time busy_until);
 
   /// Tells the processor that this is a spin, which it then leaves sooner.
   static void pause() {
@@ -75,6 +76,9 @@ class SpinPolicy {
   Step waking_step(Time now) const;
   /// Whether the calling thread has blocked since it last asked.
   static bool thread_has_slept();
+  static bool thread_is_idle(Time now);
+  bool idle_ = false;
+  Duration last_offer_{};
 
   static constexpr Duration kLongestSpin = std::chrono::milliseconds(20);
   static constexpr Duration kAfterTraffic = std::chrono::microseconds(100);
