@@ -31,7 +31,7 @@ GROUPS = {
     "conditions": list(FAULTS),
     "sweep": [f"{LOSS_PREFIX}{percent}" for percent in (0, 0.01, 0.1, 1, 5, 10, 30)],
 }
-NAMES = [*PROFILES, "jumbo", *FAULTS, LOSS_PREFIX + "PERCENT", *GROUPS]
+NAMES = [*PROFILES, "jumbo", "capped", *FAULTS, LOSS_PREFIX + "PERCENT", *GROUPS]
 
 
 def named(name):
@@ -39,6 +39,8 @@ def named(name):
         return Network(name, name)
     if name == "jumbo":
         return Network(name, "clean", mtu=9000)
+    if name == "capped":
+        return Network(name, "clean", ("cap", "5000"))
     if name in FAULTS:
         return Network(name, "wire", FAULTS[name])
     if name.startswith(LOSS_PREFIX):

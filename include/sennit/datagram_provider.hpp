@@ -83,6 +83,19 @@ struct Arrival {
   bool too_large = false;
 };
 
+/// A further way into and out of a provider, for large transfers. Calls on one lane never overlap, but those on
+/// different lanes do, also with the provider's own. None of them may block.
+class SENNIT_API DatagramLane {
+ public:
+  virtual ~DatagramLane() = default;
+
+  /// As the provider's `send`, except that the bytes are not registered, and are read only during the call. Returns
+  /// false if the burst should be offered again. The provider itself has sent on the burst's flow before.
+  virtual bool send(const Burst& burst) = 0;
+  /// Takes one of the provider's arrivals, if there is any, and puts its bytes into `space`, which has 64 KiB.
+  virtual bool receive(Bytes space, Arrival& arrival) = 0;
+};
+
 class SENNIT_API DatagramProvider {
  public:
   virtual ~DatagramProvider() = default;
@@ -118,6 +131,10 @@ class SENNIT_API DatagramProvider {
   virtual std::optional<MemoryKey> register_memory(ConstBytes /*range*/) { return MemoryKey{}; }
   /// Once this returns, the device must not touch the memory, even for a burst that is unfinished.
   virtual void deregister_memory(MemoryKey /*key*/) {}
+
+  /// Opens a lane, which will be destroyed before the provider. Calls on a lane with the `number` 0 never overlap with
+  /// the provider's own, and it stands in for those, so it should report bounces. A provider need not have lanes.
+  virtual std::unique_ptr<DatagramLane> open_lane(std::size_t /*number*/) { return nullptr; }
 };
 
 /// Opens a provider for one endpoint, or throws `Error` with the cause and the remedy.

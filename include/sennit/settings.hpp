@@ -81,7 +81,9 @@ struct SENNIT_API Settings {
   /// out why a job is slow. See journal/explaining.md.
   std::string trace;
 
-  /// How many source ports to try when a path goes quiet. With 1, only the endpoint's own is used.
+  /// The most threads that work on a domain's large transfers, with the caller's. They use only idle cores.
+  std::size_t lanes = 4;
+  /// How many source ports large transfers may use, and to try when a path goes quiet. With 1, only the endpoint's own.
   std::size_t flows = 16;
   bool detours = true;  ///< Reach a peer by way of another machine of the job if need be, and serve others so.
   std::size_t relay_rate = 500'000;  ///< The most packets a second that an endpoint forwards for others.

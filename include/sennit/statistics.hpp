@@ -50,6 +50,8 @@ namespace sennit {
   X(path_trials, "challenges sent to try another path to a silent peer")                                      \
   X(paths_changed, "times that a peer moved to another flow, adapter or relay")                    \
   X(detours_taken, "of those, moves to a relay")                                                   \
+  X(bytes_on_lanes, "bulk sent by lanes") \
+  X(bytes_by_workers, "bulk sent or received by the lanes' own threads") \
   X(bytes_striped, "bulk sent by adapters other than the first")                                   \
   X(packets_relayed, "packets forwarded for others")                                               \
   X(relay_refusals, "packets not forwarded or answered: over budget, or not allowed")              \

@@ -171,7 +171,8 @@ void for_each_setting(Row row) {
       "lines on stderr: off; warn (slow joins, and recoveries); info (also endpoints and peer events); debug (also "
       "failed operations)");
   row("trace", &S::trace, Text{}, "a file to which each endpoint adds a trace for Perfetto as it closes");
-  row("flows", &S::flows, Count{1, 16}, "source ports to try when a path goes quiet; 1: only our own");
+  row("lanes", &S::lanes, Count{1, 16}, "most threads on a large transfer, if cores are idle; 1: only the caller");
+  row("flows", &S::flows, Count{1, 16}, "source ports for large transfers and quiet paths; 1: only our own");
   row("detours", &S::detours, Switch{},
       "reach a peer by way of another machine of the job if need be, and serve others so");
   row("relay_rate", &S::relay_rate, Count{0, 1 << 30},

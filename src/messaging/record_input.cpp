@@ -295,7 +295,7 @@ Landing RecordInput::landing() {
       break;
   }
   if (place.empty()) return {nullptr, arrival.left};
-  return {place.data(), std::min<std::size_t>(place.size(), arrival.left), arrival.into != Into::access};
+  return {place.data(), std::min<std::size_t>(place.size(), arrival.left), arrival.into != Into::access, true};
 }
 
 void RecordInput::landed(std::size_t size) {

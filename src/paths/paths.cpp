@@ -74,11 +74,23 @@ Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time no
 }
 
 Departure Paths::depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now) {
-  if (!route.stripe) route.stripe = std::make_unique<Stripe>(peers_.direct_paths_to(peer), route.path);
+  // The peer may have told of its other adapters since.
+  if (!route.stripe || (route.stripe->paths() == 1 && peers_.has_several_pairs(peer)))
+    route.stripe = std::make_unique<Stripe>(peers_.direct_paths_to(peer), route.path);
   const std::uint8_t lane = route.stripe->next(bytes, now);
   const Path& path = route.stripe->path_of(lane);
   if (!path.same_ends({.next_hop = peer})) statistics_.bytes_striped += bytes;
   return {path.next_hop, path.adapter, path.flow, {}, lane};
+}
+
+Departure Paths::spread(const Address& peer, const Departure& main, std::size_t bytes, Time now) {
+  Route* route = peers_.route_or_new(peer, now);
+  if (route == nullptr) return main;
+  note_activity(now);
+  Departure departure = depart_striped(peer, *route, bytes, now);
+  departure.flow = route->stripe->next_flow(departure.lane);
+  departure.ecn = main.ecn;
+  return departure;
 }
 
 void Paths::leave_other_adapter(const Address& peer, Time now) {

@@ -56,6 +56,10 @@ class Paths {
     }
     return depart_with_care(peer, turn, now);
   }
+  /// Whether the peer's bulk may go by lanes, which know no envelopes, and send whole bursts.
+  bool may_spread(const Address& peer) const { return offload_.allows(peer) && !on_detour(peer); }
+  /// The adapter and flow for one burst on a lane, in a turn whose departure is `main`.
+  Departure spread(const Address& peer, const Departure& main, std::size_t bytes, Time now);
   /// Call when the peer has answered a packet for the first time, which shows that its present path works.
   [[gnu::noinline]] void answered(const Address& peer, Time now);
   /// Whether the peer's bulk may come by several adapters, and so out of order.

@@ -1,6 +1,8 @@
 #include "paths/stripe.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <numeric>
 
 #include "wire/packet.hpp"
 
@@ -15,6 +17,8 @@ constexpr Duration kLongestRound = 250ms;
 constexpr Duration kPingOfLongDownLane = 500ms;
 constexpr int kMissesUntilLongDown = 8;
 constexpr Duration kLongerQueue = 250us;
+// Pinging all flows costs about as much as three bursts.
+constexpr std::size_t kBurstsBetweenFlowPings = 256;
 constexpr double kMostDebt = 64 << 10;
 constexpr double kWeightStep = 1.0 / 16, kLeastWeight = 1.0 / 32;
 
@@ -44,8 +48,28 @@ std::uint8_t Stripe::next(std::size_t bytes, Time now) {
   return lane;
 }
 
+std::uint8_t Stripe::next_flow(std::uint8_t number) {
+  ++bursts_on_flows_;
+  Lane& lane = lanes_[number];
+  const unsigned up = std::reduce(lane.flows_up.begin(), lane.flows_up.end(), 1U << lane.path.flow, std::bit_or());
+  const unsigned later = up & ~((2U << lane.last_flow) - 1);
+  return lane.last_flow = static_cast<std::uint8_t>(std::countr_zero(later != 0 ? later : up));
+}
+
+void Stripe::ping_flows(Time now, std::size_t flows, const std::function<void(const Path&)>& ping) {
+  bursts_on_flows_ = 0;
+  flows_pinged_at_ = now;
+  for (Lane& lane : lanes_) {
+    std::shift_right(lane.flows_up.begin(), lane.flows_up.end(), 1);
+    lane.flows_up.front() = 0;
+    for (Path path = lane.path; lane.up() && ++path.flow < std::min(flows, lane.path.flow + kMostFlows);) ping(path);
+  }
+}
+
 void Stripe::run(Time now, std::size_t flows, const std::function<void(const Path&)>& ping) {
-  if (used_at_ <= round_began_ || now - round_began_ < kRound) return;
+  const Duration flow_round = bursts_on_flows_ >= kBurstsBetweenFlowPings ? kRound : kLongestRound;
+  if (bursts_on_flows_ != 0 && now - flows_pinged_at_ >= flow_round) ping_flows(now, flows, ping);
+  if (lanes_.size() == 1 || used_at_ <= round_began_ || now - round_began_ < kRound) return;
   const Duration fastest = std::ranges::min(lanes_, {}, &Lane::round_trip).round_trip;
   // A peer that has answered none is slow, which says nothing about its paths.
   if (fastest == kForever && now - round_began_ < kLongestRound) return;
@@ -85,8 +109,13 @@ void Stripe::end_round(Duration fastest) {
 
 void Stripe::take_pong(const Path& path, Time sent, Time arrived) {
   const auto lane = std::ranges::find_if(lanes_, [&](const Lane& each) { return each.path.same_ends(path); });
+  if (lane == lanes_.end()) return;
   // Timestamps are rounded down to a tick.
-  if (lane == lanes_.end() || sent + wire::kTick < lane->pinged_at) return;
+  if (lane->up() && path.flow != lane->path.flow && sent + wire::kTick > flows_pinged_at_ && sent <= flows_pinged_at_) {
+    lane->flows_up.front() |= 1U << path.flow;
+    return;
+  }
+  if (sent + wire::kTick < lane->pinged_at) return;
   if (!lane->up()) {
     lane->path = path;
     lane->virtual_bytes = least_loaded().virtual_bytes;

@@ -8,6 +8,7 @@
 #include "base/interface.hpp"
 #include "base/obstacles.hpp"
 #include "base/secret.hpp"
+#include "lanes/crew.hpp"
 #include "paths/directory.hpp"
 #include "reliable/loss/fixed_policy.hpp"
 #include "sennit/peer_path.hpp"
@@ -55,6 +56,9 @@ struct Options {
   /// Opens the memory in which this machine's processes share what they know of paths: `MachineNotes::kSharedWords`
   /// words, or none.
   std::function<std::span<std::uint64_t>()> open_path_notes{};
+  lanes::Crew* crew =
+      nullptr;  ///< The workers for large transfers, which must outlive the transport, if there are any.
+  std::size_t least_lane_bytes = lanes::kLeastBytes;  ///< The simulator lowers it.
   std::optional<FixedPolicy> fixed_policy{};
   TraceEventObserver* observer = nullptr;
   /// The job's addresses, from which relays are chosen. If null, no detours are taken.

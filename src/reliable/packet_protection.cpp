@@ -1,5 +1,7 @@
 #include "reliable/packet_protection.hpp"
 
+#include <utility>
+
 #include "base/assert.hpp"
 
 namespace sennit::reliable {
@@ -39,22 +41,31 @@ void PacketProtection::seal(PacketBuilder& packet_builder, SendStream& stream, w
     packet_builder.extend(bytes.size());
   });
   packet_builder.extend(wire::Cipher::kTrailerBytes);
-  const wire::KeyName key{session.nonce, session.peer_nonce, incarnation_, session.peer_incarnation};
-  cipher_->encrypt(key, numbers.next_sent++, packet_builder.end_plain_packet(), body);
+  cipher_->encrypt(outgoing_key(session), numbers.next_sent++, packet_builder.end_plain_packet(), body);
 }
 
 bool PacketProtection::unseal(Bytes& packet, const Session& session, Numbers& numbers) {
   SENNIT_ASSERT(session.usable());
   if (!cipher_) {
     if (wire::checksum_holds(packet)) return true;
-  } else if (const auto number = cipher_->decrypt(
-                 {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation_}, packet)) {
-    packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
-    if (numbers.received.accept(*number)) return true;
-    ++statistics_.dropped_replayed;
-    return false;
+  } else if (cipher_->decrypt(incoming_key(session), packet)) {
+    return admit(packet, numbers);
   }
   ++statistics_.dropped_corrupt;
+  return false;
+}
+
+std::uint64_t PacketProtection::take_numbers(std::size_t packets, Numbers& numbers) {
+  if (cipher_) cipher_->reserve_up_to(numbers.next_sent + packets);
+  return std::exchange(numbers.next_sent, numbers.next_sent + packets);
+}
+
+bool PacketProtection::admit(Bytes& packet, Numbers& numbers) {
+  if (!cipher_) return true;
+  const std::uint64_t number = wire::Cipher::number_of(packet);
+  packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
+  if (numbers.received.accept(number)) return true;
+  ++statistics_.dropped_replayed;
   return false;
 }
 

@@ -41,6 +41,19 @@ class PacketProtection {
   /// Verifies the packet, and decrypts it in place if need be. A bad packet is counted, and gives false.
   bool unseal(Bytes& packet, const Session& session, Numbers& numbers);
 
+  // For lanes, which seal and verify packets themselves.
+
+  wire::KeyName outgoing_key(const Session& session) const {
+    return {session.nonce, session.peer_nonce, incarnation_, session.peer_incarnation};
+  }
+  wire::KeyName incoming_key(const Session& session) const {
+    return {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation_};
+  }
+  /// Returns the first of the numbers for so many packets.
+  std::uint64_t take_numbers(std::size_t packets, Numbers& numbers);
+  /// Does what is left of `unseal` for a packet that has been verified: cuts its trailer off, and refuses a replay.
+  bool admit(Bytes& packet, Numbers& numbers);
+
  private:
   std::optional<wire::Cipher> cipher_;
   std::uint64_t incarnation_;

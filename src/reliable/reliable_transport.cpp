@@ -5,7 +5,7 @@
 
 #include "base/earliest.hpp"
 #include "reliable/path_client.hpp"
-#include "reliable/receive/demultiplexer.hpp"
+#include "reliable/receive/lane_input.hpp"
 #include "reliable/send/tx_scheduler.hpp"
 #include "reliable/session/session_starter.hpp"
 #include "reliable/session/session_timers.hpp"
@@ -53,6 +53,7 @@ class ReliableTransport final : public Transport {
 
   void abort(PeerIndex peer, Errc reason) override { sessions_.abort(peer, reason); }
   void loan_lost(PeerIndex peer, std::uint64_t loan) override {
+    lane_output_.withdraw_all();
     if (ActiveSession* active = sessions_[peer].active) active->out.stream.lose(loan);
   }
   void void_handshakes(PeerIndex peer, Time now) override {
@@ -62,6 +63,9 @@ class ReliableTransport final : public Transport {
 
   [[gnu::flatten]] bool receive(Time now) override {
     tx_scheduler_.caller_polls(now);
+    if (lane_input_.engaged()) [[unlikely]] {
+      return receive_on_lanes(now);
+    }
     const std::size_t count = read_arrivals(now);
     more_may_have_arrived_ = count != 0;
     timer_slack_ = count != 0 ? kTimerSlack : Duration::zero();
@@ -89,11 +93,11 @@ class ReliableTransport final : public Transport {
 
   [[gnu::flatten]] Time next_deadline() const override {
     if (starter_.has_wanted() || can_send_unsent()) return Time{};
-    return std::min(next_timer(), tx_scheduler_.next_deadline());
+    return earliest(next_timer(), tx_scheduler_.next_deadline(), lane_input_.next_deadline());
   }
 
   int wait_descriptor() const override { return provider_.wait_descriptor(); }
-  bool prepare_to_sleep() override { return provider_.prepare_to_sleep(); }
+  bool prepare_to_sleep() override { return lane_input_.stop_reading() && provider_.prepare_to_sleep(); }
 
   void memory_registered(ConstBytes range) override { records_.device_buffers().register_memory(range); }
   void memory_deregistered(ConstBytes range) override {
@@ -230,6 +234,16 @@ class ReliableTransport final : public Transport {
         break;
     }
     liveness_.set_unread(count != 0 ? waited(arrivals_[count - 1], now) : Duration{});
+    lane_input_.notice_bulk(now);
+  }
+
+  [[gnu::noinline]] bool receive_on_lanes(Time now) {
+    const std::optional<Duration> last_wait = lane_input_.receive(now);
+    more_may_have_arrived_ = last_wait.has_value();
+    timer_slack_ = kTimerSlack;
+    liveness_.set_unread(last_wait.value_or(Duration::zero()));
+    if (!last_wait && ready_list_.empty()) read_lag_.caught_up();
+    return last_wait.has_value();
   }
 
   /// Ends the sessions that were aborted, and starts those that are wanted.
@@ -252,7 +266,12 @@ class ReliableTransport final : public Transport {
   PacketProtection protection_{options_.settings.encrypt, options_.job_key, options_.incarnation, statistics_};
   NetworkEstimates network_{PacketClock(statistics_)};
   PacketBuilder packet_builder_{provider_, statistics_};
-  SentRecords records_{provider_, packet_builder_, client_};
+  lanes::Crew no_workers_;
+  lanes::Crew& crew_ = options_.crew != nullptr ? *options_.crew : no_workers_;
+  const Secret* const key_for_lanes_ = protection_.encrypts() ? &options_.job_key : nullptr;
+  lanes::SharedCopies copies_{crew_};
+  LaneOutput lane_output_{provider_, crew_, key_for_lanes_, options_.least_lane_bytes, statistics_};
+  SentRecords records_{provider_, packet_builder_, client_, lane_output_, copies_};
   Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};
   Liveness liveness_{options_.settings.peer_timeout, jitter_.next(),
                      [this](PeerIndex peer, Time now) { return word_of(peer, now); }};
@@ -292,9 +311,8 @@ class ReliableTransport final : public Transport {
   ShortPath short_path_{
       client_.record_handler(), sessions_, active_sessions_, network_,    liveness_,  pacer_, records_,
       packet_builder_,          paths_,    grants_,          ready_list_, statistics_};
-  TxScheduler tx_scheduler_{client_,     ready_list_, active_sessions_, transmitter_,
-                            short_path_, grants_,     packet_builder_,  records_.device_buffers(),
-                            network_,    statistics_, tracer_};
+  TxScheduler tx_scheduler_{client_,         ready_list_, active_sessions_, transmitter_, short_path_, grants_,
+                            packet_builder_, records_,    network_,         statistics_,  tracer_};
 
   // The life of a session.
   Teardown teardown_{client_,  sessions_, active_sessions_, transmitter_, hellos_,
@@ -321,6 +339,8 @@ class ReliableTransport final : public Transport {
                             grants_,  network_,       ready_list_,      statistics_, tracer_};
   Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_, handshake_,   exit_proofs_, paths_,
                                network_,  read_lag_,        link_,         link_client_, statistics_,  tracer_};
+  LaneInput lane_input_{provider_,   crew_,    copies_,       key_for_lanes_, sessions_,
+                        protection_, network_, packet_input_, demultiplexer_, statistics_};
 
   std::array<Arrival, kArrivalsInSlice> arrivals_;
   bool more_may_have_arrived_ = false;

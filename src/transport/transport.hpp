@@ -80,6 +80,9 @@ struct Landing {
   /// Whether bytes may be written here before they are verified, since nobody looks until `landed`. Never so for a
   /// region.
   bool scratch = false;
+  /// Whether this is where the bytes stay. They may then be reported by `landed` before they are there, unless they end
+  /// the landing or the record. They are there before any other call of the client's, and before `receive` returns.
+  bool in_place = false;
 };
 
 /// What the application has pending, by which a transport can tell one place in a program from another.

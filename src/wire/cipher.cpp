@@ -1,7 +1,5 @@
 #include "wire/cipher.hpp"
 
-#include <algorithm>
-
 #include "wire/session_packet.hpp"
 
 namespace sennit::wire {
@@ -21,7 +19,7 @@ AesGcm& Cipher::keyed(const KeyName& name) {
 }
 
 void Cipher::encrypt(const KeyName& name, std::uint64_t number, Bytes packet, const std::byte* body) {
-  first_unused_number_ = std::max(first_unused_number_, number + 1);
+  reserve_up_to(number + 1);
   store(packet.data(), std::uint32_t{0});  // The tag does the checksum's work.
   const Bytes text = packet.subspan(Header::kBytes, packet.size() - Header::kBytes - kTrailerBytes);
   const AesGcm::Tag tag = keyed(name).encrypt(number, packet.first<Header::kBytes>(),
@@ -32,7 +30,7 @@ void Cipher::encrypt(const KeyName& name, std::uint64_t number, Bytes packet, co
 
 std::optional<std::uint64_t> Cipher::decrypt(const KeyName& name, Bytes packet) {
   if (packet.size() < Header::kBytes + kTrailerBytes) return std::nullopt;
-  const auto number = load<std::uint64_t>(packet.last(kTrailerBytes).data());
+  const std::uint64_t number = number_of(packet);
   const auto tag = load<AesGcm::Tag>(packet.last(sizeof(AesGcm::Tag)).data());
   const Bytes text = packet.subspan(Header::kBytes, packet.size() - Header::kBytes - kTrailerBytes);
   return keyed(name).decrypt(number, packet.first<Header::kBytes>(), text, tag) ? std::optional(number) : std::nullopt;

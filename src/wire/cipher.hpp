@@ -6,6 +6,7 @@
 // needs, yet an idle session keeps no counter: it resumes at `first_unused_number()`, which no session has reached.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -33,6 +34,10 @@ class Cipher {
   explicit Cipher(const Secret& job_key);
 
   std::uint64_t first_unused_number() const { return first_unused_number_; }
+  /// Call with the end of a run of numbers that another cipher will use under the same keys.
+  void reserve_up_to(std::uint64_t end) { first_unused_number_ = std::max(first_unused_number_, end); }
+  /// The number of a packet that `decrypt` has accepted.
+  static std::uint64_t number_of(ConstBytes packet) { return load<std::uint64_t>(packet.last(kTrailerBytes).data()); }
   /// Encrypts a packet that ends with room for the trailer. Its body is encrypted in place or, if `body` is given, as
   /// it is copied from there.
   void encrypt(const KeyName& name, std::uint64_t number, Bytes packet, const std::byte* body = nullptr);

@@ -23,6 +23,7 @@ constexpr unsigned kHasEcho = 0x08;
 constexpr unsigned kMoreSackBlocks = 0x10;
 constexpr unsigned kPaddedProbe = 0x20;
 constexpr unsigned kPaddedAnswer = 0x40;
+constexpr unsigned kSpread = 0x80;
 
 constexpr std::size_t kBytesFromSentOn = 9;  // In the fixed part of an ACK frame.
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
@@ -50,6 +51,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.ack_request = AckRequest(flags & kAckRequestMask);
   ack.padded_probe = (flags & kPaddedProbe) != 0;
   ack.padded_answer = (flags & kPaddedAnswer) != 0;
+  ack.spread = (flags & kSpread) != 0;
   ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
   ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   ack.limit = ack.cumulative_ack + reader.get<3>();
@@ -97,7 +99,8 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
   writer
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
-              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0))
+              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) |
+              (ack.spread ? kSpread : 0))
       .put<1>(ack.sack_blocks.size())
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
@@ -172,17 +175,23 @@ ConstBytes detach_hello(Bytes& packet) {
   return hello;
 }
 
+Header read_header(ConstBytes packet, Offset incoming) {
+  Header header;
+  Reader reader(&packet[kChecksumBytes]);
+  header.session_id = reader.get<8>();
+  const std::uint64_t flags = reader.get<1>();
+  header.has_ack = (flags & kHasAck) != 0;
+  header.retransmission = (flags & kRetransmission) != 0;
+  header.has_hello = (flags & kHasHello) != 0;
+  header.is_filler = (flags & kFiller) != 0;
+  header.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), incoming);
+  header.timestamp = reader.get<kTimestampBytes>();
+  return header;
+}
+
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out) {
   if (packet.size() < Header::kBytes) return false;
-  Reader reader(&packet[kChecksumBytes]);
-  out.header.session_id = reader.get<8>();
-  const std::uint64_t flags = reader.get<1>();
-  out.header.has_ack = (flags & kHasAck) != 0;
-  out.header.retransmission = (flags & kRetransmission) != 0;
-  out.header.has_hello = (flags & kHasHello) != 0;
-  out.header.is_filler = (flags & kFiller) != 0;
-  out.header.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.incoming);
-  out.header.timestamp = reader.get<kTimestampBytes>();
+  out.header = read_header(packet, expected.incoming);
   out.data = packet.subspan(Header::kBytes);
   return !out.header.has_ack || parse_ack(expected, storage, out);
 }

@@ -36,6 +36,8 @@ struct Header {
   bool has_hello = false;  ///< Whether a hello follows the packet in the same datagram, outside its checksum or tag.
   /// Whether the stream bytes only stand in for part of one payload, which the sender's exit has taken away.
   bool is_filler = false;
+
+  bool operator==(const Header&) const = default;
 };
 
 /// What an ACK frame asks of its reader.
@@ -77,6 +79,7 @@ struct AckFrame {
   // travel. The size of the padding comes before it.
   bool padded_probe = false;   ///< Whether the frame is a keepalive that asks for a padded answer.
   bool padded_answer = false;  ///< Whether the frame answers a padded probe.
+  bool spread = false;         ///< Whether the writer is sending by lanes, so that its packets overtake each other.
   Crowd crowd;
 
   // About the reader's stream.
@@ -117,6 +120,8 @@ struct SessionPacket {
   ConstBytes data;
 };
 
+/// Decodes the header of a packet that is at least as long as one. Its offset is widened to lie near `incoming`.
+Header read_header(ConstBytes packet, Offset incoming);
 /// Decodes a session packet into `out`, with its SACK blocks in `storage`. Returns false if it is malformed.
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out);
 

@@ -32,7 +32,9 @@ TEST(Train, EndsAtAnyDamageAndAtAnyOtherHeader) {
 }
 
 TEST(Train, InASnapshotGivesThePayloadBackFromEveryOffset) {
-  Snapshots snapshots;
+  lanes::Crew crew;
+  lanes::SharedCopies copies(crew);
+  Snapshots snapshots(copies);
   for (const std::size_t lead : {std::size_t{1}, std::size_t{100}, kPayloadBytes}) {
     for (const std::size_t tail : {std::size_t{0}, std::size_t{1}, kPayloadBytes - 1}) {
       const ConstBytes payload = test::stream_bytes(lead, lead + 2 * kPayloadBytes + tail);

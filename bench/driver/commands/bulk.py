@@ -14,6 +14,7 @@ def define(add):
     entrants = ["sennit", "sennit-mpi", "mpi-tcp", "mpi-ucx", "ofi-rxm"]
     add_options(add, entrants=entrants, on=["clean"], shapes=["2x1"], rounds=3, timeout=120)
     add("--mebibytes", nargs="+", type=float, default=[1, 32], help="of each transfer (1 32)")
+    add("--queues", type=int, default=16, help="of each adapter (16)")
 
 
 def figures_of(entrant, lab, mebibytes, timeout):
@@ -34,4 +35,4 @@ def run(options):
             table = tables.times_table(samples, entrants, options.rounds)
             print(f"\n**{size:g} MiB**, {lab.network.name}\n\n{table}", flush=True)
 
-    in_each_lab(options, measure)
+    in_each_lab(options, measure, QUEUES=str(options.queues))

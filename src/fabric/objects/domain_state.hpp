@@ -10,6 +10,7 @@
 #include "fabric/objects/fabric_state.hpp"
 #include "fabric/progress/progress.hpp"
 #include "fabric/stack/inspector.hpp"
+#include "lanes/thread_crew.hpp"
 #include "messaging/rma/region_table.hpp"
 
 namespace sennit::fabric {
@@ -31,6 +32,7 @@ class DomainState final : public ReplacementListener {
   std::uint64_t requests_finished = 0;
   std::vector<std::weak_ptr<CounterState>> counters;  ///< All of the domain's counters, and some that are gone.
   Status remote_failure;                              ///< The latest argument of `Domain::fail_remote_counters`.
+  lanes::ThreadCrew crew{fabric->settings().lanes};
   Inspector inspector;
   ExitGuard exit_guard{*this};
   Progress progress{inspector.side_task(), std::bind_front(&ExitGuard::held_until, &exit_guard),

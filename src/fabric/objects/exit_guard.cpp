@@ -27,6 +27,7 @@ void for_each_stack(const Inspector& inspector, Visit visit) {
 }  // namespace
 
 void ExitGuard::disown(AddressRange gone) {
+  domain_.crew.disband();
   domain_.regions.close_all_in(gone);
   for_each_stack(domain_.inspector, [gone](Stack* stack) {
     if (!gone.is_everything() || !is_own(stack)) stack->disown(gone);

@@ -99,7 +99,8 @@ std::string Stack::name_of(PeerIndex peer) const {
 void Stack::open_shm() {
   if (const shm::Listener* listener = port_.listener()) {
     shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys);
+                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys,
+                               &peers_->domain().crew);
     return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   }
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
@@ -133,6 +134,7 @@ void Stack::open_datagrams() {
       .epoch = port_.epoch(),
       .machine_memory = open_machine_state(),
       .open_path_notes = [this] { return open_path_notes(); },
+      .crew = &peers_->domain().crew,
       .observer = &observer_,
       .directory = peers_.get(),
       .interfaces = interfaces_of(port_.provider()->adapters()),

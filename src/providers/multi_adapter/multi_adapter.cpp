@@ -32,6 +32,26 @@ ProviderLimits common_limits(const Providers& providers) {
   return common;
 }
 
+class MultiLane final : public DatagramLane {
+ public:
+  explicit MultiLane(std::vector<std::unique_ptr<DatagramLane>> lanes) : lanes_(std::move(lanes)) {}
+
+  bool send(const Burst& burst) override { return lanes_[burst.adapter]->send(burst); }
+  bool receive(Bytes space, Arrival& arrival) override {
+    for (std::size_t turn = 0; turn < lanes_.size(); ++turn) {
+      next_reader_ = (next_reader_ + 1) % lanes_.size();
+      if (!lanes_[next_reader_]->receive(space, arrival)) continue;
+      arrival.adapter = static_cast<std::uint8_t>(next_reader_);
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  std::vector<std::unique_ptr<DatagramLane>> lanes_;  ///< One for each adapter.
+  std::size_t next_reader_ = 0;
+};
+
 class MultiAdapter final : public DatagramProvider {
  public:
   explicit MultiAdapter(Providers providers)
@@ -130,6 +150,14 @@ class MultiAdapter final : public DatagramProvider {
   }
   void deregister_memory(MemoryKey key) override {
     if (const auto entry = keys_.extract(key)) release(entry.mapped());
+  }
+
+  std::unique_ptr<DatagramLane> open_lane(std::size_t number) override {
+    std::vector<std::unique_ptr<DatagramLane>> lanes;
+    for (const auto& provider : providers_) {
+      if (!lanes.emplace_back(provider->open_lane(number))) return nullptr;
+    }
+    return std::make_unique<MultiLane>(std::move(lanes));
   }
 
  private:

@@ -11,6 +11,9 @@
 
 namespace sennit::shm {
 
+/// Says that several threads would share the single copies of a large transfer.
+inline constexpr std::uint32_t kHasIdleCores = 1U << 31;
+
 /// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
 /// or to the handshake.
 inline constexpr std::uint16_t kLayoutVersion = 11;
@@ -56,6 +59,7 @@ struct Side {
   std::atomic<std::uint32_t> polling;
   std::atomic<std::uint32_t> wants_room;  ///< 1 while this side must be notified when the other reads more of its ring.
   /// A bit for each size class of payload that this side would rather read straight from the other's private memory.
+  /// It may also have `kHasIdleCores`.
   std::atomic<std::uint32_t> single_copy_classes;
   /// The number of the bit that stands for this session in this side's doorbell bitmap.
   std::atomic<std::uint32_t> flag;

@@ -32,11 +32,12 @@ ConstBytes copied_header(ConstBytes record, RecordWord word, Header& copy) {
 }  // namespace
 
 RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics,
-                           const HandshakeResult& memory)
+                           const HandshakeResult& memory, lanes::SharedCopies* copies)
     : peer_(peer),
       client_(client),
       statistics_(statistics),
       memory_(memory),
+      copies_(copies),
       ring_(*memory.session_memory.as<SessionMemory>(), memory.theirs, memory.ours) {
   for (std::size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
     selectors_[size_class] = ProtocolSelector(size_class == kLargestSizeClass);
@@ -45,7 +46,7 @@ RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& 
 }
 
 void RecordReader::ask_for_protocols() {
-  std::uint32_t classes = 0;
+  std::uint32_t classes = has_idle_cores_ ? kHasIdleCores : 0;
   for (std::size_t at = 0; at < kSizeClasses; ++at) classes |= std::uint32_t{selectors_[at].single_copy()} << at;
   update(memory_.our_side().single_copy_classes, copies_wanted_ == 0 ? classes : 0);
 }
@@ -117,6 +118,8 @@ void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference
   const std::size_t size = word.payload_size();
   const bool timed = size >= kLeastSingleCopy && memory_.peer_memory;
   const Time start = timed ? now() : Time{};
+  bulk_bytes_ = size > kBlockBytes / 2 ? bulk_bytes_ + size : 0;
+  if (timed && copies_ != nullptr && bulk_bytes_ >= lanes::kLeastBytes) has_idle_cores_ = copies_->has_help(start);
   const auto bounced = std::bit_cast<BounceReference>(reference);
   if (word.place() == Place::bounce_pool && bounced.offset + size <= kBouncePoolBytes) {
     client_.record_arrived(peer_, header, size, {memory_.bounce_pool.as<std::byte>() + bounced.offset, size});
@@ -154,7 +157,15 @@ void RecordReader::read_from_sender(Errc& close_reason) {
 // We may have been paused for any time in mid-copy. The sender ends the session before it lets go of the buffer, so
 // the bytes are good exactly if the session is still open after the copy.
 bool RecordReader::read_piece(Bytes into, Errc& close_reason) const {
-  const bool read = memory_.peer_memory->read(unread_.address, into);
+  std::atomic<bool> read = true;
+  const auto read_part = [&](std::size_t at, std::size_t size) {
+    if (!memory_.peer_memory->read(unread_.address + at, into.subspan(at, size))) read = false;
+  };
+  if (has_idle_cores_ && bulk_bytes_ >= lanes::kLeastBytes) {
+    copies_->share(into.size(), read_part, now());
+  } else {
+    read_part(0, into.size());
+  }
   std::atomic_thread_fence(std::memory_order_acquire);
   const Ending ending = memory_.their_side().ending.load(std::memory_order_relaxed);
   if (ending != Ending::none) close_reason = reason_for(ending);

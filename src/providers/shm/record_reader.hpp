@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "lanes/shared_copies.hpp"
 #include "providers/shm/handshake.hpp"
 #include "providers/shm/protocol_selector.hpp"
 #include "providers/shm/record.hpp"
@@ -20,7 +21,8 @@ namespace sennit::shm {
 
 class RecordReader {
  public:
-  RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory);
+  RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory,
+               lanes::SharedCopies* copies = nullptr);
 
   bool has_frame() const { return ring_.next_size() != 0 && unread_.size == 0; }
   /// Whether `receive` has asked the sender for a copy since the last call, so that the sender must be notified.
@@ -54,6 +56,7 @@ class RecordReader {
   TransportClient& client_;
   Statistics& statistics_;
   const HandshakeResult& memory_;
+  lanes::SharedCopies* copies_;
   RingReader ring_;
   Unread unread_;
   /// The size of the frame whose payload `unread_` has yet to be read. The frame is consumed when that is done.
@@ -63,6 +66,9 @@ class RecordReader {
   std::uint32_t copies_wanted_ = 0;
   bool copy_requested_ = false;
   bool sender_busy_ = false;
+  /// The bytes of the large payloads that have come in a row, with no smaller one outside the ring between them.
+  std::size_t bulk_bytes_ = 0;
+  bool has_idle_cores_ = false;  ///< As of the last time that those were many.
   std::array<ProtocolSelector, kSizeClasses> selectors_;
 };
 

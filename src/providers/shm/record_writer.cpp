@@ -43,8 +43,9 @@ bool RecordWriter::send(const Errc& close_reason) {
     const bool has_room = ring_.has_room();
     if (loan_count_ != 0) release_loans_before(ring_.known_consumed());
     const std::size_t room = has_room ? payload_room() : 0;
-    const std::uint32_t classes =
-        room != 0 && gate_.open() ? theirs_.single_copy_classes.load(std::memory_order_relaxed) : 0;
+    const std::uint32_t wishes = room != 0 ? theirs_.single_copy_classes.load(std::memory_order_relaxed) : 0;
+    const bool is_for_lanes = (wishes & kHasIdleCores) != 0 && client_.backlog(peer_).bytes >= lanes::kLeastBytes;
+    const std::uint32_t classes = is_for_lanes || gate_.open() ? wishes : 0;
     const std::size_t single_copy_room = (classes >> kLargestSizeClass & 1) != 0 ? kMaxSingleCopy : 0;
     std::size_t size = 0;
     bool full = false;

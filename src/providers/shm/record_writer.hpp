@@ -9,6 +9,7 @@
 #include <array>
 #include <cstdint>
 
+#include "lanes/shared_copies.hpp"
 #include "providers/shm/bounce_pool.hpp"
 #include "providers/shm/record.hpp"
 #include "providers/shm/ring.hpp"
@@ -27,6 +28,7 @@ class RecordWriter {
     BouncePool& bounce_pool;
     FrameDraft& draft;
     const bool& high_fan_in;  ///< Whether the endpoint has too many sessions to keep a large ring for each.
+    lanes::SharedCopies* copies = nullptr;  ///< For the readers. Null if there are no workers.
   };
 
   RecordWriter(PeerIndex peer, const Shared& shared, SessionMemory& memory, std::size_t ours, std::size_t theirs);

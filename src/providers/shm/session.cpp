@@ -9,7 +9,7 @@ Session::Session(PeerIndex peer, HandshakeResult result, const RecordWriter::Sha
       ours_(memory_.our_side()),
       theirs_(memory_.their_side()),
       bitmap_(*memory_.bitmap.as<DoorbellBitmap>()),
-      reader_(peer, shared.client, shared.statistics, memory_),
+      reader_(peer, shared.client, shared.statistics, memory_, shared.copies),
       writer_(peer, shared, *memory_.session_memory.as<SessionMemory>(), memory_.ours, memory_.theirs) {
   ours_.flag.store(number(peer) % DoorbellBitmap::kFlags);
 }

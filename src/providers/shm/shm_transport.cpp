@@ -48,7 +48,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
  public:
   ShmTransport(const Listener& listener, TransportClient& client, PeerTable& peers, Statistics& statistics,
                const Settings& settings, const Secret& key, std::uint32_t epoch, std::uint64_t endpoint_incarnation,
-               bool draws_keys, Incarnation incarnation = draw_incarnation())
+               bool draws_keys, lanes::Crew* crew, Incarnation incarnation = draw_incarnation())
       : client_(client),
         peers_(peers),
         statistics_(statistics),
@@ -62,7 +62,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
             doorbell_.bitmap_file(), bounce_pool_.file(), listener.user()},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
-        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
+        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)),
+        copies_(crew != nullptr ? std::make_unique<lanes::SharedCopies>(*crew) : nullptr) {}
 
   ~ShmTransport() override {
     connections_.end_offered(farewell_ == Ending::closed ? Ending::reset : farewell_);
@@ -582,9 +583,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   ConnectionManager connections_;
   FileDescriptor marker_;
   Liveness liveness_;
+  const std::unique_ptr<lanes::SharedCopies> copies_;
   FrameDraft draft_;
   bool high_fan_in_ = false;
-  const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_, high_fan_in_};
+  const RecordWriter::Shared shared_{
+      client_.record_handler(), statistics_, bounce_pool_, draft_, high_fan_in_, copies_.get()};
 
   PerPeer<Record> records_;
   /// Sessions that have ended, kept because their peers may be paused in the middle of reading our bounce blocks.
@@ -611,10 +614,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
-                                               std::uint32_t epoch, std::uint64_t endpoint_incarnation,
-                                               bool draws_keys) {
+                                               std::uint32_t epoch, std::uint64_t endpoint_incarnation, bool draws_keys,
+                                               lanes::Crew* crew) {
   return std::make_unique<ShmTransport>(listener, client, peers, statistics, settings, key, epoch, endpoint_incarnation,
-                                        draws_keys);
+                                        draws_keys, crew);
 }
 
 std::optional<std::string> obstacle() {

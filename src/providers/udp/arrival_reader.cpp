@@ -11,7 +11,8 @@
 
 namespace sennit::udp {
 
-ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descriptor()), bounces_(socket.bounces()) {
+ArrivalReader::ArrivalReader(const Socket& socket, bool reads_bounces)
+    : descriptor_(socket.descriptor()), bounces_(socket.bounces()), reads_bounces_(reads_bounces) {
   for (std::size_t i = 0; i < kBatch; ++i) {
     MessageStorage& storage = storage_[i];
     messages_[i].msg_hdr = {
@@ -31,7 +32,7 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
     if (slots == 0) return 0;
     clock_.socket_was_empty();
     // Only once the socket is empty: a peer's last packets come before the news of its death.
-    if (!bounces_.suspected()) [[likely]] {
+    if (!bounces_.suspected() || !reads_bounces_) [[likely]] {
       return 0;
     }
     const std::optional<Arrival> bounce = bounces_.next(descriptor_, space.first(kLargestArrival));

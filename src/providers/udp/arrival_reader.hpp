@@ -18,7 +18,8 @@ class ArrivalReader {
  public:
   static constexpr std::size_t kBatch = 8;
 
-  explicit ArrivalReader(const Socket& socket);
+  /// Of the readers of one socket that work at the same time, only one may read bounces.
+  explicit ArrivalReader(const Socket& socket, bool reads_bounces = true);
   ArrivalReader(const ArrivalReader&) = delete;
 
   /// Cuts `space` into slots of `kLargestArrival`, reads an arrival into each while any wait, and returns the count.
@@ -38,6 +39,7 @@ class ArrivalReader {
 
   int descriptor_;
   Bounces& bounces_;
+  bool reads_bounces_;
   ArrivalClock clock_{wall_clock_offset()};
   /// The coarse wall clock when the offset between the clocks was last read. It is read again only when that has
   /// ticked.

@@ -41,8 +41,8 @@ void add_control(msghdr& message, int level, int type, Value value) {
 
 }  // namespace
 
-BurstSender::BurstSender(const Socket& socket)
-    : tx_socket_(socket), socket_(socket), bounces_(socket.bounces()), segments_(socket.segments()) {
+BurstSender::BurstSender(const Socket& socket, Role role)
+    : tx_socket_(socket), socket_(socket), bounces_(socket.bounces()), segments_(socket.segments()), role_(role) {
   messages_.reserve(kBatchMessages);
   storage_.reserve(kBatchMessages);
   pieces_.reserve(kBatchPieces + kBatchMessages);
@@ -75,7 +75,7 @@ bool BurstSender::send_lone_packet(const Burst& burst) {
     if (done == 0 && errno == ENOBUFS) {
       if (device_queue_.refused(now())) return accepted;
       note_send_error(socket_.address(), first.to, ENOBUFS);
-    } else if (done == 0 && first.flow == 0) {
+    } else if (done == 0 && first.flow == 0 && role_ == Role::main) {
       break;
     }
     device_queue_.accepted();

@@ -15,7 +15,11 @@ namespace sennit::udp {
 /// GSO), or here if the kernel refuses. The measurements are in journal/kernel-udp.md.
 class BurstSender {
  public:
-  explicit BurstSender(const Socket& socket);
+  /// A socket may have any number of senders on lanes, beside its main one. They open no sockets, and lose a burst for
+  /// which a socket's buffer has no room.
+  enum class Role : bool { main, lane };
+
+  explicit BurstSender(const Socket& socket, Role role = Role::main);
 
   /// Sends bursts, and returns how many. It stops early only when the socket's buffer or the device's queue is full:
   /// call again soon, since room may be made only by calling.
@@ -43,7 +47,10 @@ class BurstSender {
   bool needs_cutting(const Burst& burst) const;
   msghdr& begin_message(const Burst& burst);
   void add_piece(msghdr& message, ConstBytes bytes);
-  int descriptor_of(std::uint8_t flow) { return flow == 0 ? tx_socket_.descriptor() : socket_.flow_descriptor(flow); }
+  int descriptor_of(std::uint8_t flow) {
+    if (role_ == Role::lane) return socket_.open_flow_descriptor(flow);
+    return flow == 0 ? tx_socket_.descriptor() : socket_.flow_descriptor(flow);
+  }
   int flush(std::uint8_t flow);
 
   TxSocket tx_socket_;
@@ -51,6 +58,7 @@ class BurstSender {
   const Socket& socket_;
   Bounces& bounces_;
   bool segments_;
+  Role role_;
   /// The machines whose routes have refused offload, as one through IPsec may, and when they are next given a try.
   std::set<decltype(Address::ip)> without_offload_;
   Time retry_offload_at_{};

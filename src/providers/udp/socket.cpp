@@ -161,6 +161,7 @@ int Socket::flow_descriptor(std::uint8_t flow) const {
   if (!socket && now() >= next_flow_at_) {
     if ((socket = open_flow())) {
       bounces_.add_flow(socket.get());
+      open_flows_ |= 1U << flow % kFlows;
     } else {
       next_flow_at_ = now() + kPauseWithoutFreePort;
     }

@@ -41,6 +41,11 @@ class Socket {
   /// The socket of a flow after the first, for the one thread that sends. It is opened when it is first used, so an
   /// endpoint on a healthy network has none. If no port is free, it is the endpoint's own socket.
   int flow_descriptor(std::uint8_t flow) const;
+  /// Likewise for any thread, but it opens nothing.
+  int open_flow_descriptor(std::uint8_t flow) const {
+    return (open_flows_.load(std::memory_order_acquire) >> flow % kFlows & 1) != 0 ? flows_[flow % kFlows].get()
+                                                                                   : descriptor();
+  }
   /// Opens a socket that sends from another port of the same interface, and receives nothing. An endpoint may still
   /// bind that port. Empty if the kernel refuses.
   FileDescriptor open_flow() const;
@@ -59,7 +64,8 @@ class Socket {
   bool segments_ = false;
   bool merges_ = false;
   mutable std::array<FileDescriptor, kFlows> flows_;
-  mutable Time next_flow_at_{};  ///< When to try again to open a flow, after a failure.
+  mutable std::atomic<std::uint32_t> open_flows_ = 0;  ///< One bit for each of `flows_` that has been opened.
+  mutable Time next_flow_at_{};                        ///< When to try again to open a flow, after a failure.
   mutable Bounces bounces_;
 };
 

@@ -13,6 +13,19 @@ namespace {
 constexpr std::size_t kReceiveSpace = ArrivalReader::kBatch * kLargestArrival;
 constexpr std::size_t kEmptyReadsOfASpin = 3;
 
+class UdpLane final : public DatagramLane {
+ public:
+  UdpLane(const Socket& socket, bool reads_bounces)
+      : sender_(socket, BurstSender::Role::lane), reader_(socket, reads_bounces) {}
+
+  bool send(const Burst& burst) override { return sender_.send({&burst, 1}) != 0; }
+  bool receive(Bytes space, Arrival& arrival) override { return reader_.read(space, {&arrival, 1}) != 0; }
+
+ private:
+  BurstSender sender_;
+  ArrivalReader reader_;
+};
+
 class UdpProvider final : public DatagramProvider {
  public:
   explicit UdpProvider(const Settings& settings) : socket_(settings) {}
@@ -35,6 +48,9 @@ class UdpProvider final : public DatagramProvider {
     return true;
   }
   int wait_descriptor() const override { return socket_.descriptor(); }
+  std::unique_ptr<DatagramLane> open_lane(std::size_t number) override {
+    return std::make_unique<UdpLane>(socket_, number == 0);
+  }
 
  private:
   Socket socket_;

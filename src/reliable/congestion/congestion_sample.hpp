@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 
@@ -15,6 +16,8 @@ inline constexpr int kQueuesInRtt = 32;
 /// What a run of packets that arrived together from one sender shows about the path.
 struct CongestionSample {
   std::size_t packets = 0;
+  /// The packets of a whole burst, if the run is likely to be part of one. A loss cuts a burst into short runs.
+  std::size_t burst_packets = 0;
   std::size_t new_bytes = 0;
   /// The packets that were first transmissions and advanced the stream's highest offset. Only the loss of such a packet
   /// shows as a new gap.
@@ -44,7 +47,8 @@ struct CongestionSample {
   void forget_losses() { leading = missing = gaps = longest_gap = repaired_tails = 0; }
   /// A run that took this much longer than it could have met a queue. Its packets also wait for each other.
   Duration noticeable_delay() const {
-    return std::max<Duration>(std::chrono::microseconds(50 + 5 * packets), path_rtt / kQueuesInRtt);
+    return std::max<Duration>(std::chrono::microseconds(50 + 5 * std::max(packets, burst_packets)),
+                              path_rtt / kQueuesInRtt);
   }
 };
 

@@ -9,16 +9,19 @@ namespace {
 
 // Bounds what a peer can make us keep by acknowledging every other byte. What is ignored is sent again.
 constexpr std::size_t kMostSentRanges = 8192;
+// A burst that is spread bears the time at which it left. That may be this much later than the time at which others
+// joined the queue behind it, which is all that is known of those.
+constexpr wire::Timestamp kLongestWaitForLane = std::chrono::milliseconds(2) / wire::kTick;
 
 }  // namespace
 
-void LossDetector::sent(wire::Range range, wire::Timestamp timestamp) {
+void LossDetector::sent(wire::Range range, wire::Timestamp timestamp, bool spread) {
   SENNIT_ASSERT(sent_ranges_.empty() || sent_ranges_.back().range.end <= range.begin);
   if (!sent_ranges_.empty() && sent_ranges_.back().timestamp == timestamp &&
-      sent_ranges_.back().range.end == range.begin) {
+      sent_ranges_.back().range.end == range.begin && sent_ranges_.back().spread == spread) {
     sent_ranges_.back().range.end = range.end;
   } else {
-    sent_ranges_.push_back({range, timestamp});
+    sent_ranges_.push_back({range, timestamp, State::in_flight, spread});
   }
 }
 
@@ -34,8 +37,14 @@ std::uint64_t LossDetector::acknowledge(const wire::AckFrame& ack) {
   for (SentRange& sent_range : std::span(sent_ranges_).first(reported)) {
     const Position position(sent_range.timestamp, sent_range.range.end);
     if (position > newest_arrived_ || sent_range.state >= State::within_reordering_window) continue;
-    const bool on_its_lane = !striped_ || position <= progress.newest_on_lane[sent_range.timestamp % kLanes];
-    sent_range.state = on_its_lane ? State::within_reordering_window : State::behind_other_lane;
+    if (!sent_range.spread) {
+      const bool on_its_lane = !striped_ || position <= progress.newest_on_lane[sent_range.timestamp % kLanes];
+      sent_range.state = on_its_lane ? State::within_reordering_window : State::behind_other_lane;
+    } else if (!ack.sack_blocks.empty() && sent_range.range.end <= ack.sack_blocks.back().begin) {
+      sent_range.state = State::within_reordering_window;
+    } else if (sent_range.timestamp + kLongestWaitForLane <= newest_arrived_.first) {
+      sent_range.state = State::behind_other_lane;
+    }
   }
   if (lost_ranges_ != 0) lost_ranges_ = std::ranges::count(sent_ranges_, State::lost, &SentRange::state);
   return progress.bytes;
@@ -85,7 +94,8 @@ Time LossDetector::detect_lost(Time now, Duration reordering_window, Duration sk
   Time next = kNever;
   for (SentRange& sent_range : sent_ranges_) {
     if (sent_range.state == State::in_flight || sent_range.state == State::lost) continue;
-    const Duration window = sent_range.state == State::behind_other_lane ? skew_window : reordering_window;
+    const Duration on_its_lane = striped_ && !sent_range.spread ? Duration::zero() : reordering_window;
+    const Duration window = sent_range.state == State::behind_other_lane ? skew_window : on_its_lane;
     const Time due = wire::time_of(sent_range.timestamp) + window;
     if (window == Duration::zero() || due <= now) {
       sent_range.state = State::lost;

@@ -9,6 +9,9 @@
 // *lane*, which stands for the adapter that it leaves by, into the low bits of its timestamps, and only something later
 // on the same lane is prompt evidence of loss.
 //
+// Bursts that are *spread*, or sent by several threads, leave at times that are not known here, and the peer puts them
+// back in order before it reports them. So for them only a higher offset is prompt evidence.
+//
 // Invariant: the entries are disjoint and in order of offset, and hold every byte that is sent and not acknowledged.
 #pragma once
 
@@ -28,7 +31,7 @@ class LossDetector {
   void begin_striping() { striped_ = true; }
   bool striped() const { return striped_; }
 
-  void sent(wire::Range range, wire::Timestamp timestamp);
+  void sent(wire::Range range, wire::Timestamp timestamp, bool spread = false);
 
   /// Forgets the ranges that the frame acknowledges, and marks as overtaken those that left before something that has
   /// arrived. Returns how many bytes were newly acknowledged.
@@ -37,7 +40,7 @@ class LossDetector {
   /// range, or leaves unacknowledged anything sent by `echo`, which may be lost.
   bool acknowledge_in_order(wire::Offset cumulative_ack, wire::Timestamp echo);
   /// Declares lost the overtaken ranges that left at least `reordering_window` ago, or `skew_window` ago if they were
-  /// overtaken only on other lanes. Returns when to call again.
+  /// overtaken only on other lanes. One adapter of several keeps its order. Returns when to call again.
   Time detect_lost(Time now, Duration reordering_window, Duration skew_window = {});
   /// If all that is in flight spans at most `most_bytes` and left by `sent_by`, declares it lost.
   bool declare_tail_lost(std::size_t most_bytes, Time sent_by);
@@ -60,6 +63,7 @@ class LossDetector {
     wire::Range range;
     wire::Timestamp timestamp = 0;
     State state = State::in_flight;
+    bool spread = false;
   };
 
   /// A point in the order of sending: the timestamp of a transmission, and the stream offset at which it ends.

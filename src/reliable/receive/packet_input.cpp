@@ -6,13 +6,21 @@ PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
     : rx_(rx),
       active_(rx.active_sessions_.of(peer, now)),
       peer_clock_(rx.sessions_.clock_of(peer)),
-      reader_(rx.client_, peer, active_.in.position, active_.session->close_reason),
+      inspection_(rx.inspected.inspection),
+      reader_(rx.client_, peer, active_.in.position, active_.session->close_reason, rx.inspected.copies),
       arrived_(arrived),
-      now_(now) {}
+      now_(now) {
+  if (inspection_ && rx.protection_.encrypts() && inspection_->key() != rx.protection_.incoming_key(*active_.session))
+    inspection_ = nullptr;
+}
 
 void PacketInput::Run::take(Bytes packet) {
   train_.reset();
-  if (!active_.session->usable() || !rx_.protection_.unseal(packet, *active_.session, active_.packet_numbers)) return;
+  if (!active_.session->usable()) return;
+  const bool is_verified = inspection_ != nullptr && inspection_->has_verified(packet);
+  if (is_verified ? !rx_.protection_.admit(packet, active_.packet_numbers)
+                  : !rx_.protection_.unseal(packet, *active_.session, active_.packet_numbers))
+    return;
   wire::SessionPacket parsed;
   const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent(), wire::timestamp_of(now_)};
   if (!wire::parse(packet, expected, rx_.range_storage_, parsed)) {
@@ -29,10 +37,21 @@ void PacketInput::Run::take(Bytes packet) {
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_, parsed.data.empty());
 }
 
-std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_bytes) {
+std::size_t PacketInput::Run::take_train(Bytes packets, std::size_t packet_bytes) {
   if (!train_) return 0;
-  wire::Header next = *std::exchange(train_, std::nullopt);
-  const wire::Offset begin = next.offset;
+  const wire::Header next = *std::exchange(train_, std::nullopt);
+  const std::size_t count = inspection_ != nullptr ? deliver_inspected_train(packets, packet_bytes)
+                                                   : deliver_train(packets, packet_bytes, next);
+  const std::size_t bytes = count * (packet_bytes - rx_.protection_.overhead_bytes());
+  active_.in.reassembly.pass(bytes);
+  sample_.new_bytes += bytes;
+  sample_.packets += count;
+  sample_.leading += count;
+  if (wire::wraps({next.offset, next.offset + bytes})) ++rx_.statistics_.offset_wraps;
+  return count;
+}
+
+std::size_t PacketInput::Run::deliver_train(ConstBytes packets, std::size_t packet_bytes, wire::Header next) {
   std::size_t count = 0;
   for (; packets.size() >= packet_bytes && active_.session->usable();
        packets = packets.subspan(packet_bytes), ++count) {
@@ -41,12 +60,29 @@ std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_
     deliver(data);
     next.offset += data.size();
   }
-  active_.in.reassembly.pass(next.offset - begin);
-  sample_.new_bytes += next.offset - begin;
-  sample_.packets += count;
-  sample_.leading += count;
-  if (wire::wraps({begin, next.offset})) ++rx_.statistics_.offset_wraps;
   return count;
+}
+
+std::size_t PacketInput::Run::deliver_inspected_train(Bytes packets, std::size_t packet_bytes) {
+  std::size_t count = inspection_->train_at(packets);
+  if (count != 0 && rx_.protection_.encrypts()) {
+    // Their numbers are consecutive. The train ends before a replay, which the general path then counts.
+    const std::uint64_t first = wire::Cipher::number_of(packets.first(packet_bytes));
+    std::size_t fresh = 0;
+    while (fresh < count && active_.packet_numbers.received.accept(first + fresh)) ++fresh;
+    count = fresh;
+  }
+  const std::size_t data_bytes = packet_bytes - rx_.protection_.overhead_bytes();
+  std::size_t done = 0;
+  while (done < count && active_.session->usable()) {
+    const std::byte* data = &packets[done * packet_bytes + wire::Header::kBytes];
+    const std::optional<std::size_t> lane = rx_.inspected.lane;
+    const std::size_t left_to_lane =
+        lane ? reader_.read_on_lane({nullptr, data, data_bytes, count - done, packet_bytes}, *lane) : 0;
+    if (left_to_lane == 0) deliver({data, data_bytes});
+    done += std::max<std::size_t>(left_to_lane, 1);
+  }
+  return done;
 }
 
 void PacketInput::Run::deliver(ConstBytes bytes) {
@@ -117,7 +153,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
     schedule_ack(AckUrgency::soon);  // The sender may have heard of the gap, and is about to retransmit it.
   }
   if (offset == in_order && offset == highest && !packet.header.retransmission && !packet.header.has_ack &&
-      !rx_.protection_.encrypts()) {
+      (inspection_ != nullptr || !rx_.protection_.encrypts())) {
     train_ = {
         .session_id = packet.header.session_id, .offset = reassembly.in_order(), .timestamp = packet.header.timestamp};
   }
@@ -126,7 +162,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
 
 bool PacketInput::Run::is_striped() {
   active_.in.striped = active_.in.striped || rx_.paths_.may_stripe(*active_.address);
-  return active_.in.striped;
+  return active_.in.striped || is_unsorted();
 }
 
 // Gaps open and close all the time as lanes overtake each other, so a loss is counted when it has been retransmitted.
@@ -180,7 +216,9 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
     active_.limit_packets(ack.packet_bytes);
     // The end of what it has sent is missing.
     const wire::Offset highest = active_.in.reassembly.highest();
-    if (ack.sent > highest) {
+    // Lanes put only the first packet of an arrival in its place.
+    const bool may_be_early = is_unsorted() || (ack.spread && sample_.packets > 1);
+    if (ack.sent > highest && !may_be_early) {
       const std::uint64_t bytes = active_.in.widen_gap(highest, ack.sent);
       if (!is_striped()) note_gap(bytes);
       schedule_ack(AckUrgency::now);
@@ -229,7 +267,9 @@ void PacketInput::Run::finish() {
   const bool is_awake = sample_.new_bytes != 0 || rx_.active_sessions_.has_recent_echo(active_, now_);
   if (is_awake) active_.note_peer_heard(std::min(arrived_, now_));
   active_.confirmation.peer_heard();
+  if (active_.in.spread && (sample_.new_bytes != 0 || is_unsorted())) rx_.spread_session = active_.ids.incoming;
 
+  if (active_.in.spread) sample_.burst_packets = ProviderLimits::most_burst_bytes / active_.session->packet_bytes;
   sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
   rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_, now_);
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.

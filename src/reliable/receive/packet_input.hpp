@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "reliable/congestion/congestion_monitor.hpp"
+#include "reliable/receive/inspection.hpp"
 #include "reliable/send/sent_records.hpp"
 #include "reliable/session/active_sessions.hpp"
 #include "reliable/session/hello_sender.hpp"
@@ -41,6 +42,16 @@ class PacketInput {
         statistics_(statistics),
         tracer_(tracer) {}
 
+  /// What `LaneInput` knows of the arrival that it is handing in.
+  struct Inspected {
+    const Inspection* inspection = nullptr;
+    lanes::SharedCopies* copies = nullptr;
+    std::optional<std::size_t> lane;  ///< The lane to leave copies to, if they may be left to any.
+  };
+  Inspected inspected;
+  /// The session whose peer has last been seen to send by lanes, until `LaneInput` resets it to 0.
+  std::uint64_t spread_session = 0;
+
  private:
   TransportClient& client_;
   Sessions& sessions_;
@@ -68,7 +79,7 @@ class PacketInput::Run {
   void take(Bytes packet);
   /// Takes in as many of the next packets as form a train with the one that was taken last, if that came in order and
   /// left no gap. They can tell nothing that it did not, so they only add their bytes. Returns how many it took.
-  std::size_t take_train(ConstBytes packets, std::size_t packet_bytes);
+  std::size_t take_train(Bytes packets, std::size_t packet_bytes);
   /// Call if a switch has marked the run's packets with ECN's "congestion experienced".
   void saw_ecn_mark() { sample_.ecn_marked = true; }
   void finish();
@@ -78,6 +89,9 @@ class PacketInput::Run {
   bool is_recent(const wire::SessionPacket& packet);
   void refuse_old(const wire::Header& header);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
+  /// Each delivers the data of the packets that continue the train, and returns how many those are.
+  std::size_t deliver_train(ConstBytes packets, std::size_t packet_bytes, wire::Header next);
+  std::size_t deliver_inspected_train(Bytes packets, std::size_t packet_bytes);
   void deliver(ConstBytes bytes);
   /// Acts on the ACK frame of a packet with this timestamp. `alone` is true if the packet holds no stream bytes.
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
@@ -87,6 +101,8 @@ class PacketInput::Run {
   /// Lets the session take the short path for the next millisecond if nothing is amiss, and bars it if there is a gap.
   void predict();
   bool is_striped();
+  /// Whether the peer's lanes may have overtaken each other, and ours have not put the packets back in order.
+  bool is_unsorted() const { return active_.in.spread && rx_.inspected.inspection == nullptr; }
   void take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp);
   void note_gap(std::uint64_t bytes);
   void schedule_ack(AckUrgency urgency) { urgency_ = std::max(urgency_, urgency); }
@@ -94,6 +110,7 @@ class PacketInput::Run {
   PacketInput& rx_;
   ActiveSession& active_;
   PeerClock& peer_clock_;
+  const Inspection* inspection_;  ///< Null unless a lane has verified packets of the run, under the session's key.
   RecordReader reader_;
   Time arrived_;
   Time now_;

@@ -57,6 +57,7 @@ bool ReceiveState::is_newest_ack(wire::Timestamp timestamp) {
 }
 
 void ReceiveState::take(const AckFrame& ack) {
+  spread = ack.spread;
   credit.demand = ack.sent + ack.backlog;
   credit.limit = std::max(credit.limit, std::min(ack.sent, reassembly.in_order() + kMaxWindow));
 }
@@ -97,7 +98,7 @@ void ReceiveState::settle(bool progressed, GrantScheduler& grants) {
 
 void ReceiveState::time_gap(Time now) {
   const wire::Offset next = reassembly.in_order();
-  if (next >= std::max(gaps_end_, reassembly.highest())) {
+  if (next >= known_sent()) {
     stuck_since_ = kNever;
   } else if (stuck_since_ == kNever || next != stuck_at_) {
     stuck_at_ = next;
@@ -133,6 +134,7 @@ bool ReceiveState::predicts(const wire::WholeTurn& turn) const {
 void ReceiveState::take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived) {
   *timestamp_ = ack_timestamp_ = wire::widen_peer_timestamp(turn.timestamp, *timestamp_);
   timestamp_arrived_ = arrived;
+  spread = false;
   reassembly.pass(data_bytes);
   credit.arrived = credit.demand = reassembly.in_order();
   credit.ceiling = credit.arrived + kMaxWindow;

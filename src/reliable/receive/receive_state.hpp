@@ -38,6 +38,7 @@ class ReceiveState {
   std::unique_ptr<CongestionControl> own_control;  ///< Null unless the sender loses far more than the others.
   /// Whether the peer may send this stream over several adapters, so that gaps need not mean loss.
   bool striped = false;
+  bool spread = false;  ///< Whether the peer's newest ACK frame said that it is sending by lanes.
 
   /// Notes the truncated timestamp of a packet of the peer's, and returns it widened to 64 bits.
   wire::Timestamp saw_timestamp(wire::Timestamp short_timestamp, Time arrived);
@@ -59,6 +60,8 @@ class ReceiveState {
   void take(const wire::AckFrame& ack);
   /// Notes that the bytes from offset `highest` to `end` were sent and are missing. Returns how many of them are news.
   std::uint64_t widen_gap(wire::Offset highest, wire::Offset end);
+  /// The offset up to which every byte has either arrived, or been noted as missing.
+  wire::Offset known_sent() const { return std::max(gaps_end_, reassembly.highest()); }
   /// Queues a grant for a reply of `bytes` that we are about to ask for, so that the peer need not request one.
   void invite(std::uint64_t bytes, GrantScheduler& grants);
   /// Drops the peer's request for a grant unless it is being served, and returns how many bytes it had asked for, or

@@ -30,10 +30,27 @@ std::size_t RecordReader::read_payload(ConstBytes bytes) {
     prefetch_for_writing_ahead({landing_.data, landing_.size}, filled_, size);
     std::memcpy(landing_.data + filled_, bytes.data(), size);
   }
+  advance(size);
+  return size;
+}
+
+std::size_t RecordReader::read_on_lane(lanes::Copy train, std::size_t lane) {
+  if (filled_ == 0 || !landing_.in_place || close_reason_ != Errc::ok) return 0;
+  const std::size_t room = std::min<std::size_t>(position_.payload_left, landing_.size - filled_);
+  train.count = std::min(train.count, room / train.piece_bytes);
+  if (train.count < 2) return 0;
+  train.to = landing_.data + filled_;
+  copies_->start(train, lane);
+  advance(train.count * train.piece_bytes);
+  return train.count;
+}
+
+void RecordReader::advance(std::size_t size) {
   filled_ += size;
   position_.payload_left -= size;
-  if (filled_ == landing_.size || position_.payload_left == 0) finish();
-  return size;
+  if (filled_ != landing_.size && position_.payload_left != 0) return;
+  join_copies();
+  finish();
 }
 
 std::size_t RecordReader::read_head(ConstBytes bytes) {
@@ -55,6 +72,7 @@ std::size_t RecordReader::begin_record(ConstBytes head, ConstBytes following) {
   const std::size_t payload_size = wire::Reader(&head[1]).get<3>();
   const ConstBytes first = following.first(std::min(following.size(), payload_size));
   position_.payload_left = payload_size - first.size();
+  join_copies();
   client_.record_arrived(peer_, head.subspan(wire::kRecordPrefixBytes), payload_size, first);
   return first.size();
 }

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "lanes/shared_copies.hpp"
 #include "transport/transport.hpp"
 #include "wire/session_packet.hpp"
 
@@ -25,20 +26,30 @@ struct RecordPosition {
 /// Lasts for one run of packets. Call `finish` before anything else calls the client.
 class RecordReader {
  public:
-  /// The reader stops delivering once `close_reason` is set, as it is if the client aborts the session.
-  RecordReader(TransportClient& client, PeerIndex peer, RecordPosition& position, const Errc& close_reason)
-      : client_(client), peer_(peer), position_(position), close_reason_(close_reason) {}
+  /// The reader stops delivering once `close_reason` is set, as it is if the client aborts the session. If
+  /// `copies` may be under way, it joins them before the client can act on their bytes, or on any that follow.
+  RecordReader(TransportClient& client, PeerIndex peer, RecordPosition& position, const Errc& close_reason,
+               lanes::SharedCopies* copies = nullptr)
+      : client_(client), peer_(peer), position_(position), close_reason_(close_reason), copies_(copies) {}
 
   /// Hands the stream's next bytes to the client. Returns false if they are not well-formed records.
   bool read(ConstBytes bytes);
+  /// Takes as many of the train's pieces as continue the present landing, and leaves their copy to `lane`. Returns how
+  /// many, which may be none.
+  std::size_t read_on_lane(lanes::Copy train, std::size_t lane);
   void finish();
   /// Tells the client that the rest of the current record's payload is filler.
   void lose_payload() {
+    join_copies();
     finish();
     client_.payload_lost(peer_);
   }
 
  private:
+  void join_copies() {
+    if (copies_ != nullptr) copies_->join();
+  }
+  void advance(std::size_t size);
   std::size_t read_payload(ConstBytes bytes);
   /// Reads the head of a record, or part of one. Returns how many bytes it consumed, or 0 if the head is malformed.
   std::size_t read_head(ConstBytes bytes);
@@ -48,6 +59,7 @@ class RecordReader {
   PeerIndex peer_;
   RecordPosition& position_;
   const Errc& close_reason_;
+  lanes::SharedCopies* copies_;
   Landing landing_;
   std::size_t filled_ = 0;
 };

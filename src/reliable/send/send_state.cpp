@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
+#include "reliable/receive/reassembly.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -60,8 +61,13 @@ wire::Timestamp SendState::next_timestamp(Time now, std::uint8_t lane) {
 void SendState::sent_new(std::size_t bytes, wire::Timestamp timestamp) {
   SENNIT_ASSERT(bytes != 0 && timestamp <= timestamp_);
   if (sent_ == stream.acknowledged()) progressed_at_ = wire::time_of(timestamp);
-  loss_detector.sent({sent_, sent_ + bytes}, timestamp);
+  loss_detector.sent({sent_, sent_ + bytes}, timestamp, spread());
   sent_ += bytes;
+}
+
+bool SendState::peer_knows_of(std::uint64_t backlog) const {
+  // A backlog leaves the heads of its records out, and the peer grants no further ahead than its window.
+  return told_spread_ > limit_ && told_spread_ + backlog / 16 >= stream.end() + std::min(backlog, kMaxWindow);
 }
 
 void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp) {
@@ -77,6 +83,8 @@ void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::
   ack.sent = sent_;
   ack.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = ack.sent + ack.backlog;
+  ack.spread = spread();
+  told_spread_ = ack.spread ? demand : 0;
   const bool starved = backlog != 0 && demand > limit_;
   const bool requests = starved && (must_request() || must_probe_);
   // A probe repeats the request, so an answer to any copy will do. Else a slow peer's answers would all be too old.
@@ -139,11 +147,14 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     limit_ = fixed_policy_ ? ack.cumulative_ack + fixed_policy_->window_bytes : ack.limit;
     reordering_ = ack.reordering;
   }
+  // Lanes give their bursts the time at which they leave, so an echo may be of a burst that has passed our request.
+  if (spread()) timestamp_ = std::max(timestamp_, wire::timestamp_of(now));
+  const bool may_have_passed_request = spread() && limit_ < stream.end() + kLeastUsefulGrant;
   const bool answers = ack.echo && *ack.echo > echoed_ && *ack.echo <= timestamp_;
   if (answers) {
     echoed_ = *ack.echo;
     must_probe_ = false;
-    const bool answers_request = request_timestamp_ != 0 && echoed_ >= request_timestamp_;
+    const bool answers_request = request_timestamp_ != 0 && echoed_ >= request_timestamp_ && !may_have_passed_request;
     // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
     if (answers_request || loss_detector.awaited_since(echoed_)) note_lateness(arrived);
     if (answers_request) request_timestamp_ = 0;
@@ -175,7 +186,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
 
 bool SendState::may_send_whole_turn(std::size_t bytes) const {
   // As in `credit`, one packet needs no grant. The count keeps a stream of tiny records within the general caps.
-  return calm() && (sent_ + bytes <= limit_ || sent_ == stream.acknowledged()) &&
+  return calm() && !spread() && (sent_ + bytes <= limit_ || sent_ == stream.acknowledged()) &&
          stream.record_count() < kFewRecordsInFlight;
 }
 
@@ -208,8 +219,7 @@ void SendState::detect_lost(Time now) {
   const auto first_lost = [this] { return loss_detector.has_losses() ? loss_detector.first_loss().begin : sent_; };
   const wire::Offset first_lost_before = first_lost();
   // In a striped session, the reordering that the peer reports is the skew between the lanes.
-  loss_time_ = loss_detector.striped() ? loss_detector.detect_lost(now, {}, reordering_window + rtt_.pto() + kLeastSkew)
-                                       : loss_detector.detect_lost(now, reordering_window);
+  loss_time_ = loss_detector.detect_lost(now, reordering_window, reordering_window + rtt_.pto() + kLeastSkew);
   // A retransmission that is lost counts too, or none would for as long as later bytes wait for theirs.
   if (first_lost() < first_lost_before) network_->saw_loss();
 }

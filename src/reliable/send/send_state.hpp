@@ -49,6 +49,14 @@ class SendState {
 
   wire::Timestamp next_timestamp(Time now, std::uint8_t lane = 0);
   void sent_new(std::size_t bytes, wire::Timestamp timestamp);
+  /// Call before `sent_new` with bytes that are given to lanes.
+  void begin_spreading(std::size_t bytes) { spread_end_ = sent_ + bytes; }
+  /// Whether bytes that were given to lanes are unacknowledged.
+  bool spread() const { return spread_end_ > stream.acknowledged(); }
+  /// Whether the last bytes that were sent went by lanes.
+  bool was_spreading() const { return spread_end_ == sent_ && spread_end_ != 0; }
+  /// Whether an ACK frame would tell the peer nothing that it needs about our stream, if lanes are sending that.
+  bool peer_knows_of(std::uint64_t backlog) const;
   void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);
   /// Fills in the sender's fields of an ACK frame. `end` is set if nothing more can be sent until the peer or the
   /// client acts.
@@ -120,6 +128,9 @@ class SendState {
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;
   wire::Offset told_demand_ = 0;
+  wire::Offset spread_end_ = 0;  ///< The end of the last bytes that were given to lanes.
+  /// The end of the backlog as of our last ACK frame, if that said that we are sending by lanes. Otherwise 0.
+  wire::Offset told_spread_ = 0;
   /// How many bytes may be retransmitted until the next ACK refills this. Any remainder is enough for a whole packet.
   std::uint64_t may_retransmit_ = 0;
   wire::Timestamp timestamp_ = 0;  ///< The timestamp of our latest transmission. Each new one is higher.

@@ -42,7 +42,7 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   record.changing = out.changing;
   record.draws_response = out.draws_response;
   record.key.reset();
-  record.lent = record.lost = false;
+  record.lent = record.lost = record.on_lanes = false;
   records_.push_back(record);
   ++record_count_;
   end_ = record.end();

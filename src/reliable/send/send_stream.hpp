@@ -33,6 +33,7 @@ struct SentRecord {
   std::optional<MemoryKey> key;
   /// Whether the payload was ever given to the device without a copy, so that the device may still be reading it.
   bool lent = false;
+  bool on_lanes = false;  ///< Whether some of it was given to lanes, which may still be reading it.
   bool draws_response = false;
   /// As in `OutRecord`. Whoever has pulled such a record must give it a snapshot.
   bool changing = false;
@@ -68,13 +69,16 @@ class SendStream {
     ConstBytes bytes;
     std::optional<MemoryKey> key;  ///< As in `SentRecord`.
   };
-  /// The bytes from this offset to the end of the head or payload that it lies in.
-  Piece piece_at(wire::Offset offset) {
+  SentRecord& record_at(wire::Offset offset) {
     SENNIT_ASSERT(records_.front()->begin <= offset && offset < end_);
     if (cursor_ == nullptr) cursor_ = records_.front();
     while (offset < cursor_->begin) cursor_ = cursor_->hook.previous;
     while (offset >= cursor_->end()) cursor_ = cursor_->hook.next;
-    const std::size_t skip = offset - cursor_->begin;
+    return *cursor_;
+  }
+  /// The bytes from this offset to the end of the head or payload that it lies in.
+  Piece piece_at(wire::Offset offset) {
+    const std::size_t skip = offset - record_at(offset).begin;
     if (skip < cursor_->head_size) return {ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip), {}};
     return {cursor_->payload_from(skip - cursor_->head_size), cursor_->key};
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "reliable/send/device_buffers.hpp"
-#include "reliable/send/send_stream.hpp"
+#include "reliable/send/lane_output.hpp"
 
 namespace sennit::reliable {
 
@@ -9,8 +9,10 @@ namespace sennit::reliable {
 /// its caps, and gives each payload back to the client once neither a stream nor the device needs it.
 class SentRecords {
  public:
-  SentRecords(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client)
-      : device_buffers_(provider, packet_builder, client) {}
+  SentRecords(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client,
+              LaneOutput& lanes, lanes::SharedCopies& copies)
+      : lanes_(lanes), device_buffers_(provider, packet_builder, client), snapshots_(copies) {}
+  ~SentRecords() { lanes_.withdraw_all(); }
 
   /// Whether the stream may take another record. Past the endpoint's cap, each stream still gets a few.
   bool has_room_in(const SendStream& stream) const {
@@ -34,11 +36,13 @@ class SentRecords {
   /// Takes back the stream's records that end by this offset.
   void acknowledge(SendStream& stream, wire::Offset offset) {
     stream.acknowledge(offset, pool_, [&](SentRecord& record) {
+      if (record.on_lanes) lanes_.withdraw(record);
       device_buffers_.retire(record);
       if (record.snapshot) snapshots_.give_back(std::move(record.snapshot));
     });
   }
 
+  LaneOutput& lanes() { return lanes_; }
   Snapshots& snapshots() { return snapshots_; }
   DeviceBuffers& device_buffers() { return device_buffers_; }
 
@@ -47,6 +51,7 @@ class SentRecords {
   static constexpr std::size_t kMostRecords = 8192;
   static constexpr std::size_t kFewRecords = 4;
 
+  LaneOutput& lanes_;
   DeviceBuffers device_buffers_;
   Pool<SentRecord> pool_;
   Snapshots snapshots_;

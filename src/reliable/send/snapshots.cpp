@@ -49,21 +49,37 @@ Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead
   return snapshot;
 }
 
+Snapshots::Pointer Snapshots::take_on_lanes(ConstBytes payload, Time now) {
+  Pointer snapshot = allocate(payload.size());
+  std::byte* const to = snapshot->memory.get();
+  copies_.share(
+      payload.size(), [&](std::size_t at, std::size_t size) { copy_to(to + at, payload.subspan(at, size)); }, now);
+  snapshot->lead = {snapshot->memory.get(), payload.size()};
+  snapshot->train = snapshot->tail = {};
+  return snapshot;
+}
+
 void Snapshots::give_back(Pointer snapshot) {
-  if (snapshot->is_block && spare_.size() < kMostSpareBlocks) spare_.push_back(std::move(snapshot));
+  if (snapshot->bursts == 0) return;
+  std::vector<Pointer>& spare = spare_of(snapshot->bursts);
+  if (spare.size() < spare.capacity()) spare.push_back(std::move(snapshot));
 }
 
 Snapshots::Pointer Snapshots::allocate(std::size_t size) {
-  const bool is_block = size > kBlockBytes / 2 && size <= kBlockBytes;
-  if (is_block && !spare_.empty()) {
-    Pointer snapshot = std::move(spare_.back());
-    spare_.pop_back();
-    return snapshot;
+  const bool fits_blocks = size > kBlockBytes / 2 && size <= kMostBursts * kBlockBytes;
+  const std::size_t bursts = !fits_blocks ? 0 : size <= kBlockBytes ? 1 : kMostBursts;
+  if (bursts != 0) {
+    std::vector<Pointer>& spare = spare_of(bursts);
+    spare.reserve(bursts == 1 ? kMostSpareBlocks : kMostSpareBlocks / 2);
+    if (!spare.empty()) {
+      Pointer snapshot = std::move(spare.back());
+      spare.pop_back();
+      return snapshot;
+    }
   }
-  if (is_block) spare_.reserve(kMostSpareBlocks);
   auto snapshot = std::make_unique<Snapshot>();
-  snapshot->memory = std::make_unique_for_overwrite<std::byte[]>(is_block ? kBlockBytes : size);
-  snapshot->is_block = is_block;
+  snapshot->memory = std::make_unique_for_overwrite<std::byte[]>(bursts != 0 ? bursts * kBlockBytes : size);
+  snapshot->bursts = bursts;
   return snapshot;
 }
 

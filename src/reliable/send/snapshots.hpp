@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "lanes/shared_copies.hpp"
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
@@ -15,7 +16,8 @@ namespace sennit::reliable {
 /// The copied bytes are those of `lead`, of the packets of `train`, and of `tail`. Each may be empty.
 struct Snapshot {
   std::unique_ptr<std::byte[]> memory;
-  bool is_block = false;  ///< Whether `memory` has room for a whole burst, and so can be used again.
+  /// For how many whole bursts `memory` has room, if it is of a size that can be used again. Otherwise 0.
+  std::size_t bursts = 0;
   ConstBytes lead, train, tail;
   std::size_t packet_bytes = 0;  ///< The size of each packet of `train`.
 
@@ -29,7 +31,14 @@ class Snapshots {
  public:
   using Pointer = std::unique_ptr<Snapshot>;
 
+  /// The most bursts of a payload whose memory is used again.
+  static constexpr std::size_t kMostBursts = 4;
+
+  explicit Snapshots(lanes::SharedCopies& copies) : copies_(copies) {}
+
   Pointer take(ConstBytes payload);
+  /// As `take`, with the help of any workers.
+  Pointer take_on_lanes(ConstBytes payload, Time now);
   /// After its first `lead_bytes`, the payload is cut into as many packets as it fills. The first has this header.
   Pointer take_as_train(ConstBytes payload, std::size_t lead_bytes, std::size_t packet_bytes,
                         const wire::Header& header);
@@ -39,7 +48,10 @@ class Snapshots {
  private:
   Pointer allocate(std::size_t size);
 
-  std::vector<Pointer> spare_;
+  std::vector<Pointer>& spare_of(std::size_t bursts) { return bursts == 1 ? spare_ : large_spare_; }
+
+  lanes::SharedCopies& copies_;
+  std::vector<Pointer> spare_, large_spare_;
 };
 
 }  // namespace sennit::reliable

@@ -1,6 +1,7 @@
 #include "reliable/send/transmitter.hpp"
 
 #include "base/assert.hpp"
+#include "providers/burst_cutter.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -29,6 +30,13 @@ class Transmitter::Turn {
 
   /// Pulls records from the client until the stream holds `room` unsent bytes, or may take no more.
   void fill_stream(std::size_t room);
+  /// Decides whether this turn's bulk goes by lanes. If so, returns the room for new data, and otherwise `room`.
+  std::size_t choose_lanes(std::size_t room);
+  /// Gives lanes a burst of the next new bytes, if they are many of one record. Returns whether it did.
+  bool send_on_lane();
+  std::size_t burst_payload() const {
+    return packets_in_burst(tx_.packet_builder_.limits(), active_.mtu.packet_bytes()) * payload_;
+  }
   /// Asks for the path of this turn, whose envelope may leave less room in each packet.
   void choose_path(bool is_probe);
   bool may_pull() const { return tx_.records_.has_room_in(out_.stream); }
@@ -72,6 +80,7 @@ class Transmitter::Turn {
   wire::Offset built_offset_ = 0;   ///< The stream offset of the first of them.
   TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
+  bool on_lanes_ = false;
   bool sent_retransmission_ = false;
   bool sent_new_data_ = false;
   bool sent_ack_ = false;
@@ -84,7 +93,7 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
     hello_ = tx_.sessions_.sealed_confirmation(active_, now_);
     payload_ -= hello_.size();
   }
-  fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(ack_bytes_, payload_ / 2));
+  fill_stream(most_packets == 0 ? 0 : choose_lanes(most_packets * payload_ - std::min(ack_bytes_, payload_ / 2)));
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
   choose_path(out_.suspects_silence());
@@ -93,10 +102,12 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
     tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests(), now_);
   }
   send_retransmissions();
+  if (sent_retransmission_ && on_lanes_) tx_.packet_builder_.flush();  // Or the lanes' bursts would overtake them.
   if (changing_ != nullptr) take_snapshot(may_send_trains());
   send_new_data();
+  const bool has_news = sent_new_data_ && !(on_lanes_ && can_go_on() && out_.peer_knows_of(backlog_));
   if (!sent_ack_ &&
-      (sent_new_data_ || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
+      (has_news || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
   }
 
@@ -119,10 +130,54 @@ void Transmitter::Turn::send_last(wire::AckRequest last_request) {
   send_lone_ack();
 }
 
+std::size_t Transmitter::Turn::choose_lanes(std::size_t room) {
+  if (room <= (kMostPacketsOfSmallTurn + 1) * payload_) return room;
+  LaneOutput& lanes = tx_.records_.lanes();
+  const std::uint64_t backlog = tx_.client_.backlog(active_.peer).bytes;
+  const bool goes_on = out_.spread() || (out_.was_spreading() && backlog > LaneOutput::kBurstsInTurn * room);
+  on_lanes_ = (goes_on || lanes.suits(backlog, now_)) && hello_.empty() && !out_.has_fixed_policy() &&
+              tx_.paths_.may_spread(*active_.address) && !out_.stream.has_filler_from(out_.sent());
+  if (!on_lanes_) return room;
+  // The rest of a grant waits for the next, since a short burst costs nearly as much as a full one.
+  const std::uint64_t bursts = out_.credit(backlog, active_.mtu.lone_payload()) / burst_payload();
+  return std::min(std::max(bursts, 1UL), lanes.bursts_wanted(now_)) * burst_payload();
+}
+
+bool Transmitter::Turn::send_on_lane() {
+  const wire::Offset offset = out_.sent();
+  SentRecord& record = out_.stream.record_at(offset);
+  const std::size_t skip = offset - record.begin, head_size = skip == 0 ? record.head_size : 0;
+  if (record.payload.size() <= kMostPacketsOfSmallTurn * payload_ || skip + head_size < record.head_size) return false;
+  ConstBytes payload = record.payload_from(skip + head_size - record.head_size);
+  payload = payload.first(std::min(payload.size(), burst_payload() - head_size));
+  const std::size_t bytes = head_size + payload.size(), packets = (bytes + payload_ - 1) / payload_;
+
+  const paths::Departure departure = tx_.paths_.spread(*active_.address, departure_, bytes, now_);
+  const wire::Timestamp timestamp = out_.next_timestamp(now_, departure.lane);
+  const LaneBurst burst{.departure = departure,
+                        .packet_bytes = active_.mtu.packet_bytes(),
+                        .header = {.session_id = active_.ids.outgoing, .offset = offset, .timestamp = timestamp},
+                        .head_size = head_size,
+                        .head = record.head,
+                        .payload = payload,
+                        .key = tx_.protection_.outgoing_key(*active_.session),
+                        .first_number = tx_.protection_.take_numbers(packets, active_.packet_numbers)};
+  timestamp_ = 0;
+  if (!tx_.records_.lanes().add(burst, record)) return false;
+  record.on_lanes = sent_new_data_ = true;
+  out_.begin_spreading(bytes);
+  out_.sent_new(bytes, timestamp);
+  packets_ += packets;
+  tx_.statistics_.packets_sent += packets;
+  tx_.statistics_.bytes_sent += bytes + packets * tx_.protection_.overhead_bytes();
+  tx_.statistics_.bytes_on_lanes += bytes;
+  return true;
+}
+
 void Transmitter::Turn::choose_path(bool is_probe) {
   // Small messages and retransmissions are waited for, so they stay on the path that is surest.
   const std::size_t new_bytes = out_.stream.end() - out_.sent();
-  const bool is_bulk = new_bytes > kMostPacketsOfSmallTurn * payload_ && !out_.must_retransmit();
+  const bool is_bulk = new_bytes > kMostPacketsOfSmallTurn * payload_ && !out_.must_retransmit() && !on_lanes_;
   const paths::Turn turn{.is_probe = is_probe,
                          .is_first = out_.must_probe() && !is_probe,
                          .bytes = new_bytes,
@@ -131,6 +186,7 @@ void Transmitter::Turn::choose_path(bool is_probe) {
                          .losses = out_.losses_in_a_row()};
   departure_ = tx_.paths_.depart(*active_.address, turn, now_);
   payload_ -= departure_.envelope.size();
+  on_lanes_ = on_lanes_ && departure_.envelope.empty() && departure_.offload;
 }
 
 bool Transmitter::Turn::can_go_on() const {
@@ -184,7 +240,7 @@ void Transmitter::Turn::send_retransmissions() {
 
 void Transmitter::Turn::send_new_data() {
   while (out_.sent() < out_.stream.end()) {
-    if (send_train()) continue;
+    if ((on_lanes_ && send_on_lane()) || send_train()) continue;
     wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
     const bool is_filler = out_.stream.has_filler_from(range.begin) && out_.stream.cut_at_filler(range);
     // A probe that is overdue travels alone, in case only packets of the least size get through.
@@ -202,6 +258,10 @@ bool Transmitter::Turn::may_send_trains() const {
 void Transmitter::Turn::take_snapshot(bool as_train) {
   SentRecord& record = *std::exchange(changing_, nullptr);
   Snapshots& snapshots = tx_.records_.snapshots();
+  if (on_lanes_) {
+    record.snapshot = snapshots.take_on_lanes(record.payload, now_);
+    return;
+  }
   if (!as_train || record.payload.size() < 2 * payload_) {
     record.snapshot = snapshots.take(record.payload);
     return;
@@ -266,7 +326,7 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
   SENNIT_ASSERT(range.size() <= payload_ && out_.stream.acknowledged() <= range.begin &&
                 range.end <= out_.stream.end());
   PacketBuilder& packet_builder = tx_.packet_builder_;
-  if (range.size() == 0 && packets_ != 0 && carries != Carries::copy) {
+  if (range.size() == 0 && packets_ != 0 && !on_lanes_ && carries != Carries::copy) {
     packet_builder.begin_trailing_packet(departure_, active_.mtu.packet_bytes());
   } else if (jammed_ || !packet_builder.begin_packet(departure_, active_.mtu.packet_bytes())) {
     jammed_ = true;

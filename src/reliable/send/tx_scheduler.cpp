@@ -27,7 +27,7 @@ Coalescing::Plan TxScheduler::make_plan(Time now, Moment moment, bool arrivals_f
 
 bool TxScheduler::idle() const {
   return ready_list_.empty() && grants_.idle() && packet_builder_.idle() && retry_at_ == kNever &&
-         !device_buffers_.waiting();
+         !device_buffers_.waiting() && lanes_.idle();
 }
 
 bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
@@ -49,6 +49,7 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   if (!jammed_) moved_at_ = now;
   if (!jammed_ || packet_builder_.flush()) serve_ready_list(now);
   jammed_ = !packet_builder_.flush();
+  if (!lanes_.idle() && !lanes_.help(now)) jammed_ = true;
 
   device_buffers_.settle();
   retry_at_ = kNever;
@@ -58,8 +59,9 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
     retry_at_ = now + std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);
   }
   // Bulk that is left for a caller that will be away for long would keep its receiver waiting as long.
-  if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && !ready_list_.empty();
-  return !jammed_ && !ready_list_.empty();
+  if (moment != Moment::waiting)
+    return !jammed_ && ((plan == Plan::send_all && !ready_list_.empty()) || lanes_.needs_caller());
+  return !jammed_ && (!ready_list_.empty() || !lanes_.idle());
 }
 
 void TxScheduler::serve_ready_list(Time now) {
@@ -68,12 +70,15 @@ void TxScheduler::serve_ready_list(Time now) {
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kPeersInSlice && ready_list_.has_bulk() && (i == 0 ? !packet_builder_.full() : has_room()); ++i) {
     ActiveSession& active = *ready_list_.next_bulk();
+    if (active.out.was_spreading()) packet_builder_.flush();
     give_turn(active, packets_in_turn(active), now);
+    // The turn's ACK frame would otherwise overtake the burst, and the peer would wait for that.
+    if (lanes_.has_lone_burst()) lanes_.help(now);
   }
 }
 
 Time TxScheduler::next_deadline() const {
-  const bool has_work = !ready_list_.empty() || !packet_builder_.empty();
+  const bool has_work = !ready_list_.empty() || !packet_builder_.empty() || !lanes_.idle();
   return has_work && !jammed_ ? Time{} : std::min(retry_at_, grants_.next_deadline());
 }
 

@@ -10,8 +10,8 @@ namespace sennit::reliable {
 class TxScheduler {
  public:
   TxScheduler(TransportClient& client, ReadyList& ready_list, ActiveSessions& active_sessions, Transmitter& transmitter,
-              ShortPath& short_path, GrantScheduler& grants, PacketBuilder& packet_builder,
-              DeviceBuffers& device_buffers, const NetworkEstimates& network, Statistics& statistics, Tracer tracer)
+              ShortPath& short_path, GrantScheduler& grants, PacketBuilder& packet_builder, SentRecords& records,
+              const NetworkEstimates& network, Statistics& statistics, Tracer tracer)
       : client_(client),
         ready_list_(ready_list),
         active_sessions_(active_sessions),
@@ -19,7 +19,8 @@ class TxScheduler {
         short_path_(short_path),
         grants_(grants),
         packet_builder_(packet_builder),
-        device_buffers_(device_buffers),
+        device_buffers_(records.device_buffers()),
+        lanes_(records.lanes()),
         network_(network),
         statistics_(statistics),
         tracer_(tracer) {}
@@ -56,6 +57,7 @@ class TxScheduler {
   GrantScheduler& grants_;
   PacketBuilder& packet_builder_;
   DeviceBuffers& device_buffers_;
+  LaneOutput& lanes_;
   const NetworkEstimates& network_;
   Statistics& statistics_;
   Tracer tracer_;

@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "sim/faults/hub_plan.hpp"
+#include "sim/faults/lane_plan.hpp"
 #include "sim/faults/relay_plan.hpp"
 
 namespace sennit::sim {
@@ -168,7 +169,7 @@ Plan Plan::draw(std::uint64_t seed) {
   const Duration until_wrap = any_magnitude(random, 40s);
   plan.start = Time(Duration(kWrap * (1 + random.below(100))) - until_wrap);
   plan.topology = draw_topology(random);
-  plan.detours = seed >= kFirstSeedWithDetours;
+  plan.detours = has_lanes(seed) ? seed % 2 == 0 : seed >= kFirstSeedWithDetours;
   if (plan.detours) {
     plan.topology.hosts = std::max(plan.topology.hosts, 3U);
     plan.topology.path_faults = {.broken_flows = pick(random, {0.0, 0.0, 0.1, 0.3}), .seed = seed};
@@ -197,6 +198,7 @@ Plan Plan::draw(std::uint64_t seed) {
   plan.post_bursts = draw_post_bursts(random, plan);
   if (has_hubs(seed)) add_hubs(plan, random);
   if (has_broken_relays(seed)) break_relays(plan, random);
+  if (has_lanes(seed)) add_lanes(plan, random);
   plan.healed = plan.start;
   for (const Fault& fault : plan.faults)
     plan.healed = std::max(plan.healed, fault.end == kNever ? fault.begin : fault.end);

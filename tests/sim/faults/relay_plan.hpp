@@ -12,7 +12,7 @@ namespace sennit::sim {
 
 inline constexpr std::uint64_t kFirstSeedWithBrokenRelays = 2 * kFirstSeedWithDetours;
 
-inline bool has_broken_relays(std::uint64_t seed) { return seed >= kFirstSeedWithBrokenRelays; }
+inline bool has_broken_relays(std::uint64_t seed) { return seed - kFirstSeedWithBrokenRelays < kFirstSeedWithDetours; }
 
 /// Before the processes are drawn.
 void reshape_for_relays(Topology& topology, Random& random);

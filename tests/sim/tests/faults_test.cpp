@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/faults/hub_plan.hpp"
+#include "sim/faults/lane_plan.hpp"
 #include "sim/faults/plan.hpp"
 #include "sim/faults/relay_plan.hpp"
 #include "sim/faults/seed_sweep.hpp"
@@ -25,6 +26,13 @@ TEST_P(Seeds, BreakNoPromise) { expect_clean({.first_seed = GetParam(), .runs = 
 INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
 INSTANTIATE_TEST_SUITE_P(WithDetours, Seeds, testing::Values(kFirstSeedWithDetours, kFirstSeedWithDetours + 1000));
 INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
+
+TEST(Faults, LanesBreakNoPromise) {
+  expect_clean({.first_seed = kFirstLaneSeed, .runs = 400});
+  const Statistics reached = run_seed_sweep({.first_seed = kFirstLaneSeed, .runs = 20}).marks.library;
+  EXPECT_GT(reached.bytes_on_lanes, 0U);
+  EXPECT_GT(reached.bytes_by_workers, 0U);
+}
 
 TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {
   expect_clean({.first_seed = kFirstSeedWithBrokenRelays, .runs = 300});

@@ -24,8 +24,9 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
 }
 
 reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDirectory& directory,
-                                      const PeerTable& peers, World& world, Node node) {
+                                      const PeerTable& peers, Crew& crew, World& world, Node node) {
   reliable::Options options = process.library;
+  options.crew = &crew;
   if (process.shares_liveness) {
     options.machine_memory = world.host_memories[world.topology().host_of(node)].machine_state(process.epoch);
     options.open_path_notes = [&world, node] {
@@ -64,9 +65,10 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       send_time_(options.send_time),
       clock_(options.socket.clock),
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
+      crew_(world, clock_, options.crew),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                          for_new_incarnation(options, directory_, peers_, world, node))) {
+                                          for_new_incarnation(options, directory_, peers_, crew_, world, node))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
   world.witnesses.opened(node, transport_->incarnation());
@@ -105,6 +107,7 @@ void Process::wake(Time when) {
 
 void Process::pause_until(Time end) {
   free_at_ = std::max(free_at_, end);
+  crew_.pause_until(end);
   spinning_since_ = kNever;
   if (world_.scheduler.time_of(*this) < free_at_) world_.scheduler.schedule(*this, free_at_);
 }

@@ -7,6 +7,7 @@
 
 #include "messaging/messenger.hpp"
 #include "reliable/options.hpp"
+#include "sim/world/crew.hpp"
 #include "sim/world/device.hpp"
 #include "sim/world/job_directory.hpp"
 #include "sim/world/socket.hpp"
@@ -32,6 +33,7 @@ struct ProcessOptions {
   std::uint32_t epoch = 0;  ///< As in `EndpointOptions`.
   SocketOptions socket;
   std::optional<DeviceOptions> device;
+  CrewOptions crew;
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.
   bool shares_liveness = false;  ///< With the other processes of its host, which must have the same clock.
   Duration core_wait{};          ///< If not 0, a process that a packet wakes first waits up to so long for its core.
@@ -94,6 +96,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   JobDirectory directory_{world_.topology()};
   messaging::RegionTable regions_;
   messaging::Messenger messenger_;
+  Crew crew_;
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<Transport> transport_;
 

@@ -6,6 +6,27 @@
 
 namespace sennit::sim {
 
+class Socket::Lane final : public DatagramLane {
+ public:
+  explicit Lane(Socket& socket) : socket_(socket) {}
+
+  bool send(const Burst& burst) override {
+    return !socket_.world_.random.chance(socket_.options_.lane_refusal) && socket_.Socket::send({&burst, 1}) != 0;
+  }
+  bool receive(Bytes space, Arrival& arrival) override {
+    if (socket_.Socket::receive({&arrival, 1}) == 0) return false;
+    arrival.bytes = {space.data(), std::copy_n(arrival.bytes.data(), arrival.bytes.size(), space.data())};
+    return true;
+  }
+
+ private:
+  Socket& socket_;
+};
+
+std::unique_ptr<DatagramLane> Socket::open_lane(std::size_t /*number*/) {
+  return options_.has_lanes ? std::make_unique<Lane>(*this) : nullptr;
+}
+
 Socket::Socket(World& world, Node node, const SocketOptions& options) : world_(world), node_(node), options_(options) {
   world_.network.listen(node_, this);
 }

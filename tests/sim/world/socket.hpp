@@ -17,6 +17,8 @@ struct SocketOptions {
   bool merges = true;                ///< Hands up a run of packets from one source as one arrival.
   bool stamps = true;                ///< Says when packets arrived,
   Clock clock;                       ///< by this clock, which is also the library's.
+  bool has_lanes = false;
+  double lane_refusal = 0;  ///< The chance that a lane must offer a burst again, so that others overtake it.
 };
 
 class Socket : public DatagramProvider, private Listener {
@@ -41,6 +43,7 @@ class Socket : public DatagramProvider, private Listener {
   std::size_t receive(std::span<Arrival> arrivals) override;
   int wait_descriptor() const override { return -1; }
   bool prepare_to_sleep() override;
+  std::unique_ptr<DatagramLane> open_lane(std::size_t number) override;
   /// The kernel's work since the last call, in sends of a burst.
   double take_work() { return std::exchange(work_, 0); }
 
@@ -52,6 +55,8 @@ class Socket : public DatagramProvider, private Listener {
   World& world_;
 
  private:
+  class Lane;
+
   bool offer(Packet& packet) override;
   /// Like a kernel, the buffer charges a small packet for more than its bytes.
   std::size_t charge(const Packet& packet) const {

@@ -1,0 +1,68 @@
+#include "lanes/shared_copies.hpp"
+
+#include <bit>
+#include <cstring>
+
+#include "base/prefetch.hpp"
+
+namespace sennit::lanes {
+namespace {
+
+constexpr std::size_t kLeastPartBytes = 32 << 10;
+
+void make(const Copy& copy) {
+  const Bytes to{copy.to, copy.count * copy.piece_bytes};
+  for (std::size_t piece = 0; piece < copy.count; ++piece) {
+    prefetch_for_writing_ahead(to, piece * copy.piece_bytes, copy.piece_bytes);
+    std::memcpy(&to[piece * copy.piece_bytes], copy.from + piece * copy.stride, copy.piece_bytes);
+  }
+}
+
+}  // namespace
+
+void SharedCopies::start(const Job& job, std::size_t lane) {
+  if (started_ == copies_.size()) finish();
+  const std::uint64_t bit = std::uint64_t{1} << started_;
+  copies_[started_++] = job;
+  unfinished_.bits |= bit;
+  waiting_[lane].bits |= bit;
+}
+
+void SharedCopies::share(std::size_t size, const CopyPart& copy_part, Time now) {
+  const std::size_t parts = std::min(size / kLeastPartBytes, crew_.size());
+  if (parts < 2) return copy_part(0, size);
+  const auto start_of = [&](std::size_t part) { return part == parts ? size : size / parts / kApart * kApart * part; };
+  for (std::size_t part = 0; part < parts; ++part)
+    start({.copy_part = &copy_part, .offset = start_of(part), .size = start_of(part + 1) - start_of(part)}, 0);
+  crew_.call(*this, parts - 1, now);
+  join();
+}
+
+bool SharedCopies::make_one(Mask& waiting) {
+  for (std::uint64_t bits; (bits = waiting.bits.load(std::memory_order_relaxed)) != 0;) {
+    const int index = std::countr_zero(bits);
+    const std::uint64_t bit = std::uint64_t{1} << index;
+    if ((waiting.bits.fetch_and(~bit) & bit) == 0) continue;
+    const Job& job = copies_[index];
+    job.copy_part != nullptr ? (*job.copy_part)(job.offset, job.size) : make(job.copy);
+    unfinished_.bits &= ~bit;
+    return true;
+  }
+  return false;
+}
+
+bool SharedCopies::step(std::size_t lane, Time /*now*/) {
+  bool worked = false;
+  while (make_one(waiting_[lane]) || make_one(waiting_[0])) worked = true;
+  return worked;
+}
+
+void SharedCopies::finish() {
+  for (Mask& waiting : std::span(waiting_).first(crew_.size())) {
+    while (make_one(waiting)) continue;
+  }
+  crew_.await([this] { return unfinished_.bits == 0; });
+  started_ = 0;
+}
+
+}  // namespace sennit::lanes
