@@ -56,6 +56,20 @@ PLANS = {
         ("2x14", "clean", True): [("night", 500, "S O Snb tcp rxm rxm26")],
         ("2x1", "clean", True): [("pair", 0, "S O tcp rxm")],
     },
+    "second": {
+        ("4x1", "clean", True): [
+            ("solver", 0, "M Mbuf M5 MO tcp ucx ucx5"),
+            ("stencil", 0, "M Mbuf MO tcp ucx ucx5"),
+            ("lammps", 0, "M Mbuf MO ucx"),
+            ("gromacs", 0, "M Mbuf MO ucx"),
+        ],
+        ("4x2", "clean", True): [
+            ("solver", 0, "M Mbuf MO ucx"),
+            ("night", 500, "S O Snb Snl Senc rxm"),
+            ("all-to-all", 300, "S O Snb Snl"),
+        ],
+        ("2x1", "clean", True): [("latency1", 0, "S O Snb Snl"), ("latency2", 0, "Snl Snb O S")],
+    },
     "rehearsal": {
         ("2x1", "clean", False): [("night", 5, "S O rxm26"), ("pair", 0, "S rxm"), ("solver", 0, "M5 MO")],
     },
@@ -63,11 +77,11 @@ PLANS = {
 
 
 def measure(lab, entrant, program, steps, seed, checksums):
-    if program == "pair":
+    if program.startswith(("pair", "latency")):
         if entrant.arguments[0] != "sennit":
             return two_hosts.run_baseline(lab, entrant, 20)
         figures = {}
-        for words, places in list(two_hosts.SENNIT_RUNS.items())[:3]:
+        for words, places in list(two_hosts.SENNIT_RUNS.items())[: 3 if program == "pair" else 1]:
             command = [entrant.program("sennit"), "bench", *words.split(), "--json"]
             for report in reports_in(lab.launch_ranks(entrant, command, 20)[1]):
                 figures.update({name: report["rows"][row][column] for name, (row, column) in places.items()})
