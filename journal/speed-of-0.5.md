@@ -58,7 +58,14 @@ The night on `clean` has a speed of 1.05 on one machine and 1.35 on the other, w
 | 8 bytes one way, µs, second machine | 7.81 (7.70-9.85) | 8.54 (8.34-8.85) | 8.54 (7.74-9.70) |
 
 All these ranges overlap. But the all-to-all's median is behind 06e6643e's on both machines, by 2 and 6%, and either switch brings it back. Without bundles the night's median is better in two cases of five by 6 to 10%, and worse in one by 12%.
-**Both sets precede 6e6251aa,** after which an endpoint that has just sent bulk makes no bundles. The night and the all-to-all should since be like the column without bundles, but that was not timed.
+**Both sets precede 6e6251aa,** after which an endpoint that has just sent bulk makes no bundles.
+A third machine timed a78baf15, which has that change, in four quiet rounds on `clean` (seeds 808888, 587949, 829872 and 228836; the script is in 90dd67da). Bundles on and off are now within 4% of each other. These are seconds.
+
+| | default | bundles off | `tcp;ofi_rxm` 1.17 | speed |
+|---|---|---|---|---|
+| night | 0.654, 0.612, 0.660, 0.578 | 0.658, 0.638, 0.580, 0.585 | 0.944, 0.902, 0.777, 0.746 | 1.33 |
+| night, 3 x 8 | 1.181, 1.111, 1.168, 1.106 | 1.223, 1.120, 1.030, 1.205 | 1.581, 1.256, 1.280, 1.486 | 1.21 |
+| all-to-all | 0.511, 0.458, 0.477, 0.453 | 0.514, 0.478, 0.485, 0.464 | | |
 
 ## Every run
 
