@@ -144,3 +144,7 @@ Before it landed, it stopped demanding success of the ranks of an epoch that has
 A reviewer who did not write this agrees: the new span of time lies within the old.
 
 `Path::may_seem_gone` excused such a report if its operation was posted within 3 s of the peer's first start. It now does so only if the report came by then, which is stricter. The mutants and their faults are the same.
+
+## A planted restore without a version
+
+The judge of checkpoints took a planted stamp of -1 for a rank without a part, and crashed if the client records no versions. Such a record is now judged as any other restore, and so is a violation.

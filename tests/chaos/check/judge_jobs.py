@@ -393,6 +393,11 @@ def protection(events: list[Event], verdict: Verdict) -> None:
     )
 
 
+def lacks_part(event):
+    """Only the clients that record versions can be added to a job, and so be restored without a part."""
+    return event.what == "restored" and event.stamp == -1 and not event.parts and hasattr(event, "version")
+
+
 def checkpoints(events, verdict):
     """A stamp names a step and its epoch, and grows with both."""
     # A rank that got no part knows only the version's number.
@@ -402,9 +407,9 @@ def checkpoints(events, verdict):
         if event.parts and hasattr(event, "version") and event.stamp > 0
     }
     for event in only(events, "restored"):
-        if event.stamp == -1 and not event.parts:
+        if lacks_part(event):
             event.stamp = stamps.get((event.epoch, event.version), -1)
-    partless = grouped([event for event in only(events, "restored") if event.stamp == -1 and not event.parts], "epoch")
+    partless = grouped([event for event in only(events, "restored") if lacks_part(event)], "epoch")
     each(
         verdict,
         47,
@@ -412,7 +417,7 @@ def checkpoints(events, verdict):
         lambda entry: len(partless[entry.epoch]) < entry.size,
         "no rank of its epoch got a part",
     )
-    events = [event for event in events if event.what != "restored" or event.stamp != -1 or event.parts]
+    events = [event for event in events if not lacks_part(event)]
     protection(events, verdict)
     digests = {(save.stamp, save.part): save.digest for save in only(events, "saves")}
     entries, saved = grouped(only(events, "entered"), "epoch"), only(events, "saved")
