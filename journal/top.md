@@ -45,3 +45,9 @@ Three limits remain.
 
 The aim of slowing a job by under 1% could not be shown. Ten steps took 16.0, 18.7 and 18.3 s with it, and 16.2, 12.8 and 15.7 without. Forty small steps took 14.2, 12.8, 10.1 and 7.6 s with it, and 9.6, 11.8, 10.0 and 10.6 without.
 So the runs with it were 14% and 6% slower on average, which is within the spread of runs that are alike.
+
+## Still wrong
+
+- Ranks that wait for each other, probably by receives that an all-reduce posts early, form rings that take the blame. With three hosts of 16 ranks on one core, the sleeping host had 44% against 36%, and was not named.
+  A real machine with 128 busy loops beside its 64 ranks was named in one view of three, and another machine in one.
+- Started while a job of 1,536 ranks was still joining, the command had found only 1,313 of them after 19 views.
