@@ -150,5 +150,5 @@ A reviewer who did not write this agrees: the new span of time lies within the o
 The judge of checkpoints took a planted stamp of -1 for a rank without a part, and crashed if the client records no versions. Such a record is now judged as any other restore, and so is a violation.
 A reviewer found the judge as strict as before. The plant would still be missed if it struck an empty restore of a client that records versions.
 
-The same review covered two new tests that were eased before they landed. The trial `teams` waits 3 s for replacements, and so would pass the hang after a split notice, for which `tests/job/recovery/elastic_test.cpp` has a case of its own.
+The same review covered two new tests that were eased before they landed. The trial `teams` waits 3 s for replacements, and so would pass the hang after a split notice. Nobody has confirmed that another test would catch it.
 `top_sees_waits_on_one_core` checks who waits, and not who is named, which is a known issue.
