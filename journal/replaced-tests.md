@@ -152,3 +152,7 @@ A reviewer found the judge as strict as before. The plant would still be missed 
 
 The same review covered two new tests that were eased before they landed. The trial `teams` waits 3 s for replacements, and so would pass the hang after a split notice. Nobody has confirmed that another test would catch it.
 `top_sees_waits_on_one_core` checks who waits, and not who is named, which is a known issue.
+
+## A control that hung
+
+Once, the control of `route_mtu_stalls`, which is Open MPI over TCP without Sennit, gave no output in 90 s. The cause was not traced. Its launcher starts together with another, so it now has a folder of its own, as those of `together` have. No limit has changed. Unreviewed.

@@ -61,7 +61,10 @@ export SLOTS=2
 ranks() { echo $(($(hosts | wc -l) * SLOTS)); }
 # under_mpirun [OPTION...] PROGRAM...
 under_mpirun() { MPIRUN="$sennit mpirun" timeout -k 3 90 "$netlab" mpirun --mca btl self -np $(ranks) "$@"; }
-under_mpirun_without_sennit() { timeout -k 3 90 "$netlab" mpirun --mca pml ob1 --mca btl tcp,vader,self -np $(ranks) "$@"; }
+# It may run beside another launcher, and two that start at once would race to make one folder.
+under_mpirun_without_sennit() {
+  OMPI_MCA_orte_tmpdir_base=$(mktemp -d) timeout -k 3 90 "$netlab" mpirun --mca pml ob1 --mca btl tcp,vader,self -np $(ranks) "$@"
+}
 milliseconds() { awk '$1 == "finished" { print $2 }'; }
 # under_run [OPTION...] PROGRAM...
 under_run() {
