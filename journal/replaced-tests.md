@@ -156,3 +156,8 @@ The same review covered two new tests that were eased before they landed. The tr
 ## A control that hung
 
 Once, the control of `route_mtu_stalls`, which is Open MPI over TCP without Sennit, gave no output in 90 s. The cause was not traced. Its launcher starts together with another, so it now has a folder of its own, as those of `together` have. No limit has changed. Unreviewed.
+
+## A pause that was dated too early
+
+`sennit chaos` took a peer for paused from the moment at which its watching thread last ran. On overloaded cores that thread once waited for 0.5 s before the lab stopped the process, and the record shows the peer posting in that time. An error that came 9.71 s after the stop was judged to be 10.22 s late.
+Where such a note overlaps a pause that the lab made, the outage now begins no earlier than the lab's first step to make it. No limit has changed. Unreviewed.

@@ -19,3 +19,9 @@ own pause, since the bound demands those failures. 40,000 seeds of the four fami
 `sennit sim hub --round-trip-us 1000 --socket 8M --queue 4M --sending --tunnel-us 200`, a pause of 4.9 s with 8,000 waiters, now has 72 to 432 failures, by the version, where it had none. It has none at 100 and 150 µs a packet.
 
 **Attempts that failed.** Counting the 5.5 s in time awake let a second, short pause put an error off to 11.9 s (seed 1007003437). They count by the clock. Ending them at 9.75 s awake in all was [a bug of its own](long_pause_listens_too_briefly.md).
+
+**A stall amid the listening began it again.** `Trial.EveryPromiseHoldsUnderFaults` failed once in CI, and its output was lost. It then failed in 3 of 120 runs, all three among the 24 that shared 32 cores with well over 100 busy processes.
+In two, a worker woke from a pause of 7 s, listened, and waited for a core for 0.5 to 0.75 s. That counted as a new pause, with 1.5 s of listening of its own, so a stall put the error off by up to three times its length.
+Now the last 1.5 s before the deadline pass only while the process runs, however often it is stopped. Only the time until a timer is due counts as running, so a process that gets a moment of a core every 2 s still asks 20 times.
+Letting the judge allow listening after each stall would have matched the old code, and was rejected as weaker.
+The third run showed a fault of the judge ([replaced tests](../replaced-tests.md)), and a read of 1.2 MB that took 14 s at 30% loss.

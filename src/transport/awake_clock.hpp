@@ -51,6 +51,15 @@ class AwakeClock {
     return awake;
   }
 
+  /// For how long since `then` timers were overdue because of pauses. Unlike `awake_between`, this has no tolerance.
+  Duration stopped_since(Time then) const {
+    Duration stopped{};
+    for (auto pause = pauses_.rbegin(); pause != pauses_.rend() && pause->ended > then; ++pause) {
+      stopped += pause->ended - std::max(pause->began - tolerance_, then);
+    }
+    return stopped;
+  }
+
  private:
   // Each pause follows a `tolerance` of being awake, so these reach back further than any deadline.
   static constexpr std::size_t kPausesKept = 64;

@@ -158,11 +158,15 @@ Duration Liveness::scaled(Duration span) const {
   return std::chrono::duration_cast<Duration>(span * (1.0 * deadline_ / kDefaultDeadline));
 }
 
+Duration Liveness::time_until(Time end, Duration listening, Time now) const {
+  return end - now + clock_.stopped_since(end - scaled(listening));
+}
+
 Duration Liveness::time_left_at_most(Time then, Time now) const {
-  const Time woke = clock_.woke_since(then, Duration::zero()).value_or(then);
-  const Duration listening =
-      std::min(woke + scaled(kLongestListening) - now, scaled(kLatestError) - clock_.awake_between(then, now));
-  return std::max(time_left(then, now), unread_ + std::max(then + scaled(kLatestError) - now, listening));
+  const Duration bound = scaled(kLatestError);
+  const Duration left =
+      std::min(time_until(then + bound, kLongestListening, now), bound - clock_.awake_between(then, now));
+  return std::max(time_left(then, now), unread_ + left);
 }
 
 // A lone answer puts the error off only as far as the promised bound allows.
@@ -178,14 +182,12 @@ Duration Liveness::time_left(PeerIndex peer, Time best, Time now) const {
 // too.
 Duration Liveness::time_left(Time then, Time now) const {
   const Duration awake = clock_.awake_between(then, now);
-  const auto listening = [&](Duration pause, Duration span, Duration in_all) {
-    const std::optional<Time> woke = clock_.woke_since(then, pause);
-    return woke ? std::min(*woke + span - now, in_all - awake) : Duration::min();
-  };
-  const Duration after_long_pause = scaled(kListenAfterLongPause);
-  return unread_ + std::max({std::min(deadline_ - awake, scaled(kLatestError) - (now - then)),
-                             listening(Duration::zero(), scaled(kListenAfterShortPause), deadline_),
-                             listening(scaled(kBound), after_long_pause, deadline_ + after_long_pause)});
+  Duration left = std::min(time_until(then + scaled(kLatestError), kListenAfterShortPause, now), deadline_ - awake);
+  if (const std::optional<Time> woke = clock_.woke_since(then, scaled(kBound))) {
+    const Duration span = scaled(kListenAfterLongPause);
+    left = std::max(left, std::min(time_until(*woke + span, kListenAfterShortPause, now), deadline_ + span - awake));
+  }
+  return unread_ + left;
 }
 
 void Liveness::run(Time now, Subject& subject) {

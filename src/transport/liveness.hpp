@@ -169,6 +169,8 @@ class Liveness {
   /// When the silence began in which a question has gone unanswered, or `now` if none has.
   Time unanswered_since(PeerIndex peer, Time now) const;
   void close_question(PeerIndex peer);
+  /// What is left until `end`, if the last span of `listening` before that passes only while this process runs.
+  Duration time_until(Time end, Duration listening, Time now) const;
   /// What is left until the latest moment at which the promise lets a silence since `then` be reported.
   Duration time_left_at_most(Time then, Time now) const;
   void unwatch(PeerIndex peer);

@@ -140,6 +140,25 @@ TEST_F(Watch, AfterAPauseOfAlmostTenSecondsWeListenForOneToTwo) {
   EXPECT_TRUE(given_up);
 }
 
+TEST_F(Watch, AStallAmidListeningPutsTheErrorOffByItsOwnLengthAtMost) {
+  for (const Duration pause : {9s, 20s}) {
+    const Duration listening = pause < 10s ? 1500ms : 5500ms;
+    given_up.reset();
+    liveness.watch(kPeer, now);
+    const Time woke = now += pause;
+    run_for(listening - 200ms);
+    now += 750ms;
+    run_for(10s);
+    EXPECT_NEAR((given_up.value() - woke - listening) / 1ms, 700, 51);
+  }
+}
+
+TEST_F(Watch, AProcessThatGetsOnlyMomentsOfACoreAsksOftenBeforeItGivesUp) {
+  for (int i = 0; i < 100 && !given_up; ++i) run_once_after(2s);
+  EXPECT_TRUE(given_up);
+  EXPECT_GE(probes, 20);
+}
+
 TEST_F(Watch, TwoPausesOfFourAndAHalfSecondsInTurnFailNothing) {
   for (int i = 0; i < 200; ++i) {
     answers = true;

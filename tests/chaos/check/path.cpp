@@ -3,6 +3,19 @@
 #include "chaos/check/reachability.hpp"
 
 namespace sennit::chaos {
+namespace {
+
+/// One thread notes that its process was frozen. It may have waited for a core, while the others still answered, until
+/// the lab stopped them all.
+Instant stopped_at(const History& history, Rank rank, Span frozen) {
+  for (const Fault& fault : history.faults) {
+    if (fault.kind == "pause" && fault.hits(rank) && frozen.within(fault.possibly()).length() > 0)
+      return std::max(frozen.begin, fault.possibly().begin);
+  }
+  return frozen.begin;
+}
+
+}  // namespace
 
 Path::Path(const History& history, const Digest& from, const Neighbour& to)
     : troubled(from.noted({Note::Topic::frozen, Note::Topic::starved})),
@@ -33,7 +46,7 @@ void Path::add_incarnations(const History& history, Rank rank) {
     troubled.add(incarnation.digest->noted({Note::Topic::frozen, Note::Topic::starved}));
     peer_computing.add(incarnation.digest->noted({Note::Topic::computing}));
     for (const auto& [begin, end] : incarnation.digest->noted({Note::Topic::frozen})) {
-      outages.push_back({{begin, end - history.skew}, "paused"});
+      outages.push_back({{stopped_at(history, rank, {begin, end}), end - history.skew}, "paused"});
       peer_frozen_.add({begin, end - history.skew});
     }
   }
