@@ -17,7 +17,8 @@ from torch import nn
 
 import sennit
 from sennit.torch import State
-from sennit.torch._commits import Commits, global_generators
+from sennit.torch._commits import Commits
+from sennit.torch._generators import global_generators
 from sennit.torch._inventory import Inventory
 from sennit.torch._wrappers import Wrappers
 

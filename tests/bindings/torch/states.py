@@ -26,6 +26,7 @@ from torch.utils.data import DataLoader
 
 from sennit.torch import State, survive
 from sennit.torch._commits import Commits
+from sennit.torch._hooks import Hooks
 from sennit.torch._inventory import Inventory
 from sennit.torch._lost_state import LostState
 from sennit.torch._storages import StorageWriter, View
@@ -262,9 +263,9 @@ class Restoring(unittest.TestCase):
 
         model, calls = nn.Linear(1, 1), []
         add_hooks("early")
-        inventory = Inventory({"model": model}, False)
+        hooks = Hooks(Inventory({"model": model}, False))
         add_hooks("late")
-        inventory.drop_later_hooks()
+        hooks.drop_later()
         model(torch.ones(1)).backward()
         self.assertEqual(calls, ["early"] * 2)
 

@@ -91,6 +91,14 @@ class Channel:
                     calls[member] = 0
         return [rank for rank, started in zip(self.ranks, calls) if started < number]
 
+    def next_rank_if_ahead(self) -> int | None:
+        """The next member's rank in the job, if it says that it has started more collectives than this one."""
+        rank, calls = self.ranks[(self.ranks.index(self.job.rank) + 1) % len(self.ranks)], np.zeros(1, np.int64)
+        with contextlib.suppress(Error):
+            self.job.read(rank, RemoteAddress(self._label), calls).wait(_INQUIRY_SECONDS)
+            return rank if calls.item() > self.calls_started() else None
+        return None
+
     def watch_senders(self) -> None:
         """Only a receive that names a peer fails when that peer dies. So this keeps one for each, which no message
         matches."""

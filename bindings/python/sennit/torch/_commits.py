@@ -3,17 +3,18 @@
 from __future__ import annotations
 
 import contextlib
-import random
+from collections.abc import Iterator
 from typing import Any
 
-import numpy as np
-import torch
-
 from ..checkpoint import Checkpoint, Restored
+from ._hooks import Hooks
 from ._inventory import Inventory
+from ._kinds import GENERATOR_CLASSES
 from ._lost_state import LostState
 from ._resizing import Resizing
+from ._roll_call import RollCall
 from ._storages import StorageWriter
+from ._way_back import WayBack
 from ._wrappers import Wrappers
 
 _FIRST_VERSION = 1  # The state that `survive` itself commits, before it first calls `train`.
@@ -26,10 +27,6 @@ progress. Add this line where the loop may go on after a failure, such as at the
 A loop that commits less often must also commit once before it begins."""
 
 
-def global_generators() -> tuple[Any, ...]:
-    return torch.default_generator, random.random.__self__, np.random.get_state.__self__  # type: ignore[attr-defined]
-
-
 class Commits:
     def __init__(
         self,
@@ -38,14 +35,23 @@ class Commits:
         wrappers: Wrappers,
         may_shrink: bool,
         resizing: Resizing | None = None,
+        hooks: Hooks | None = None,
+        roll_call: RollCall | None = None,
     ):
-        self._resizing = resizing
+        self._resizing, self._hooks, self._roll_call = resizing, hooks or Hooks(state), roll_call
         self._checkpoint, self._wrappers, self._may_shrink = checkpoint, wrappers, may_shrink
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._resumed: Restored | None = None  # The commit that this call began with, until `restore` or `commit`.
         self._may_restore = True
-        self.lost_state = LostState(lambda value: any(each.restores(value) for each in self._inventories.values()))
+        self._lost_state, self.way_back = LostState(self._restores), WayBack(state.originals(*GENERATOR_CLASSES))
         self._uncommitted_steps: int | None = 0  # None once the loop has committed, in this call or an earlier one.
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        """Goes round `train`."""
+        with self._wrappers.watching(), self._lost_state.watching(), self._hooks.watching(self._restores):
+            with self.way_back.watching():
+                yield
 
     def go_back(self, ranks: int | None = None) -> bool:
         """Gives the state what it held at the last commit. Returns false if there is none. `ranks` is the job's size,
@@ -61,7 +67,10 @@ class Commits:
             )
         if self._resizing:
             self._resizing.serve_added_ranks(restored)
+        self._hooks.resume(restored.get("hooks"), is_anothers=restored.part < 0)
         self._load(restored)
+        if "way back" in restored:
+            self.way_back.resume(restored["way back"], restored.part >= 0, not restored.from_disk)
         if restored.version != _FIRST_VERSION:
             self._resumed, self._uncommitted_steps = restored, None
         return True
@@ -70,12 +79,16 @@ class Commits:
         storages, wrappers = StorageWriter(), self._wrappers.records()
         together = self._inventories.values()
         documents = {name: each.pack(storages, wrappers, together) for name, each in self._inventories.items()}
+        documents |= {"hooks": self._hooks.record(), "way back": self.way_back.record()}
         self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         (self._checkpoint.save if wait else self._checkpoint.begin_save)(**documents, **storages.buffers())
 
     def commit(self, wait: bool) -> None:
         self._resumed, self._may_restore = None, False
-        self.lost_state.check()
+        self._lost_state.check()
+        self.way_back.check_commit()
+        if self._roll_call:
+            self._roll_call.answer(commits=True)
         with self._resizing.if_due() if self._resizing else contextlib.nullcontext(False) as resizes:
             self.save(wait or resizes)
         self._uncommitted_steps = None
@@ -90,17 +103,22 @@ class Commits:
                     "or grow: make it before calling `survive`, or leave `wait_for_replacements` and `grow_to` out"
                 )
             self._inventories["made"] = Inventory(made_by_train, self._inventories["state"].allow_pickle)
-        else:
-            self.lost_state.checks_loaders = False
         resumed, self._resumed, self._may_restore = self._resumed, None, False
-        if resumed is not None:
-            self._load(resumed)
+        with self.way_back.restoring():
+            if resumed is not None:
+                self._hooks.put_back(resumed.get("hooks"))
+                self._load(resumed)
 
     def count_step(self) -> None:
+        self.way_back.skipped.expect([])
+        self._hooks.stop_resuming()
         if self._uncommitted_steps is not None:
             self._uncommitted_steps += 1
             if self._uncommitted_steps > 1:
                 raise RuntimeError(_NEVER_COMMITTED)
+
+    def _restores(self, value: Any) -> bool:
+        return any(each.restores(value) for each in self._inventories.values())
 
     def _load(self, restored: Restored) -> None:
         for name, inventory in self._inventories.items():

@@ -9,7 +9,7 @@ later must have taken the place of an original of its class, into which it is th
 from __future__ import annotations
 
 import collections
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import torch
@@ -17,7 +17,6 @@ import torch
 from .. import _values
 from . import _kinds as kinds
 from ._storages import StorageReader, StorageWriter, View
-from ._wrappers import drop_reducers
 
 _MAKE_IT_EARLIER = "put it into the state before calling `survive`, or pass it to `state.restore`"
 
@@ -38,7 +37,6 @@ class Inventory:
     def __init__(self, root: dict[str, Any], allow_pickle: bool, beside: Any = None, is_for_others: bool = False):
         self.allow_pickle, self._is_for_others = allow_pickle, is_for_others
         self._root, self._beside = root, beside
-        self._first_later_hook = torch.utils.hooks.RemovableHandle.next_id
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
         found = [each for each in self._walk(None) if _is_original(each)]
@@ -50,13 +48,9 @@ class Inventory:
         """Whether that object is put back in place."""
         return id(value) in self._paths and kinds.kind_of(value) is not kinds.OPAQUE
 
-    def drop_later_hooks(self) -> None:
-        """A replacement lacks them, and the next call of `train` would add them a second time."""
-        for each in self._originals.values():
-            if isinstance(each, (torch.Tensor, torch.nn.Module, torch.optim.Optimizer)):
-                kinds.drop_hooks(each, self._first_later_hook)
-            if isinstance(each, torch.Tensor) and (each.requires_grad or type(each) is torch.nn.Parameter):
-                drop_reducers(each)
+    def originals(self, *classes: type) -> dict[str, Any]:
+        """Those of these classes, by their paths."""
+        return {path: each for path, each in self._originals.items() if isinstance(each, classes)}
 
     def pack(self, storages: StorageWriter, extra: Any = None, others: Iterable[Inventory] = ()) -> bytearray:
         """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it."""
@@ -76,7 +70,7 @@ class Inventory:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be."""
         index, data = _values.loads(packed)
         paths = _values.loads(index)
-        objects = [self._originals.get(path, object()) for path in paths]
+        objects = [object() if (own := self._original_at(path)) is None else own for path in paths]
 
         def read() -> tuple[list[tuple[int, Any, Any]], Any]:
             entries, extra = _values.loads(data, self.allow_pickle, kinds.from_plain, objects.__getitem__)
@@ -111,8 +105,11 @@ class Inventory:
     def _kind_of(self, value: Any) -> kinds.Kind | None:
         return kinds.HOLDER if self._is_for_others and isinstance(value, torch.nn.Module) else kinds.kind_of(value)
 
+    def _original_at(self, path: str) -> Any:
+        return self._originals.get(path)
+
     def _has(self, path: str | None, kind: kinds.Kind, saved: Any) -> bool:
-        if path is None or (own := self._originals.get(path)) is None:
+        if path is None or (own := self._original_at(path)) is None:
             return False
         return self._kind_of(own) is kind and kind.fits(own, saved) and not _has_graph(own)
 
@@ -186,6 +183,36 @@ class Inventory:
                 if each.placements == tensor.placements and each.device_mesh == tensor.device_mesh:
                     return each
         raise _refusal(found, "no tensor that was passed to `state.restore` with it is sharded alike")
+
+
+class SideInventory(Inventory):
+    """Of objects beside a state. It only refers to what `is_foreign`: by the state's path, if it has one."""
+
+    def __init__(self, root: dict[str, Any], state: Inventory, is_foreign: Callable[[Any], bool]):
+        self._state, self._is_foreign = state, is_foreign
+        super().__init__(root, state.allow_pickle)
+
+    def _kind_of(self, value: Any) -> kinds.Kind | None:
+        return kinds.FOREIGN if self._is_foreign(value) else kinds.kind_of(value)
+
+    def _original_at(self, path: str) -> Any:
+        return self._originals.get(path, self._state._originals.get(path))
+
+    def _paths_for(self, found: list[_Found]) -> dict[int, str]:
+        known = self._state._paths
+        return {
+            id(each.value): known[id(each.value)] for each in found if id(each.value) in known
+        } | super()._paths_for(found)
+
+    def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
+        if found.kind is kinds.FOREIGN:
+            return id(found.value) in paths or not self.allow_pickle
+        return super()._is_listed(found, paths)
+
+    def _entry_of(self, found: _Found, paths: dict[int, str], storages: StorageWriter) -> tuple[int, Any]:
+        if found.kind is kinds.FOREIGN and id(found.value) in paths:
+            return kinds.KINDS.index(kinds.FOREIGN), None
+        return super()._entry_of(found, paths, storages)
 
 
 def _joined(path: str, name: Any) -> str:

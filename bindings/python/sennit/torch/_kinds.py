@@ -349,7 +349,11 @@ class Fingerprint(pickle.Pickler):
             self.is_picklable &= "<" not in value.__qualname__
             line = value.__code__.co_firstlineno if isinstance(value, types.FunctionType) else 0
             return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, _kept_by(value))]
-        if isinstance(value, torch.Tensor) or type(value) in _GENERATORS or hasattr(type(value), "load_state_dict"):
+        if (
+            isinstance(value, torch.Tensor)
+            or type(value) in GENERATOR_CLASSES
+            or hasattr(type(value), "load_state_dict")
+        ):
             self.parts.append(value)
             return "part"
         if _defies_pickle(value):
@@ -393,6 +397,13 @@ class Opaque(Kind):
 
     def mark(self, value: Any, contents: Any) -> Any:
         return object() if contents.has_hidden_state else contents.digest
+
+
+class Foreign(Kind):
+    """An object that is only referred to, since something else answers for what it holds."""
+
+    def saved(self, contents: Any) -> Any:
+        return None
 
 
 def _defies_pickle(value: Any) -> bool:
@@ -440,12 +451,10 @@ def _set_attributes(own: Any, attributes: dict[str, Any]) -> None:
     vars(own).update(attributes)
 
 
-def drop_hooks(value: Any, first_handle: int) -> None:
-    """Removes the hooks of a tensor, a module or an optimizer whose handles have this number or a later one."""
-    for name in *_HOOK_TABLES, "_post_accumulate_grad_hooks":
-        if isinstance(hooks := getattr(value, name, None), dict):
-            for handle in [each for each in hooks if each >= first_handle]:
-                del hooks[handle]
+def hook_tables_of(value: Any) -> list[dict[int, Any]]:
+    """Those of a tensor, a module or an optimizer. Their keys are the numbers of the hooks' handles."""
+    tables = (getattr(value, name, None) for name in (*sorted(_HOOK_TABLES), "_post_accumulate_grad_hooks"))
+    return [each for each in tables if isinstance(each, dict)]
 
 
 def _reshard(module: Any) -> None:
@@ -462,18 +471,19 @@ def _reshard(module: Any) -> None:
 
 FROZEN, COLLECTION, TABLE, RECORD, ARRAY, GENERATOR = Frozen(), Collection(), Table(), Record(), Array(), Generator()
 DENSE, SPARSE, SHARDED = Dense(), Sparse(), Sharded()
-HOLDER, ATTRIBUTES, SCRIPT, OPAQUE = Holder(), Attributes(), Script(), Opaque()
-KINDS = (COLLECTION, TABLE, RECORD, ARRAY, GENERATOR, SPARSE, SHARDED, DENSE, HOLDER, ATTRIBUTES, SCRIPT, OPAQUE)
+HOLDER, ATTRIBUTES, SCRIPT, OPAQUE, FOREIGN = Holder(), Attributes(), Script(), Opaque(), Foreign()
+_DATA_KINDS = COLLECTION, TABLE, RECORD, ARRAY, GENERATOR, SPARSE, SHARDED, DENSE
+KINDS = (*_DATA_KINDS, HOLDER, ATTRIBUTES, SCRIPT, OPAQUE, FOREIGN)
 """A commit names a kind by its place here. Objects are put back in this order."""
 
-_GENERATORS = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)
+GENERATOR_CLASSES = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)
 _BY_TYPE: dict[type, Kind] = {
     tuple: FROZEN,
     types.SimpleNamespace: RECORD,
     np.ndarray: ARRAY,
     **dict.fromkeys((list, set, bytearray, collections.deque), COLLECTION),
     **dict.fromkeys((dict, collections.OrderedDict, collections.Counter, collections.defaultdict), TABLE),
-    **dict.fromkeys(_GENERATORS, GENERATOR),
+    **dict.fromkeys(GENERATOR_CLASSES, GENERATOR),
 }
 
 

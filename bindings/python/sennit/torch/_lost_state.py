@@ -3,18 +3,17 @@
 from __future__ import annotations
 
 import contextlib
-import pickle
-import random
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-import numpy as np
 import torch
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.data import DataLoader, RandomSampler
 
-from ._kinds import Fingerprint
+from ._generators import differ, global_states
+from ._hook_variables import variables_of
+from ._kinds import OPAQUE, Fingerprint, kind_of
 from ._wrappers import replaced
 
 _LOADER = """this commit lies within an epoch of a DataLoader that has drawn from torch's global generator. After a \
@@ -38,22 +37,18 @@ class _WorkerDraws:
     def __init__(self, loader: Any) -> None:
         self._init, self._collate = loader.worker_init_fn, loader.collate_fn
         self.seen = torch.zeros(1).share_memory_()
-        self._first = b""
+        self._first: tuple[Any, ...] = ()
 
     def init(self, worker: int) -> None:
         if self._init is not None:
             self._init(worker)
-        self._first = self._generators()
+        self._first = global_states()
 
     def collate(self, samples: Any) -> Any:
         batch = self._collate(samples)
-        if self._generators() != self._first:
+        if differ(global_states(), self._first):
             self.seen += 1
         return batch
-
-    @staticmethod
-    def _generators() -> bytes:
-        return pickle.dumps((torch.get_rng_state().numpy(), random.getstate(), np.random.get_state()))
 
 
 class _Epoch:
@@ -88,7 +83,6 @@ class LostState:
         self._is_committed = is_committed
         self._epochs: weakref.WeakKeyDictionary[Any, _Epoch] = weakref.WeakKeyDictionary()  # By their iterators.
         self._hooks: list[tuple[Any, Any]] = []  # Each hook and its state, with their mark when it was registered.
-        self.checks_loaders = True  # Until the loop says that it undoes its draws itself.
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
@@ -110,15 +104,16 @@ class LostState:
                 yield
 
     def check(self) -> None:
-        for epoch in self._epochs.values() if self.checks_loaders else ():
+        for epoch in self._epochs.values():
             epoch.check()
         if any(self._mark_of(hook) != mark for hook, mark in self._hooks):
             raise TypeError(_HOOK)
 
-    def _mark_of(self, roots: tuple[Any, ...]) -> list[Any]:
-        """Stands for all that they reach, but for what commits restore."""
+    def _mark_of(self, roots: tuple[Any, Any]) -> list[Any]:
+        """Stands for all that a state and its hook reach, but for what commits restore."""
         marks: dict[int, Any] = {}
-        unread = list(roots)
+        named = (each.read() for each in variables_of(roots[1], self._is_committed))
+        unread = [*roots, *(each for each in named if kind_of(each) is not OPAQUE)]
         while unread:
             if id(value := unread.pop()) in marks or self._is_committed(value):
                 continue

@@ -4,8 +4,12 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any
 
+import torch
+
 if TYPE_CHECKING:
     from ._commits import Commits
+
+_is_compiling = getattr(getattr(torch, "compiler", None), "is_compiling", bool)
 
 
 class State:
@@ -35,12 +39,18 @@ class State:
 
     def restore(self, **made_by_train: Any) -> None:
         """Goes back to the last commit once more, if the loop has made one. `train` may call this once, before its
-        first commit, to undo what its preparations have done to the state and to the random generators.
+        first commit, to undo what its preparations have done to the state and to the random generators. Before
+        it, every call of `train` gets the random numbers that the first got.
 
         The arguments are what only `train` can make, such as a sharded model and its optimizer. They get what their
         namesakes held at that commit, and are part of all later ones."""
         if self._commits is not None:
             self._commits.restore(made_by_train)
+
+    def __getattribute__(self, name: str) -> Any:
+        if not _is_compiling() and name in object.__getattribute__(self, "__dict__") and self._commits is not None:
+            self._commits.way_back.note()
+        return object.__getattribute__(self, name)
 
     def __getattr__(self, name: str) -> Any:
         if name == "_commits":
@@ -48,8 +58,10 @@ class State:
         raise AttributeError(name)
 
     def __setattr__(self, name: str, value: Any) -> None:
-        if name == "step" and self._commits is not None and value != self.step:
-            self._commits.count_step()
+        if name != "_commits" and self._commits is not None:
+            self._commits.way_back.note()
+            if name == "step" and value != vars(self)["step"]:
+                self._commits.count_step()
         object.__setattr__(self, name, value)
 
     def __getstate__(self) -> dict[str, Any]:

@@ -17,14 +17,17 @@ from ..checkpoint import Checkpoint
 from ..errors import Error, PeerFailed
 from ..job import join
 from . import _joining
-from ._commits import Commits, global_generators
+from ._commits import Commits
 from ._first_state import FirstState
+from ._generators import global_generators
+from ._hooks import Hooks
 from ._inventory import Inventory
 from ._resizing import Resizing
+from ._roll_call import RollCall
 from ._state import State
 from ._storages import StorageWriter
 from ._stores import NoStore
-from ._wrappers import Wrappers
+from ._wrappers import Wrappers, drop_reducers
 
 T = TypeVar("T")
 
@@ -95,21 +98,24 @@ def survive(
         raise ValueError(f"a job cannot grow to {grow_to} ranks")
     inventory = Inventory(vars(state), allow_pickle, global_generators())
     inventory.pack(StorageWriter())  # What cannot be committed is refused before any other rank waits for this one.
+    (hooks := Hooks(inventory)).record()
     job = join(timeout.total_seconds(), survive=True, **_joining.SETTINGS)
     joined, store = _joining.adopt(job, from_launcher=True, survives=True), NoStore()
     checkpoint = Checkpoint(job, copies, name="sennit.torch", folder=folder)
     first_state = FirstState(job, state, allow_pickle)
     changes_size = wait_for_replacements is not None or grow_to is not None
+    resizing, roll_call = Resizing(job, grow_to), RollCall(joined)
     while True:
         try:
-            commits = Commits(checkpoint, inventory, wrappers := Wrappers(), changes_size, Resizing(job, grow_to))
+            commits = Commits(checkpoint, inventory, Wrappers(), changes_size, resizing, hooks, roll_call)
             if not commits.go_back(job.size):
                 first_state.share()
                 commits.save()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             state._commits = commits
-            with _unspecialized_scripts(), wrappers.watching(), commits.lost_state.watching():
+            with _unspecialized_scripts(), commits.watching():
                 result = train(state)
+            roll_call.answer(commits=False)
             checkpoint.end_save()
             if folder is not None:
                 _flush(checkpoint)
@@ -127,6 +133,9 @@ def survive(
         if dist.is_initialized():
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.
-        inventory.drop_later_hooks()
+        hooks.drop_later()
+        for tensor in inventory.originals(torch.Tensor).values():
+            if tensor.requires_grad or type(tensor) is torch.nn.Parameter:
+                drop_reducers(tensor)
         if job.recover(wait_for_replacements).has_left:
             raise SystemExit(0)

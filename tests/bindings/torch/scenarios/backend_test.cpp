@@ -16,7 +16,6 @@ static const Scenarios kTable{
 
     {.name = "uneven_commits_hang",
      .seconds = 25,
-     .open = "If only some ranks call `state.commit()`, the training hangs",
      .script = R"sh(
       . "$here/torch.sh"
       cat >rank.py <<'END'

@@ -56,6 +56,15 @@ static const Scenarios kTable{
       OMP_NUM_THREADS=1 logged job 25 -n 3 --restart 1 -- $python $here/leaving.py kept_loss
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
+    {.name = "hidden_state_is_restored_or_refused",
+     .cases = {"StatefulHooks", "WaysBack"},
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 15,
+     .script = "$python $here/hidden_state.py $1"},
+    {.name = "uneven_commits_are_an_error", .cases = {"collective", "returned"}, .script = R"sh(
+      ! OMP_NUM_THREADS=1 logged job 60 -n 3 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
+      has + 'RuntimeError: all ranks must call `state.commit\(\)`.* rank 1 commits where rank 2 has'
+    )sh"},
     {.name = "what_cannot_be_exact_is_refused_without_a_fault",
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,

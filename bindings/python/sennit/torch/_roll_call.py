@@ -1,0 +1,37 @@
+"""Makes an error of a commit that only some ranks make, which would otherwise wait for ever."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from ..errors import TimedOut
+from ._joining import JoinedJob
+
+_FIRST_LOOK_SECONDS, _LONGEST_GAP_SECONDS = 0.5, 8.0
+
+_UNEVEN = """all ranks must call `state.commit()` at the same point of the training, but {}. Move the call out of any \
+condition that differs between ranks, such as `if rank == 0` or a clock's time"""
+
+
+class RollCall:
+    def __init__(self, joined: JoinedJob):
+        self._joined = joined
+
+    def answer(self, commits: bool) -> None:
+        """Every rank calls this before each commit, and when `train` has returned."""
+        job = self._joined.job
+        ranks = np.array([job.rank, -1] if commits else [-1, job.rank], np.int64)
+        request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS
+        while True:
+            try:
+                committing, returned = request.wait(seconds)
+                break
+            except TimedOut:
+                seconds = min(2 * seconds, _LONGEST_GAP_SECONDS)
+            # If any rank of a group has gone on, then so has the one after some rank that waits here.
+            for group in list(self._joined.groups) if commits else ():
+                if (ahead := group._channel.next_rank_if_ahead()) is not None:
+                    what = f"rank {job.rank} commits where rank {ahead} has gone on to its next collective"
+                    raise RuntimeError(_UNEVEN.format(what))
+        if min(committing, returned) >= 0:
+            raise RuntimeError(_UNEVEN.format(f"rank {committing} commits where rank {returned} has left `train`"))

@@ -1,0 +1,364 @@
+"""Programs whose hooks keep state, or that use random generators on their way back to a commit. Each must be refused
+without a fault, or else end as a run in one piece does, wherever it fails and whether or not its process is replaced."""
+
+import contextlib
+import dataclasses
+import functools
+import itertools
+import logging
+import random
+import sys
+import unittest
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import torch
+from torch import nn
+from torch.utils.data import DataLoader
+
+import sennit
+from sennit.torch import State
+from sennit.torch._commits import Commits
+from sennit.torch._generators import global_generators
+from sennit.torch._hooks import Hooks
+from sennit.torch._inventory import Inventory
+from sennit.torch._wrappers import Wrappers
+
+EPOCHS, BATCHES = 2, 3
+STEPS = EPOCHS * BATCHES
+FAILURES = (0, 2, 6), (2, 4, 5)  # The numbers of the attempts at a step that fail, in two runs.
+Code = Callable[[State], Any]
+torch.set_num_threads(1)
+total_calls, history, failures = 0, [0], iter([False])
+
+
+class Failure(Exception):
+    pass
+
+
+def seed_all(seed: int) -> None:
+    for each in torch.manual_seed, random.seed, np.random.seed:
+        each(seed)
+
+
+def noise() -> torch.Tensor:
+    """Python's and NumPy's generators move by varying amounts."""
+    return torch.randn(2, 4) + random.gauss(0, 1) + np.random.randn(5).sum()
+
+
+def step(state: State, inputs: torch.Tensor | None = None) -> None:
+    state.optimizer.zero_grad()
+    state.model(torch.ones(2, 4) if inputs is None else inputs).tanh().sum().backward()
+    if next(failures):
+        raise Failure
+    state.optimizer.step()
+    state.step, state.batch = state.step + 1, state.batch + 1
+
+
+def loop(state: State, inputs: Callable[[], torch.Tensor] = noise) -> None:
+    while state.step < STEPS:
+        step(state, inputs())
+        state.commit()
+
+
+def outcome(train: Code, prepare: Code, failing: tuple[int, ...] = (), is_replaced: bool = False) -> Any:
+    global failures, history, total_calls
+    failures, state = (each in failing for each in itertools.count()), None
+    with contextlib.closing(sennit.Checkpoint(job, copies=0)) as checkpoint:
+        while True:
+            if state is None or is_replaced:
+                seed_all(0)
+                total_calls, history, model = 0, [], nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1))
+                optimizer, dice = torch.optim.SGD(model.parameters(), 0.01), np.random.default_rng(0)
+                prepare(state := State(model=model, optimizer=optimizer, epoch=0, batch=0, dice=dice))
+                hooks = Hooks(inventory := Inventory(vars(state), False, global_generators()))
+            try:
+                commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False, hooks=hooks)
+                if not commits.go_back():
+                    commits.save()
+                state._commits = commits
+                with contextlib.suppress(Failure), commits.watching():
+                    return train(state), [each.tolist() for each in model.parameters()]
+            finally:
+                state._commits = None
+                hooks.drop_later()
+
+
+class Trials(unittest.TestCase):
+    def expect_exact(self, train: Code, prepare: Code = id) -> None:
+        with self.subTest(train=train):
+            expected = outcome(train, prepare)
+            for failing, is_replaced in itertools.product(FAILURES, (False, True)):
+                self.assertEqual(outcome(train, prepare, failing, is_replaced), expected, (failing, is_replaced))
+
+    def expect_refused(self, reason: str, train: Code, prepare: Code = id) -> None:
+        with self.subTest(train=train):
+            self.assertRaisesRegex((TypeError, RuntimeError), reason, outcome, train, prepare)
+
+
+class Scale:
+    def __init__(self) -> None:
+        self.log, self.stream = logging.getLogger("scale"), sys.stdout
+
+    def __call__(self, *arguments: Any) -> Any:
+        self.log.debug("scaling", extra={"stream": self.stream})
+        return arguments[-1] / self.update(arguments[-1])
+
+    def update(self, values: torch.Tensor) -> Any:
+        self.mean = 0.5 * getattr(self, "mean", 1) + values.detach().abs().mean()
+        return self.mean
+
+
+class Slotted:
+    __slots__ = ("calls",)
+
+    def hook(self, *arguments: Any) -> Any:
+        self.calls = getattr(self, "calls", 0) + 1
+        return arguments[-1] / self.calls
+
+
+@dataclasses.dataclass
+class Record:
+    calls: int = 0
+    __call__ = Slotted.hook
+
+
+def count_globally() -> int:
+    global total_calls
+    total_calls += 1
+    return total_calls
+
+
+def stateful_hooks() -> list[Any]:
+    """Each scales its last argument, and so suits a module's output and a tensor's gradient."""
+    calls, seen, total, dice = 0, [0], torch.ones(()), random.Random(0)
+
+    def with_nonlocal(*arguments: Any) -> Any:
+        nonlocal calls
+        calls += 1
+        return arguments[-1] / calls
+
+    def with_default(*arguments: Any, log: list[int] = []) -> Any:  # noqa: B006
+        log.append(0)
+        return arguments[-1] / len(log)
+
+    def with_attribute(*arguments: Any) -> Any:
+        with_attribute.calls = getattr(with_attribute, "calls", 0) + 1
+        return arguments[-1] / with_attribute.calls
+
+    class Counted:
+        calls, hook = 0, classmethod(Slotted.hook)
+
+    return [
+        *(with_nonlocal, torch.enable_grad()(with_nonlocal), with_default, with_attribute),
+        *(Scale(), Slotted().hook, Record(), Counted.hook, functools.partial(with_default, log=[])),
+        lambda *arguments: with_default(*arguments, log=seen),
+        lambda *arguments: with_default(*arguments, log=history),
+        lambda *arguments: arguments[-1] / total.data.add_(1).item(),
+        lambda *arguments: arguments[-1] * dice.random(),
+        lambda *arguments: arguments[-1] / count_globally(),
+    ]
+
+
+class StatefulHooks(Trials):
+    def expect_exact_early_and_late(self, register: Code) -> None:
+        self.expect_exact(loop, register)
+        self.expect_exact(lambda state: loop(state) if register(state) else None)
+
+    def test_what_a_hook_keeps_is_restored(self) -> None:
+        def register(number: int, state: State) -> Any:
+            for layer in state.model:
+                layer.register_forward_hook(stateful_hooks()[number])
+            return state.model[0].weight.register_hook(stateful_hooks()[number])
+
+        for number, hook in enumerate(stateful_hooks()):
+            with self.subTest(hook=hook, number=number):
+                self.expect_exact_early_and_late(functools.partial(register, number))
+
+    def test_also_that_of_all_modules(self) -> None:
+        def train(state: State) -> None:
+            nn.modules.module.register_module_forward_hook(Scale())
+            loop(state)
+
+        self.expect_exact(train)
+
+    @unittest.skipUnless(hasattr(torch.optim.Optimizer, "register_step_post_hook"), "this torch has no such hook")
+    def test_also_an_optimizers(self) -> None:
+        def look_ahead(state: State) -> Any:
+            def hook(*_: Any) -> None:
+                slow.weight.data.lerp_(state.model[0].weight.data, 0.5)
+                state.model[0].weight.data.lerp_(slow.weight.data, 0.1)
+
+            slow = nn.utils.skip_init(nn.Linear, 4, 4, bias=False)
+            nn.init.zeros_(slow.weight)
+            return state.optimizer.register_step_post_hook(hook)
+
+        self.expect_exact_early_and_late(look_ahead)
+
+    def test_a_hook_may_keep_activations_and_handles(self) -> None:
+        def register(state: State) -> Any:
+            def keep(module: nn.Module, inputs: Any, output: torch.Tensor) -> None:
+                outputs[module] = inputs, output, len(handles)
+
+            outputs: dict[nn.Module, Any] = {}
+            handles: list[Any] = []
+            handles += (layer.register_forward_hook(keep) for layer in state.model)
+            return handles
+
+        self.expect_exact_early_and_late(register)
+
+    def test_restore_undoes_a_warm_up(self) -> None:
+        def train(state: State) -> None:
+            state.model.register_forward_hook(Scale())
+            state.model(noise())
+            state.restore()
+            loop(state)
+
+        self.expect_exact(train, lambda state: state.model[0].register_forward_hook(Scale()))
+
+    def test_its_constants_stay_each_processs_own(self) -> None:
+        def register(state: State) -> None:
+            settings = {"process": next(processes)}
+            state.model.register_forward_hook(lambda *_: setattr(state, "process", settings["process"]))
+
+        processes = itertools.count()
+        self.assertEqual(outcome(lambda state: loop(state) or state.process, register, (3,), True)[0], 1)
+
+    def test_what_cannot_be_restored_is_refused(self) -> None:
+        def counting(state: State) -> None:
+            numbers = itertools.count(1)
+            state.model.register_forward_hook(lambda *arguments: arguments[-1] / next(numbers))
+
+        def collecting(state: State) -> None:
+            scales: list[Scale] = []
+            state.model.register_forward_hook(lambda *_: scales.append(Scale()))
+
+        def renewing(state: State) -> None:
+            while state.step < STEPS:
+                with state.model.register_forward_hook(Scale()):
+                    step(state)
+                    state.commit()
+
+        self.expect_refused("numbers`.*iterator", loop, counting)
+        self.expect_refused("scales`.*not plain", loop, collecting)
+        self.expect_refused("registered anew", renewing)
+
+
+def counted(state: State, prepare: Callable[[], Any]) -> None:
+    prepare()
+    for number in range(state.step, STEPS):
+        if number % 4 == 0:
+            list(DataLoader(range(state.step + 1), shuffle=True))
+        step(state, noise() * state.dice.normal())
+        state.commit()
+
+
+def counted_from_a_variable(state: State, prepare: Callable[[], Any]) -> None:
+    first = state.step
+    prepare()
+    for _ in range(first, STEPS):
+        step(state, torch.randn(2, 4) * random.random() * np.random.rand())
+        state.commit()
+
+
+def committing_first(state: State, prepare: Callable[[], Any]) -> None:
+    prepare()
+    while state.step < STEPS:
+        state.commit()
+        step(state, noise())
+
+
+def by_epochs(state: State, prepare: Callable[[], Any]) -> None:
+    prepare()
+    state.commit()
+    for _ in range(state.epoch, EPOCHS):
+        for inputs in DataLoader(Noisy(range(BATCHES)), shuffle=True):
+            step(state, inputs)
+        state.epoch += 1
+        state.commit()
+
+
+class Noisy(list[int]):
+    def __getitem__(self, index: Any) -> Any:
+        return noise() + index
+
+
+def within_epochs(batches: Callable[[State], Any]) -> Code:
+    def train(state: State) -> None:
+        while state.epoch < EPOCHS:
+            epoch = batches(state)
+            for inputs in itertools.islice(epoch, state.batch, None):
+                step(state, torch.ones(2, 4) * inputs)
+                state.commit()
+            state.epoch, state.batch = state.epoch + 1, 0
+
+    return train
+
+
+class WaysBack(Trials):
+    loops = counted, counted_from_a_variable, committing_first, by_epochs
+    preparations = (
+        *(lambda: torch.rand(1), random.random, np.random.rand, lambda: next(iter(DataLoader([0])))),
+        *(lambda: torch.manual_seed(0), lambda: random.seed(1), lambda: np.random.seed(1)),
+    )
+
+    def test_a_loop_may_draw_as_it_likes(self) -> None:
+        self.expect_exact(loop)
+        for each in self.loops:
+            self.expect_exact(functools.partial(each, prepare=int))
+
+    def test_a_draw_or_a_seed_before_it_is_refused(self) -> None:
+        for each, prepare in itertools.product(self.loops, self.preparations):
+            self.expect_refused(r"    state.restore\(\)", functools.partial(each, prepare=prepare))
+        self.expect_refused("`state.dice`", lambda state: counted(state, state.dice.random))
+        self.expect_refused("torch's", lambda state: (state.commit(), torch.rand(1), loop(state)))
+        self.expect_refused("NumPy's", lambda state: (state.restore(), np.random.rand(), loop(state)))
+
+    def test_before_restore_it_gives_the_same_numbers_in_every_call(self) -> None:
+        def train(state: State) -> None:
+            offset = noise()
+            seed_all(5)
+            state.restore()
+            loop(state, lambda: noise() + offset)
+
+        self.expect_exact(train)
+        for each in self.loops:
+            self.expect_exact(lambda state, each=each: each(state, lambda: (noise(), state.restore())))
+
+    def test_a_seed_is_allowed_where_it_does_no_harm(self) -> None:
+        def seeding_once(state: State) -> None:
+            if state.step == 0:
+                seed_all(5)
+            loop(state)
+
+        self.expect_exact(seeding_once)
+        self.expect_exact(lambda state: (seed_all(5), data := noise(), loop(state, lambda: data))[0])
+        self.expect_exact(lambda state: (seed_all(5), loop(state, lambda: seed_all(state.step) or noise())))
+        self.expect_exact(within_epochs(lambda state: seed_all(state.epoch) or np.random.permutation(BATCHES)))
+
+    def test_an_epochs_order_must_be_kept_or_come_from_its_own_generator(self) -> None:
+        def kept(state: State) -> Any:
+            if state.batch == 0:
+                state.order = torch.rand(BATCHES)
+            return state.order
+
+        def seeded_for_the_steps_too(state: State) -> Iterator[torch.Tensor]:
+            seed_all(state.epoch)
+            return (noise() for _ in range(BATCHES))
+
+        self.expect_exact(within_epochs(kept))
+        self.expect_exact(within_epochs(lambda state: np.random.default_rng(state.epoch).random(BATCHES)))
+        self.expect_refused("each epoch", within_epochs(lambda _: torch.randperm(BATCHES)))
+        self.expect_refused("each epoch", within_epochs(seeded_for_the_steps_too))
+
+    def test_skipped_batches_draw_nothing(self) -> None:
+        def loader(_: State) -> Any:
+            return DataLoader(Noisy(range(BATCHES)), generator=torch.Generator())
+
+        self.expect_exact(within_epochs(loader))
+        self.expect_exact(within_epochs(lambda state: map(torch.add, loader(state), loader(state))))
+
+
+with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
+    unittest.main()
