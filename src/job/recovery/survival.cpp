@@ -569,7 +569,7 @@ void Survival::throw_if_broken() {
   if (monitor_.with_membership([](Membership& membership) { return membership.standing(); }) != Standing::broken)
     return;
   throw Error(Errc::out_of_resources, fmt::format("rank {} ran out of memory while it watched the job, or could not "
-                                                  "change its record in /var/tmp, and has left it",
+                                                  "change its record in /dev/shm, and has left it",
                                                   job_.rank));
 }
 

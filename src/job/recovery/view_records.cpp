@@ -28,8 +28,18 @@ constexpr std::chrono::seconds kLongestKept = std::chrono::days(30);
 /// Not in the home, which may be shared, and whose server may be across the very partition.
 fs::path users_folder() { return fmt::format("/var/tmp/sennit-{}", geteuid()); }
 
-/// A file in memory that voids a record which could not be removed, as from a disk that has turned read-only.
-fs::path void_mark_of(const fs::path& record) { return "/dev/shm/sennit-void-" + record.filename().string(); }
+/// An empty file in memory, which says that the record is its process's latest.
+fs::path mark_of(const fs::path& record) { return "/dev/shm/sennit-view-" + record.filename().string(); }
+
+bool has_mark(const fs::path& record) {
+  struct stat facts{};
+  return lstat(mark_of(record).c_str(), &facts) == 0 && facts.st_uid == geteuid();
+}
+
+void remove_record(const fs::path& record) {
+  unlink(mark_of(record).c_str());
+  unlink(record.c_str());
+}
 
 bool is_ours_alone(const fs::path& folder) {
   struct stat facts{};
@@ -52,7 +62,7 @@ void remove_old_jobs() {
     struct stat facts{};
     if (lstat(job.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode)) continue;
     if (std::time(nullptr) - facts.st_mtime < kLongestKept.count()) continue;
-    for (const fs::path& record : paths_in(job)) unlink(record.c_str());
+    for (const fs::path& record : paths_in(job)) remove_record(record);
     rmdir(job.c_str());
   }
 }
@@ -69,12 +79,6 @@ std::string boot_id() {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
   return id.empty() ? id : id + identity_of(AT_FDCWD, "/dev/shm");
-}
-
-/// Each view has one name, so a file with more has been linked under a name that may be stale.
-bool has_one_name(const FileDescriptor& file) {
-  struct stat facts{};
-  return fstat(file.get(), &facts) == 0 && facts.st_nlink == 1;
 }
 
 /// Any name gives some record. Only its signature shows whether it is one.
@@ -116,20 +120,17 @@ void ViewRecords::make_own_file() {
 void ViewRecords::keep(const Record& record) {
   if (!own_file_) make_own_file();
   if (!own_file_) return;
-  fs::path path = path_of(record, own_file_);
-  if (std::rename(own_path_.c_str(), path.c_str()) == 0) {
-    own_path_.swap(path);
-    if (has_one_name(own_file_)) return;
-  }
-  // This voids the file under every name that it has, wherever it has been moved.
-  const bool is_void = ftruncate(own_file_.get(), 1) == 0;
-  const bool is_gone = unlink(own_path_.c_str()) == 0;
-  if (!is_void && !is_gone && mknod(void_mark_of(own_path_).c_str(), S_IFREG, 0) != 0)
-    throw_system_error("replace " + own_path_.string());
-  own_file_ = {};
+  fs::path path = path_of(record, own_file_), mark = mark_of(path);
+  if (path == own_path_) return;
+  const bool is_kept = mknod(mark.c_str(), S_IFREG, 0) == 0 && std::rename(own_path_.c_str(), path.c_str()) == 0;
+  if (unlink(own_mark_.c_str()) != 0 && errno != ENOENT) throw_system_error("remove " + own_mark_.string());
+  own_mark_.swap(mark);
+  is_kept ? own_path_.swap(path) : withdraw();
 }
 
 void ViewRecords::withdraw() noexcept {
+  unlink(own_mark_.c_str());
+  own_mark_.clear();
   if (std::exchange(own_file_, {})) unlink(own_path_.c_str());
   rmdir(folder_.c_str());
 }
@@ -155,10 +156,10 @@ std::vector<ViewRecords::Ended> ViewRecords::ended(std::optional<membership::Slo
 std::vector<Record> ViewRecords::final_records(std::optional<membership::Slot> slot) const {
   std::vector<Record> records;
   for (auto& [path, record] : ended(slot)) {
-    std::error_code error;
-    if (fs::file_size(path, error) != 0 || access(void_mark_of(path).c_str(), F_OK) == 0) continue;
-    // What we cannot rename, its process may have been unable to keep up to date.
-    if (std::exchange(record.is_final, 1) == 0 && std::rename(path.c_str(), path_of(record, {}).c_str()) != 0) continue;
+    if (std::exchange(record.is_final, 1) == 0) {
+      if (!has_mark(path)) continue;
+      if (std::rename(path.c_str(), path_of(record, {}).c_str()) == 0) unlink(mark_of(path).c_str());
+    }
     records.push_back(record);
   }
   return records;
@@ -173,7 +174,7 @@ void ViewRecords::publish_ended() const {
 }
 
 void ViewRecords::remove_ended(std::optional<membership::Slot> slot) const {
-  for (const auto& [path, record] : ended(slot)) unlink(path.c_str());
+  for (const auto& [path, record] : ended(slot)) remove_record(path);
   rmdir(folder_.c_str());
 }
 

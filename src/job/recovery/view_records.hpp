@@ -4,9 +4,9 @@
 // A record is an empty file in a folder of the job's. Its name holds the words, so a change is one atomic `rename`. Its
 // process keeps it locked, so whoever gets the lock knows that the words are final.
 //
-// A missing record proves nothing, but a stale one would let two sides go on. So the name is signed together with the
-// identity of the file and of this boot, and neither a copy nor a disk that has been rolled back can pass. For that
-// reason no write needs to be synced. A file that has been moved or linked elsewhere is voided by giving it a length.
+// A missing record proves nothing, but a stale one would let two sides go on. So a record counts only beside a *mark* of
+// the same name in memory, which no rollback of a disk brings back. For that reason no write needs to be synced. The
+// name is signed together with the identity of the file and of this boot, since a copy would not be locked.
 // Once the words are final they can never be stale, and are signed for good.
 // journal/proof-on-disk.md has the alternatives.
 #pragma once
@@ -32,7 +32,7 @@ class ViewRecords {
 
   ViewRecords(const Secret& job_key, std::string_view job_name);
 
-  /// Makes or replaces this process's record. If it cannot, it voids the old one, or else throws `Error`.
+  /// Makes or replaces this process's record. If it cannot, it removes the old one, or else throws `Error`.
   void keep(const Record& record);
   /// Removes this process's record, when nobody can need it.
   void withdraw() noexcept;
@@ -57,7 +57,7 @@ class ViewRecords {
   const std::filesystem::path folder_;
   const std::string boot_;  ///< The id of this boot of the machine or container, or empty if there is none.
   FileDescriptor own_file_;
-  std::filesystem::path own_path_;
+  std::filesystem::path own_path_, own_mark_;
 };
 
 }  // namespace sennit::recovery

@@ -115,6 +115,23 @@ time.sleep(100)' $ports >>"$log" &
       has 1 "recover ended as timed_out"
     )sh"},
 
+    // The file system is rolled back beneath the running system: the very same files have their old names again.
+    {.name = "rolled_back_disk_proves_nothing", .seconds = 60, .script = kTwoMachines + R"sh(
+      for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
+      control await 30 3 joined
+      sleep 1
+      find /var/tmp -type f -printf '%i %p\n' >snapshot
+      control is "$(wc -l <snapshot)" 3
+      netlab cut 0
+      control await 30 2 'went on with 2'
+      lose_first
+      while read -r inode name; do find /var/tmp -inum $inode ! -path $name -exec mv {} $name ';'; done <snapshot
+      netlab heal
+      start 0 -n 3 -- sleep 100
+      await 60 1 'went on with 1|recover ended'
+      has 1 "recover ended as timed_out"
+    )sh"},
+
     {.name = "forked_child_hides_no_record", .seconds = 15, .script = kTwoMachines + R"sh(
       by_hand() { RANK=$1 WORLD_SIZE=2 MASTER_ADDR=h0 netlab on $1 saver forks >>"$log" 2>&1 & }
       by_hand 0; by_hand 1
