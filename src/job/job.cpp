@@ -27,6 +27,7 @@
 #include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/registration.hpp"
 #include "job/recovery/notice.hpp"
+#include "job/recovery/refresh_loop.hpp"
 #include "job/recovery/survival.hpp"
 #include "sennit/limits.hpp"
 
@@ -155,7 +156,7 @@ struct Job::State : JobState {
   /// says that this rank is in `recover`.
   std::vector<int> catch_up(const OnWait& on_wait, bool ready = false);
   Recovery recover_through_server(const RecoveryOptions& options);
-  void warn_if_no_restart_is_due();
+  std::vector<int> recover_if_no_restart_is_due(const OnWait& on_wait);
   Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready);
   Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
   void open_detour(std::list<Mailbox>& own);
@@ -173,9 +174,9 @@ struct Job::State : JobState {
   std::shared_ptr<const collectives::Layout> layout;  ///< That of all ranks, as of the latest world.
   /// The endpoints through which `refresh` asks the bootstrap server, but for those that calls are using.
   std::list<Mailbox> idle_inquiries;
-  std::mutex refreshing;                            ///< It is never held during `on_wait`, which may refresh too.
-  std::atomic<std::uint32_t> restarts = 0;          ///< The epoch of the latest world.
-  std::atomic<std::uint64_t> settled_give_ups = 0;  ///< `groups_given_up` at the last warning or new epoch.
+  std::mutex refreshing;                    ///< It is never held during `on_wait`, which may refresh too.
+  std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
+  recovery::RefreshLoop refresh_loop;       ///< Guarded by `refreshing`.
   std::uint32_t recoveries = 0;  ///< The epoch of `endpoint`. That in `address_table` is ahead at the end of `recover`.
   std::vector<Group> alarms;
   std::set<std::uint64_t> untold_restarts;  ///< The incarnations that `alarms` do not reach.
@@ -509,18 +510,26 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
   std::vector<int> restarted = job.catch_up(on_wait);
-  if (restarted.empty()) job.warn_if_no_restart_is_due();
-  return restarted;
+  return restarted.empty() ? job.recover_if_no_restart_is_due(on_wait) : restarted;
 }
 
-void Job::State::warn_if_no_restart_is_due() {
-  const std::uint64_t give_ups = collectives->groups_given_up();
-  if (settled_give_ups.exchange(give_ups) == give_ups) return;
+std::vector<int> Job::State::recover_if_no_restart_is_due(const OnWait& on_wait) {
+  std::unique_lock lock(refreshing);
+  if (const auto member = collectives->take_member_that_gave_up()) refresh_loop.begin(*member);
+  const std::optional<Address> awaited = refresh_loop.take_awaited(endpoint, fabric.settings().peer_timeout / 2);
+  if (!awaited) return {};
+  const auto& listed = address_table.rank_addresses;
+  const auto its_rank = static_cast<int>(std::ranges::find(listed, *awaited, &RankAddress::control) - listed.begin());
+  lock.unlock();
+  if (std::cmp_equal(its_rank, size) || !answers(domain, address, *awaited, {kNever, fabric.settings(), on_wait}))
+    return {};
   Log(fabric.settings())
       .write(LogLevel::warn,
-             "rank {} calls `refresh` after another has given up a collective. If that rank lives on, no restart will "
-             "come: call `recover`, which serves either way",
-             rank);
+             "rank {} has given up a collective and lives on, so rank {}'s loop on `refresh` recovers without a "
+             "restart; call `recover` in its place",
+             its_rank, rank);
+  const std::vector<int> restarted = recover_through_server({.on_wait = on_wait}).lost;
+  return restarted.empty() ? std::vector{its_rank} : restarted;
 }
 
 void Job::State::listen_for_revocation() {
@@ -634,7 +643,8 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   // This rank makes no more calls in those groups, and may have been the only one to wait for the restarted rank.
   if (!old_members.empty()) collectives->fail_groups_of_restarted(old_members);
   begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
-  settled_give_ups = collectives->groups_given_up();
+  collectives->take_member_that_gave_up();
+  refresh_loop = {};
   auto next_world = std::make_shared<const Group>(world_of(news.epoch));
   address_table.recoveries = news.recoveries;
   restarts = news.epoch;  // Only now, so that a call which has thrown can be repeated.

@@ -38,7 +38,7 @@ class Farm:
         self.lab, self.options, self.shots = lab, options, shots
         self.imaged, self.verdicts, self.launchers = [], [], {}
         for machine in range(options.hosts - options.team_size):
-            self.launch(machine, ["--root", f"h0:{PORT}"])
+            self.launch(machine, ["--begin", "--root", f"h0:{PORT}"])
 
     def launch(self, machine, contact=None):
         options = self.options

@@ -34,9 +34,9 @@ class Night:
         self.hosts = list(range(options.hosts))
         self.spare = options.hosts
         self.contacts = [["--root", f"h0:{PORT}"]] * options.hosts
-        self.launchers = [self.launch(machine) for machine in range(options.hosts)]
+        self.launchers = [self.launch(machine, "--begin") for machine in range(options.hosts)]
 
-    def launch(self, machine):
+    def launch(self, machine, *flags):
         options, sennit = self.options, self.options.build / "bin/sennit"
         launcher = self.lab.start(
             [
@@ -52,6 +52,7 @@ class Night:
                 "--node-rank",
                 str(machine),
                 *self.contacts[machine],
+                *flags,
                 *(["--start-with", str((options.hosts - 1) * options.per_host)] if options.spare else []),
                 "--restart",
                 "10000",

@@ -113,6 +113,11 @@ Launch read_launch(const Environment& environment) {
       if (has(own_name)) launch.hosts.push_back(environment(own_name));
     }
   }
+  const std::string begins = trimmed_name(environment(kBeginVariable));
+  if (!begins.empty() && begins != "0" && begins != "1")
+    throw Error(Errc::bad_setting, fmt::format("{} must be 0 or 1, not '{}'", kBeginVariable, begins));
+  const bool name_may_recur = has(kRankVariable) || launch.reports_own_end || has("TORCHELASTIC_RUN_ID");
+  launch.may_begin = begins == "1" || !name_may_recur;
   launch.says_restart = has(kRestartsVariable) && environment(kRestartsVariable) != "0";
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   launch.follows_other_jobs = !launch.root.empty() && !has(kReplacesVariable);

@@ -18,7 +18,8 @@ inline constexpr const char* kRecordVariable = "SENNIT_JOB_RECORD";
 inline constexpr const char* kNameVariable = "SENNIT_JOB_NAME";
 inline constexpr const char* kReplacesVariable = "SENNIT_JOB_REPLACES";  // Not empty under `--join`.
 inline constexpr const char* kRestartsVariable = "SENNIT_JOB_RESTARTS";  // Another launcher may set it too.
-// These two count under every launcher.
+// These three count under every launcher.
+inline constexpr const char* kBeginVariable = "SENNIT_JOB_BEGIN";
 inline constexpr const char* kFirstSizeVariable = "SENNIT_JOB_FIRST_SIZE";
 inline constexpr const char* kNoticeVariable = "SENNIT_JOB_NOTICE";
 
@@ -43,6 +44,8 @@ struct Launch {
   bool says_restart = false;  ///< Whether whoever started this process has said that it is a restart.
   std::string record{};       ///< Where the rank's `RankRecord` is, if it has one.
   membership::Shape shape{};
+  /// Whether this launch may begin a job that has spares. Otherwise one of its name may be running on other machines.
+  bool may_begin = true;
 };
 
 /// A name as the user typed it, without the spaces, line ends and quotes around it.

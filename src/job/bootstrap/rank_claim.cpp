@@ -9,8 +9,9 @@ namespace {
 
 constexpr Duration kLinger = std::chrono::seconds(1);
 
-/// Whether a live endpoint is at `other`. It is sent a read with a key that opens nothing, which it refuses without its
-/// application's help.
+}  // namespace
+
+// It is sent a read with a key that opens nothing, which it refuses without its application's help.
 bool answers(Domain& domain, const Address& own, const Address& other, const JoinWait& wait) {
   AddressVector peers(domain);
   CompletionQueue queue(domain);
@@ -26,8 +27,6 @@ bool answers(Domain& domain, const Address& own, const Address& other, const Joi
   endpoint.close(kLinger);
   return answer->status.ok() || answer->status == Errc::bad_key;
 }
-
-}  // namespace
 
 // Both endpoints must answer, since either port alone may have passed to another process of the job.
 void refuse_if_held(Domain& domain, const Member& claimant, const RankAddress& holder, const JoinWait& wait) {

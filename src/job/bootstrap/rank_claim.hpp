@@ -9,6 +9,9 @@
 
 namespace sennit::bootstrap {
 
+/// Whether a live endpoint is at `other`.
+bool answers(Domain& domain, const Address& own, const Address& other, const JoinWait& wait);
+
 /// Throws `Error` if the process at `holder` is alive.
 void refuse_if_held(Domain& domain, const Member& claimant, const RankAddress& holder, const JoinWait& wait);
 

@@ -19,6 +19,12 @@ Refusal also_claimed(Rank rank, const RankAddress& by) {
                       by.address.to_string())};
 }
 
+Refusal other_shape(Rank rank, membership::Shape given, membership::Shape others) {
+  return {Errc::invalid_argument,
+          fmt::format("rank {} gives a first size of {} and a team size of {}, but another has given {} and {}", rank,
+                      given.first_size, given.team_size, others.first_size, others.team_size)};
+}
+
 }  // namespace
 
 std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) {
@@ -75,6 +81,10 @@ void Registry::take_ended(const Request& request, Time now) {
 
 std::vector<Registry::Reply> Registry::answer_inquiry(const Request& request) const {
   if (!is_for_our_job(request)) return {};
+  // It takes itself for a spare, while the others wait for it.
+  if (waiting() && request.job == 0 && request.shape != shape_ && request.members.size() == 1 &&
+      request.members[0].rank < founders())
+    return {{request.reply_to, other_shape(request.members[0].rank, request.shape, shape_)}};
   if (!announced_ && started() && survives()) return {{request.reply_to, some_founders()}};
   if (!announced_) return {};
   if (finished()) return {{request.reply_to, Refusal{Errc::written_off, "it has finished"}}};
@@ -155,14 +165,8 @@ std::optional<Reason> Registry::admit(const Request& request, const Member& memb
                                              member.rank, member.job_size, size())});
   }
   if (arrived_ == 0 && request.shape.first_size <= size()) shape_ = request.shape;
-  if (request.shape != shape_ || member.rank >= founders()) {
-    return refuse(
-        member.rank_address,
-        {Errc::invalid_argument,
-         fmt::format("rank {} gives a first size of {} and a team size of {}, but another has given {} and {}",
-                     member.rank, request.shape.first_size, request.shape.team_size, shape_.first_size,
-                     shape_.team_size)});
-  }
+  if (request.shape != shape_ || member.rank >= founders())
+    return refuse(member.rank_address, other_shape(member.rank, request.shape, shape_));
   RankAddress& listed = rank_addresses_[member.rank];
   if (listed == member.rank_address) return Reason::admitted;
   if (registered(member.rank) && request.kind != Kind::arrive)

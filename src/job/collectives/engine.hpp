@@ -60,8 +60,8 @@ class Engine {
     alarm_groups_ = std::move(groups);
     alarm_ = std::move(ring);
   }
-  /// How often a group has failed because a member gave up, who may well live on.
-  std::uint64_t groups_given_up() const { return groups_given_up_; }
+  /// The last member whose giving up has failed a call of this rank's, or rung the alarm, since this was last called.
+  std::optional<Address> take_member_that_gave_up() { return std::exchange(member_that_gave_up_, std::nullopt); }
   /// Fails every group that has a call under way, because the endpoint's epoch has ended.
   void revoke_calls(Status revocation);
   /// Takes the completion of a transfer that was posted on the channel.
@@ -111,7 +111,7 @@ class Engine {
 
   std::vector<Context> alarm_groups_;
   std::function<void()> alarm_;
-  std::uint64_t groups_given_up_ = 0;
+  std::optional<Address> member_that_gave_up_;
   PostQueue posts_;
   ScratchPool scratch_;
   std::size_t calls_ = 0;

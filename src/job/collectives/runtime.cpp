@@ -286,9 +286,9 @@ void Runtime::set_alarm(std::vector<Context> groups, std::function<void()> ring)
   engine_.set_alarm(std::move(groups), std::move(ring));
 }
 
-std::uint64_t Runtime::groups_given_up() {
+std::optional<Address> Runtime::take_member_that_gave_up() {
   const Lock lock = enter();
-  return engine_.groups_given_up();
+  return engine_.take_member_that_gave_up();
 }
 
 // Completions that came in time may still be queued, and would take their calls a step further.

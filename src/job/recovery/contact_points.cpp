@@ -31,6 +31,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       local_{mailbox.address().ip, root_.port},
       slots_(options.slots),
       name_(options.name),
+      shape_(options.shape),
       record_(options.record),
       root_machine_(is_this_machine(root_) ? local_.ip : root_.ip) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
@@ -180,7 +181,8 @@ void ContactPoints::inquire(const Address& at) {
             .members = {{membership_.self().slot, slots_, {}}},
             .job = job_,
             .name = name_,
-            .reply_to = mailbox_.address()});
+            .reply_to = mailbox_.address(),
+            .shape = shape_});
 }
 
 // Members from all round the ring, so that some outlive the loss of a machine.

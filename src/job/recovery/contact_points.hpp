@@ -32,6 +32,7 @@ class ContactPoints {
     Address root;
     std::uint32_t slots;
     bootstrap::JobName name;
+    membership::Shape shape;
     bootstrap::RankRecord& record;
   };
 
@@ -75,6 +76,7 @@ class ContactPoints {
   const Address root_, local_;
   const std::uint32_t slots_;
   const bootstrap::JobName name_;
+  const membership::Shape shape_;
   bootstrap::RankRecord& record_;
   bootstrap::JobId job_ = 0;         ///< The job that this replacement is looking for, once it knows.
   std::uint32_t referred_view_ = 0;  ///< The number of the latest view that it has been referred to members of.

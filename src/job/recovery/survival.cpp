@@ -44,7 +44,7 @@ std::vector<std::uint64_t> incarnations_lost(const View& view) {
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
   if (job.size == 1) return std::nullopt;
-  return ContactPoints::Options{job.root, job.size, job.name, job.record};
+  return ContactPoints::Options{job.root, job.size, job.name, job.launch.shape, job.record};
 }
 
 RankAddress with_wide_port(RankAddress rank_address, Teams* teams) {
@@ -136,7 +136,10 @@ void Survival::find_job(const JoinWait& wait) {
     View view = first_view({monitor_.rank_address()}, job_);
     return monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
   }
-  if (job_.rank >= job_.launch.founders()) return find_job_as_spare(wait);
+  // No job begins without its first rank.
+  const bool has_spares = job_.launch.founders() < job_.launch.size;
+  if (job_.rank >= job_.launch.founders() || (job_.rank == 0 && has_spares && !job_.launch.may_begin))
+    return find_job_as_spare(wait);
   // The bootstrap server may be gone, while the job reaches us through a contact point, or a member that knows us. But
   // while all is well, a rank that the job starts with must await the table, and pass it on.
   const auto needs_no_table = [](const Membership& membership) {
@@ -154,7 +157,7 @@ void Survival::find_job(const JoinWait& wait) {
   try {
     // The root may have passed to another job. So a restart goes there only if its own job seems to be gone.
     // And the machines of an elastic job's founders may come back, all together, while the job runs on others.
-    const bool may_be_back = job_.launch.founders() < job_.launch.size && monitor_.had_predecessor_here();
+    const bool may_be_back = has_spares && monitor_.had_predecessor_here();
     if (is_restart_ || may_be_back) monitor_.inquire_at_root();
     const Time patience = is_restart_ || may_be_back ? std::min(wait.deadline(), now() + kPeerTimeout) : now();
     while (!monitor_.wait_until(needs_no_table, std::min(patience, now() + kOnWaitPeriod)) && now() < patience)
@@ -180,8 +183,11 @@ void Survival::find_job_as_spare(const JoinWait& wait) {
     give_up_dead_job();
     if (job_.root.ip == Address{}.ip && !unresolved_root(job_.launch.root)) throw StartOver();
     const std::string what =
-        fmt::format("the job '{}' of at most {} ranks to start, or to answer at {} (this is the spare rank {})",
-                    job_.launch.name, job_.size, job_.launch.root, job_.rank);
+        job_.rank == 0
+            ? fmt::format("the running job '{}' to answer at {}; to begin it, give `sennit run --begin` or {}=1",
+                          job_.launch.name, job_.launch.root, kBeginVariable)
+            : fmt::format("the job '{}' of at most {} ranks to start, or to answer at {} (this is the spare rank {})",
+                          job_.launch.name, job_.size, job_.launch.root, job_.rank);
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }
@@ -194,7 +200,10 @@ void Survival::throw_unless_needed() {
                          (view != nullptr ? view->is_elastic() : job_.launch.shape.first_size != 0),
                      view != nullptr && view->phase == membership::Phase::finished);
   });
-  if (is_spare && (has_ended || notice() != Notice::none || monitor_.refusal())) throw NotNeeded();
+  const std::optional<Refusal> refusal = monitor_.refusal();
+  if (refusal && refusal->code == Errc::invalid_argument)
+    throw Error(refusal->code, "cannot join the job: " + refusal->text);
+  if (is_spare && (has_ended || notice() != Notice::none || refusal)) throw NotNeeded();
 }
 
 void Survival::register_rank(const JoinWait& wait) {

@@ -4,8 +4,8 @@
 // A record is an empty file in a folder of the job's. Its name holds the words, so a change is one atomic `rename`. Its
 // process keeps it locked, so whoever gets the lock knows that the words are final.
 //
-// A missing record proves nothing, but a stale one would let two sides go on. So a record counts only beside a *mark* of
-// the same name in memory, which no rollback of a disk brings back. For that reason no write needs to be synced. The
+// A missing record proves nothing, but a stale one would let two sides go on. So a record counts only beside a *mark*
+// of the same name in memory, which no rollback of a disk brings back. For that reason no write needs to be synced. The
 // name is signed together with the identity of the file and of this boot, since a copy would not be locked.
 // Once the words are final they can never be stale, and are signed for good.
 // journal/proof-on-disk.md has the alternatives.

@@ -15,7 +15,7 @@ class ElasticJob(Job):
     def __init__(self, folder: str, seed: int, patience: int, team_size: int) -> None:
         self.folder, self.wanted = folder, HOSTS * PER_HOST if team_size else 6
         self.want(self.wanted)
-        flags = ["--start-with", 6, "--notice", "USR2", "--restart", 100]
+        flags = ["--begin", "--start-with", 6, "--notice", "USR2", "--restart", 100]
         command = [f"{CLIENTS}/elastic", 1, patience, team_size]
         super().__init__(
             folder, seed, HOSTS, PER_HOST, flags, command, loss=[0, 1, 5][seed % 3], ALIKE=[None, "1"][seed // 2 % 2]

@@ -16,7 +16,7 @@ ShellResult elastic(const std::string& script) {
     machine() {
       local contact=${JOIN:+--join $(address $JOIN):7000}
       SENNIT_INTERFACE=$(address $1) sennit run --nodes ${NODES:-1} --node-rank $1 --providers ${PROVIDERS:-udp} \
-        ${contact:---root $(address 0):7000} --keep-going "${@:2}" -- ${PROGRAM:-elastic_rank} >>$dir/log 2>&1 &
+        ${contact:---root $(address 0):7000 ${BEGIN---begin}} --keep-going "${@:2}" -- ${PROGRAM:-elastic_rank} >>$dir/log 2>&1 &
       launcher[$1]=$!
     }
     await() {
@@ -83,6 +83,20 @@ TEST(Elastic, AMachineWithAllTheFoundersComesBackToItsJobAndBeginsNoSecond) {
     kill -TERM ${launcher[0]}; await 'left at step' 2; wait ${launcher[0]}
     machine 0 -n 4 --start-with 2; await 'rank 3 of 4: epoch . part -1 slot [01]'; stop)");
   expect_no_trouble(result);
+  EXPECT_EQ(occurrences(result, "epoch 0 part"), 2) << result;
+  EXPECT_EQ(occurrences(result, "of 4: finished"), 4) << result;
+}
+
+// Those founders have another address, as on a new machine, so they have no records and the job does not call them.
+TEST(Elastic, FoundersThatAreNotToldToBeginStartNoSecondJob) {
+  const ShellResult result = elastic(R"(
+    export NODES=2
+    for i in 0 1; do machine $i -n 4 --start-with 2 --notice TERM; done; await 'of 4: epoch' 4
+    kill -TERM ${launcher[0]}; await 'left at step' 2; wait ${launcher[0]}
+    (address() { echo 127.69.${host#127.*.}; }
+     BEGIN= machine 0 -n 4 --start-with 2; await 'to begin it, give `sennit run --begin`'; kill ${launcher[0]}; wait)
+    BEGIN= machine 0 -n 4 --start-with 2; await 'rank 3 of 4: epoch . part -1 slot [01]'; stop)");
+  EXPECT_EQ(occurrences(result, "waited in vain"), 0) << result;
   EXPECT_EQ(occurrences(result, "epoch 0 part"), 2) << result;
   EXPECT_EQ(occurrences(result, "of 4: finished"), 4) << result;
 }
@@ -183,6 +197,9 @@ TEST(Elastic, WrongSizesAndSignalsAreRefusedWithTheirCause) {
            {"sennit run -n 2 --start-with 1 -- hello", "set JoinOptions::survive"},
            {"sennit run -n 2 --grace 1 -- sh -c 'TEAM_SIZE=$((1 + SENNIT_JOB_RANK)) exec elastic_rank'",
             "another has given"},
+           {"sennit run -n 3 --grace 1 -- sh -c 'SENNIT_JOB_FIRST_SIZE=$((3 - SENNIT_JOB_RANK / 2)) exec elastic_rank'",
+            "rank 2 gives a first size of 2"},
+           {"SENNIT_JOB_BEGIN=no elastic_rank", "SENNIT_JOB_BEGIN must be 0 or 1"},
        }) {
     const ShellResult result = shell(command);
     EXPECT_NE(result.status, 0) << command;

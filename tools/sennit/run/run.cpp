@@ -31,6 +31,7 @@ struct RunOptions {
   int nodes = 1;
   int node_rank = 0;
   int first_size = 0;
+  bool begins = false;
   std::string notice = bootstrap::process_environment(bootstrap::kNoticeVariable);
   std::string root;
   std::string join;
@@ -180,6 +181,8 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
     set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", rank - first);
     if (options.first_size != 0) set(bootstrap::kFirstSizeVariable, options.first_size);
+    if (options.begins || !options.has_other_machines()) set(bootstrap::kBeginVariable, 1);
+    if (!options.join.empty()) set(bootstrap::kBeginVariable, 0);
     if (!options.notice.empty()) set(bootstrap::kNoticeVariable, options.notice);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
     if (options.pin) spec.cpu = cpus[(rank - first) % cpus.size()];
@@ -238,6 +241,10 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   app.add_option("--start-with", options->first_size,
                  "Start the job with this many of its ranks; the others are spares, and their machines may come later")
       ->check(CLI::PositiveNumber);
+  app.add_flag(
+         "--begin", options->begins,
+         "Begin a job that has spares, on machine 0; without it, its ranks only join the running job of that name")
+      ->excludes("--join");
   app.add_option("--notice", options->notice,
                  "A signal, such as TERM or USR1, on which this machine's ranks leave the job");
   app.add_flag("--pin", options->pin, "Pin each rank to one of the allowed CPUs, in turn");

@@ -26,8 +26,8 @@ from ._source import Place, here
 from ._trail import Change, Trail
 from ._wrappers import replaced
 
-_BEFORE_THE_LOOP = """`train` {} before its loop, by line {} of {}. After a failure it would do so again, and get other \
-random numbers than a run without one. Add this line after its preparations, just before the loop:
+_BEFORE_THE_LOOP = """`train` {} before its loop, by line {} of {}. After a failure it would do so again, and get \
+other random numbers than a run without one. Add this line after its preparations, just before the loop:
 
     state.restore()
 

@@ -14,9 +14,7 @@ static const Scenarios kTable{
       BACKEND=$1 ranks 550 4 ../parallelism.py
     )sh"},
 
-    {.name = "uneven_commits_hang",
-     .seconds = 25,
-     .script = R"sh(
+    {.name = "uneven_commits_hang", .seconds = 25, .script = R"sh(
       . "$here/torch.sh"
       cat >rank.py <<'END'
 import sys, torch, sennit.torch

@@ -14,13 +14,19 @@ static const sennit::test::Scenarios kTable{
       for rank in 0 1 3; do has + "rank $rank ends: rank 2 has ended, so the job cannot recover"; done
     )sh"},
 
-    {.name = "refresh_outwaits_live_rank",
-     .seconds = 15,
-     .open = "A loop on `refresh` waits for ever if the rank that gave up a collective lives on",
-     .script = R"sh(
+    {.name = "refresh_outwaits_live_rank", .seconds = 15, .script = R"sh(
       trial() { logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; has 4 'finished at step 6'; }
       control trial lives
       trial lives refresh
+    )sh"},
+
+    {.name = "refresh_outwaits_owner_of_closed_region",
+     .seconds = 15,
+     .open = "A loop on `refresh` waits for ever if an exception has closed a region, and its rank lives on",
+     .script = R"sh(
+      trial() { logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; has 4 'finished at step 6'; }
+      control trial stale
+      trial stale refresh
     )sh"},
 
     {.name = "python_recovers_without_survive", .cases = {"1", "3"}, .script = R"sh(

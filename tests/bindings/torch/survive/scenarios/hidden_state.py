@@ -1,5 +1,5 @@
 """Programs whose hooks keep state, or that use random generators on their way back to a commit. Each must be refused
-without a fault, or else end as a run in one piece does, wherever it fails and whether or not its process is replaced."""
+without a fault, or else end as a run in one piece does, in a survivor and in a replacement."""
 
 import contextlib
 import dataclasses
