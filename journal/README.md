@@ -25,6 +25,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [bundles.md](bundles.md): one send for all the ranks of a machine, and what a carrier that computes may cost.
 - [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
 - [cheap-commits.md](cheap-commits.md): a commit sends only what differs between ranks, and what is left of its cost.
+- [hidden-state.md](hidden-state.md): what hooks keep, and random numbers on the way back to a commit.
 - [checkpoints-on-disk.md](checkpoints-on-disk.md): a commit that outlives a power cut, with no lock and no option for a shared folder.
 - [clean-network.md](clean-network.md): where a step's time goes on a network without loss, beside TCP's, and some twenty changes that did not shorten it.
 - [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.

@@ -34,6 +34,7 @@ replacement, with the only other copy of a part, until the machine was taken awa
 
 The `Job` stands for the team, so a surviving program runs in a team unchanged, and `Checkpoint` and the bindings needed no second kind of handle.
 The cost is that one silent member holds up the recoveries of all struck teams until it is written off.
+To decide without it would let a member fall several views behind, and last words, the minority rule and the order of events all rest on its being at most one behind. That has not been tried.
 
 At first a member that accused another struck that one's team, if it believed that it had a quorum. A machine that is cut off watches only a few others, so it did believe that, and a cut of 9 s stopped every team when it healed.
 The simulator had allowed any team to halt after any cut, and the recorded check found it. A member now strikes only its own team for silence, and the simulator checks single cuts and pauses.
@@ -43,6 +44,7 @@ The simulator had allowed any team to halt after any cut, and the recorded check
 - A leaving rank has no links in the view that removes it, so nobody told it, and it learned only by its own repeat 4 s later. If the job had finished by then, it took itself for stranded.
 - When all ranks left, the last save was still on its way to the disk, and the revocation dropped it. Such a save now flushes.
 - A machine that held all the founders, and came back with `--root`, began a second job. A founder that finds its predecessor's record on its machine now waits for the running job's call first, as a restart does.
+- Founders on machines without records still began a second job. Waiting at every start would fail across a partition or at a new address, so the caller now says `--begin`, as with etcd's initial cluster state.
 
 ## The farm
 

@@ -35,6 +35,9 @@ A forked child at first inherited that lock, and so hid its parent's exit.
 A rank that cannot make a file goes on without. One that could neither rename nor remove its file at first left the job, so a read-only disk and one kill made two failures. It now voids the file by a mark in /dev/shm,
 and a reader trusts only a file that it can rename. A reader with another /dev/shm cannot see that mark, and so trusts no such file.
 
+The second copy in memory was chosen later, since a rollback could let two sides go on, while a lost copy only makes a minority wait. It is an empty file, which goes when the record is final.
+It made the file's length, the count of its links and the void mark needless, and they are gone. Its cost is that a logout which empties /dev/shm loses the proof for ranks that were killed together with their launcher.
+
 ## Tests
 
 The scenarios `job/recovery/proof` cover a launcher that has given up, one that is killed, and an intact, empty and old disk after the first machine went on alone. A real reboot has not been tried.

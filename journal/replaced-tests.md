@@ -161,3 +161,7 @@ Once, the control of `route_mtu_stalls`, which is Open MPI over TCP without Senn
 
 `sennit chaos` took a peer for paused from the moment at which its watching thread last ran. On overloaded cores that thread once waited for 0.5 s before the lab stopped the process, and the record shows the peer posting in that time. An error that came 9.71 s after the stop was judged to be 10.22 s late.
 Where such a note overlaps a pause that the lab made, the outage now begins no earlier than the lab's first step to make it. No limit has changed. Unreviewed.
+## Tests that follow `--begin` and the hooks
+
+The helper of `elastic_test.cpp` and the trials of elastic jobs now give `--begin` wherever they gave `--root`, also to machines that come back. `states.py` drops later hooks through `Hooks`, and `loops.py` imports a function from its new file.
+`uneven_commits_hang` and `refresh_outwaits_live_rank` are no longer expected to fail. No assertion has changed. Unreviewed.
