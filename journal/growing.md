@@ -42,7 +42,7 @@ The simulator had allowed any team to halt after any cut, and the recorded check
 ## What the first users found
 
 - A leaving rank has no links in the view that removes it, so nobody told it, and it learned only by its own repeat 4 s later. If the job had finished by then, it took itself for stranded.
-- When all ranks left, the last save was still on its way to the disk, and the revocation dropped it. Such a save now flushes.
+- When all ranks left, the last save was still on its way to the disk, and the revocation dropped it. Such a save now flushes. So does one before only some leave, since the rest may get notice while they wait for replacements. To shrink then would break a program that cannot.
 - A machine that held all the founders, and came back with `--root`, began a second job. A founder that finds its predecessor's record on its machine now waits for the running job's call first, as a restart does.
 - Founders on machines without records still began a second job. Waiting at every start would fail across a partition or at a new address, so the caller now says `--begin`, as with etcd's initial cluster state.
 

@@ -313,9 +313,14 @@ void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) 
 std::uint64_t Checkpoint::end_save(const OnWait& on_wait) {
   state_->throw_if_given_up();
   const std::uint64_t version = state_->end_save(on_wait);
-  // No copy in memory will outlive the `resize` that follows.
-  const bool all_leave = std::cmp_equal(state_->job.leaving().size(), state_->job.size());
-  if (version != 0 && all_leave && state_->folder) flush(on_wait);
+  const std::size_t leaving = state_->job.leaving().size();
+  try {
+    // Those that stay may be taken away too, while they wait for replacements.
+    if (version != 0 && leaving != 0 && state_->folder) flush(on_wait);
+  } catch (const Error& error) {
+    // A full disk has been logged, and must not end a job that goes on.
+    if (error.code() != Errc::system || std::cmp_equal(leaving, state_->job.size())) throw;
+  }
   return version;
 }
 

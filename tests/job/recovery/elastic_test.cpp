@@ -111,6 +111,17 @@ TEST(Elastic, WhenAllLeaveTheirLastSaveIsOnDisk) {
   EXPECT_THAT(result.output, HasSubstr("steps: 6\n"));
 }
 
+TEST(Elastic, ASaveBeforeSomeLeaveIsOnDiskIfTheRestAreKilledWhileTheyWaitForReplacements) {
+  const ShellResult result = elastic(R"sh(
+    export FOLDER=$dir/saved NODES=2 WAIT_SECONDS=1000
+    for i in 0 1; do machine $i -n 4 --notice USR1; done; await 'epoch 0 part' 4; sleep 0.2
+    kill -USR1 ${launcher[1]}; await 'left at step' 2; kill -TERM ${launcher[0]}; wait
+    for i in 0 1; do machine $i -n 4 --name next; done; await 'epoch 0 part' 8; stop
+    echo "steps: $(sed -n 's/.*\(left at\|from disk at\) step //p' $dir/log | uniq -c | awk '{ print $1 }' | xargs)")sh");
+  expect_no_trouble(result);
+  EXPECT_THAT(result.output, HasSubstr("steps: 6\n"));
+}
+
 TEST(Elastic, MostOfAJobCanLeaveAtOnceWithOneCopyOfTheCheckpoint) {
   const ShellResult result = elastic(R"(
     export NODES=4

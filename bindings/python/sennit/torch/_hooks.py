@@ -62,7 +62,7 @@ class _Kept:
     def put_back(self, packed: Any, is_anothers: bool) -> None:
         value = self._first
         if packed is not None:
-            self._inventory.unpack(*packed, is_anothers)
+            self._inventory.unpack(packed[0], packed[1], is_anothers)
             value, self.is_resumed = self._root.get(_KEY, ABSENT), True
         elif self._first_packed is not None and not self._is_foreign(value):
             self._inventory.unpack(*self._first_packed)
