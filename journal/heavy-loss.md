@@ -43,3 +43,25 @@ Simulated, as goodput in per cent:
 | the dense incast and the trunk of [pacing.md](pacing.md) | 97 and 96 | the same |
 
 The first is now a test.
+
+## When the loss begins, and when every packet is late
+
+With five busy processes for each core, `sennit chaos --seed 1 --hosts 3 --faults 12 --gap 3 --rate 2000` still had accesses that waited over 10 s, behind transfers at 0.3 MB/s. Traces of the receivers showed four causes.
+
+- The estimate of random loss covered at least 1,024 packets. When 30% of loss set in, the window reached its floor long before the estimate had risen, and at that floor 1,024 packets take seconds.
+  A second test now finds the rise in about 25 packets, and slow start begins again.
+- Several small packets that are lost in a row leave a gap of one. Small messages thus taught 22%, and bulk at 30% then looked like an overflow. Such a gap now counts as its expected length.
+- For some receivers four packets in five were over 100 µs late, so there was hardly anything to learn from. [`LastingLoss`](../src/reliable/congestion/lasting_loss.hpp) covers that.
+- The pacer let a process that had waited for its core catch up by one window only, which can be less than a packet. It may now catch up on the least rate.
+
+Each row is of runs side by side on four cores, with ten or fourteen busy loops. Rows cannot be compared with each other, since the machine's load changed.
+
+| change | the longest wait of an access, s | without it | the median window under loss, KB | without it |
+|---|---|---|---|---|
+| the first two, with a cruder test for the rise | 3.4, 3.9 | 4.7, 7.0 | 485 | 20 |
+| the first two and the fourth | 5.0, 13.7 | 4.9, 13.3 | 299 | 19 |
+| not kept: delays are jitter while the pacer's window is at its floor, which it seldom was | 2.9, 4.9, 7.7 | 2.4, 2.8, 8.5 | 419 | 508 |
+| not kept: each alarm shortens the estimate's memory | 3.0, 5.2, 9.3 | 3.5, 5.0, 7.5 | 276 | 340 |
+| **all four** | 3.4, 4.2, 4.4 | 9.0, 10.8, 14.1 | 321 | 12 |
+
+Simulated, `incast --size 64k --loss 30` went from between 69 and 79% of goodput to between 75 and 83% on three seeds, and its drops from 1.2% to between 1.7 and 2.2%.

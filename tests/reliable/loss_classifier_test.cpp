@@ -56,5 +56,14 @@ TEST(LossClassifier, OnALossyPathOnlyARiseInLossMeansCongestion) {
   EXPECT_GE(alarms(detector, 0.5, true), 100);
 }
 
+TEST(LossClassifier, HeavyLossThatBeginsOnACleanPathIsLearnedWithinAHundredPackets) {
+  LossClassifier detector;
+  alarms(detector, 0.01, false);
+  EXPECT_FALSE(detector.take_jump());
+  for (int run = 0; run < 33; ++run) detector.observe(2, 1, 1, false);
+  EXPECT_TRUE(detector.take_jump());
+  EXPECT_NEAR(detector.random_loss(), 1.0 / 3, 0.05);
+}
+
 }  // namespace
 }  // namespace sennit::reliable

@@ -9,6 +9,16 @@ namespace {
 constexpr Duration kQueueDelay = std::chrono::microseconds(50);
 // Hundreds of times what a fast port's queue holds. See journal/collapse.md.
 constexpr Duration kLongQueue = std::chrono::milliseconds(50);
+// A queue that overflows cannot grow, so with loss a far shorter one shows overload.
+constexpr Duration kLongFullQueue = kLongQueue / 10;
+
+/// The packets that a run has probably lost beyond those that are `missing`. Lone and small packets seldom meet a
+/// queue, so heavy random loss would seem lighter than it is if their losses were counted short.
+double hidden_losses(const CongestionSample& sample, double random_loss) {
+  const double further_in_gap = random_loss / (1 - random_loss);
+  const auto tails = static_cast<double>(sample.repaired_tails);
+  return tails + (tails + static_cast<double>(sample.short_gaps)) * further_in_gap;
+}
 
 }  // namespace
 
@@ -24,7 +34,10 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
     cwnd_.restart_slow_start();
   cwnd_.set_draining(draining);
 
-  const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) > sample.noticeable_delay();
+  const Duration waited = sample.queueing_delay.value_or(Duration::zero());
+  const bool is_reduced = static_cast<double>(cwnd_.window()) < kInitialWindow;
+  const bool is_jitter = lasting_loss_.observe(sample, is_reduced, now) && waited <= kLongFullQueue;
+  const bool met_queue = waited > sample.noticeable_delay() && !is_jitter;
   // Granted bytes count as in flight while their sender waits for its core, so the window must cover that wait too. A
   // queue that is short beside it shows no bottleneck.
   const bool at_bottleneck = met_queue && *sample.queueing_delay > sample.lag / kQueuesInLag;
@@ -33,15 +46,16 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   cwnd_.on_arrival(sample.local);
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, queue_stands_, incast);
   cwnd_.on_loss(sample.missing);
-  const Duration waited = sample.queueing_delay.value_or(Duration::zero());
   if (waited > kLongQueue) cwnd_.on_long_queue(sample.new_bytes);
-  // A queue that overflows cannot grow, so with loss a far shorter one shows overload.
-  saw_overload_ |= waited > kLongQueue / (sample.missing != 0 ? 10 : 1);
+  saw_overload_ |= waited > (sample.missing != 0 ? kLongFullQueue : kLongQueue);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
-  const bool may_have_met_queue = met_queue || sample.met_common_queue || (incast && !sample.queueing_delay);
-  // Lone packets seldom meet a queue, so heavy random loss would seem lighter than it is if theirs were left out.
-  const std::size_t missing = sample.missing + (classifier_.heavy_loss() ? sample.repaired_tails : 0);
+  const bool may_have_met_queue =
+      met_queue || (sample.met_common_queue && !is_jitter) || (incast && !sample.queueing_delay);
+  auto missing = static_cast<double>(sample.missing);
+  if (classifier_.heavy_loss()) missing += hidden_losses(sample, random_loss());
   suspects_overflow |= classifier_.observe(sample.leading, missing, sample.longest_gap, may_have_met_queue);
+  misjudged_loss_ = classifier_.take_jump();
+  if (misjudged_loss_) cwnd_.restart_slow_start();
   saw_congestion_ = overflowed || sample.ecn_marked;
   return saw_congestion_ && cwnd_.on_congestion();
 }

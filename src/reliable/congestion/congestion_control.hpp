@@ -15,6 +15,7 @@
 
 #include "reliable/congestion/congestion_sample.hpp"
 #include "reliable/congestion/congestion_window.hpp"
+#include "reliable/congestion/lasting_loss.hpp"
 #include "reliable/congestion/loss_classifier.hpp"
 #include "reliable/congestion/probe_rtt.hpp"
 #include "sennit/time.hpp"
@@ -37,12 +38,15 @@ class CongestionControl {
   bool take_overload() { return std::exchange(saw_overload_, false); }
   /// Whether the last sample bore an ECN mark or confirmed an overflow, even if the window was not reduced again.
   bool saw_congestion() const { return saw_congestion_; }
+  /// Whether the last sample showed that random loss has risen, so that recent reductions were probably needless.
+  bool misjudged_loss() const { return misjudged_loss_; }
   CongestionWindow& cwnd() { return cwnd_; }
   double random_loss() const { return classifier_.random_loss(); }
 
  private:
   CongestionWindow cwnd_;
   LossClassifier classifier_;
+  LastingLoss lasting_loss_;
   ProbeRtt probe_rtt_;
   /// The minimum RTT when `classifier_` was last reset. It is reset again when a much shorter RTT is seen.
   Duration baseline_ = kForever;
@@ -50,6 +54,7 @@ class CongestionControl {
   bool queue_stands_ = false;
   bool loss_proved_random_ = false;
   bool saw_congestion_ = false;
+  bool misjudged_loss_ = false;
   bool saw_overload_ = false;  ///< What `take_overload` will return.
 };
 

@@ -47,6 +47,7 @@ double CongestionMonitor::set_aside_own_losses(ReceiveState& stream, CongestionS
   if (!stream.own_control) {
     stream.own_control = std::make_unique<CongestionControl>(control_);
     control_.forget_losses();
+    pacer_.restart_slow_start(stream.credit.distance);
   }
   CongestionControl& own = *stream.own_control;
   if (stream.credit.wants_more()) own.cwnd().on_limited();
@@ -73,6 +74,7 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
     ++statistics_.cwnd_reductions;
     tracer_.trace(TraceEvent::cwnd_reduction, active.peer);
   }
+  if (!sample.local && control_.misjudged_loss()) pacer_.restart_slow_start(active.in.credit.distance);
   if (!sample.local) pacer_.on_arrival(sample, control_.saw_congestion(), grants.in_flight(), arrived, now);
   network_.set_random_loss(std::max(control_.random_loss(), own_loss));
 }

@@ -102,7 +102,8 @@ std::uint64_t GrantPacer::draw(Distance distance, std::uint64_t wanted, bool is_
   }
   // A process that takes about a round trip to get its core cannot spread its grants over one.
   const Duration burst = 2 * lateness_ >= round_trip(clock) ? 2 * lateness_ : kBurstTime;
-  advance(clock, std::min(window_of(clock), bytes_in(clock, burst)), now);
+  const double most_saved = std::max(window_of(clock), kLeastRate * Seconds(burst).count());
+  advance(clock, std::min(most_saved, bytes_in(clock, burst)), now);
   if (ticket_clock_ == nullptr) take_ticket(clock, wanted, is_last, now);
   const std::int64_t ahead = ticket_start_ - clock.served.get();
   if (ahead <= 0)

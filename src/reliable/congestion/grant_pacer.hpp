@@ -47,6 +47,8 @@ class GrantPacer {
   /// Takes in a run, after `on_delay`. It is `congested` if it bore an ECN mark or confirmed an overflow. `in_flight`
   /// is the bytes that this process has granted and not received.
   void on_arrival(const CongestionSample& sample, bool congested, std::size_t in_flight, Time arrived, Time now);
+  /// Call when the latest reductions have turned out to be needless.
+  void restart_slow_start(Distance distance) const { clock_of(distance).reduced_from.set(0); }
 
  private:
   link::GrantClock& clock_of(Distance distance) const { return clocks_[static_cast<std::size_t>(distance)]; }

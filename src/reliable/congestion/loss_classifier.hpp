@@ -10,10 +10,14 @@
 // heavy loss that alone would show an overflow every few hundred packets, so the run before then says whether there is
 // a queue. See journal/heavy-loss.md.
 //
+// The estimate has a long memory, so a second such test looks for a rise among the packets that met no queue. When it
+// finds one, the estimate jumps to the loss since the rise began.
+//
 // Invariant: packets that met a queue never change the estimate of random loss.
 #pragma once
 
 #include <cstddef>
+#include <utility>
 
 namespace sennit::reliable {
 
@@ -21,22 +25,28 @@ class LossClassifier {
  public:
   /// Takes in a run in which `arrived` packets came and `missing` did not, at most `longest_gap` of them in a row.
   /// Returns whether the losses show that a queue has overflowed.
-  bool observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue);
+  bool observe(std::size_t arrived, double missing, std::size_t longest_gap, bool met_queue);
   double random_loss() const { return random_loss_; }
   /// Whether the estimated rate of random loss is above 2%, at which mistaking congestion for it would be costly.
   bool heavy_loss() const { return random_loss_ > kHeavyLoss; }
+  /// Whether the estimate has jumped since the last call, so that the overflows just before are in doubt.
+  bool take_jump() { return std::exchange(jumped_, false); }
 
  private:
   static constexpr double kHeavyLoss = 0.02;
 
   void learn(double arrived, double missing);
+  void look_for_rise(double arrived, double missing);
   bool too_long_for_chance(std::size_t missing) const;
 
   double random_loss_ = 0;
   /// How many packets the estimate `random_loss_` is averaged over. It grows with each sample, up to a limit.
   double weight_ = 128;
+  /// The packets without a queue since a rise in their loss may have begun, and how many of them were lost.
+  double recent_packets_ = 0, recent_missing_ = 0;
   /// The log-likelihood ratio that recent losses come from an overflow and not from chance. Reset when it is enough.
   double evidence_ = 0;
+  bool jumped_ = false;          ///< What `take_jump` will return.
   bool last_met_queue_ = false;  ///< Of the last run in which any packet arrived or was missing.
 };
 
