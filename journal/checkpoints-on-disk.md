@@ -50,6 +50,9 @@ That drops the page cache but not a device's own, and ext4 keeps changes of name
 
 Large parts are written past the page cache, which gives back some of the time that the save in memory takes. Small ones miss the aim of 0.8, since a commit is four syncs in a row where the plain write has one.
 
+With two ranks and 1 MB, the plain write takes 2.2 ms, so the aim leaves 0.55 ms for all else. The save in memory takes that much by itself. The three further syncs take 0.65 ms, and the votes and the threads' turns 0.6 ms.
+Writing such small parts past the page cache too gained nothing beyond the noise. In three alternating runs each with 1, 2 and 4 ranks it gave 0.41 to 0.56, against 0.42 to 0.55, and at 64 KiB it lost a tenth. It was left out.
+
 ## Scale
 
 Simulated with 2,048 ranks of 1 KB on 256 machines, whose own disks take no time, a write takes 42 ms and 419 packets at the busiest machine, about as a save in memory does. It makes 72 calls to a disk of 8 ranks, at any size of job.

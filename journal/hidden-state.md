@@ -28,7 +28,7 @@ Nothing that the library sees tells the last draw of the preparations from the f
 | Learn where the loop starts, and restore the generators there. | A wrong guess would give wrong weights. |
 | **Learn where the loop starts, and refuse.** | Chosen. A wrong refusal costs one line, at the second step. |
 
-It is not complete: the first call cannot show what only a later one does. `hidden_state_is_restored_or_refused` runs 14 kinds of hook and seven preparations before four loops.
+It is not complete: the first call cannot show what only a later one does. `hidden_state_is_restored_or_refused` runs 14 kinds of hook and seven preparations before five loops.
 
 ## Commits of only some ranks
 

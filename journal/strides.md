@@ -26,6 +26,7 @@ These are speeds relative to packing by hand, by `sennit run -n 2 faces` on four
 | read | 0.96 to 0.98 | 0.97 to 1.05 | 0.89 to 1.05 | 1.27 to 1.49 |
 
 A tiny read or write loses about 0.25 µs, and has a record more, for its strides. The read by hand never waits for the peer to have packed, which a real program would have to.
+A profile of faces of 256 bytes is flat: the copy itself is the only function for strides with over 0.5% of the time. One record in place of two has not been tried.
 Prefetching 16 runs ahead took an exchange of 4 MiB in runs of 4 bytes over UDP from 0.81 to 1.43. The sizes of the two blocks, and the 4 KiB from which a run moves in place, were chosen to fit the caches and were not swept.
 
 ## What went wrong

@@ -57,6 +57,11 @@ class Block(NamedTuple):
     def has_in_body(self, place: Place) -> bool:
         return self._line_of(place) in self.body
 
+    def follows(self, place: Place) -> bool:
+        """Whether that lies in the statement just before it."""
+        statements, line = _statements_in(self.file), self._line_of(place)
+        return 0 < line < self.header.start and not any(line < each.lineno < self.header.start for each in statements)
+
     def has(self, place: Place) -> bool:
         return self.has_in_header(place) or self.has_in_body(place)
 

@@ -48,9 +48,9 @@ class State:
             self._commits.restore(made_by_train)
 
     def __getattribute__(self, name: str) -> Any:
-        if not _is_compiling() and name in object.__getattribute__(self, "__dict__") and self._commits is not None:
+        if not _is_compiling() and name in super().__getattribute__("__dict__") and self._commits is not None:
             self._commits.way_back.note()
-        return object.__getattribute__(self, name)
+        return super().__getattribute__(name)
 
     def __getattr__(self, name: str) -> Any:
         if name == "_commits":
@@ -59,8 +59,9 @@ class State:
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name != "_commits" and self._commits is not None:
-            self._commits.way_back.note()
-            if name == "step" and value != vars(self)["step"]:
+            if not _is_compiling():
+                self._commits.way_back.note()
+            if name == "step" and value != super().__getattribute__("step"):
                 self._commits.count_step()
         object.__setattr__(self, name, value)
 

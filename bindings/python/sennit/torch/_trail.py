@@ -53,9 +53,12 @@ class Trail:
         entrance = next(filter(loop.has, self._first_visits)) if loop else repeated
         visit = self._first_visits[entrance]
         changes = list(self._changes)[: visit.changes]
-        # The last draws may be the loop's own. They are if it draws as much again, or if `restore` has said so.
+        # The last draws may be the loop's own. They are if it draws as much again, if `restore` has said so,
+        # or if no other statement lies between.
         is_at_header = loop is not None and loop.has_in_header(entrance) and len(entrance) == len(loop.calls) + 1
-        if is_at_header or not self._follows_restore:
+        places = list(self._first_visits)
+        is_adjacent = loop is not None and any(map(loop.follows, places[: places.index(entrance)][-1:]))
+        if is_at_header or not (self._follows_restore or (is_adjacent and visit.draws.keys() <= repeated_draws.keys())):
             changes += (
                 Change(name, entrance, True) for name, n in visit.draws.items() if n != repeated_draws.get(name)
             )

@@ -262,6 +262,14 @@ def counted_from_a_variable(state: State, prepare: Callable[[], Any]) -> None:
         state.commit()
 
 
+def with_a_progress_bar(state: State, prepare: Callable[[], Any]) -> None:
+    prepare()
+    bar = iter(range(state.step, STEPS))
+    for _ in bar:
+        step(state, noise())
+        state.commit()
+
+
 def committing_first(state: State, prepare: Callable[[], Any]) -> None:
     prepare()
     while state.step < STEPS:
@@ -297,7 +305,7 @@ def within_epochs(batches: Callable[[State], Any]) -> Code:
 
 
 class WaysBack(Trials):
-    loops = counted, counted_from_a_variable, committing_first, by_epochs
+    loops = counted, counted_from_a_variable, with_a_progress_bar, committing_first, by_epochs
     preparations = (
         *(lambda: torch.rand(1), random.random, np.random.rand, lambda: next(iter(DataLoader([0])))),
         *(lambda: torch.manual_seed(0), lambda: random.seed(1), lambda: np.random.seed(1)),
@@ -351,6 +359,18 @@ class WaysBack(Trials):
         self.expect_exact(within_epochs(lambda state: np.random.default_rng(state.epoch).random(BATCHES)))
         self.expect_refused("each epoch", within_epochs(lambda _: torch.randperm(BATCHES)))
         self.expect_refused("each epoch", within_epochs(seeded_for_the_steps_too))
+
+    @unittest.skipUnless(hasattr(torch, "compile"), "this torch has no compiler")
+    def test_compiled_code_may_use_the_state(self) -> None:
+        def train(state: State) -> None:
+            @torch.compile(backend="eager", fullgraph=True)
+            def inputs() -> torch.Tensor:
+                (outputs := state.model[0](torch.randn(2, 4))).register_hook(lambda gradient: gradient / 2)
+                return outputs
+
+            loop(state, inputs)
+
+        self.assertEqual(outcome(train, id, (2,)), outcome(train, id))
 
     def test_skipped_batches_draw_nothing(self) -> None:
         def loader(_: State) -> Any:
