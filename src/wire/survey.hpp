@@ -24,7 +24,8 @@ struct RankSample {
   std::array<std::uint16_t, 4> other_ports{};
   std::uint16_t is_waiting = 0;  ///< 1 if the program was in a wait or a poll, and had a core.
   /// 1 if an operation with `waits_for` needs nothing more of either program, and only the network holds it up.
-  std::uint16_t is_transferring = 0;
+  std::uint8_t is_transferring = 0;
+  std::uint8_t is_starved = 0;  ///< 1 if it got a core so late that it may have caught up since the others' samples.
   /// The peer of such an operation, or else of its latest pending one. It has port 0 if there is none.
   Address waits_for;
   std::array<Address, 3> also_waits_for{};  ///< The peers of further pending operations, the latest first.

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 /// A program that waits or polls reads a packet sooner than this, apart from the time that it waits for a core.
 constexpr Duration kPromptRead = 250us;
+/// Ranks that one call has woken all get a core sooner than this, unless other work uses whole time slices up.
+constexpr Duration kStarvedRead = 10ms;
 constexpr std::size_t kPendingOfAKind = 64;
 
 bool is_librarys_own(const Stack& stack) { return stack.port().options().buffers_outlast_exit; }
@@ -92,7 +94,8 @@ observe::SurveyDesk& Surveyor::desk() {
 wire::RankSample Surveyor::sample(Duration lag, Time now) const {
   const Duration away = lag - stack_.peers().domain().progress.idle_between(now - lag, now);
   wire::RankSample sample{.rank = launcher_rank().value_or(wire::RankSample::kUnknownRank),
-                          .is_waiting = !ProgressThread::is_current() && away < kPromptRead};
+                          .is_waiting = !ProgressThread::is_current() && away < kPromptRead,
+                          .is_starved = lag >= kStarvedRead};
   std::size_t others = 0;
   std::vector<Wait> waits;
   for (Stack* stack : stack_.peers().domain().inspector.stacks()) {

@@ -147,6 +147,19 @@ TEST(Top, AReceiveThatIsPostedForGoodDrawsNoBlame) {
   EXPECT_DOUBLE_EQ(job.view.machines()[0].blame, 31.0 / 32);
 }
 
+TEST(Top, BlamesAStarvedRankOnlyForWantOfAnotherCause) {
+  for (const auto& [busy, slowest] : {std::pair(-1, "10.0.0.1."), {21, "10.0.0.5."}}) {
+    Watched job(8, 4);
+    job.behaviour = [&](int rank) {
+      return RankSample{
+          .is_waiting = rank != busy, .is_starved = rank == 6, .waits_for = job.address_of((rank + 1) % 32)};
+    };
+    job.run(16);
+    EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr(std::string("The slowest machine is ") + slowest));
+    EXPECT_DOUBLE_EQ(job.view.machines()[0].blame, 1);
+  }
+}
+
 TEST(Top, NamesNobodyIfAllCompute) {
   Watched job(8, 4);
   job.run(16);

@@ -69,6 +69,10 @@ std::map<Address, double> share_blame(const std::map<Address, wire::RankSample>&
   for (const auto& [address, sample] : samples) ranks.push_back({address, sample});
   link(ranks);
   spread_causes(ranks);
+  for (Rank& rank : ranks) {
+    if (!rank.cause && rank.sample.is_starved != 0) rank.cause = {rank.address, rank.address};
+  }
+  spread_causes(ranks);
   std::map<Address, double> shares;
   for (const Rank& rank : ranks) {
     if (!rank.cause) continue;

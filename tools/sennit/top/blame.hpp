@@ -4,8 +4,8 @@
 // passes its blame on to a peer that it waits for, by the latest of its waits that leads to one of those. The two ends
 // of a transfer share what it gets, so a machine with a slow link has half of the blame.
 //
-// Programs post receives early, so ranks often seem to wait for each other. Such a ring keeps no blame. If no wait
-// leads out of it, its ranks blame nobody.
+// Programs post receives early, so ranks often seem to wait for each other. Such a ring keeps no blame. Ranks whose
+// waits lead to neither cause blame a rank that was starved of a core, if they wait for one, and otherwise nobody.
 #pragma once
 
 #include <map>
