@@ -9,6 +9,8 @@ source:
 build:
   skip: not linux
   script:
+    # fmt's library would tie the package to one minor version, and PyTorch's package is tied to another.
+    - export CXXFLAGS="$CXXFLAGS -DFMT_HEADER_ONLY" LDFLAGS="$LDFLAGS -Wl,--as-needed"
     - >-
       cmake -S . -B conda-build -G Ninja $CMAKE_ARGS -DCMAKE_INSTALL_PREFIX="$PREFIX" -DCMAKE_INSTALL_LIBDIR=lib
       -DSENNIT_FORTRAN=OFF -DSENNIT_PLUGIN=ON -DSENNIT_PYTHON=ON -DPython_EXECUTABLE="$PYTHON"
@@ -40,13 +42,17 @@ requirements:
     - openmpi 5.0.5.*
     - zlib
   ignore_run_exports:
-    from_package: [libfabric, openmpi, zlib]
+    from_package: [fmt, libfabric, openmpi, zlib]
   run:
     - libfabric >=1.22
     - numpy
     - python
 
 tests:
+  # With nothing but the package's own dependencies.
+  - script:
+      - sennit --version
+      - python -c "import ctypes, sennit; ctypes.CDLL('$PREFIX/lib/libfabric/libsennit-fi.so')"
   - requirements:
       run: [mpi4py, openmpi, "pytorch-cpu >=2.13", cxx-compiler]
     files:
