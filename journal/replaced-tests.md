@@ -165,3 +165,8 @@ Where such a note overlaps a pause that the lab made, the outage now begins no e
 
 The helper of `elastic_test.cpp` and the trials of elastic jobs now give `--begin` wherever they gave `--root`, also to machines that come back. `states.py` drops later hooks through `Hooks`, and `loops.py` imports a function from its new file.
 `uneven_commits_hang` and `refresh_outwaits_live_rank` are no longer expected to fail. No assertion has changed. Unreviewed.
+
+## Blame in `sennit top`
+
+A ring of waits no longer gets blame by itself, so the two ends of each slow link in `Top.BlamesTheCommonEndOfSlowLinks` now say that they have a transfer under way, as real ranks do. Its assertion is unchanged.
+`top_sees_waits_on_one_core` now also demands the slow machine's name. Unreviewed.
