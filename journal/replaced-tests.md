@@ -170,3 +170,6 @@ The helper of `elastic_test.cpp` and the trials of elastic jobs now give `--begi
 
 A ring of waits no longer gets blame by itself, so the two ends of each slow link in `Top.BlamesTheCommonEndOfSlowLinks` now say that they have a transfer under way, as real ranks do. Its assertion is unchanged.
 `top_sees_waits_on_one_core` now also demands the slow machine's name. Unreviewed.
+
+`Inspection.ListsTheOldestOfManyAndTheLossiestPeerFirst` failed once on overloaded cores, with a receive of before its sleep listed behind a later one. Ages come from a rough clock that stands still while the progress thread gets no core, which is the likely cause.
+The test now inspects once after the sleep, which reads the clock, and also checks that age. Unreviewed.

@@ -50,6 +50,8 @@ TEST(Inspection, ListsTheOldestOfManyAndTheLossiestPeerFirst) {
   node.endpoint.receive(kAnyPeer, 1, {}).check();
   node.endpoint.cancel(&node);
   std::this_thread::sleep_for(50ms);
+  // This also winds the rough clock of ages, which stands still for as long as the progress thread gets no core.
+  EXPECT_GE(node.endpoint.inspect().waiting.at(0).age_ms, 48U);
   for (Tag tag = 2; tag < 100; ++tag) node.endpoint.receive(kAnyPeer, tag, {}).check();
 
   const Inspection seen = node.endpoint.inspect();
