@@ -14,6 +14,8 @@ constexpr std::uint64_t kStampMask = wire::kMostIn<wire::Heartbeat::kStampBytes>
 constexpr int kArrivalBits = 64 - 8 * wire::Heartbeat::kStampBytes;
 constexpr std::uint64_t kArrivalMask = (1U << kArrivalBits) - 1;
 constexpr std::uint64_t kMostLeadMs = 1000;  // A neighbour may have read the clock after we did.
+// A stamp that seems older still is new, or is of another machine at that address.
+constexpr Duration kLongestReplay = std::chrono::hours(1);
 
 // In `RemoteProcess::report`.
 constexpr std::uint64_t kBehind = 1 << 16, kExited = 1 << 17;
@@ -160,7 +162,9 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   }
 
   own_port_.on_contact(from);
-  machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
+  // The echo of a stamp that was overtaken would prove less, and would seem to have waited in a queue.
+  const milliseconds overtaken_by(((machine.heard >> kArrivalBits) - heartbeat.stamp) & kStampMask);
+  if (overtaken_by >= kLongestReplay) machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
   if (echo && *echo > machine.echoed_at.get())
     pace_.measure_queue(machine, arrived - *echo - milliseconds(heartbeat.held_ms));
   if (echo && purpose == Purpose::answer) take_answer(machine, heartbeat, *echo);
@@ -185,6 +189,10 @@ void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& ans
 }
 
 void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now) {
+  if (const Time last = machine.echoed_at.get(); echo - last > 2 * interval() && !pace_.is_overloaded(machine)) {
+    machine.silent_from.raise(last);
+    machine.silent_until.raise(echo);
+  }
   const bool is_newest = machine.echoed_at.raise(echo);
   if (is_newest) {
     machine.identity = heartbeat.machine;
@@ -200,7 +208,11 @@ void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heart
     const bool could_answer = age < 2 * interval() && !listed.behind && listed.port != heartbeat.from.port;
     if (is_newest && could_answer && random_.below(++deputies) == 0) machine.deputy = listed.port;
 
-    const Time alive_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
+    Time alive_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
+    // One that stopped while its machine was out of reach has not been within reach since. It keeps the benefit of the
+    // doubt only as far as P4 allows.
+    if (age >= 2 * interval() && !listed.behind && alive_at < machine.silent_until.get())
+      alive_at = std::min(alive_at, machine.silent_from.get() + 2 * interval());
     const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) | listed.incarnation;
     std::uint64_t seen = process.report;
     if ((seen & kExited) != 0 && low_bits(seen) == listed.incarnation) continue;
@@ -218,7 +230,7 @@ std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, s
   const RemoteMachine& machine = state_.machine_at(peer, now);
   const bool is_heard = since_heard(machine.heard, now) < options_.timeout / 4;
   return Report{.alive_at = alive_at,
-                .behind = is_heard && (report & kBehind) != 0,
+                .behind = is_heard && (report & kBehind) != 0 && now - alive_at < options_.timeout,
                 .overloaded = is_heard && pace_.is_overloaded(machine),
                 .exited = (report & kExited) != 0};
 }

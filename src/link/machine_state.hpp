@@ -30,8 +30,12 @@ struct RemoteMachine {
   std::atomic<std::uint32_t> machines;  ///< How many machines that one has met, or 0 if it has not said.
   std::atomic<Duration::rep> least_round_trip, queueing_delay;  ///< Of heartbeats.
   std::atomic<std::uint32_t> round_trips;                       ///< How many have been measured.
-  /// The stamp that came last, above the milliseconds of its arrival, which wrap.
+  std::atomic<std::uint32_t> late_in_a_row;  ///< How many of the latest have each waited as in an overload.
+  /// The newest stamp that has come, above the milliseconds of its arrival, which wrap.
   std::atomic<std::uint64_t> heard;
+
+  /// The echoes before and after the last silence that was longer than a pair of heartbeats leaves.
+  SharedTime silent_from, silent_until;
 
   SharedTime asked_at;                 ///< When we last sent a heartbeat that wants an answer.
   std::atomic<std::uint16_t> asker;    ///< The port that sent it, which holds the lease.
@@ -42,7 +46,7 @@ struct RemoteMachine {
   SharedTime questioned_at;  ///< When a question last came from there.
 
   Relaxed<Duration> keepalive_wait;  ///< How long keepalives have lately waited, in queues or for either side's core.
-  SharedTime spot_turn, grant_turn, doubt_turn;  ///< Rate limits for keepalives: see `Pace::admit_keepalive`.
+  std::array<SharedTime, 4> keepalive_turns;  ///< Rate limits: see `Pace::admit_keepalive`.
 
   SharedTime pinged_at;                    ///< When any process of ours last checked its port against this machine.
   SharedTime ponged_at;                    ///< When the latest such ping left that has been answered,

@@ -16,6 +16,7 @@ constexpr Duration kSlowestKeepaliveGap = 10 * kKeepaliveGapPerMachine;
 constexpr int kMachinesThatHalveSpotChecks = 128;  // Their heartbeats need the room.
 // Where heartbeats wait in a queue, the gap between two grows by so many times that wait.
 constexpr int kQueuesInGap = 8;
+constexpr std::uint32_t kLateInOverload = 3;  // A packet or two may be held up where no queue stands.
 // The chance that all retries are lost in the time that the longest harmless outage leaves.
 constexpr double kRiskOfFalseAlarm = 1e-9;
 constexpr std::uint32_t kAnswersInAverage = 16;
@@ -63,7 +64,7 @@ Pace::Admission Pace::admit_keepalive(const Address& peer, Need need, bool urgen
   if (is_spot_check || need == Need::grant)
     gap = std::max(gap, std::min(std::min(machine.keepalive_wait.get(), kSlowestKeepaliveGap) * crowd, timeout_));
   if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
-  SharedTime& turn = is_spot_check ? machine.spot_turn : need == Need::grant ? machine.grant_turn : machine.doubt_turn;
+  SharedTime& turn = machine.keepalive_turns.at(static_cast<std::size_t>(need == Need::loss ? Need::doubt : need));
   const bool admitted = turn.take_turn(gap, now, interval()) &&
                         (!is_spot_check || state_.spot_turn.take_turn(kKeepaliveGapPerMachine, now, interval()));
   return {admitted, is_spot_check ? interval() : std::clamp(gap, fastest(), interval()), 2 * gap_for_loss(machine)};
@@ -90,6 +91,13 @@ void Pace::measure_queue(RemoteMachine& machine, Duration sample) const {
   const Duration least = std::min(Duration(machine.least_round_trip),
                                   samples < kAnswersInAverage ? estimates_.min_round_trip() : kForever);
   machine.queueing_delay = standing_wait(Duration(machine.queueing_delay), round_trip - least).count();
+  machine.late_in_a_row = is_long(round_trip - least) ? machine.late_in_a_row + 1 : 0;
+}
+
+bool Pace::is_long(Duration wait) const { return kQueuesInGap * wait > interval() / 2; }
+
+bool Pace::is_overloaded(const RemoteMachine& machine) const {
+  return machine.late_in_a_row >= kLateInOverload && is_long(Duration(machine.queueing_delay));
 }
 
 void Pace::measure_keepalive(const Address& peer, Duration round_trip, Time now) {

@@ -25,6 +25,7 @@ class Pace {
   enum class Need : std::uint8_t {
     spot_check,  ///< Nothing is known to be wrong.
     grant,       ///< Nor is anything here, but the session has bytes to send or to receive.
+    greeting,    ///< The peer has not answered, and has no session. Many such may be dead, and be waited for again and again.
     doubt,       ///< The peer has not answered, or its machine has not vouched for it lately.
     loss,        ///< It has not answered, although it has been reading on.
   };
@@ -45,13 +46,13 @@ class Pace {
   Duration fastest() const { return timeout_ / 128; }
   /// Lengthens a gap if the heartbeats wait in a queue, which shows that one of the machines is sent too much.
   Duration paced(Duration gap, const RemoteMachine& machine) const;
-  bool is_overloaded(const RemoteMachine& machine) const { return paced({}, machine) > interval() / 2; }
+  bool is_overloaded(const RemoteMachine& machine) const;
   /// It is `urgent` if a peer is about to be given up.
   Duration retry_gap(const RemoteMachine& machine, bool urgent) const;
   /// When this endpoint should send the machine a question, if the last of any here left at `asked`.
   Time next_question(const RemoteMachine& machine, Time asked, bool urgent) const;
   /// Whether the two machines have a packet to spare for one session's keepalive. Each gives about 400 a second to
-  /// each of the first three needs, and shares them among the machines that it has met. For the first two it gives
+  /// each of the first four needs, and shares them among the machines that it has met. For the first two it gives
   /// fewer while answers are slow. A loss may be retried as often
   /// as a heartbeat is. `queueing_delay` is what the sessions have seen, perhaps before any heartbeat has.
   Admission admit_keepalive(const Address& peer, Need need, bool urgent, Duration queueing_delay, Time now);
@@ -71,6 +72,8 @@ class Pace {
 
  private:
   Duration longest_interval() const { return timeout_ / 6; }
+  /// Whether such a wait in a queue shows overload, if it lasts.
+  bool is_long(Duration wait) const;
   std::uint32_t crowd_of(const RemoteMachine& machine) const;
   Duration gap_for_loss(const RemoteMachine& machine) const;
 

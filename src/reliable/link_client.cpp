@@ -59,11 +59,13 @@ void LinkClient::send_unsent(Time now) {
   }
 }
 
+// The kernel counts a damaged packet as dropped too. A few drops, or a small share, are only loss, which retries outlast.
 bool LinkClient::has_been_behind() {
   const ProviderDrops drops = provider_.drops();
   const std::uint64_t total = drops.by_kernel + drops.by_adapter;
-  const bool has_dropped = std::exchange(drops_, total) != total;
-  return std::exchange(behind_, false) || has_dropped;
+  const std::uint64_t dropped = total - std::exchange(drops_, total);
+  const std::uint64_t read = statistics_.packets_received - std::exchange(packets_read_, statistics_.packets_received);
+  return std::exchange(behind_, false) || dropped > std::max<std::uint64_t>(kPeersInSlice, read / 10);
 }
 
 }  // namespace sennit::reliable

@@ -164,6 +164,8 @@ class Liveness {
   void check(PeerIndex peer, Time now, Subject& subject);
   /// Has the subject ask a silent peer, and returns when to check that again.
   Time ask(PeerIndex peer, const Evidence& evidence, Duration left, Time now, Subject& subject);
+  /// Takes the time in which an open question has not been repeated, beyond `longest_gap`, off the peer's silence.
+  void discount_unasked(PeerIndex peer, Duration longest_gap, Time now);
   Time own_proof(PeerIndex peer, Time now) const;
   Evidence evidence_of(PeerIndex peer, Time now);
   /// When the silence began in which a question has gone unanswered, or `now` if none has.

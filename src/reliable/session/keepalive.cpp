@@ -75,12 +75,12 @@ link::Pace::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing&
   const bool waits_to_send = client_.backlog(peer).bytes != 0 || (active != nullptr && active->waits_for_peer());
   const auto need = is_behind            ? spot_check
                     : standing.overtaken ? loss
-                    : standing.in_doubt  ? doubt
+                    : standing.in_doubt  ? (sessions_[peer].usable() ? doubt : greeting)
                     : waits_to_send      ? grant
                                          : spot_check;
   auto admission =
       link_.pace().admit_keepalive(address, need, standing.urgent, pacer_.queues().wait(address.ip, now), now);
-  admission.admitted = admission.admitted && ((need != doubt && need != grant) || pacer_.pay_for_probe(peer, now));
+  admission.admitted = admission.admitted && (need == spot_check || need == loss || pacer_.pay_for_probe(peer, now));
   return admission;
 }
 

@@ -1,0 +1,106 @@
+// P4 on machines whose processes wait for so many absent peers that there are too few keepalives for all.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "sim/scenarios/cluster.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// On each host half of the processes never run. The others wait for everybody, and for those again after each error.
+class RationedKeepalives : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr Node kPerHost = 8, kNodes = 8 * kPerHost, kWaiter = 0, kVictim = kPerHost + 1;
+
+  static bool is_absent(Node node) { return node % kPerHost >= kPerHost / 2; }
+
+  void SetUp() override {
+    for (Node node = 0; node < kNodes; ++node) {
+      cluster_[node].on_completion = [=, this](const Completion&, Node peer) {
+        if (is_absent(peer)) return wait_for(node, peer);
+        failed_at_[{node, peer}] = cluster_[node].now();
+      };
+      if (is_absent(node)) cluster_[node].process().pause_until(cluster_.now() + 1h);
+    }
+    for (Node peer = 0; peer < kNodes; ++peer) {
+      for (Node node = 0; node < kNodes && is_absent(peer); ++node) {
+        if (!is_absent(node)) wait_for(node, peer);
+      }
+      cluster_.run_for(130ms);
+    }
+  }
+
+  void wait_for(Node node, Node peer) {
+    unposted_[node].push_back(peer);
+    cluster_[node].start(cluster_[node].now(), [=, this] {
+      std::erase_if(unposted_[node], [&](Node from) { return cluster_[node].receive(from, 1, {}); });
+      return unposted_[node].empty();
+    });
+  }
+  void add_cut(Node from, Node to, Duration length, std::size_t above_bytes = 0, Node width = 1) {
+    const Time now = cluster_.now();
+    cluster_.world_of(0).network.network_faults().add_cut({from, to, now, now + length, above_bytes, width});
+  }
+  /// Every process of the waiter's host waits for every one of the victim's, and the other way round.
+  void wait_for_each_other() {
+    for (Node here = 0; !is_absent(here); ++here) {
+      for (Node there = kPerHost; !is_absent(there); ++there) wait_for(here, there), wait_for(there, here);
+    }
+    cluster_.run_for(15s);
+  }
+
+  Cluster cluster_{{.topology = {.nodes_per_host = kPerHost}, .settings = {.detours = false}, .seed = GetParam()},
+                   kNodes};
+  std::map<Node, std::vector<Node>> unposted_;
+  std::map<std::pair<Node, Node>, Time> failed_at_;
+};
+
+TEST_P(RationedKeepalives, APairOfPortsThatIsCutIsReportedWithinTenSeconds) {
+  wait_for_each_other();
+  add_cut(kWaiter, kVictim, 1h);
+  cluster_.run_for(10s);
+  EXPECT_TRUE(failed_at_.contains({kWaiter, kVictim}));
+  EXPECT_TRUE(failed_at_.contains({kVictim, kWaiter}));
+  EXPECT_EQ(failed_at_.size(), 2U);
+}
+
+TEST_P(RationedKeepalives, ANarrowedPortIsReportedWithinTenSeconds) {
+  wait_for_each_other();
+  add_cut(Cut::kAnyone, kVictim, 1h, 300);
+  cluster_.run_for(10s);
+  EXPECT_EQ(failed_at_.size(), kPerHost);
+}
+
+TEST_P(RationedKeepalives, AFirstContactOverACutPairOfPortsFailsWithinTenSeconds) {
+  add_cut(kWaiter, kVictim, 1h);
+  wait_for(kWaiter, kVictim);
+  cluster_.run_for(10s);
+  EXPECT_EQ(failed_at_.size(), 1U);
+}
+
+TEST_P(RationedKeepalives, APeerThatDiesDuringACutThatHealsIsReportedWithinTenSeconds) {
+  add_cut(0, kPerHost, 6500ms, 0, kPerHost);
+  wait_for(kWaiter, kVictim);
+  cluster_.run_for(2s + GetParam() % 5 * 1s);
+  cluster_[kVictim].process().pause_until(cluster_.now() + 1h);
+  cluster_.run_for(8s - GetParam() % 5 * 1s);
+  EXPECT_EQ(failed_at_.size(), 1U);
+}
+
+TEST_P(RationedKeepalives, CutsOfUnderFiveSecondsFailNothing) {
+  wait_for_each_other();
+  for (const Node width : {1U, kPerHost, 1U, kPerHost}) {
+    add_cut(0, kPerHost, 4900ms, 0, width);
+    cluster_.run_for(6900ms);
+  }
+  cluster_.run_for(10s);
+  EXPECT_TRUE(failed_at_.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 6));
+
+}  // namespace
+}  // namespace sennit::sim
