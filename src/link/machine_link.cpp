@@ -164,7 +164,8 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   own_port_.on_contact(from);
   // The echo of a stamp that was overtaken would prove less, and would seem to have waited in a queue.
   const milliseconds overtaken_by(((machine.heard >> kArrivalBits) - heartbeat.stamp) & kStampMask);
-  if (overtaken_by >= kLongestReplay) machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
+  if (overtaken_by >= kLongestReplay)
+    machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
   if (echo && *echo > machine.echoed_at.get())
     pace_.measure_queue(machine, arrived - *echo - milliseconds(heartbeat.held_ms));
   if (echo && purpose == Purpose::answer) take_answer(machine, heartbeat, *echo);
@@ -189,10 +190,7 @@ void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& ans
 }
 
 void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now) {
-  if (const Time last = machine.echoed_at.get(); echo - last > 2 * interval() && !pace_.is_overloaded(machine)) {
-    machine.silent_from.raise(last);
-    machine.silent_until.raise(echo);
-  }
+  if (const Time last = machine.echoed_at.get(); echo > last) machine.echoed_before.raise(last);
   const bool is_newest = machine.echoed_at.raise(echo);
   if (is_newest) {
     machine.identity = heartbeat.machine;
@@ -208,17 +206,27 @@ void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heart
     const bool could_answer = age < 2 * interval() && !listed.behind && listed.port != heartbeat.from.port;
     if (is_newest && could_answer && random_.below(++deputies) == 0) machine.deputy = listed.port;
 
-    Time alive_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
-    // One that stopped while its machine was out of reach has not been within reach since. It keeps the benefit of the
-    // doubt only as far as P4 allows.
-    if (age >= 2 * interval() && !listed.behind && alive_at < machine.silent_until.get())
-      alive_at = std::min(alive_at, machine.silent_from.get() + 2 * interval());
+    const Time ran_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
+    const Time alive_at = last_within_reach(machine, process, ran_at, age >= 2 * interval() && !listed.behind);
     const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) | listed.incarnation;
     std::uint64_t seen = process.report;
     if ((seen & kExited) != 0 && low_bits(seen) == listed.incarnation) continue;
     // The newest word may take an earlier one back, since a process takes a while to find its port blocked.
     if (report > seen || machine.echoed_at.get() == echo) process.report.compare_exchange_strong(seen, report);
   }
+}
+
+// One that has stopped during a cut has never come back within reach. But it may have been there for the first part of
+// the silence, and keeps as much of that as P4 allows.
+Time MachineLink::last_within_reach(const RemoteMachine& machine, RemoteProcess& process, Time ran_at,
+                                    bool has_stopped) const {
+  const Time from = machine.echoed_before.get(), until = machine.echoed_at.get();
+  if (ran_at > from + 2 * interval() && !pace_.is_overloaded(machine)) {
+    process.cut_from.raise(from);
+    process.cut_until.raise(until);
+  }
+  if (!has_stopped || ran_at >= process.cut_until.get()) return ran_at;
+  return std::min(ran_at, process.cut_from.get() + 2 * interval());
 }
 
 std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, std::uint64_t incarnation,
@@ -307,7 +315,7 @@ Time MachineLink::check_own_port(Time now) {
   // A neighbour whose ping is unanswered needs to see whether ours is.
   const bool neighbour_doubts = machine.ponged_at.get() + kStampTick <= machine.pinged_at.get();
   const auto contact_has_time = [&] {
-    return contact && pace_.admit_keepalive(*contact, Pace::Need::doubt, false, {}, now).admitted;
+    return contact && pace_.admit_keepalive(*contact, {.need = Pace::Need::doubt}, now).admitted;
   };
   if (is_blocked || (partner ? needs_echo || neighbour_doubts : needs_echo && contact_has_time())) {
     machine.pinged_at.raise(now);

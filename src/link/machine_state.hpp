@@ -22,6 +22,7 @@ inline constexpr Duration kStampTick = std::chrono::milliseconds(1);
 struct RemoteMachine {
   bool has_left_unanswered(Time asked) const { return echoed_at.get() + kStampTick <= asked; }
 
+  SharedTime echoed_before;  ///< What `echoed_at` was before it last changed.
   /// The newest of our times that a heartbeat from there has echoed. The next four fields are from that heartbeat.
   SharedTime echoed_at;
   std::atomic<std::uint64_t> identity;
@@ -33,9 +34,6 @@ struct RemoteMachine {
   std::atomic<std::uint32_t> late_in_a_row;  ///< How many of the latest have each waited as in an overload.
   /// The newest stamp that has come, above the milliseconds of its arrival, which wrap.
   std::atomic<std::uint64_t> heard;
-
-  /// The echoes before and after the last silence that was longer than a pair of heartbeats leaves.
-  SharedTime silent_from, silent_until;
 
   SharedTime asked_at;                 ///< When we last sent a heartbeat that wants an answer.
   std::atomic<std::uint16_t> asker;    ///< The port that sent it, which holds the lease.
@@ -62,6 +60,8 @@ struct RemoteProcess {
   std::atomic<std::uint64_t> report;
   std::atomic<std::uint64_t> listed_by;  ///< The identity of the machine that said so.
   SharedTime asked_at;                   ///< When it was last sent a heartbeat of its own, because no other listed it.
+  /// The echoes before and after the latest silence of its machine during which it ran.
+  SharedTime cut_from, cut_until;
   /// When any session of ours last probed it, and when the latest probe left that it has answered.
   SharedTime probed_at, answered_at;
   SharedTime patient_until;  ///< Until when its answers count as late.

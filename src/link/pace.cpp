@@ -53,7 +53,8 @@ Duration Pace::retry_gap(const RemoteMachine& machine, bool urgent) const {
   return urgent ? fastest() : paced(gap_for_loss(machine), machine);
 }
 
-Pace::Admission Pace::admit_keepalive(const Address& peer, Need need, bool urgent, Duration queueing_delay, Time now) {
+Pace::Admission Pace::admit_keepalive(const Address& peer, const Request& request, Time now) {
+  const auto [need, urgent, waited, queueing_delay] = request;
   RemoteMachine& machine = state_.machine_at(peer, now);
   const bool is_spot_check = need == Need::spot_check;
   const std::uint32_t crowd = peer.ip != own_.ip ? crowd_of(machine) : 1;
@@ -65,8 +66,12 @@ Pace::Admission Pace::admit_keepalive(const Address& peer, Need need, bool urgen
     gap = std::max(gap, std::min(std::min(machine.keepalive_wait.get(), kSlowestKeepaliveGap) * crowd, timeout_));
   if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
   SharedTime& turn = machine.keepalive_turns.at(static_cast<std::size_t>(need == Need::loss ? Need::doubt : need));
-  const bool admitted = turn.take_turn(gap, now, interval()) &&
-                        (!is_spot_check || state_.spot_turn.take_turn(kKeepaliveGapPerMachine, now, interval()));
+  // A session may take a turn as early as it has waited long, which orders them without a queue and at the same rate.
+  const Duration early = std::min(waited, 3 * interval());
+  const auto takes = [&](SharedTime& limit, Duration every) {
+    return limit.take_turn(every, now + early, interval() + early);
+  };
+  const bool admitted = takes(turn, gap) && (!is_spot_check || takes(state_.spot_turn, kKeepaliveGapPerMachine));
   return {admitted, is_spot_check ? interval() : std::clamp(gap, fastest(), interval()), 2 * gap_for_loss(machine)};
 }
 

@@ -25,9 +25,17 @@ class Pace {
   enum class Need : std::uint8_t {
     spot_check,  ///< Nothing is known to be wrong.
     grant,       ///< Nor is anything here, but the session has bytes to send or to receive.
-    greeting,    ///< The peer has not answered, and has no session. Many such may be dead, and be waited for again and again.
+    greeting,    ///< The peer has not answered, and has no session. Many such may be dead, and be waited for again and
+                 ///< again.
     doubt,       ///< The peer has not answered, or its machine has not vouched for it lately.
     loss,        ///< It has not answered, although it has been reading on.
+  };
+
+  struct Request {
+    Need need;
+    bool urgent = false;
+    Duration waited{};  ///< Since the session last asked, or was answered. Those that have waited longer go first.
+    Duration queueing_delay{};  ///< What the sessions have seen, perhaps before any heartbeat has.
   };
 
   struct Admission {
@@ -54,8 +62,8 @@ class Pace {
   /// Whether the two machines have a packet to spare for one session's keepalive. Each gives about 400 a second to
   /// each of the first four needs, and shares them among the machines that it has met. For the first two it gives
   /// fewer while answers are slow. A loss may be retried as often
-  /// as a heartbeat is. `queueing_delay` is what the sessions have seen, perhaps before any heartbeat has.
-  Admission admit_keepalive(const Address& peer, Need need, bool urgent, Duration queueing_delay, Time now);
+  /// as a heartbeat is.
+  Admission admit_keepalive(const Address& peer, const Request& request, Time now);
 
   /// Call when a session with the peer is opened or attempted.
   void meet(const Address& peer, Time now) { state_.machine_at(peer, now); }

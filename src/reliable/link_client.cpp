@@ -59,7 +59,8 @@ void LinkClient::send_unsent(Time now) {
   }
 }
 
-// The kernel counts a damaged packet as dropped too. A few drops, or a small share, are only loss, which retries outlast.
+// The kernel counts a damaged packet as dropped too. A few drops, or a small share, are only loss, which retries
+// outlast.
 bool LinkClient::has_been_behind() {
   const ProviderDrops drops = provider_.drops();
   const std::uint64_t total = drops.by_kernel + drops.by_adapter;

@@ -61,7 +61,7 @@ class LinkClient final : public link::MachineLink::Client {
 
   std::list<Unsent> unsent_;
   bool behind_ = false;
-  std::uint64_t drops_ = 0;  ///< The provider's, at the last `has_been_behind`.
+  std::uint64_t drops_ = 0;         ///< The provider's, at the last `has_been_behind`.
   std::uint64_t packets_read_ = 0;  ///< Likewise.
 };
 

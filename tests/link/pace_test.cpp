@@ -20,7 +20,7 @@ class KeepalivePace : public testing::Test, Pace::Estimates {
   int questions(Pace::Need need, Duration wait) {
     int asked = 0;
     for (const Time end = now_ + 20s; now_ < end; now_ += 1ms) {
-      if (!pace_.admit_keepalive(peer_, need, false, {}, now_).admitted) continue;
+      if (!pace_.admit_keepalive(peer_, {.need = need}, now_).admitted) continue;
       ++asked;
       pace_.measure_keepalive(peer_, min_round_trip() + wait, now_);
     }

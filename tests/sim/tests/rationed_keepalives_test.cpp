@@ -1,4 +1,5 @@
-// P4 on machines whose processes wait for so many absent peers that there are too few keepalives for all.
+// P4 between two machines whose processes wait for so many absent peers that there are too few keepalives for all, so
+// that the machine link is in use.
 #include <gtest/gtest.h>
 
 #include <map>
@@ -10,10 +11,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// On each host half of the processes never run. The others wait for everybody, and for those again after each error.
+/// On each host half of the processes never run. They are waited for again after each error.
 class RationedKeepalives : public testing::TestWithParam<std::uint64_t> {
  protected:
-  static constexpr Node kPerHost = 8, kNodes = 8 * kPerHost, kWaiter = 0, kVictim = kPerHost + 1;
+  static constexpr Node kPerHost = 8, kNodes = 16 * kPerHost, kWaiter = 0, kVictim = kPerHost + 1;
 
   static bool is_absent(Node node) { return node % kPerHost >= kPerHost / 2; }
 
@@ -25,11 +26,12 @@ class RationedKeepalives : public testing::TestWithParam<std::uint64_t> {
       };
       if (is_absent(node)) cluster_[node].process().pause_until(cluster_.now() + 1h);
     }
-    for (Node peer = 0; peer < kNodes; ++peer) {
-      for (Node node = 0; node < kNodes && is_absent(peer); ++node) {
+    for (Node peer = 2 * kPerHost; peer < kNodes; peer += kPerHost) wait_for(1, peer);
+    for (Node peer = 0; peer < 2 * kPerHost; ++peer) {
+      for (Node node = 0; node < 2 * kPerHost && is_absent(peer); ++node) {
         if (!is_absent(node)) wait_for(node, peer);
       }
-      cluster_.run_for(130ms);
+      cluster_.run_for(500ms);
     }
   }
 
@@ -67,6 +69,34 @@ TEST_P(RationedKeepalives, APairOfPortsThatIsCutIsReportedWithinTenSeconds) {
   EXPECT_EQ(failed_at_.size(), 2U);
 }
 
+TEST_P(RationedKeepalives, ADamagedPacketNowAndThenDoesNotPutThatOff) {
+  wait_for_each_other();
+  add_cut(kWaiter, kVictim, 1h);
+  for (int second = 0; second < 10; ++second) {
+    cluster_[kVictim].process().socket().drop_damaged_packet();
+    cluster_.run_for(1s);
+  }
+  EXPECT_EQ(failed_at_.size(), 2U);
+}
+
+TEST_P(RationedKeepalives, OneOverflowOfTheSocketDoesNotPutThatOff) {
+  wait_for_each_other();
+  add_cut(kWaiter, kVictim, 1h);
+  cluster_[kWaiter].start(cluster_.now(), [this] { return cluster_[kWaiter].send(kVictim, 2, {}); });
+  cluster_.run_for(6s);
+  for (int i = 0; i < 1000; ++i) cluster_[kWaiter].process().socket().drop_damaged_packet();
+  cluster_.run_for(4s);
+  EXPECT_TRUE(failed_at_.contains({kWaiter, kVictim}));
+}
+
+TEST_P(RationedKeepalives, ReplayedHeartbeatsDoNotPutThatOff) {
+  cluster_.set_climate({.replay = 0.5, .replay_delay = 5s});
+  wait_for_each_other();
+  add_cut(kWaiter, kVictim, 1h);
+  cluster_.run_for(10s);
+  EXPECT_EQ(failed_at_.size(), 2U);
+}
+
 TEST_P(RationedKeepalives, ANarrowedPortIsReportedWithinTenSeconds) {
   wait_for_each_other();
   add_cut(Cut::kAnyone, kVictim, 1h, 300);
@@ -100,7 +130,7 @@ TEST_P(RationedKeepalives, CutsOfUnderFiveSecondsFailNothing) {
   EXPECT_TRUE(failed_at_.empty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 21));
 
 }  // namespace
 }  // namespace sennit::sim

@@ -53,6 +53,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   /// Turns of the progress loop so far.
   std::uint64_t turns() const { return turns_; }
 
+  Socket& socket() { return *socket_; }
   messaging::Messenger& messenger() { return messenger_; }
   /// Follows each posting call, unless more posts follow at once.
   void posted();

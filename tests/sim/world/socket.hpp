@@ -34,6 +34,8 @@ class Socket : public DatagramProvider, private Listener {
   ~Socket() override;
 
   void set_owner(Owner& owner) { owner_ = &owner; }
+  /// The kernel counts a packet with a wrong checksum among those that it had no room for.
+  void drop_damaged_packet() { ++drops_.by_kernel; }
 
   Address address() const override { return world_.topology().address_of(node_); }
   std::vector<Address> adapters() const override;
