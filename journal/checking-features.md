@@ -48,6 +48,8 @@ Before those, nine trials of lanes moved 4.4 GB by lanes, 1.2 GB of it by their 
 
 ## Still open
 
+[late-errors.md](late-errors.md) has the causes of what follows, and the fixes. The guesses here were mostly wrong.
+
 **The load of 1,000 faults breaks P4 without any overload.** It was run again with the same seed, on 53822094 with the later fix for lone answers, while no worker waited over 0.34 s for a core.
 P4 was broken 338 times, by errors after up to 13.7 s. The same command with 240 faults broke it 39 times on 7854d96f, by up to 12.2 s, so the fault is older than these features.
 The cases that the report prints are all faults of one port, on sessions with sends pending. Half of the addresses that each worker waits for have nobody behind them, so keepalives are rationed.

@@ -4,9 +4,9 @@
 // A peer is watched for as long as something depends on it. Only an answer to something that we sent proves that it is
 // alive, and only as of when we sent that, so a path that fails in one direction is found too. Its machine's word, over
 // the machine link, counts as well, but only up to the first *question* that the peer itself leaves unanswered. The
-// time in which there was no packet to spare for repeating that question does not count against it. The peer is given
-// up once a whole deadline has passed since the last proof, and this process has listened for long enough since its
-// own last pause: see `time_left`.
+// time in which there was no packet to spare for repeating that question, or either side was behind, does not count
+// against it. The peer is given up once a whole deadline has passed since the last proof, and this process has listened
+// for long enough since its own last pause: see `time_left`.
 //
 // Two kinds of answer prove less. One that ends a long silence may have been held up between two outages, so it counts
 // in full only once a question that was asked after it has been answered too, or if data has kept moving ever since its

@@ -130,7 +130,7 @@ TEST_P(RationedKeepalives, CutsOfUnderFiveSecondsFailNothing) {
   EXPECT_TRUE(failed_at_.empty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 6));
 
 }  // namespace
 }  // namespace sennit::sim

@@ -1,0 +1,31 @@
+# Late errors over the machine link
+
+## The problem
+
+[The check of 0.5](checking-features.md#still-open) found errors after up to 13.7 s when one port was blocked, and after 10.8 s when a peer died during a cut.
+The guess was that waits for dead addresses use the keepalives up, and that rationed time does not count against a peer.
+
+## The causes
+
+That guess was mostly wrong. A simulated job of 8 hosts, in which every process waited for 32 dead addresses, reported every fault in time.
+So every question of the real load was logged, with the reason why its time did or did not count. The dead addresses only started the machine link. The rest was this:
+
+| cause | evidence | now |
+|---|---|---|
+| A process called itself *behind* whenever its socket had dropped anything. Linux counts a packet with a wrong checksum as dropped, and the lab damages some all the time. | Of 1,095 such marks in 50 faults, 1,065 were for one to three packets. | It takes over 48 drops between two marks, and over a tenth of what was read. |
+| One heartbeat that was 150 ms late made a link count as overloaded. A replayed one also replaced the stamp that is echoed, so that the next round trip seemed long. | 12% of the round trips seemed to have waited over 38 ms. | A stamp never gives way to an older one, which leaves 5%. It takes three late ones in a row, which 0.15% are. |
+| Each moment of such an excuse began the whole deadline again. | A question that had been repeated for 9 s had 1.3 s against it. | The time stands still. It begins again only once the bound of P4 is lost anyway. |
+| Keepalives went to whichever session asked just as one was free. | With 32 simulated hosts, single sessions were reported after 19 and 25 s. | A session may take its turn as early as it has waited long, up to 1.8 s. Peers without a session have a ration of their own. |
+| A machine vouched for a dead process up to its death, although nobody could reach it then. | Simulated, a death 6 s into a cut was reported after 13.9 s. | Once a process is seen to have stopped during a silence of its machine, the word for it goes back to 1.2 s after that began. |
+
+## What was not chosen
+
+- **Counting the time of a cut against an open question.** After 4.9 s, a rationed session would have two or three tries left. At 1% loss that gives up some of 65,536 live peers.
+- **Doubting every word that ends a silence,** as is done with a lone answer. Running peers would then need two exchanges after each outage, which heavy loss and overload do not leave time for.
+- **Keeping the last silence once for each machine.** It was built. Retries that went to dead ports made a second, short silence, which replaced the first: 2 of 5 seeds were still late. So each process keeps its own.
+- **Never beginning the deadline again.** A real overload shows only now and then, and what lies between would add up to a live peer that is given up.
+
+## What remains
+
+Idle sessions are still checked in turn. With 16 of them between two of 32 machines, which is the share of a machine that has 512, a turn comes every 1.8 s.
+Where late answers also slowed the retries, 7 of 20 seeds then reported a cut of one pair of ports after 10.0 to 11.2 s. The test, `RationedKeepalives`, has 16 machines.
