@@ -8,14 +8,13 @@ The guess was that waits for dead addresses use the keepalives up, and that rati
 ## The causes
 
 That guess was mostly wrong. A simulated job of 8 hosts, in which every process waited for 32 dead addresses, reported every fault in time.
-So every question of the real load was logged, with the reason why its time did or did not count. The dead addresses only started the machine link. The rest was this:
+So every question of the real load was logged, with the reason why its time did or did not count. The dead addresses only started the machine link. There, any sign of an overload begins the deadline of an open question again, and the first two rows were false signs.
 
 | cause | evidence | now |
 |---|---|---|
 | A process called itself *behind* whenever its socket had dropped anything. Linux counts a packet with a wrong checksum as dropped, and the lab damages some all the time. | Of 1,095 such marks in 50 faults, 1,065 were for one to three packets. | It takes over 48 drops between two marks, and over a tenth of what was read. |
 | One heartbeat that was 150 ms late made a link count as overloaded. A replayed one also replaced the stamp that is echoed, so that the next round trip seemed long. | 12% of the round trips seemed to have waited over 38 ms. | A stamp never gives way to an older one, which leaves 5%. It takes three late ones in a row, which 0.15% are. |
-| Each moment of such an excuse began the whole deadline again. | A question that had been repeated for 9 s had 1.3 s against it. | The time stands still. It begins again only once the bound of P4 is lost anyway. |
-| Keepalives went to whichever session asked just as one was free. | With 32 simulated hosts, single sessions were reported after 19 and 25 s. | A session may take its turn as early as it has waited long, up to 1.8 s. Peers without a session have a ration of their own. |
+| Keepalives went to whichever session asked just as one was free. | With 32 simulated hosts, single sessions were reported after 19 and 25 s. | An idle session may take its turn as early as it has waited long, up to 1.8 s. Peers without a session have a ration of their own. |
 | A machine vouched for a dead process up to its death, although nobody could reach it then. | Simulated, a death 6 s into a cut was reported after 13.9 s. | Once a process is seen to have stopped during a silence of its machine, the word for it goes back to 1.2 s after that began. |
 
 ## What was not chosen
@@ -23,7 +22,11 @@ So every question of the real load was logged, with the reason why its time did 
 - **Counting the time of a cut against an open question.** After 4.9 s, a rationed session would have two or three tries left. At 1% loss that gives up some of 65,536 live peers.
 - **Doubting every word that ends a silence,** as is done with a lone answer. Running peers would then need two exchanges after each outage, which heavy loss and overload do not leave time for.
 - **Keeping the last silence once for each machine.** It was built. Retries that went to dead ports made a second, short silence, which replaced the first: 2 of 5 seeds were still late. So each process keeps its own.
-- **Never beginning the deadline again.** A real overload shows only now and then, and what lies between would add up to a live peer that is given up.
+- **Taking the word back for any old mark.** A port that seems blocked for a moment has one too. With 30% loss after each of 200 cuts, 262 of 300 runs gave a live peer up, against about 4 in 100 before and now.
+  So it is never taken back for a process that has sent the heartbeat, has been behind, or has been seen to run since.
+- **Stopping the deadline for a short overload, in place of beginning it again.** It was built, in the commit that also made drops count less. A real overload shows only now and then, and what lay between added up:
+  the gather of `starved_root_is_given_up` failed in 4 of 12 seeds, against 2 before and now, and `crowded_detour_carries_sessions` in 4 of 16, against 3.
+- **Early turns for every kind of keepalive.** When 999 senders begin together, the early turns are one burst. That starved root then failed in every seed.
 
 ## What remains
 

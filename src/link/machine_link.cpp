@@ -207,7 +207,8 @@ void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heart
     if (is_newest && could_answer && random_.below(++deputies) == 0) machine.deputy = listed.port;
 
     const Time ran_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
-    const Time alive_at = last_within_reach(machine, process, ran_at, age >= 2 * interval() && !listed.behind);
+    const bool runs = listed.behind || (process.report & kBehind) != 0 || listed.port == heartbeat.from.port;
+    const Time alive_at = last_within_reach(machine, process, ran_at, age, runs);
     const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) | listed.incarnation;
     std::uint64_t seen = process.report;
     if ((seen & kExited) != 0 && low_bits(seen) == listed.incarnation) continue;
@@ -218,15 +219,16 @@ void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heart
 
 // One that has stopped during a cut has never come back within reach. But it may have been there for the first part of
 // the silence, and keeps as much of that as P4 allows.
-Time MachineLink::last_within_reach(const RemoteMachine& machine, RemoteProcess& process, Time ran_at,
-                                    bool has_stopped) const {
-  const Time from = machine.echoed_before.get(), until = machine.echoed_at.get();
-  if (ran_at > from + 2 * interval() && !pace_.is_overloaded(machine)) {
-    process.cut_from.raise(from);
-    process.cut_until.raise(until);
+Time MachineLink::last_within_reach(const RemoteMachine& machine, RemoteProcess& process, Time ran_at, Duration age,
+                                    bool runs) const {
+  if (const Time from = machine.echoed_before.get(); ran_at > from + 2 * interval()) {
+    process.cut_from.set(from);
+    process.cut_until.set(machine.echoed_at.get());
   }
-  if (!has_stopped || ran_at >= process.cut_until.get()) return ran_at;
-  return std::min(ran_at, process.cut_from.get() + 2 * interval());
+  // A mark is also old if its process is short of time, or its port has seemed blocked for a moment.
+  if (runs || pace_.is_overloaded(machine) || ran_at >= process.cut_until.get()) process.cut_until.set({});
+  const bool stopped_in_cut = age >= 2 * interval() && ran_at < process.cut_until.get();
+  return stopped_in_cut ? std::min(ran_at, process.cut_from.get() + 2 * interval()) : ran_at;
 }
 
 std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, std::uint64_t incarnation,

@@ -93,8 +93,10 @@ class MachineLink {
   /// The time that one of our stamps stands for, unless it is too old to prove anything.
   std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
   void take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now);
-  /// As of when a process that is listed as having run at `ran_at` counts as alive.
-  Time last_within_reach(const RemoteMachine& machine, RemoteProcess& process, Time ran_at, bool has_stopped) const;
+  /// As of when a process that is listed as having run at `ran_at` counts as alive. It `runs` if anything but the `age`
+  /// of its mark suggests so.
+  Time last_within_reach(const RemoteMachine& machine, RemoteProcess& process, Time ran_at, Duration age,
+                         bool runs) const;
   void take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo);
   /// `contact` is a process that waits for this machine.
   void wake_neighbours(const Address& contact, Time now);

@@ -60,8 +60,9 @@ struct RemoteProcess {
   std::atomic<std::uint64_t> report;
   std::atomic<std::uint64_t> listed_by;  ///< The identity of the machine that said so.
   SharedTime asked_at;                   ///< When it was last sent a heartbeat of its own, because no other listed it.
-  /// The echoes before and after the latest silence of its machine during which it ran.
-  SharedTime cut_from, cut_until;
+  /// The echoes before and after the latest silence of its machine during which it ran. The second is 0 once it has run
+  /// since.
+  Relaxed<Time> cut_from, cut_until;
   /// When any session of ours last probed it, and when the latest probe left that it has answered.
   SharedTime probed_at, answered_at;
   SharedTime patient_until;  ///< Until when its answers count as late.

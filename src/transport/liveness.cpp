@@ -233,29 +233,21 @@ Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time
   const bool in_doubt = has_question || now - evidence.proof > deadline_ / 4;
   const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent, left < deadline_ / 2}, now);
   const Time next = std::min(jittered(std::max(asked.again, now), now), std::max(asked.at_latest, now));
-  if (hearsay.limit != 0 && asked.at_latest != kNever)
-    discount_unasked(peer, asked.excused ? Duration::zero() : asked.longest_gap, now);
-  const Duration lead = interval() * 5 / 4;  // It may have been asked just after the last check.
-  // An overload shows only now and then. So once the bound is lost anyway, a whole deadline must pass without one.
-  const bool begins_again =
-      asked.excused && hearsay.limit != 0 && between(hearsay.opened_at, hearsay.limit) + lead > short_silence_;
-  if (begins_again) unconfirmed_.erase(peer);
-  if (begins_again || (hearsay.limit == 0 && (has_question || asked.sent))) {
-    hearsay.limit = ticks(now - lead);
+  if (hearsay.limit == 0 ? has_question || asked.sent : asked.excused) {
+    hearsay.limit = ticks(now - interval() * 5 / 4);  // It may have been asked just after the last check.
     hearsay.opened_at = hearsay.asked_at = ticks(now);
+    if (asked.excused) unconfirmed_.erase(peer);
+  } else if (hearsay.limit != 0 && asked.at_latest != kNever) {
+    const Duration unasked = now - time_of(hearsay.asked_at, now) - asked.longest_gap;
+    if (unasked > Duration::zero()) {
+      hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);
+      hearsay.asked_at = ticks(now - asked.longest_gap);
+      // No second answer can be demanded of the peer, but its machine is being asked, and must give one.
+      if (hearsay.alive_at != 0 && is_news(peer, time_of(hearsay.alive_at, now))) unconfirmed_.erase(peer);
+    }
   }
   if (asked.sent) hearsay.asked_at = ticks(now);
   return next;
-}
-
-void Liveness::discount_unasked(PeerIndex peer, Duration longest_gap, Time now) {
-  Hearsay& hearsay = hearsay_[peer];
-  const Duration unasked = now - time_of(hearsay.asked_at, now) - longest_gap;
-  if (unasked <= Duration::zero()) return;
-  hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);
-  hearsay.asked_at = ticks(now - longest_gap);
-  // No second answer can be demanded of the peer, but its machine is being asked, and must give one.
-  if (hearsay.alive_at != 0 && is_news(peer, time_of(hearsay.alive_at, now))) unconfirmed_.erase(peer);
 }
 
 }  // namespace sennit

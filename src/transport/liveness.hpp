@@ -4,9 +4,9 @@
 // A peer is watched for as long as something depends on it. Only an answer to something that we sent proves that it is
 // alive, and only as of when we sent that, so a path that fails in one direction is found too. Its machine's word, over
 // the machine link, counts as well, but only up to the first *question* that the peer itself leaves unanswered. The
-// time in which there was no packet to spare for repeating that question, or either side was behind, does not count
-// against it. The peer is given up once a whole deadline has passed since the last proof, and this process has listened
-// for long enough since its own last pause: see `time_left`.
+// time in which there was no packet to spare for repeating that question does not count against it. The peer is given
+// up once a whole deadline has passed since the last proof, and this process has listened for long enough since its
+// own last pause: see `time_left`.
 //
 // Two kinds of answer prove less. One that ends a long silence may have been held up between two outages, so it counts
 // in full only once a question that was asked after it has been answered too, or if data has kept moving ever since its
@@ -164,8 +164,6 @@ class Liveness {
   void check(PeerIndex peer, Time now, Subject& subject);
   /// Has the subject ask a silent peer, and returns when to check that again.
   Time ask(PeerIndex peer, const Evidence& evidence, Duration left, Time now, Subject& subject);
-  /// Takes the time in which an open question has not been repeated, beyond `longest_gap`, off the peer's silence.
-  void discount_unasked(PeerIndex peer, Duration longest_gap, Time now);
   Time own_proof(PeerIndex peer, Time now) const;
   Evidence evidence_of(PeerIndex peer, Time now);
   /// When the silence began in which a question has gone unanswered, or `now` if none has.

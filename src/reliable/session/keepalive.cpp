@@ -78,7 +78,10 @@ link::Pace::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing&
                     : standing.in_doubt  ? (sessions_[peer].usable() ? doubt : greeting)
                     : waits_to_send      ? grant
                                          : spot_check;
-  const Duration waited = std::min(now - pacer_.last_probed(peer, now), liveness_.silence(peer, now));
+  // Early turns come as a burst when all begin to wait together, which an overloaded peer must be spared.
+  const Duration waited = need != spot_check || is_behind
+                              ? Duration::zero()
+                              : std::min(now - pacer_.last_probed(peer, now), liveness_.silence(peer, now));
   auto admission = link_.pace().admit_keepalive(
       address, {need, standing.urgent, waited, pacer_.queues().wait(address.ip, now)}, now);
   admission.admitted = admission.admitted && (need == spot_check || need == loss || pacer_.pay_for_probe(peer, now));

@@ -79,16 +79,6 @@ TEST_P(RationedKeepalives, ADamagedPacketNowAndThenDoesNotPutThatOff) {
   EXPECT_EQ(failed_at_.size(), 2U);
 }
 
-TEST_P(RationedKeepalives, OneOverflowOfTheSocketDoesNotPutThatOff) {
-  wait_for_each_other();
-  add_cut(kWaiter, kVictim, 1h);
-  cluster_[kWaiter].start(cluster_.now(), [this] { return cluster_[kWaiter].send(kVictim, 2, {}); });
-  cluster_.run_for(6s);
-  for (int i = 0; i < 1000; ++i) cluster_[kWaiter].process().socket().drop_damaged_packet();
-  cluster_.run_for(4s);
-  EXPECT_TRUE(failed_at_.contains({kWaiter, kVictim}));
-}
-
 TEST_P(RationedKeepalives, ReplayedHeartbeatsDoNotPutThatOff) {
   cluster_.set_climate({.replay = 0.5, .replay_delay = 5s});
   wait_for_each_other();
