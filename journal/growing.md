@@ -77,4 +77,12 @@ and then waits 10 s, as happened once. In the earlier run, teams that had done t
 | its launcher is killed too, and started again at once, with a spare machine | 30 | 0.27 | 0.39 |
 
 The night starts in about 0.04 s, so a spare gains it little. In the last row nothing proves the exits until the new launcher is there, which takes 0.15 s. A machine that stays silent is written off after 9 s or more, with a spare or without.
-Of the 0.12 s, 0.05 are the gap between two floods of news.
+Of the 0.12 s, 0.10 were two gaps between floods of news, during which no vote is sent either. That gap gathers the accusations of a lost rack, so it now shrinks with the job below 200 slots.
+
+| with the shorter gap, eight faults in each run | median | worst |
+|---|---|---|
+| a machine's ranks are killed, in one run | 0.03 | 0.04 |
+| its launcher is killed too (`--kinds killed_machine`) | 0.19, 0.18, 0.19 | 0.24, 0.19, 0.24 |
+| the same with the old gap, in turns with those runs | 0.25, 0.29, 0.27 | 0.30, 0.33, 0.30 |
+
+These ran on four cores of a busy machine. An earlier run of the second row gave 0.20, and 0.29 at worst.
