@@ -25,6 +25,8 @@ class Mailbox : public DatagramProvider {
   void deliver(const Address& from, Packet packet, bool bounced = false) {
     waiting_.push_back({from, std::move(packet), bounced});
   }
+  /// The size of the packet that `receive` would give first, or 0.
+  std::size_t next_size() const { return waiting_.empty() ? 0 : waiting_.front().packet.size(); }
 
   Address address() const override { return adapters_[0]; }
   std::vector<Address> adapters() const override { return adapters_; }

@@ -10,15 +10,19 @@ constexpr int kMostSlices = 10'000;
 }  // namespace
 
 Conversation::Party::Party(unsigned side, unsigned adapters, const reliable::Options& options, bool trusting)
-    : slot(side, adapters, [this](const Address&, Data packet) { sent.push_back(std::move(packet)); }),
+    : slot(
+          side, adapters, [this](const Address&, Data packet) { sent.push_back(std::move(packet)); },
+          options.crew != nullptr),
       application(options.settings, trusting),
       transport(reliable::make_transport(slot, application, peers, application.statistics(), options)) {
   peers.intern(address_of(1 - side));
   application.attach(*transport);
 }
 
-Conversation::Conversation(Input& input, bool encrypted, bool trusting)
-    : options_{.settings = cramped_settings(input.get()), .job_key = key(), .directory = this}, trusting_(trusting) {
+Conversation::Conversation(Input& input, bool encrypted, bool trusting, std::array<lanes::Crew*, 2> crews)
+    : options_{.settings = cramped_settings(input.get()), .job_key = key(), .directory = this},
+      trusting_(trusting),
+      crews_(crews) {
   options_.settings.encrypt = encrypted;
   const unsigned choice = input.get();
   informed_ = choice % 4;
@@ -49,6 +53,8 @@ void Conversation::restart(unsigned side) {
   const std::uint64_t named = (informed_ >> side & 1) == 0 ? 0 : incarnations_[other] - (parties_[other] ? 2 : 0);
   options_.named_incarnation = [named](PeerIndex) { return named; };
   options_.born = now();
+  options_.crew = crews_[side];
+  options_.least_lane_bytes = crews_[side] != nullptr ? 1 : lanes::kLeastBytes;
   options_.named_by = [at = now()] { return at; };
   parties_[side].emplace(side, adapters_, options_, trusting_);
 }

@@ -20,7 +20,8 @@ class Conversation final : paths::Directory {
     std::unique_ptr<Transport> transport;
   };
 
-  Conversation(Input& input, bool encrypted, bool trusting);
+  /// A side that has a crew uses lanes for all that it can.
+  Conversation(Input& input, bool encrypted, bool trusting, std::array<lanes::Crew*, 2> crews = {});
 
   /// The sides from 2 up to this are named in the job, as possible relays, and only a fuzz target speaks for them.
   static constexpr unsigned kNamedSides = 4;
@@ -49,6 +50,7 @@ class Conversation final : paths::Directory {
   reliable::Options options_;
   unsigned adapters_ = 1;  ///< Of each side.
   bool trusting_;
+  std::array<lanes::Crew*, 2> crews_;
   unsigned informed_ = 0;  ///< A bit for each side that is told the other's incarnation as it starts.
   std::array<std::uint64_t, 2> incarnations_{1, 2};  ///< The next of each side.
   Time now_{std::chrono::hours(1)};
