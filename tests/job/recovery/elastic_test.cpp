@@ -134,6 +134,20 @@ TEST(Elastic, MostOfAJobCanLeaveAtOnceWithOneCopyOfTheCheckpoint) {
   EXPECT_EQ(occurrences(result, ": failure") + occurrences(result, "repeats"), 0) << result;
 }
 
+// A launcher signals its ranks one by one, so its notice may fall between their calls of `should_resize`.
+TEST(Elastic, ARankWhoseSignalIsLateLeavesWithTheOthersOfItsLauncher) {
+  const ShellResult result = elastic(R"sh(
+    echo '[ $SENNIT_JOB_RANK = 3 ] && late=--block-signal=USR1; exec env $late elastic_rank' >$dir/rank
+    export NODES=2 PROGRAM="sh $dir/rank"
+    for i in 0 1; do machine $i -n 4 --notice USR1; done; await 'epoch 0' 4
+    grep SigBlk /proc/$(pid_of 3)/status
+    kill -USR1 ${launcher[1]}; await 'of 2: epoch 1' 2; stop)sh");
+  expect_no_trouble(result);
+  EXPECT_THAT(result.output, testing::ContainsRegex("SigBlk:\t0*[1-9a-f]"));
+  EXPECT_EQ(occurrences(result, "left at step"), 2) << result;
+  EXPECT_EQ(occurrences(result, "ended with 0"), 2) << result;
+}
+
 TEST(Elastic, AJobIsOverWhenAllHaveNoticeAndSoAreItsSpares) {
   for (const char* options : {"", "--start-with 3"}) {
     const ShellResult result = elastic(fmt::format(R"(
