@@ -1,8 +1,10 @@
 """Plants one error at a time in a copy of a true record. The judge must then find more violations of that promise."""
 
+from collections.abc import Callable
+
 import numpy as np
-from check import judge_elastic
-from check.judge_jobs import Record, only
+from check import judge_elastic, judge_mesh
+from check.judge_jobs import Event, Record, only
 from check.verdict import SECOND, Verdict
 from clients.record import (
     BUFFERED,
@@ -155,16 +157,15 @@ def keep_inject(how):
     return plant
 
 
-def fail_at_start(record):
-    life = record.lives[0]
-    life.prepare()
-    life.rows.code[life.where(READ)[0]] = CODES.index("peer_unreachable")
+def read_before_any_fault(took: int, code: str) -> Callable[[judge_mesh.Record], None]:
+    """Moves a read to a time at which not even a stall of the machine can excuse it."""
 
+    def plant(record: judge_mesh.Record) -> None:
+        life, index = some(record, READ, ok=True)
+        life.rows.posted[index] = start = int(record.lives[0].born) - 60 * SECOND
+        life.rows.done[index], life.rows.code[index] = start + took, CODES.index(code)
 
-def stand_still(record):
-    life = record.lives[0]
-    life.prepare()
-    life.rows.posted[life.where(READ)[0]] -= 6 * SECOND
+    return plant
 
 
 MESH = [
@@ -187,7 +188,7 @@ MESH = [
     (9, "an inject outlives a kill", keep_inject("kill")),
     (9, "an adopted inject outlives `restarted`", keep_inject("close")),
     (10, "memory grows", change(MEMORY, {}, value=1 << 30)),
-    (14, "a failure has no cause", fail_at_start),
+    (14, "a failure has no cause", read_before_any_fault(1, "peer_unreachable")),
     (16, "two completions", change(WRITE, dict(ok=True), ends=2)),
     (
         17,
@@ -195,7 +196,7 @@ MESH = [
         change(MARK, dict(ok=True), code=CODES.index("peer_exited"), outcome=DID_NOT_HAPPEN),
     ),
     (18, "a flushed message is lost", lose(BUFFERED)),
-    (24, "an access stands still", stand_still),
+    (24, "an access stands still", read_before_any_fault(6 * SECOND, "ok")),
 ]
 
 
@@ -259,8 +260,19 @@ def forget_faults(record):
 def hide_kill(record):
     first = only(record.events, "saved")[0]
     record.truth["faults"] = [dict(kind="kill", lives=[first.process], inner=[first.at] * 2, outer=[first.at] * 2)]
+    record.truth["overload"] = []
     for failure in only(record.events, "failed"):
         failure.at += 11 * SECOND
+
+
+def restore_older(record: Record) -> None:
+    """A restore gives the step before one whose save had returned. An empty restore has nothing to go back from."""
+
+    def version(event: Event) -> tuple[str, int]:
+        return getattr(event, "name", ""), event.stamp
+
+    returned = set(map(version, only(record.events, "saved")))
+    next(restore for restore in only(record.events, "restored") if version(restore) in returned).stamp -= 1
 
 
 def lose_restores(record: Record) -> None:
@@ -277,7 +289,7 @@ JOBS = [
     (43, "two processes hold a rank", edit("entered", rank=lambda rank: rank ^ 1)),
     (44, "a recovery has no cause", forget_faults),
     (45, "a rank does not finish", edit("finished", what="nothing")),
-    (46, "a restore goes back", edit("restored", stamp=-1)),
+    (46, "a restore goes back", restore_older),
     (46, "data is lost with no more machines than it can spare", lose_restores),
     (46, "a save has too few copies", edit("saved", spare=0)),
     (47, "a restore has other bytes", edit("restored", parts=[[0, 0]])),
@@ -480,7 +492,7 @@ PLANTS = dict(
     keepers=KEEPERS,
     overtaken=OVERTAKEN,
     rollbacks=[(59, "it waits in spite of proof", lambda record: record.truth.update(has_proof=True))],
-    plain=[(46, "a restore goes back", edit("restored", stamp=-1))],
+    plain=[(46, "a restore goes back", restore_older)],
     python=[(1, "a message that was handed back is lost", lose_handed_back)],
     sleepers=SLEEPERS,
     leavers=LEAVERS,
