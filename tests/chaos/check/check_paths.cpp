@@ -82,8 +82,9 @@ class PathChecker {
   }
 
   /// A poll that fails at once after a computation stands for a wait that lasted through it, if the library watches,
-  /// and unless something has succeeded with the peer since.
+  /// and unless something has succeeded with the peer since. A claimed message has waited since its claim.
   Instant waited_since(const Wait& wait) const {
+    if (wait.claimed != 0) return wait.claimed;
     Instant since = wait.posted.end;
     if (!digest_.totals.facts.watches_polled_peers || (wait.kind != Kind::peek && wait.kind != Kind::receive))
       return since;
@@ -316,7 +317,7 @@ class PathChecker {
     const Instant closing = digest_.totals.facts.closing != 0 ? digest_.totals.facts.closing : kEndOfTime;
     const Instant both_well_until = std::min(closing, history_.incarnation(told.value).well_until);
     for (const Wait& wait : digest_.waits) {
-      const bool is_of_its_peer = wait.rank == rank_ && wait.kind != Kind::inject && !wait.claimed;
+      const bool is_of_its_peer = wait.rank == rank_ && wait.kind != Kind::inject && wait.claimed == 0;
       if (!is_of_its_peer || !blames_peer(wait.code) || wait.posted.end <= told.end ||
           wait.ended.end >= both_well_until)
         continue;
@@ -339,7 +340,7 @@ class PathChecker {
     const IncarnationFacts& facts = digest_.totals.facts;
     const Instant last_look = facts.closing != 0 ? facts.closing : facts.last_sign;
     for (const Wait& wait : digest_.waits) {
-      if (wait.rank != rank_ || !name(wait.code).starts_with("peer_") || wait.kind == Kind::inject || wait.claimed)
+      if (wait.rank != rank_ || !name(wait.code).starts_with("peer_") || wait.kind == Kind::inject || wait.claimed != 0)
         continue;
       if (last_event > wait.posted.end - kDeadline || wait.ended.end + kDeadline > last_look) continue;
       verdict_.violation(Check::true_events, "{}; it raised no event", describe(wait));

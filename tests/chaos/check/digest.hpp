@@ -56,7 +56,7 @@ struct Wait {
   Rank rank = 0;
   Kind kind = Kind::send;
   Errc code = Errc::ok;
-  bool claimed = false;  ///< They were posted for a message that a peek had claimed.
+  Instant claimed = 0;  ///< When a peek was posted that claimed their message, if one did.
 };
 
 /// What was delivered from one incarnation.

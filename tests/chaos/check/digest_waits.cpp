@@ -26,12 +26,13 @@ void widen(Span& span, Instant time) { span = {std::min(span.begin, time), std::
 
 void digest_waits(const Record& record, Digest& digest) {
   const IncarnationFacts& facts = digest.totals.facts;
-  std::map<std::tuple<Rank, Kind, Errc, IncarnationId, Instant>, Wait> waits;
+  std::map<std::tuple<Rank, Kind, Errc, IncarnationId, Instant, Instant>, Wait> waits;
   std::map<std::pair<Rank, Traffic::State>, Spans> traffic;
-  std::map<Rank, Instant> multi_receive_posted;
+  std::map<Rank, Instant> multi_receive_posted, last_claim;
   std::map<Rank, Span> last_success;
   for (const Entry& entry : record.entries()) {
     if (entry.kind == Kind::multi_receive) multi_receive_posted[entry.rank] = entry.posted;
+    if (entry.kind == Kind::peek && entry.succeeded()) last_claim[entry.rank] = entry.posted;
     if (entry.succeeded() && (entry.kind == Kind::send || is_access(entry.kind))) {
       last_success[entry.rank] = {entry.posted, entry.ended};
       const auto state = is_access(entry.kind) ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
@@ -50,12 +51,15 @@ void digest_waits(const Record& record, Digest& digest) {
 
     const IncarnationId target = is_access(entry.kind) ? entry.incarnation : 0;
     const Wait first{{entry.posted, entry.posted}, {ended, ended}, 0, target, 0, 0, entry.rank, entry.kind, code};
-    Wait& wait = waits.try_emplace({entry.rank, entry.kind, code, target, ended / kTogether}, first).first->second;
+    const bool is_claimed = entry.lane == kPeeked && (entry.kind == Kind::receive || entry.kind == Kind::discard);
+    const Instant claimed = is_claimed ? last_claim[entry.rank] : 0;
+    Wait& wait =
+        waits.try_emplace({entry.rank, entry.kind, code, target, claimed, ended / kTogether}, first).first->second;
     widen(wait.posted, entry.posted);
     widen(wait.ended, ended);
     if (const Span success = last_success[entry.rank]; success.end <= entry.posted)
       wait.proved = std::max(wait.proved, success.begin);
-    wait.claimed |= entry.lane == kPeeked && (entry.kind == Kind::receive || entry.kind == Kind::discard);
+    wait.claimed = claimed;
     ++wait.count;
     wait.half_received += is_receive(entry.kind) && blames_peer(code) && entry.size != 0;
   }

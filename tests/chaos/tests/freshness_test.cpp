@@ -39,6 +39,21 @@ TEST_F(Freshness, AnUnpluggedAdapterIsNoExcuse) {
     EXPECT_TRUE(is_violated_after(fault)) << fault;
 }
 
+TEST_F(Freshness, AClaimedMessageMayFailForADeathOnlyIfItWasClaimedByThen) {
+  const auto is_excused = [&](Instant claimed) {
+    const Span taken{30 * kSecond, 30 * kSecond};
+    sender.waits = {
+        {.posted = taken, .ended = taken, .count = 1, .rank = 1, .code = Errc::peer_exited, .claimed = claimed}};
+    Verdict verdict;
+    Figures figures;
+    check_paths(History({sender, first, second, third}, {}, 0), verdict, figures);
+    return figures.failed_by_death != 0;
+  };
+  EXPECT_TRUE(is_excused(19 * kSecond));
+  EXPECT_FALSE(is_excused(29 * kSecond));
+  EXPECT_FALSE(is_excused(0));
+}
+
 TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
   const auto is_excused = [&](bool watches, Instant polled, Instant took = 0, Instant proved = 0) {
     sender.totals.facts.watches_polled_peers = watches;
