@@ -63,4 +63,6 @@ def report(folder: str) -> bool:
     judge(record, verdict)
     print("".join(f"{ending}\n" for ending in record.endings), end="")
     print(record.report or verdict.table(), end="")
+    for examples in verdict.examples.values() if record.report else []:  # Again, for logs that keep only their ends.
+        print(*examples, sep="\n")
     return not +verdict.broken

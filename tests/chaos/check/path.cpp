@@ -5,14 +5,15 @@
 namespace sennit::chaos {
 namespace {
 
-/// One thread notes that its process was frozen. It may have waited for a core, while the others still answered, until
-/// the lab stopped them all.
-Instant stopped_at(const History& history, Rank rank, Span frozen) {
+/// One thread notes that its process was frozen. It may have waited for a core while the others answered, both before
+/// the lab stopped them all and after it let them go on.
+Span surely_stopped(const History& history, Rank rank, Span frozen) {
+  Span paused{kEndOfTime, 0};
   for (const Fault& fault : history.faults) {
     if (fault.kind == "pause" && fault.hits(rank) && frozen.within(fault.possibly()).length() > 0)
-      return std::max(frozen.begin, fault.possibly().begin);
+      paused = {std::min(paused.begin, fault.possibly().begin), std::max(paused.end, fault.possibly().end)};
   }
-  return frozen.begin;
+  return paused.end != 0 ? frozen.within(paused) : frozen;
 }
 
 }  // namespace
@@ -46,7 +47,7 @@ void Path::add_incarnations(const History& history, Rank rank) {
     troubled.add(incarnation.digest->noted({Note::Topic::frozen, Note::Topic::starved}));
     peer_computing.add(incarnation.digest->noted({Note::Topic::computing}));
     for (const auto& [begin, end] : incarnation.digest->noted({Note::Topic::frozen})) {
-      outages.push_back({{stopped_at(history, rank, {begin, end}), end - history.skew}, "paused"});
+      outages.push_back({surely_stopped(history, rank, {begin, end - history.skew}), "paused"});
       peer_frozen_.add({begin, end - history.skew});
     }
   }

@@ -8,10 +8,11 @@ namespace {
 
 using testing::ContainsRegex;
 
-/// Removes the records whatever the verdict.
+/// Removes the records whatever the verdict, so it prints the faults to which violations refer.
 ShellResult trial(const std::string& variables, const std::string& arguments) {
-  return shell("folder=$(mktemp -d -p /dev/shm); trap 'rm -r $folder' EXIT; " + variables +
-               " sennit chaos --folder $folder/run " + arguments);
+  return shell(
+      "folder=$(mktemp -d -p /dev/shm); trap 'grep -s . $folder/run/faults; cat $folder/out; rm -r $folder' EXIT; " +
+      variables + " sennit chaos --folder $folder/run " + arguments + " >$folder/out 2>&1");
 }
 
 class Trial : public testing::Test {
