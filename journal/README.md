@@ -104,6 +104,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [shm-sessions.md](shm-sessions.md): meeting a local peer, and leaving nothing behind.
 - [shm-rings.md](shm-rings.md): the rings, and which of them to poll.
+- [far-cores.md](far-cores.md): when a sender writes shared memory past the caches.
 - [shm-large-payloads.md](shm-large-payloads.md): two copies or cross-memory attach, and why both stay.
 - [one-host.md](one-host.md): the whole path between two processes of one machine.
 
