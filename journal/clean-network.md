@@ -101,6 +101,25 @@ The first is the only steady gain, but it lost 1% on steps of 4 MB, and one poin
 
 So takeovers now cost 2 to 5%. A later one would delay remote accesses and repairs by as much as it is later, and was not taken.
 
+## Idle cores, and fewer takeovers
+
+These were tried later, in fd1d9022, d79624b3 and c359e729. None was kept. The gains are in per cent.
+
+| with cores to spare | `phases` (± 0.7) | stencil, 4 x 1 (± 1.3) | night (± 3) |
+|---|---|---|---|
+| A spinning thread takes over at once when a post is usually followed by 60 µs of computing | +5.6 | +10.0 | +0.8 |
+| It also makes that post's sends | +3.0 | +16.2 | -0.7 |
+| It takes over whenever a receive is pending, and makes no such sends | +3.3 | +6.3 | -20.2 |
+
+Switches that did nothing read up to +3 in those runs. So overlap would bring the stencil level with UCX, and leave `phases` near 0.87. What the thread saves is probably lost again as the endpoint's state and the data cross between dies.
+It doubles the processor time, needs a lock without a bias, and does nothing where every core has a rank.
+
+| | gain | why not |
+|---|---|---|
+| The takeover comes after 4 ms if no receive or send is awaited | GROMACS +3.9 ± 0.9 | Injects are not awaited, so their repairs, and all ACKs, would be as late. |
+| Lanes start at 2 MiB, and not 1 | the all-to-all +1.4 ± 1.5 (+4.5 ± 0.9 from 4 MiB) | It lost 5.3 at 1% loss, and an exchange of 1.5 MB lost 11 to 20. |
+| A prediction of the short path lasts 10 ms, and not 1 | -1.6 to +2.6 | That is within the errors. |
+
 ## Against the aims
 
 These are medians of three whole runs of 89ca05be on `clean`, in shuffled turns, before lanes and bundles. They are microseconds for a step or iteration, or milliseconds for a run of LAMMPS or GROMACS.
