@@ -208,7 +208,7 @@ recovery::Teams& Job::State::teams() {
 
 void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
   control = std::make_unique<Mailbox>(domain, Address{address.ip}, incarnation, 0);
-  if (size > 1) joining.emplace(domain, Address{address.ip});
+  if (size > 1) joining.emplace(domain, Address{address.ip}, 0, kLibraryEpoch, size);
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
   if (size == 1) keep_lone_ledger();
   if (options.survive) return survival.emplace(*this).join(wait);
@@ -254,8 +254,9 @@ void Job::State::register_rank(const JoinWait& wait) {
 void Job::State::keep_lone_ledger() {
   const auto last = record.read();
   ledger->learn(launch.says_restart && last ? last->checkpoints : checkpoint::SavedNames::none());
-  ledger->keep_with(
-      [this](const checkpoint::SavedNames& saved) { record.write({{}, address.ip, {}, incarnation, saved}); });
+  ledger->keep_with([this](const checkpoint::SavedNames& saved) {
+    record.write({{}, address.ip, {}, incarnation, saved});
+  });
 }
 
 void Job::State::adopt_address_table() {

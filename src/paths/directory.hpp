@@ -21,6 +21,8 @@ class Directory {
 
   /// Roughly how many addresses the directory holds.
   virtual std::size_t count() const = 0;
+  /// Roughly how many processes the job has, listed or not.
+  virtual std::size_t job_size() const { return count(); }
   virtual bool contains(const Address& address) const = 0;
   /// Calls `visit` for every address. It takes time in proportion to the job, so it is for rare occasions.
   virtual void for_each(const std::function<void(const Address&)>& visit) const = 0;

@@ -26,7 +26,9 @@ struct Options {
   std::function<std::span<std::uint64_t>()> open_shared_notes{};
 
   const Address& own() const { return adapters.front(); }
-  Duration::rep job_size() const { return directory != nullptr ? static_cast<Duration::rep>(directory->count()) : 0; }
+  Duration::rep job_size() const {
+    return directory != nullptr ? static_cast<Duration::rep>(directory->job_size()) : 0;
+  }
 };
 
 /// The gap between one machine's trials towards a silent peer, for each process of the job. Relays keep ten times as

@@ -313,6 +313,13 @@ void AddressVectorState::for_each(const std::function<void(const Address&)>& vis
   }
 }
 
+std::optional<Address> AddressVectorState::at(std::size_t index) const {
+  if (index < relays_.size()) return sorted_relays()[index];
+  if (!relays_.empty() || !free_numbers_.empty() || index >= numbers_given_) return Directory::at(index);
+  const auto peer = index_of(static_cast<Peer>(index));
+  return peer ? std::optional(table_.address_of(*peer)) : std::nullopt;
+}
+
 }  // namespace sennit::fabric
 
 namespace sennit {

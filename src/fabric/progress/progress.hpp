@@ -89,6 +89,8 @@ class Progress {
   bool wait(WaitPredicate predicate, Duration timeout, WaitQueue& queue) {
     return wait(predicate, timeout, std::array{&queue});
   }
+  /// Says that the next wait is not worth spinning for.
+  void expect_long_wait() { spin_.forgo_allowance(); }
   /// Lets the progress thread take over at once, because the caller is about to sleep outside the library.
   void hand_over();
   /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a

@@ -27,6 +27,8 @@ class SpinPolicy {
     spin_until_ = now + allowance_;
     saw_traffic(now, Duration::zero());
   }
+  /// Makes the next wait sleep as soon as it finds nothing.
+  void forgo_allowance() { allowance_ = Duration::zero(); }
   Time began() const { return began_; }
   /// Call when something arrives that is not what the caller waits for. Spinning goes on for `likely_for`, since more
   /// may follow.

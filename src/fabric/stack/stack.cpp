@@ -132,6 +132,7 @@ void Stack::open_datagrams() {
       .draws_keys = port_.options().draws_keys,
       .peers_have_started = port_.peers_have_started(),
       .epoch = port_.epoch(),
+      .job_size = static_cast<std::uint32_t>(peers_->job_size()),
       .machine_memory = open_machine_state(),
       .open_path_notes = [this] { return open_path_notes(); },
       .open_inboxes = [this] { return open_inboxes(); },

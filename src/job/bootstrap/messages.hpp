@@ -76,7 +76,8 @@ struct Request {
     refresh,
     /// A job that survives failures is running, and these are some of its members. With no members, it has finished.
     announce,
-    /// A replacement asks for the job. It is answered with the members that were last announced, if any were.
+    /// A replacement asks for the job. It is answered with the members that were last announced. If none were,
+    /// it is answered at the next announcement, unless that is of a view before `epoch`.
     inquire,
     repeat,  ///< These members were admitted, and are still waiting. Unlike `arrive`, it displaces nobody.
     /// These ranks will not be restarted: they have ended their part in `job` in order or, if that is 0, never had one.

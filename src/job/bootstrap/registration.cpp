@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/interface.hpp"
@@ -136,16 +137,17 @@ void Registration::repeat() {
   next_repeat_ = now() + kRepeatPeriod;
 }
 
-// The server of version 0.3 is in epoch 0, and is silent to any other. This sends it nothing but a hello.
+// The server of version 0.3 is in epoch 0, and is silent to any other. This sends it nothing but hellos, and ever more
+// rarely, since a silent server is more likely to be overloaded.
 void Registration::look_for_older_version() {
   if (heard_ || target_ != job_.root) return in_epoch_0_.reset();
   if (in_epoch_0_) {
     const auto watch = in_epoch_0_->next(now());
-    if (watch) in_epoch_0_.reset();
+    if (watch || now() >= next_repeat_) in_epoch_0_.reset();
     if (watch && watch->status == Errc::version_mismatch) report_ended(watch->status);
-  } else if (now() >= next_repeat_) {
+  } else if (now() >= next_repeat_ && std::has_single_bit(++unanswered_repeats_)) {
     try {
-      in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0).expect(job_.root, kWatchTag, 0);
+      in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0, self_.job_size).expect(job_.root, kWatchTag, 0);
     } catch (const Error&) {
       in_epoch_0_.reset();  // A link of ours is down.
     }

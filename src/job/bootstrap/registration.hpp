@@ -68,7 +68,8 @@ class Registration {
   Members repeating_;             ///< The members that have been admitted, to report together with our own repeat.
   bool was_admitted_ = job_.record.was_admitted();
   bool repeat_due_ = false;
-  std::shared_ptr<Message> in_flight_;  ///< The request that is on its way, if one is.
+  std::uint32_t unanswered_repeats_ = 0;  ///< How often `look_for_older_version` could have begun to look.
+  std::shared_ptr<Message> in_flight_;    ///< The request that is on its way, if one is.
   Time next_repeat_, retry_at_{};
   std::optional<Notice::Reason> heard_;  ///< The latest notice for this rank.
   Time heard_at_{}, heard_since_{};    ///< When the last and the first came, of the notices in a row with that reason.

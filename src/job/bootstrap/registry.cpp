@@ -30,12 +30,12 @@ Refusal other_shape(Rank rank, membership::Shape given, membership::Shape others
 std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) {
   switch (request.kind) {
     case Kind::announce:
-      return take_announcement(request);
+      return take_announcement(request, now);
     case Kind::ended:
       take_ended(request, now);
       return {};
     case Kind::inquire:
-      return answer_inquiry(request);
+      return take_inquiry(request, now);
     case Kind::refresh:
       return {{request.reply_to, answer_refresh(request)}};
     default:
@@ -56,7 +56,7 @@ bool Registry::is_for_our_job(const Request& request) const {
          (request.job == 0 || request.job == job_);
 }
 
-std::vector<Registry::Reply> Registry::take_announcement(const Request& request) {
+std::vector<Registry::Reply> Registry::take_announcement(const Request& request, Time now) {
   const auto fits = [this](const Member& member) { return member.fits(size()); };
   std::vector<Reply> replies;
   if (request.name != name_ || request.job == 0 || !std::ranges::all_of(request.members, fits)) return replies;
@@ -69,6 +69,10 @@ std::vector<Registry::Reply> Registry::take_announcement(const Request& request)
   }
   if (request.job != job_ || (announced_ && request.epoch < announced_->epoch)) return replies;
   announced_ = {request.epoch, request.members, job_};
+  for (const auto& [rank, asker] : std::exchange(inquirers_, {})) {
+    const bool still_asks = now - asker.asked_at <= 2 * kRepeatPeriod && request.epoch >= asker.first_view;
+    if (still_asks && (asker.job == 0 || asker.job == job_)) replies.push_back({asker.address, referral()});
+  }
   return replies;
 }
 
@@ -79,16 +83,21 @@ void Registry::take_ended(const Request& request, Time now) {
   }
 }
 
-std::vector<Registry::Reply> Registry::answer_inquiry(const Request& request) const {
-  if (!is_for_our_job(request)) return {};
+std::vector<Registry::Reply> Registry::take_inquiry(const Request& request, Time now) {
+  if (request.name != name_ || request.members.size() != 1 || !request.members[0].fits(size())) return {};
+  const Rank rank = request.members[0].rank;
   // It takes itself for a spare, while the others wait for it.
-  if (waiting() && request.job == 0 && request.shape != shape_ && request.members.size() == 1 &&
-      request.members[0].rank < founders())
-    return {{request.reply_to, other_shape(request.members[0].rank, request.shape, shape_)}};
-  if (!announced_ && started() && survives()) return {{request.reply_to, some_founders()}};
-  if (!announced_) return {};
-  if (finished()) return {{request.reply_to, Refusal{Errc::written_off, "it has finished"}}};
-  return {{request.reply_to, *announced_}};
+  if (waiting() && request.job == 0 && request.shape != shape_ && rank < founders())
+    return {{request.reply_to, other_shape(rank, request.shape, shape_)}};
+  if (is_for_our_job(request) && (announced_ || (started() && survives()))) return {{request.reply_to, referral()}};
+  inquirers_.insert_or_assign(rank, Inquirer{request.reply_to, request.job, request.epoch, now});
+  return {};
+}
+
+Answer Registry::referral() const {
+  if (!announced_) return some_founders();
+  if (finished()) return Refusal{Errc::written_off, "it has finished"};
+  return *announced_;
 }
 
 // They may all have died before one could announce the job.

@@ -37,6 +37,13 @@ class Registry {
   std::string missing_ranks() const;
 
  private:
+  struct Inquirer {
+    Address address;
+    JobId job;  ///< The job that it seeks, or 0 for any of our name.
+    std::uint32_t first_view;  ///< The lowest view whose announcement it wants to be told of.
+    Time asked_at;
+  };
+
   std::size_t size() const { return rank_addresses_.size(); }
   std::size_t founders() const { return shape_.first_size != 0 ? shape_.first_size : size(); }
   bool finished() const { return announced_ && announced_->members.empty(); }
@@ -52,9 +59,10 @@ class Registry {
   void list_adapters(Rank rank, MachineAdapters& machines) const;
   void keep_adapters(Rank rank, const Request& request);
 
-  std::vector<Reply> take_announcement(const Request& request);
+  std::vector<Reply> take_announcement(const Request& request, Time now);
   void take_ended(const Request& request, Time now);
-  std::vector<Reply> answer_inquiry(const Request& request) const;
+  std::vector<Reply> take_inquiry(const Request& request, Time now);
+  Answer referral() const;
   Rejoined some_founders() const;
   Answer answer_refresh(const Request& request);
   std::vector<Reply> take_arrivals(const Request& request, Time now);
@@ -83,6 +91,8 @@ class Registry {
   std::map<Rank, Time> ended_;           ///< When each rank was reported that will not be restarted.
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
+  /// For each rank, the latest inquiry that had no answer. It gets one with the next announcement.
+  std::map<Rank, Inquirer> inquirers_;
 };
 
 }  // namespace sennit::bootstrap

@@ -11,10 +11,11 @@ namespace {
 
 using membership::Membership;
 
-// How often a replacement inquires, and the job calls for one.
+// How often the job calls for a replacement, and how soon that first repeats its inquiry.
 constexpr Duration kRoundGap = std::chrono::milliseconds(100);
-// A replacement that has been referred to members inquires again only in case all of them are gone.
-constexpr Duration kInformedRoundGap = std::chrono::seconds(2);
+// A contact point answers as soon as it can. So a replacement inquires again only in case that has restarted, or all
+// the members that it named are gone.
+constexpr Duration kInformedRoundGap = kRepeatPeriod;
 // Each replacement fetches the view from one of these, so they share that work when many come at once.
 constexpr std::size_t kMembersAnnounced = 32;
 // A running elastic job calls at so many of the machines that it has last lost, so often.
@@ -42,6 +43,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
 
 void ContactPoints::take(const TransferResult& transfer) {
   if (transfer.sent(kRequestTag)) busy_.erase(busy_.find(*transfer.peer));
+  if (transfer.sent(kRequestTag) && !transfer.status.ok()) inquiry_gap_ = kRoundGap;
   // The process that had the contact point is gone, and the job may be calling there.
   const bool lost_local = transfer.sent(kRequestTag) && transfer.peer == local_ && !transfer.status.ok();
   if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_)) try_to_open();
@@ -85,12 +87,13 @@ Time ContactPoints::run(Time now) {
     // The job's own server says in answer to an arrival whether the job is running. It has enough to do while all
     // start.
     if (local_ == root_ && !inquires_at_root_) return kNever;
-    const Time due = last_inquiry_ + (referred_ ? kInformedRoundGap : kRoundGap);
+    const Time due = last_inquiry_ + (referred_ ? kInformedRoundGap : inquiry_gap_);
     if (now < due) return due;
     last_inquiry_ = now;
+    inquiry_gap_ = std::clamp(2 * inquiry_gap_, kRoundGap, kInformedRoundGap);
     inquire(local_);
     if (inquires_at_root_ && root_ != local_ && root_.ip != Address{}.ip) inquire(root_);
-    return now + kRoundGap;
+    return now + inquiry_gap_;
   }
   if (membership_.standing() != Membership::Standing::member) return kNever;
 
@@ -175,9 +178,11 @@ void ContactPoints::root_failed(Errc reason) {
   watch_root();
 }
 
+// A rank that is starting the job gets the first view with the address table, and should not ask members for it too.
 void ContactPoints::inquire(const Address& at) {
   if (busy_.contains(at)) return;
   send(at, {.kind = Request::Kind::inquire,
+            .epoch = inquires_at_root_ ? 0U : 1U,
             .members = {{membership_.self().slot, slots_, {}}},
             .job = job_,
             .name = name_,

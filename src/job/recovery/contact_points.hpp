@@ -89,6 +89,7 @@ class ContactPoints {
   bool inquires_at_root_ = false, referred_ = false;
   bool watching_root_ = false;  ///< Whether the receive is posted that fails when the job's own server does.
   Time next_round_{}, last_inquiry_{};
+  Duration inquiry_gap_{};  ///< From the last inquiry to the next. It doubles for as long as they are delivered.
   Time next_call_for_proof_ = kNever;
 };
 

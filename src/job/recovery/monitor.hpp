@@ -49,6 +49,12 @@ class Monitor {
     wake_.add(1);
     return action(membership_);
   }
+  /// Returns `question(membership)`, asked under the lock. That leaves the thread asleep.
+  template <class Question>
+  auto ask(Question question) {
+    const std::scoped_lock lock(mutex_);
+    return std::invoke(question, std::as_const(membership_));
+  }
   /// Waits until the condition holds for the membership. Returns false if the deadline comes first.
   bool wait_until(const Condition& condition, Time deadline);
   /// Whether each neighbour has heard of the job's end or of this rank's, or has been given up. Only for use in a

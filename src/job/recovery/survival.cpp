@@ -194,7 +194,7 @@ void Survival::find_job_as_spare(const JoinWait& wait) {
 }
 
 void Survival::throw_unless_needed() {
-  const auto [is_spare, has_ended] = monitor_.with_membership([this](Membership& membership) {
+  const auto [is_spare, has_ended] = monitor_.ask([this](const Membership& membership) {
     const View* view = membership.view().get();
     return std::pair(membership.standing() != Standing::member &&
                          (view != nullptr ? view->is_elastic() : job_.launch.shape.first_size != 0),
@@ -233,8 +233,8 @@ Time Survival::await_admission(const JoinWait& wait) {
       return membership.standing() != Standing::candidate || (membership.view() && membership.view()->epoch != seen);
     };
     monitor_.wait_until(has_news, std::min(deadline, now() + kOnWaitPeriod));
-    const auto [standing, view] = monitor_.with_membership(
-        [](Membership& membership) { return std::pair(membership.standing(), membership.view()); });
+    const auto [standing, view] =
+        monitor_.ask([](const Membership& membership) { return std::pair(membership.standing(), membership.view()); });
     const Duration waited = now() - looked;
     looked += waited;
     if (monitor_.wait_until(&Membership::is_awaited, now())) deadline = deadline_after(deadline, waited);
@@ -249,7 +249,7 @@ Time Survival::await_admission(const JoinWait& wait) {
     }
     // Our link was down, and a neighbour has shown us the job. Other machines would take our address for their own.
     const bool is_astray = job_.fabric.settings().interface.empty() && is_loopback(job_.address) &&
-                           monitor_.with_membership([](Membership& membership) {
+                           monitor_.ask([](const Membership& membership) {
                              return membership.view() && !is_loopback(membership.view()->members.front().monitor);
                            });
     if (is_astray) throw StartOver();
@@ -287,26 +287,34 @@ void Survival::give_up_dead_job() {
 bool Survival::prepare(std::uint32_t epoch) { return joined_ && endpoints_.prepare(epoch, revocation()); }
 
 Status Survival::revocation() {
-  std::optional<int> rank;
-  const auto look = [&](const Membership& membership) {
+  const auto failed_rank = [this](const Membership& membership) -> std::optional<int> {
     const auto& view = membership.last_running_view();
     const membership::Slot slot = membership.failed_slot();
-    if (view && slot != membership::kNoSlot) rank = view->rank_of(slot, slot_);
-    return true;
+    if (!view || slot == membership::kNoSlot) return std::nullopt;
+    return view->rank_of(slot, slot_);
   };
-  monitor_.wait_until(look, now());
-  return Status(Errc::revoked).caused_by(rank);
+  return Status(Errc::revoked).caused_by(monitor_.ask(failed_rank));
 }
 
 membership::Slot Survival::last_failed_peer() {
   membership::Slot failed = membership::kNoSlot;
+  // The monitors report exits. But they may find nothing wrong with a rank that an operation has given up.
+  bool explains = !monitor_.ask([this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; });
   for (Endpoint* endpoint : {&job_.control->endpoint(), &job_.endpoint}) {
     while (const std::optional<PeerEvent> event = endpoint->next_event()) {
       // A live rank that has revoked the epoch closes, refuses or restarts its endpoints. So those events blame nobody.
-      if (event->reason != Errc::peer_unreachable && event->reason != Errc::peer_exited) continue;
-      for (const membership::Member& member : ranks_) {
-        if (member.application() == event->address || member.collectives() == event->address) failed = member.slot;
-      }
+      const Errc reason = event->reason;
+      const bool blames = reason == Errc::peer_unreachable || reason == Errc::peer_exited;
+      if (!blames && reason != Errc::session_reset && reason != Errc::path_drops_data) continue;
+      const auto peer = std::ranges::find_if(ranks_, [&](const membership::Member& member) {
+        return member.application() == event->address || member.collectives() == event->address;
+      });
+      if (peer == ranks_.end()) continue;
+      if (blames) failed = peer->slot;
+      if (reason == Errc::peer_exited || !std::exchange(explains, false)) continue;
+      Log(job_.fabric.settings())
+          .write(LogLevel::warn, "rank {} ends epoch {}, having lost touch with rank {} at {}: {}", job_.rank, epoch_,
+                 peer - ranks_.begin(), event->address.to_string(), name(reason));
     }
   }
   return failed;
@@ -316,9 +324,7 @@ void Survival::discard_completions() {
   while (job_.queue.next(Duration::zero())) continue;
 }
 
-std::shared_ptr<const View> Survival::last_running_view() {
-  return monitor_.with_membership([](Membership& membership) { return membership.last_running_view(); });
-}
+std::shared_ptr<const View> Survival::last_running_view() { return monitor_.ask(&Membership::last_running_view); }
 
 void Survival::enter_epoch(std::shared_ptr<const View> view) {
   // The epoch's key shuts the lost out of the job's endpoints, but the program may have others.
@@ -485,7 +491,7 @@ void Survival::log_recovery() {
 void Survival::remind() {
   const std::optional<long> seconds = reminder_ ? reminder_->take() : std::nullopt;
   if (!seconds) return;
-  const auto [speaks, what] = monitor_.with_membership([this](Membership& membership) {
+  const auto [speaks, what] = monitor_.ask([this](const Membership& membership) {
     const membership::SlotSet suspected = membership.news().suspicions.suspected();
     const auto is_below = [&](const membership::Member& member) {
       return member.slot < slot_ && membership.view()->contains(member) && !suspected.contains(member.slot);
@@ -575,8 +581,7 @@ bool Survival::wait(const Monitor::Condition& condition, Time deadline, const st
 }
 
 void Survival::throw_if_broken() {
-  if (monitor_.with_membership([](Membership& membership) { return membership.standing(); }) != Standing::broken)
-    return;
+  if (monitor_.ask(&Membership::standing) != Standing::broken) return;
   throw Error(Errc::out_of_resources, fmt::format("rank {} ran out of memory while it watched the job, or could not "
                                                   "change its record in /dev/shm, and has left it",
                                                   job_.rank));
@@ -584,7 +589,7 @@ void Survival::throw_if_broken() {
 
 void Survival::throw_unless_member() {
   throw_if_broken();
-  const Standing standing = monitor_.with_membership([](Membership& membership) { return membership.standing(); });
+  const Standing standing = monitor_.ask(&Membership::standing);
   if (standing == Standing::member) return;
   throw Error(
       Errc::written_off,
