@@ -101,7 +101,7 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout, std::span<WaitQue
     if (verdict) spin_.wait_ended(now, *verdict);
     leader_ = nullptr;
     leave(now);
-    if (verdict == false && spin_.naps_in_vain(now, poller_.busy_until())) {
+    if (verdict == false && now < long_after && spin_.naps_in_vain(now, poller_.busy_until())) {
       rest(SpinPolicy::Step::offer_core);
       return predicate.met();
     }
@@ -160,8 +160,9 @@ inline Time Progress::held_until(Time now) const {
 
 void Progress::rest(SpinPolicy::Step step) {
   if (step == SpinPolicy::Step::relax) SpinPolicy::relax();
-  if (step != SpinPolicy::Step::offer_core) return;
-  if (leader_ == nullptr) wake_waiters();
+  if (step != SpinPolicy::Step::offer_core || is_library_thread()) return;
+  // A leader that has slept has told the progress thread not to look for it.
+  leader_ == nullptr ? wake_waiters() : handoff_.served(poller_.clock());
   ++yielding_;
   lock_.unlock();
   const Time offered = now();
@@ -192,7 +193,9 @@ inline void Progress::leave(Time now) {
     if (step == SpinPolicy::Step::sleep) {
       if (sleep_as_leader(now, deadline) && (now = poller_.read_clock()) > long_after) return std::nullopt;
     } else {
+      leader_yielded_ = step == SpinPolicy::Step::offer_core;
       rest(step);
+      leader_yielded_ = false;
     }
     lock_.let_others_in();
   }
@@ -263,7 +266,7 @@ bool Progress::take_over(PollList& watched) {
     handoff_.note_absence();
   }
   handoff_.take_over(kNever);
-  while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
+  while ((leader_ == nullptr || leader_yielded_) && !handoff_.caller_in_charge() && !stopping_) {
     const Time now = poller_.read_clock();
     if (const Time until = held_until(now); now < until) return handoff_.take_over(until), false;
     ProgressThread::set_preempting(!regions_.empty() || !handoff_.caller_back_soon(now));

@@ -131,6 +131,7 @@ class Progress {
 
   const WaitPredicate* leader_ = nullptr;  ///< The leader's predicate, while there is a leader.
   bool leader_asleep_ = false;
+  bool leader_yielded_ = false;  ///< Whether it has offered its core. The progress thread stands in if that takes long.
   /// Whether the transports have been run since the leader prepared to sleep, which may have undone that preparation.
   bool polled_since_sleep_ = false;
   ReadyFlag leader_event_;

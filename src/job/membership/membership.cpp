@@ -383,7 +383,10 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
     follow_last_words(contact, *last_words);
   const bool in_view = participates() && view_ && view_->phase != Phase::finished && view_->contains(contact);
   // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
-  if (reason == Errc::session_reset && in_view) note_failure();
+  if (reason == Errc::session_reset && in_view) {
+    if (!news_.revoked) accusations_.push_back({contact, reason, false, true});
+    note_failure();
+  }
   if (!means_exit(reason) && !means_silence(reason)) return;
   // Where no witness is left, a long silence at a closed port gives last words too. A lost route shows nothing.
   const bool is_gone = last_words || (means_exit(reason) && reason != Errc::no_route);
@@ -504,6 +507,8 @@ void Membership::follow_suspicions() {
 void Membership::judge_silences() {
   const SlotSet found = silences_.found();
   if (found.empty() || standing_ != Standing::member || finished()) return;
+  if (const Slot slot = missed_.lowest_in(found); slot != kNoSlot && !news_.revoked)
+    accusations_.push_back({*view_->find(slot), Errc::timed_out, false, true});
   news_.suspicions.confirm(found);
   follow_suspicions();
   silences_.vote(self_.slot);

@@ -127,7 +127,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (Record* record = records_.find(peer); record != nullptr && record->session)
       record->session->writer().lose(loan);
   }
-  Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
+  Duration silence_of(PeerIndex peer, Time now) override {
+    take_answer_to_probe(peer);
+    return liveness_.time_against(peer, now);
+  }
   bool is_overdue_at(PeerIndex peer, Time now) override { return liveness_.is_overdue(peer, now); }
   Acquaintance acquaintance_at(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
@@ -556,12 +559,18 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     return {.sent = true, .again = now + liveness_.interval()};
   }
 
+  // An answer wakes nobody, and lies in the session's memory until we look.
+  void take_answer_to_probe(PeerIndex peer) {
+    const Record* record = records_.find(peer);
+    if (record == nullptr || !record->session) return;
+    if (const std::optional<Time> answered = record->session->answered_probe()) liveness_.alive_at(peer, *answered);
+  }
+
   void probe(PeerIndex peer, Time now) {
     Record& record = records_[peer];
     if (!record.session) return;
     poll_set_.activate(*record.session);  // In case the peer's flag was wiped.
-    const std::optional<Time> answered = record.session->answered_probe();
-    if (answered) liveness_.alive_at(peer, *answered);
+    take_answer_to_probe(peer);
     if (!record.session->probe(now)) end_with_dead_peer(*record.session);
   }
 
