@@ -292,3 +292,9 @@ The loss of 5% took the simulator 11 minutes of processor time.
 
 The figures for one process with many peers were measured again too, and are worse than 0.4's. An idle peer costs 120 B against 115, and keepalives to 8,000 take 0.87% of the link against 0.12%.
 8,000 active peers take 16.9 MiB against 15.4, or 18.9 against 17.6 with 256 KB each, and 100,000 take 61.9 against 39.6. The gather from 7,999 strangers takes 4.6 to 13.1 s against 4.5 to 13.0.
+
+## The fifth version again
+
+**The question, written before any machine was borrowed.** Six lab hosts of 64 ranks on one core show needless recoveries too, and [several causes](crowded-cores.md) have been mended there.
+But that job has 384 ranks, so it has none of the work that grows with the job, no crowd at the bootstrap server, and no tunnel. Does the surviving night of 16,000 ranks now finish, with no fault and
+after the loss of 5% of its machines, and if not, what keeps the slowest machine busy? It failed only with 250 machines of one core, so that is the smallest cluster for it.

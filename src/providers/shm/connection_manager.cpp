@@ -57,6 +57,7 @@ void ConnectionManager::connect(PeerIndex peer) {
 }
 
 void ConnectionManager::cancel(PeerIndex peer) {
+  answered_.erase(peer);
   if (const auto attempt = wanted_.extract(peer); attempt && attempt.mapped() != nullptr) close(*attempt.mapped());
 }
 
@@ -123,6 +124,7 @@ bool ConnectionManager::listen(Time now) {
       any = true;
     }
   }
+  if (count < kEventsAtOnce) all_read_at_ = now;
   return any;
 }
 
@@ -176,6 +178,9 @@ bool ConnectionManager::advance(Connection& connection, Time now) {
   if (step == Handshake::Step::offered) step = consider_offer(connection, now);
   if (step == Handshake::Step::waiting) {
     expecting_until_ = now + kPromptAnswer;
+    // Only once, since a peer that turns every offer down must be given up in the end.
+    if (server && connection.handshake.awaits_acceptance() && answered_.insert(*server).second)
+      owner_.answered(*server, all_read_at_);
   } else if (step == Handshake::Step::held_up) {
     schedule_round(now);
   } else if (step == Handshake::Step::accepted) {

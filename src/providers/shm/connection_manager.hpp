@@ -9,6 +9,7 @@
 #include <deque>
 #include <list>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/random.hpp"
 #include "providers/shm/handshake.hpp"
@@ -22,6 +23,8 @@ class ConnectionManager {
    public:
     virtual ~Owner() = default;
     virtual bool admits(const Address& client) = 0;
+    /// Called at most once in an attempt to connect, when the peer has answered. It ran at `then` or later.
+    virtual void answered(PeerIndex peer, Time then) = 0;
     /// Called when a session has opened, whichever side connected. Any attempt of ours to reach that peer is then over.
     virtual void connected(PeerIndex peer, HandshakeResult result, Time now) = 0;
     /// Called when an attempt to connect has failed for good. The reason `no_route` means that nobody listens there.
@@ -79,6 +82,7 @@ class ConnectionManager {
   Duration retry_gap_;
   /// The peers that we are trying to reach, each with its connection, or null while the attempt waits in `queue_`.
   std::unordered_map<PeerIndex, Connection*> wanted_;
+  std::unordered_set<PeerIndex> answered_;  ///< Those of them that have answered a hello.
   /// The peers whose connection is to be tried in the next round. It may also hold some that are no longer wanted.
   std::deque<PeerIndex> queue_;
   /// The connections in mid-handshake that we made and that we accepted, each oldest first.
@@ -86,6 +90,7 @@ class ConnectionManager {
   std::unordered_map<int, Connections::iterator> by_socket_;
   Time next_round_ = kNever;
   Time expecting_until_{};
+  Time all_read_at_{};  ///< When `listen` last left no socket unread.
   bool muted_ = false;
   bool turned_away_ = false;  ///< Whether a connection of ours has broken since the last round.
 };

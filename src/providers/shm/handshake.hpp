@@ -102,6 +102,7 @@ class Handshake {
   /// Whether the other side has shown a valid signature yet.
   bool authenticated() const { return expected_ != Kind::hello; }
   bool held_up() const { return held_up_; }
+  bool awaits_acceptance() const { return expected_ == Kind::acceptance; }
   const FileDescriptor& socket() const { return socket_; }
   HandshakeResult& result() { return result_; }
 

@@ -416,6 +416,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     return admitted;
   }
 
+  void answered(PeerIndex peer, Time then) override { liveness_.alive_at(peer, then); }
+
   void connected(PeerIndex peer, HandshakeResult result, Time now) override {
     Record& record = records_[peer];
     const bool new_incarnation =
