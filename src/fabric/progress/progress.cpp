@@ -101,7 +101,7 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout, std::span<WaitQue
     if (verdict) spin_.wait_ended(now, *verdict);
     leader_ = nullptr;
     leave(now);
-    if (verdict == false && now < long_after && spin_.naps_in_vain(now, poller_.busy_until())) {
+    if (verdict == false && spin_.naps_in_vain(now, poller_.busy_until())) {
       rest(SpinPolicy::Step::offer_core);
       return predicate.met();
     }
