@@ -161,7 +161,7 @@ inline Time Progress::held_until(Time now) const {
 void Progress::rest(SpinPolicy::Step step) {
   if (step == SpinPolicy::Step::relax) SpinPolicy::relax();
   if (step != SpinPolicy::Step::offer_core || is_library_thread()) return;
-  // A leader that has slept has told the progress thread not to look for it.
+  // The progress thread must look for a leader too, which has called that off if it has slept.
   leader_ == nullptr ? wake_waiters() : handoff_.served(poller_.clock());
   ++yielding_;
   lock_.unlock();

@@ -11,10 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kOfferTaken = 4us;
 constexpr int kMostFruitlessOffers = 16;
-// After an offer that was very long, a caller that waits makes none for so many times its length. It may also have been
-// stopped in that offer, hence the limit.
-constexpr int kRespitePerOffer = 16;
-constexpr Duration kLongestRespite = 10s;
 constexpr int kPauses = 32;
 
 }  // namespace
@@ -22,7 +18,7 @@ constexpr int kPauses = 32;
 SpinPolicy::Step SpinPolicy::next_step(Time now) const {
   if (now >= spin_until_ || fruitless_offers_ >= kMostFruitlessOffers) return Step::sleep;
   const Step step = waking_step(now);
-  return step == Step::offer_core && (now < crowded_until_ || is_library_thread()) ? Step::sleep : step;
+  return step == Step::offer_core && is_library_thread() ? Step::sleep : step;
 }
 
 SpinPolicy::Step SpinPolicy::waking_step(Time now) const {
@@ -34,7 +30,6 @@ void SpinPolicy::offered_core(Time from, Time now) {
   next_offer_ = now + kOfferInterval;
   next_look_for_naps_ = now + kNapInterval;
   shared_ = now - from >= kOfferTaken;
-  if (now - from > kLongestSpin) crowded_until_ = now + std::min(kRespitePerOffer * (now - from), kLongestRespite);
   fruitless_offers_ = shared_ ? std::min(fruitless_offers_ + 1, kMostFruitlessOffers) : 0;
 }
 

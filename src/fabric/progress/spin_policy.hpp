@@ -6,9 +6,8 @@
 // waking each other, and leaves the kernel free to move one of them. It sleeps once that has long brought nothing.
 // See journal/waiting.md.
 //
-// On a crowded core an offer lasts until all others have had their turn, which can take a second, and meanwhile nobody
-// answers for the process. A sleeper gets the core at once. So after a long offer, waits sleep instead for a while, as
-// those of the library's own threads always do. See journal/crowded-cores.md.
+// On a crowded core an offer lasts until all others have had their turn, which can take seconds, while a sleeper gets
+// the core at once. So the library's own threads make no offers. See journal/crowded-cores.md.
 //
 // A caller that naps between its calls, and has long had no traffic, offers its core too. Enough such callers fill a
 // machine, and would leave a process with work no more than each of them gets (journal/bugs/slow_root_is_given_up.md).
@@ -98,7 +97,6 @@ class SpinPolicy {
   Time poll_ended_{};
   Time next_offer_{};
   Time next_look_for_naps_{};
-  Time crowded_until_{};  ///< Until when a wait sleeps in place of offering the core.
   /// How often another thread has taken the core that we yielded, since something last arrived.
   int fruitless_offers_ = 0;
   bool shared_ = false;  ///< Whether another thread took the core the last time that we yielded it.
