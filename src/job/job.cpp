@@ -254,9 +254,8 @@ void Job::State::register_rank(const JoinWait& wait) {
 void Job::State::keep_lone_ledger() {
   const auto last = record.read();
   ledger->learn(launch.says_restart && last ? last->checkpoints : checkpoint::SavedNames::none());
-  ledger->keep_with([this](const checkpoint::SavedNames& saved) {
-    record.write({{}, address.ip, {}, incarnation, saved});
-  });
+  ledger->keep_with(
+      [this](const checkpoint::SavedNames& saved) { record.write({{}, address.ip, {}, incarnation, saved}); });
 }
 
 void Job::State::adopt_address_table() {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/library_thread.hpp"
 #include "support/memory.hpp"
 #include "support/node.hpp"
 #include "support/process.hpp"
@@ -111,6 +112,25 @@ TEST(Threads, APollerThatDoesNotGetItsCoreBackStillServesItsPeers) {
   latches.second.count_down();
 }
 
+TEST(Threads, AWaiterThatDoesNotGetItsCoreBackStillServesItsPeers) {
+  for (const char* providers : {"udp", "shm"}) {
+    const Settings settings = private_settings(providers);
+    Node stalled(settings), caller(settings);
+    std::uint64_t word = 0, before = 0;
+    const MemoryRegion region(stalled.domain, bytes_of(word));
+    std::pair<std::latch, std::latch> latches(1, 1);
+    const std::jthread waiter([&] {
+      for (stall = &latches; stall != nullptr;) (void)stalled.queue.next();
+    });
+    // Only a wait that follows a short one spins, and so offers its core.
+    for (; !latches.first.try_wait(); std::this_thread::sleep_for(1ms)) stalled.queue.interrupt();
+    const Peer peer = caller.peers.insert(stalled.endpoint.address());
+    EXPECT_EQ(caller.outcome(caller.endpoint.fetch_add(peer, region.remote(), 1, before)), Errc::ok) << providers;
+    latches.second.count_down();
+    stalled.queue.interrupt();
+  }
+}
+
 /// How often this thread offers its core in a hundred turns.
 int yields_in(const std::function<void()>& turn) {
   const int before = yields;
@@ -124,6 +144,14 @@ TEST(Threads, AnIdleCallerThatNapsOffersItsCore) {
   EXPECT_GE(yields_in([&] { (void)node.queue.next(0s), std::this_thread::sleep_for(2ms); }), 90);
   for (int i = 0; i < 10; ++i) (void)node.queue.next(2ms);  // From then on such waits do not spin.
   EXPECT_GE(yields_in([&] { (void)node.queue.next(20ms); }), 50);
+}
+
+TEST(Threads, TheLibrarysOwnNeverOfferTheirCore) {
+  Node node(private_settings("udp"));
+  start_library_thread("sennit-test", [&] {
+    EXPECT_EQ(yields_in([&] { (void)node.queue.next(2ms); }), 0);
+    EXPECT_EQ(yields_in([&] { node.domain.progress(), std::this_thread::sleep_for(2ms); }), 0);
+  }).join();
 }
 
 TEST(Threads, ACallerThatLoopsOverWaitsOfNoLengthOffersItsCore) {

@@ -34,6 +34,11 @@ void first_epoch(Job& job) {
     fmt::print(stderr, "victim {}\n", getpid());
     std::raise(number_in("SIGNAL", SIGKILL));
   }
+  if (job.rank() == number_in("GIVES_UP", -1)) {
+    job.endpoint().receive(next_of(job), kTag + 1, {}).check();
+    job.endpoint().give_up(next_of(job));
+    job.queue().next()->check();
+  }
   if (job.rank() % 2 == 0) job.endpoint().receive(Peer(job.rank()), kTag + 1, {}).check();
   const Completion ended = *job.queue().next();
   require(ended.status == Errc::revoked, "why the wait ended");

@@ -39,7 +39,7 @@ class Registry {
  private:
   struct Inquirer {
     Address address;
-    JobId job;  ///< The job that it seeks, or 0 for any of our name.
+    JobId job;                 ///< The job that it seeks, or 0 for any of our name.
     std::uint32_t first_view;  ///< The lowest view whose announcement it wants to be told of.
     Time asked_at;
   };

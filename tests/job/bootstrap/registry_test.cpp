@@ -85,6 +85,25 @@ TEST_F(RegistryTest, SendsNoTableToTheReplacementsOfASurvivingJob) {
   EXPECT_EQ(notice_for(successor(1)), Reason::running);
 }
 
+TEST_F(RegistryTest, AnswersRecentInquiriesOnceWhenTheJobThatTheySeekIsAnnounced) {
+  const auto inquiry = [&](Rank rank, JobId sought, std::uint32_t first_view) {
+    const Address asker = rank_addresses[rank].joining();
+    EXPECT_THAT(registry.handle({inquire, first_view, {member(rank)}, sought, kName, asker}, time), IsEmpty());
+  };
+  inquiry(1, 0, 0);
+  time += 3 * kRepeatPeriod;
+  inquiry(2, 0, 0);
+  inquiry(3, job, 0);
+  inquiry(4, job + 1, 0);
+  inquiry(5, 0, 1);
+  const auto replies = ask(announce, 0);
+  ASSERT_EQ(replies.size(), 2U);
+  EXPECT_EQ(replies[0].to, rank_addresses[2].joining());
+  EXPECT_EQ(replies[1].to, rank_addresses[3].joining());
+  EXPECT_EQ(std::get<Rejoined>(replies[0].answer).members, std::vector{member(0)});
+  EXPECT_THAT(ask(announce, 0, 1), IsEmpty());
+}
+
 TEST_F(RegistryTest, TellsEveryWaitingRankWhichRanksAreMissing) {
   for (const Rank rank : {0, 2, 6}) ask(arrive, rank);
   const auto replies = ask(give_up, 2);

@@ -37,6 +37,12 @@ TEST(Survival, EverySurvivorIsToldWhichRankHasFailed) {
   EXPECT_EQ(occurrences(result, "rank 3 has failed"), 4) << result;
 }
 
+TEST(Survival, ARankThatEndsAnEpochOverALivePeerSaysSo) {
+  const ShellResult result = shell("GIVES_UP=1 SENNIT_LOG=warn sennit run -n 3 --providers udp -- surviving_rank");
+  expect_all_ok(result, 3);
+  EXPECT_EQ(occurrences(result, "rank 1 ends epoch 0, having lost touch with rank 2 at"), 1) << result;
+}
+
 TEST(Survival, AnOnWaitIsRefusedARecovery) {
   const ShellResult result = shell("NESTS=0 sennit run -n 2 -- surviving_rank");
   expect_all_ok(result, 2);

@@ -103,6 +103,51 @@ TEST(Session, AFrameThatWaitedThroughOurOwnPauseDoesNotRenewTheDeadline) {
   EXPECT_THAT(a.log(b.address()).endings, ElementsAre(Errc::peer_unreachable));
 }
 
+/// Runs a station alone for so long, on a clock of the test's own.
+void run_alone(Station& station, Time& clock, Duration span) {
+  for (const Time end = clock + span; clock < end; clock += 1ms) {
+    station.transport().receive(clock);
+    station.transport().transmit(clock, Moment::waiting);
+  }
+}
+
+TEST(Session, APeerThatTakesMostOfTheTimeoutForEachStepOfTheHandshakeIsNotGivenUp) {
+  Station a, b;
+  a.send(b.address(), 1);
+  Time clock = now();
+  for (int step = 0; step < 3; ++step) {
+    run_alone(a, clock, 6s);
+    run_alone(b, clock, 5ms);
+  }
+  EXPECT_THAT(a.log(b.address()).endings, IsEmpty());
+  EXPECT_EQ(b.log(a.address()).received, 1U);
+}
+
+TEST(Session, APeerThatStopsInMidHandshakeIsGivenUpOneTimeoutLater) {
+  for (const Duration own_pause : {0s, 5s}) {
+    Station a, b;
+    a.send(b.address(), 1);
+    Time clock = now();
+    run_alone(a, clock, 2s);
+    run_alone(b, clock, 5ms);
+    run_alone(a, clock += own_pause, 9900ms - own_pause);
+    EXPECT_THAT(a.log(b.address()).endings, ElementsAre(Errc::peer_unreachable));
+  }
+}
+
+TEST(Session, AnIdlePeersSilenceCountsFromTheLastProbeThatItAnswered) {
+  Station a, b;
+  ASSERT_TRUE(delivers(a, b, 1));
+  a.await(b.address());
+  Duration longest{};
+  for (Time clock = now(), settled = clock + 2s; clock < settled + 5s;) {
+    run_alone(a, clock, 1ms);
+    run_alone(b, clock, 1ms);
+    if (clock > settled) longest = std::max(longest, a.transport().silence_of(a.index_of(b.address()), clock));
+  }
+  EXPECT_LT(longest, 700ms);
+}
+
 TEST(Session, ManyPausedPeersDoNotBlockConnectingToAHealthyOne) {
   Station a({.peer_timeout = 1h}), b;
   std::list<Station> paused(100);
