@@ -66,8 +66,6 @@ class AddressVectorState : public InDomain, public paths::Directory {
                    std::vector<Meeting> meetings, Replacements& replaced);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
-  /// For a vector that lists only a few of a job's processes. Call it before any endpoint uses the vector.
-  void set_job_size(std::uint32_t processes) { job_size_ = processes; }
   /// Replaces the addresses in that epoch between which this vector's endpoints forward. See `paths::Guests`.
   void set_guests(std::uint32_t epoch, std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
@@ -110,7 +108,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   const std::set<PeerIndex>& restarts() const { return restarts_; }
 
   std::size_t count() const override { return std::max(size(), relays_.size()); }
-  std::size_t job_size() const override { return std::max<std::size_t>(count(), job_size_); }
+  std::size_t job_size() const override { return std::max(count(), domain().fabric->job_size()); }
   bool contains(const Address& address) const override;
   void for_each(const std::function<void(const Address&)>& visit) const override;
   std::optional<Address> at(std::size_t index) const override;
@@ -177,7 +175,6 @@ class AddressVectorState : public InDomain, public paths::Directory {
   std::map<Peer, Origin> origins_;
   std::map<PeerIndex, KnownRestart> known_restarts_;
   std::uint32_t numbers_given_ = 0;
-  std::uint32_t job_size_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
   /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.
   mutable std::vector<Address> relays_;

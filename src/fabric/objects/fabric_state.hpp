@@ -37,6 +37,10 @@ class FabricState {
 
   const Settings& settings() const { return settings_; }
   const Secret& key() const { return key_; }
+  /// How many ranks the job has that this fabric was made for, or 0. All of them may be asking a peer that is silent,
+  /// so retries are paced by it, even before an endpoint lists them. Set it before there is a domain.
+  std::size_t job_size() const { return job_size_; }
+  void set_job_size(std::size_t ranks) { job_size_ = ranks; }
 
   /// The table of this machine's endpoints, and its witness. It is made on first use, which may throw `Error`.
   Neighbourhood& neighbourhood();
@@ -60,6 +64,7 @@ class FabricState {
   const Settings settings_;
   const std::vector<std::string> wanted_;
   const Secret key_;
+  std::size_t job_size_ = 0;
   mutable std::mutex mutex_;
   std::vector<NamedFactory> factories_;
   std::optional<Neighbourhood> neighbourhood_;

@@ -15,10 +15,20 @@
 
 namespace sennit::bootstrap {
 
+inline Fabric fabric_for(const Launch& launch, Settings settings) {
+  Fabric made(std::move(settings));
+  fabric::Access::state(made)->set_job_size(launch.founders());
+  return made;
+}
+
 /// What a `Job` holds, whether or not it survives failures.
 struct JobState {
   JobState(Settings settings, const Launch& its_launch)
-      : launch(its_launch), rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
+      : launch(its_launch),
+        rank(launch.rank),
+        size(launch.size),
+        fabric(fabric_for(launch, std::move(settings))),
+        domain(fabric) {}
   ~JobState() {
     if (collectives) collectives->close();
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "fabric/objects/access.hpp"
-#include "fabric/objects/address_vector_state.hpp"
 #include "fabric/objects/queue_state.hpp"
 
 namespace sennit::bootstrap {
@@ -18,12 +17,6 @@ constexpr std::size_t kMostBytesOwed = 16 << 20;
 /// About what is kept for an answer: the message, and its share of a session.
 std::size_t cost_of(const Message& answer) { return answer.size() + 1024; }
 
-AddressVector peers_in_job(Domain& domain, std::uint32_t job_size) {
-  AddressVector peers(domain);
-  fabric::Access::state(peers)->set_job_size(job_size);
-  return peers;
-}
-
 // All ranks of a machine wait here at once, and would spin on the cores that the last of them need in order to start.
 void expect_long_wait(CompletionQueue& queue) {
   const auto& state = fabric::Access::state(queue);
@@ -33,9 +26,8 @@ void expect_long_wait(CompletionQueue& queue) {
 
 }  // namespace
 
-Mailbox::Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation, std::uint32_t epoch,
-                 std::uint32_t job_size)
-    : peers_(peers_in_job(domain, job_size)),
+Mailbox::Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation, std::uint32_t epoch)
+    : peers_(domain),
       queue_(domain),
       endpoint_(domain, peers_, queue_,
                 {.address = address,

@@ -38,9 +38,7 @@ struct TransferResult {
 class Mailbox {
  public:
   /// By default it is in the library's own epoch, so that nothing it sends can reach an application's endpoint.
-  /// `job_size` says how many ranks may be asking the same peers, which slows its retries down.
-  Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0, std::uint32_t epoch = kLibraryEpoch,
-          std::uint32_t job_size = 0);
+  Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0, std::uint32_t epoch = kLibraryEpoch);
   /// Makes the mailbox of a new epoch, which takes over the predecessor's sockets as `Endpoint::successor` does.
   Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch);
   ~Mailbox();

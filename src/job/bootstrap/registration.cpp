@@ -147,7 +147,7 @@ void Registration::look_for_older_version() {
     if (watch && watch->status == Errc::version_mismatch) report_ended(watch->status);
   } else if (now() >= next_repeat_ && std::has_single_bit(++unanswered_repeats_)) {
     try {
-      in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0, self_.job_size).expect(job_.root, kWatchTag, 0);
+      in_epoch_0_.emplace(job_.domain, Address{job_.address.ip}, 0, 0).expect(job_.root, kWatchTag, 0);
     } catch (const Error&) {
       in_epoch_0_.reset();  // A link of ours is down.
     }
