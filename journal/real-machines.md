@@ -298,3 +298,6 @@ The figures for one process with many peers were measured again too, and are wor
 **The question, written before any machine was borrowed.** Six lab hosts of 64 ranks on one core show needless recoveries too, and [several causes](crowded-cores.md) have been mended there.
 But that job has 384 ranks, so it has none of the work that grows with the job, no crowd at the bootstrap server, and no tunnel. Does the surviving night of 16,000 ranks now finish, with no fault and
 after the loss of 5% of its machines, and if not, what keeps the slowest machine busy? It failed only with 250 machines of one core, so that is the smallest cluster for it.
+
+It finished, but had one needless recovery in its first step. That build slept where it should yield, and still flooded a silent server. So the machines were given back, and borrowed once more for the same question with both mended,
+and with that day's changes to liveness: does it now pass with nobody given up, and do the plain night and the slow gather still?

@@ -6,6 +6,7 @@
 // the one that it was told of. If its whole machine was restarted nobody is there, so it opens the contact point itself
 // and waits: while a slot is vacant, the job keeps announcing itself to the machine that had it.
 // An elastic job does so for as long as nobody else has that slot, since the machine may be lent again.
+// An inquiry that comes before the announcement is answered when that comes, and so need not be repeated often.
 //
 // A replacement on the first machine knows of no other, so the job might hear of it only after a timeout. A member
 // elsewhere therefore watches the job's own server, and announces the job again when that has restarted.
