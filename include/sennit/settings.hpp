@@ -45,9 +45,9 @@ struct SENNIT_API Settings {
   PortRange port_range;    ///< Where free ports are taken from. `SENNIT_PORT=20000-20099` sets this, and not `port`.
   std::string key;         ///< The job's secret. If empty, the launcher's is used, or else the user's key file.
   /// Whether every packet is encrypted with AES-GCM. Both ends must agree.
-  /// It gains secrecy and integrity against those who can read or alter packets. It is off for its cost: the night took
-  /// 1.2 to 1.7 times as long (docs/performance.md), and a packet costs five times as much without ipsec-mb. Turn it on
-  /// wherever you do not trust the network. See journal/encryption.md.
+  /// It gains secrecy and integrity against those who can read or alter packets. It is off for its cost: the night can
+  /// take about twice as long (docs/performance.md has the figure), and a packet costs five times as much without
+  /// ipsec-mb. Turn it on wherever you do not trust the network. See journal/encryption.md.
   bool encrypt = false;
   /// The silence after which a peer is given up. The default outlasts a pause of 5 s, and reports a death within 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
