@@ -33,3 +33,10 @@ It is not complete: the first call cannot show what only a later one does. `hidd
 ## Commits of only some ranks
 
 A timeout could not tell this from a rank that validates for an hour. The counters of collectives that ranks already expose show it for certain, within a second.
+
+## Results
+
+`random_kills_leave_every_bit` was exact through 100 kills on PyTorch 1.13 and on today's. A commit of a tiny model on two ranks took 2.01, 2.06 and 2.37 ms, in turns with 1.94, 2.05 and 1.75 ms before these changes, on a busy machine.
+
+Both cases of `survive_killed_by_exiting_rank` once ran out of their 25 s on today's PyTorch, beside five trials of the recorded check on the same four cores. They had got 17 and 18 s of processor time.
+Their program needs 16 to 20 s of it before these changes, and 17 to 20 s after, so starvation is the likely cause.
