@@ -95,13 +95,29 @@ class PathChecker {
     return std::max(since, wait.proved);
   }
 
+  /// A message that a closing peer left unfinished keeps its place ahead of an adopted one, and fails the receive that
+  /// would have had it. A program that was computing comes to that place only afterwards.
+  bool met_place_of_dropped_message(const Wait& wait) const {
+    if (wait.code != Errc::peer_closed || (!is_receive(wait.kind) && wait.kind != Kind::peek)) return false;
+    Spans hindered = path_.troubled;
+    hindered.add(path_.away);
+    return std::ranges::any_of(digest_.sources, [&](const Source& source) {
+      const Incarnation& sender = history_.incarnation(source.incarnation);
+      const bool has_adopted =
+          sender.digest != nullptr && sender.digest->totals.facts.closing != 0 && source.last_sought > sender.gone_by;
+      return rank_of(sender.id) == rank_ && has_adopted &&
+             wait.ended.end <= hindered.advance(sender.gone_by, kSettling);
+    });
+  }
+
   void check_cause(const Wait& wait) {
     const Span pending{waited_since(wait), std::max(wait.posted.end, wait.ended.begin)};
     const bool old_key = wait.code == Errc::bad_key && wait.target != 0 &&
                          history_.incarnation(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;
     const bool may_be_true = !says_gone(wait.code) || path_.may_seem_gone(pending);
-    if (old_key || (blames_peer(wait.code) && may_be_true && path_.excused_by_death(pending))) {
+    if (old_key || met_place_of_dropped_message(wait) ||
+        (blames_peer(wait.code) && may_be_true && path_.excused_by_death(pending))) {
       figures_.failed_by_death += wait.count;
     } else if (blames_peer(wait.code) && !says_gone(wait.code) && path_.excuses(pending)) {
       figures_.failed_by_silence += wait.count;

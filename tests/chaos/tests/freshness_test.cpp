@@ -30,6 +30,13 @@ class Freshness : public ::testing::Test {
     return verdict.counts[static_cast<std::size_t>(Check::fresh)] != 0;
   }
 
+  bool is_excused_by_death() const {
+    Verdict verdict;
+    Figures figures;
+    check_paths(History({sender, first, second, third}, {}, 0), verdict, figures);
+    return figures.failed_by_death != 0;
+  }
+
   Digest sender = life(0, 1, 100), first = life(1, 1, 10), second = life(1, 11, 20), third = life(1, 21, 100);
 };
 
@@ -44,14 +51,27 @@ TEST_F(Freshness, AClaimedMessageMayFailForADeathOnlyIfItWasClaimedByThen) {
     const Span taken{30 * kSecond, 30 * kSecond};
     sender.waits = {
         {.posted = taken, .ended = taken, .count = 1, .rank = 1, .code = Errc::peer_exited, .claimed = claimed}};
-    Verdict verdict;
-    Figures figures;
-    check_paths(History({sender, first, second, third}, {}, 0), verdict, figures);
-    return figures.failed_by_death != 0;
+    return is_excused_by_death();
   };
   EXPECT_TRUE(is_excused(19 * kSecond));
   EXPECT_FALSE(is_excused(29 * kSecond));
   EXPECT_FALSE(is_excused(0));
+}
+
+TEST_F(Freshness, AClosedPeerFailsALaterReceiveOnlyAheadOfAnAdoptedMessage) {
+  second.totals.facts.closing = 20 * kSecond;
+  sender.notes = {{.begin = 19 * kSecond, .end = 30 * kSecond, .topic = Note::Topic::computing}};
+  const auto is_excused = [&](Instant last_sought, Instant posted, Kind kind) {
+    sender.sources = {{.incarnation = second.incarnation(), .last_sought = last_sought * kSecond}};
+    const Span at_once{posted * kSecond, posted * kSecond};
+    sender.waits = {
+        {.posted = at_once, .ended = at_once, .count = 1, .rank = 1, .kind = kind, .code = Errc::peer_closed}};
+    return is_excused_by_death();
+  };
+  EXPECT_TRUE(is_excused(31, 30, Kind::receive));
+  EXPECT_FALSE(is_excused(18, 30, Kind::receive));
+  EXPECT_FALSE(is_excused(31, 34, Kind::receive));
+  EXPECT_FALSE(is_excused(31, 30, Kind::send));
 }
 
 TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
@@ -62,10 +82,7 @@ TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
     sender.waits[0].ended = {polled + took, polled + took};
     sender.waits[0].proved = proved;
     sender.waits[0].code = Errc::peer_unreachable;
-    Verdict verdict;
-    Figures figures;
-    check_paths(History({sender, first, second, third}, {}, 0), verdict, figures);
-    return figures.failed_by_death != 0;
+    return is_excused_by_death();
   };
   EXPECT_TRUE(is_excused(true, 30 * kSecond));
   EXPECT_FALSE(is_excused(true, 31 * kSecond));
