@@ -148,28 +148,57 @@ A reviewer who did not write this agrees: the new span of time lies within the o
 ## A planted restore without a version
 
 The judge of checkpoints took a planted stamp of -1 for a rank without a part, and crashed if the client records no versions. Such a record is now judged as any other restore, and so is a violation.
-A reviewer found the judge as strict as before. The plant would still be missed if it struck an empty restore of a client that records versions.
+A reviewer found the judge as strict as before. That plant could be missed, and [has been replaced](#plants-and-judges-on-a-stalled-machine).
 
-The same review covered two new tests that were eased before they landed. The trial `teams` waits 3 s for replacements, and so would pass the hang after a split notice. Nobody has confirmed that another test would catch it.
-`top_sees_waits_on_one_core` checks who waits, and not who is named, which is a known issue.
+The same review covered two new tests that were eased before they landed. The trial `teams` waits 3 s for replacements, and so would pass the hang after a split notice. A second reviewer agrees that it **stays weaker**, and found no other test that staged that race.
+`Elastic.ARankWhoseSignalIsLateLeavesWithTheOthersOfItsLauncher` now does, by blocking one rank's signal. The easing also hid the same hang between two launchers, which is a known issue.
+`top_sees_waits_on_one_core` checked who waits, and not who is named. It now checks both.
 
 ## A control that hung
 
-Once, the control of `route_mtu_stalls`, which is Open MPI over TCP without Sennit, gave no output in 90 s. The cause was not traced. Its launcher starts together with another, so it now has a folder of its own, as those of `together` have. No limit has changed. Unreviewed.
+Once, the control of `route_mtu_stalls`, which is Open MPI over TCP without Sennit, gave no output in 90 s. The cause was not traced. Its launcher starts together with another, so it now has a folder of its own, as those of `together` have. A reviewer who did not write this found the same command and limit, and so as strict. That the folder was the cause is not shown.
 
 ## A pause that was dated too early
 
 `sennit chaos` took a peer for paused from the moment at which its watching thread last ran. On overloaded cores that thread once waited for 0.5 s before the lab stopped the process, and the record shows the peer posting in that time. An error that came 9.71 s after the stop was judged to be 10.22 s late.
-Where such a note overlaps a pause that the lab made, the outage now begins no earlier than the lab's first step to make it. No limit has changed. Unreviewed.
+Where such a note overlaps a pause that the lab made, the outage now begins no earlier than the lab's first step to make it. No limit has changed.
+A reviewer who did not write this came to the same reading of that record, and found the judge as strict: the lab's own pause is still an outage in full.
+
 ## Tests that follow `--begin` and the hooks
 
 The helper of `elastic_test.cpp` and the trials of elastic jobs now give `--begin` wherever they gave `--root`, also to machines that come back. `states.py` drops later hooks through `Hooks`, and `loops.py` imports a function from its new file.
-`uneven_commits_hang` and `refresh_outwaits_live_rank` are no longer expected to fail. No assertion has changed. Unreviewed.
+`uneven_commits_hang` and `refresh_outwaits_live_rank` are no longer expected to fail. A reviewer who did not write this found no assertion changed.
+With `--begin` on every launch, the trials still try the harder case, in which a machine that comes back may begin a job. Only `FoundersThatAreNotToldToBeginStartNoSecondJob` comes back without it.
 
 ## Blame in `sennit top`
 
 A ring of waits no longer gets blame by itself, so the two ends of each slow link in `Top.BlamesTheCommonEndOfSlowLinks` now say that they have a transfer under way, as real ranks do. Its assertion is unchanged.
-`top_sees_waits_on_one_core` now also demands the slow machine's name. Unreviewed.
+`top_sees_waits_on_one_core` now also demands the slow machine's name. A reviewer who did not write this found the second stricter. The first **covers less**: nothing now demands blame for a slow link on which no transfer is under way.
 
 `Inspection.ListsTheOldestOfManyAndTheLossiestPeerFirst` failed once on overloaded cores, with a receive of before its sleep listed behind a later one. Ages come from a rough clock that stands still while the progress thread gets no core, which is the likely cause.
-The test now inspects once after the sleep, which reads the clock, and also checks that age. Unreviewed.
+The test now inspects once after the sleep, which reads the clock, and also checks that age. That reviewer found all its assertions kept. It **no longer shows** that the progress thread winds that clock by itself.
+
+## Smaller changes before the release
+
+A reviewer who did not write these read each difference, and found it as strict.
+
+| test | change |
+|---|---|
+| `sim/scenarios/large_checkpoint.cpp` | `wrong` is worked out as before, and before the new steps on disk. Those clear each rank's data and memory before they load, so `wrong_from_disk` cannot pass on what was left. |
+| `train_test.cpp` | `Snapshots` is given a crew without workers. Its cases and assertions are the same. |
+| `has_broken_relays` | The seeds from 3 to 5 trillion now have bundles or lanes. The relays' own test starts at 2 trillion, and keeps its seeds. |
+| The checker of power cuts, read again | It excuses only the refusals of an epoch that has been succeeded. The last job, which must make a version durable, is never excused. |
+| `pace_test.cpp`, `surviving_rank.cpp`, `hidden_state.py` | They follow a signature, or have a further case. |
+
+## Plants and judges on a stalled machine
+
+[checking-release.md](checking-release.md) has the reasons. No limit, seed or workload has changed. Unreviewed.
+
+| test | change |
+|---|---|
+| The plant "a restore goes back" | It takes one step off a restore of a save that had returned. It gave the last restore a stamp of -1, which an empty one may have. |
+| The plants "a failure has no cause", "an access stands still" and "a kill goes unnoticed" | They lie where no recorded stall of the machine can excuse them. The access still stands for 6 s. |
+| A peer's pause, in `path.cpp` | Where the lab made it, it also ends no later than the lab's last step to end it. |
+| `no-needless-failure` | It has **two more excuses**, both from [messaging.md](../docs/internals/messaging.md). The receive of a claimed message is pending since its claim. While a closed peer's adopted messages wait, a receive may fail with `peer_closed` for 3 s that do not count its process's computing. |
+| `trial` in `trial_test.cpp` | It prints the faults before it removes the record. |
+| The fuzzers' `Conversation` and `Mailslot` | They can have lanes. The older targets read their input as before. |
