@@ -1,5 +1,6 @@
-// mpi STORY SEED: a rank of an unchanged MPI program. Each step passes data round a ring in another way, until
-// $FOLDER/stop exists. Then all send rank 0 a burst and finalize at once; in the story `late` it takes them 12 s later.
+// mpi STORY SEED: a rank of an unchanged MPI program. Each step passes data round a ring in another way, and has an
+// all-to-all, until $FOLDER/stop exists. Then all send rank 0 a burst and finalize at once; in the story `late` it
+// takes them 12 s later.
 #include <mpi.h>
 
 #include "calls.hpp"
@@ -42,6 +43,21 @@ Words pass_on(const Words& mine, int way, MPI_Win window, const u64* exposed) {
   return got;
 }
 
+/// Returns whether every block of an all-to-all is right.
+bool exchange_blocks(MPI_Comm group, u64 step) {
+  int place = 0, members = 0;
+  MPI_Comm_rank(group, &place), MPI_Comm_size(group, &members);
+  const int words = 1 + word(step, 1) % (2048 >> word(step, 2) % 12);
+  Words mine, wanted;
+  for (int other = 0; other < members; ++other) {
+    std::ranges::copy(payload(words, step << 16 | place << 8 | other), std::back_inserter(mine));
+    std::ranges::copy(payload(words, step << 16 | other << 8 | place), std::back_inserter(wanted));
+  }
+  Words got = mine;
+  MPI_Alltoall(step % 3 == 0 ? MPI_IN_PLACE : mine.data(), words, MPI_UINT64_T, got.data(), words, MPI_UINT64_T, group);
+  return got == wanted;
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv), MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
   std::mt19937_64 random(std::stoul(argv[2]));
@@ -50,12 +66,15 @@ int main(int argc, char** argv) {
   MPI_Win window;
   MPI_Buffer_attach(room, sizeof room);
   MPI_Win_create(exposed, sizeof exposed, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  MPI_Comm part;  // The first four ranks, whose machines alternate in it, or else the rest.
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 4, rank % 2, &part);
   note("entered", "'rank':%d", rank);
   for (u64 step = 1, stops = 0; stops == 0; ++step, usleep(2000)) {
     const int words = 1 + random() % (kMost >> random() % 16), way = random() % 6;
     const Words got = pass_on(payload(words, step << 8 | rank), way, window, exposed);
     note("result", "'step':%lu,'way':%d,'right':%d", step, way,
          got == payload(words, step << 8 | (rank + size - 1) % size));
+    note("result", "'step':%lu,'way':6,'right':%d", step, exchange_blocks(step % 2 == 0 ? part : MPI_COMM_WORLD, step));
     if (step % 8 != 0) continue;
     const u64 stop = access((std::string(getenv("FOLDER")) + "/stop").c_str(), F_OK) == 0;
     MPI_Allreduce(&stop, &stops, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
