@@ -199,6 +199,7 @@ A reviewer who did not write these read each difference, and found it as strict.
 | The plant "a restore goes back" | It takes one step off a restore of a save that had returned. It gave the last restore a stamp of -1, which an empty one may have. |
 | The plants "a failure has no cause", "an access stands still" and "a kill goes unnoticed" | They lie where no recorded stall of the machine can excuse them. The access still stands for 6 s. |
 | A peer's pause, in `path.cpp` | Where the lab made it, it also ends no later than the lab's last step to end it. |
+| A peer's pause, in `judge_mesh.py` | It ends when that life is killed, from when the peer is absent as dead. It used to go on into its successor's life. |
 | `no-needless-failure` | It has **two more excuses**, both from [messaging.md](../docs/internals/messaging.md). The receive of a claimed message is pending since its claim. While a closed peer's adopted messages wait, a receive may fail with `peer_closed` for 3 s that do not count its process's computing. |
 | `trial` in `trial_test.cpp` | It prints the faults before it removes the record. |
 | The fuzzers' `Conversation` and `Mailslot` | They can have lanes. The older targets read their input as before. |

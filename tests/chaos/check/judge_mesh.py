@@ -545,7 +545,13 @@ def bounded(record, life, node, verdict):
         mine = life.where(*range(SEND, TOLD), life=peer.number)
         here = [other for other in lives if other.port == peer.port]
         dead = [[old.dead, new] for old, new in zip(here, [other.born for other in here[1:]] + [NEVER])]
-        paused = sum((pauses(record, other, "inner") for other in here), [])
+        # A life that is killed in a pause passes none of that on to its successor.
+        paused = [
+            [start, min(end, other.dead)]
+            for other in here
+            for start, end in pauses(record, other, "inner")
+            if start <= other.dead
+        ]
         cut_off = dead + [cut["inner"] for cut in cuts if not cut["above"]]
         absent = cut_off + paused
         # A peer that wakes may answer what reached it meanwhile, so only a full cut prolongs its pause.
