@@ -38,7 +38,7 @@ Bundles alone gained little, because posts and ACKs still left in many small sli
 
 The trial let every estimate fall quickly, and used one table for all counts of receives. What was kept is narrower: only within a run of posts. Never holding ACKs when the caller leaves was worse (263, 286 and 203, 250), since Open MPI leaves after each batch of completions.
 
-Sennit's own `all_to_all` of 1 KB took 233 and 299 µs through gateways at 3 x 8, and 434 and 479 at 2 x 14. Directly it takes 144 and 156. At 64 bytes the two ways are level. So up to four machines it now goes directly, although that should be slower where bundles are off, as over `tcp`.
+Sennit's own `all_to_all` of 1 KB took 233 and 299 µs through gateways at 3 x 8, and 434 and 479 at 2 x 14. Directly it takes 144 and 156. At 64 bytes the two ways are level. So up to four machines it now goes directly, except over `tcp`, which has no bundles, and [where that was slower](tcp-provider.md#all-to-all).
 `exchange` sends directly anyway, and was not timed.
 
 ## Results

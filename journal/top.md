@@ -37,7 +37,7 @@ On six emulated hosts of a busy machine, `sennit top --once` named the host that
 With 64 ranks on each machine's four cores it named nobody, three times of three, although one of 24 machines slept in every step. One call wakes all ranks of a machine at once, so most read it after more than 250 µs and counted as busy:
 idle machines showed 26 to 30% of waiting. The time that a rank spent in its wait, or in offering its core, no longer counts. They then showed 99 to 100%, and the sleeper had 62 to 75% of the blame against at most 13% for the next.
 
-Three limits remain.
+Three limits remained, which the next section deals with.
 
 - Ranks that wait for each other keep blame that belongs elsewhere. With three hosts of 16, the sleeper had 44% and the next 36%, which is too close for a verdict.
 - A machine with 128 busy loops beside its ranks was named in one view of three, and another machine in one. The job was hardly slower for them.
@@ -46,8 +46,34 @@ Three limits remain.
 The aim of slowing a job by under 1% could not be shown. Ten steps took 16.0, 18.7 and 18.3 s with it, and 16.2, 12.8 and 15.7 without. Forty small steps took 14.2, 12.8, 10.1 and 7.6 s with it, and 9.6, 11.8, 10.0 and 10.6 without.
 So the runs with it were 14% and 6% slower on average, which is within the spread of runs that are alike.
 
-## Still wrong
+## Rings
 
-- Ranks that wait for each other, probably by receives that an all-reduce posts early, form rings that take the blame. With three hosts of 16 ranks on one core, the sleeping host had 44% against 36%, and was not named.
-  A real machine with 128 busy loops beside its 64 ranks was named in one view of three, and another machine in one.
-- Started while a job of 1,536 ranks was still joining, the command had found only 1,313 of them after 19 views.
+At first a sample named one peer, and a ring of waits kept its blame, so that the two ends of a slow link would get it. But a rank of an all-reduce posts the receive from its parent together with those from its children, and ages are counted in milliseconds.
+So a parent and a child often named each other, and took the blame of all below them.
+
+| option | verdict |
+|---|---|
+| Share a ring's blame among the ranks that are not waiting. | Rejected by reasoning. Behind a slow link nearly all ranks wait, so a stray busy one would get it all. |
+| Name several peers, and blame the strongly connected components that have no way out. | Rejected by reasoning. Behind a slow link the whole tree of an all-reduce is one component. |
+| **Name four peers, and say whether a transfer is under way.** | Chosen. Blame then ends only where something takes time, and rings need no rule. A sample grew from 80 to 136 bytes. |
+
+A machine that shares its cores with busy loops then had only 16% against 9%. Its ranks take their samples once they have a core, and by then they have caught up, so that most chains led nowhere.
+Such chains now end at a rank that read its call 10 ms late or more. Without that bound, the lag of any dense machine would outweigh a sleeper that others await only as "any source".
+
+These are the shares of the slow machine and of the highest other one, in the night on emulated hosts of a busy machine. Each is from one view, unless it is a range.
+
+| hosts x ranks | the slow machine | before | now |
+|---|---|---|---|
+| 3 x 16 | sleeps for 20 s | 71%, 23% | 100%, 0% |
+| 4 x 16 | has one rank that sleeps | 44%, 50%: not named | 100%, 0% |
+| 6 x 4 | sleeps for up to 0.2 s in each step | 41%, 16% | 89%, 4% |
+| 6 x 4 | loses 20% of its packets | 19%, 48%: **another was named** | 45%, 19% |
+| 6 x 4 | receives at 20 Mbit/s | 39%, 30%: not named | 43%, 16% |
+| 6 x 4 | shares its core with 24 busy loops | 47%, 34%: not named | 63 to 84%, at most 10%, in four views |
+| 6 x 4 | has a stopped rank | not tried | 83%, 0% |
+| 6 x 4 | does not exist | rank 0's was named, with 32% | nobody was named |
+
+The slow search among ranks that joined late had a plain cause. An exploration made unlisted ranks take a sample, but only the next one fetched it, four rounds later, and it was then dropped as too old. It now makes the rank known.
+
+What is left is a matter of meaning. A rank that sleeps outside the library while nobody needs it still counts as holding itself up, so its machine can be named in a job that has no other cause to show.
+The picture in the manual is the output of such a trial, drawn by `bench/terminal_svg.py`.
