@@ -48,3 +48,13 @@ the failure of an operation that it has asked to cancel. The plug-in could repor
 contexts that it would have to forget on every successful completion, and by calling cancelled a send that may have been delivered.
 
 The plug-in, built against libfabric 1.17, also passes its 97 tests of the API when libfabric 2.6.0 loads it.
+
+## The runtimes on version 0.5
+
+All suites of the manual's table ran again on 7ab461e3, on busy cores, and so did torch's (90 passed, 195 skipped themselves).
+
+- **ADIOS2 did not.** conda-forge's build lacks libfabric, and it was not built from source. With Sennit 0.2 and libfabric 1.17, version 2.12.1 passed all 22 of the SST staging tests that need no MPI.
+- **mpi4py's `test_ulfm`** revokes without `--with-ft`, which `pml/ob1` honours and `pml/cm` ignores. The same three cases fail on libfabric's `tcp`, and all 24 pass on Sennit under `ob1`. That is not the default, since it gives up P1.
+  With `--with-ft ulfm` the 16 cases on intracommunicators pass, and the shrink of an intercommunicator hangs, as it does over `btl tcp`.
+- **Its `test_toplevel`** passes but never opens the plug-in, so `sennit mpirun` says that the job did not run on Sennit, and exits with 1.
+- **Mercury's** blocking `hg_bw_write`, in a debug build that checks every byte, reached the 40 s that the first trial allowed while at its last size. Given longer, and with Mercury mended, it passed in 54 s.

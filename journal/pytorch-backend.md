@@ -36,7 +36,19 @@ The tests in torch's source tree, such as `test_c10d_gloo.py`, are not in its pa
 
 ## Speed
 
-These are the ranges behind [the manual's table](../docs/pytorch.md#speed), in milliseconds for Sennit and for the better gloo. The build had no link-time optimisation, and the machine's other
+These are the ranges behind [the manual's table](../docs/pytorch.md#speed), in milliseconds for Sennit and for the better gloo. The first three columns ran side by side on an otherwise idle machine of 32 cores, with LTO (690928ab).
+The fourth ran beside them, but did not finish in the time allowed. It was measured again on four cores of a busy machine, without LTO and against BBR alone.
+
+| | `clean`, 2 x 1 | `clean`, 4 x 1 | `lossy`, 2 x 1 | `lossy`, 4 x 1 |
+|---|---|---|---|---|
+| all-reduce of 4 KB | 0.22-0.25 / 0.91-1.1 | 0.33-0.34 / 3.6-4.9 | 0.25-0.31 / 1.0-1.5 | 0.47-0.86 / 9.7-10.9 |
+| all-reduce of 1 MB | 1.0-1.2 / 1.3-1.9 | 1.8-2.7 / 3.7-4.2 | 3.3-3.6 / 4.5-5.2 | 5.7-9.5 / 14.0-18.7 |
+| all-reduce of 25 MB | 12.3-17.0 / 15.3-19.9 | 34-45 / 26-38 | 49-51 / 106-138 | 108-133 / 159-184 |
+| the same of float16 | 10.9-16.8 / 29-33 | 35-39 / 54-62 | 46-57 / 132-143 | 110-129 / 161-236 |
+| a training step with 1.6 MB of weights | 5.0-6.2 / 6.7-8.6 | 7.7-9.0 / 16.1-20 | 8.5-11.3 / 14.9-16.5 | 12.5-13.9 / 23-34 |
+| a training step with 25 MB of weights | 52-62 / 52-72 | 82-92 / 76-91 | 70-101 / 148-184 | 143-155 / 187-220 |
+
+Before [lanes](lanes.md), on four cores, the all-reduce of 25 MB had 0.71, 0.97, 1.11 and 1.07 of gloo's speed, with the ranges below. The build had no link-time optimisation, and the machine's other
 cores were overloaded: a step without any communication varied by up to 60% between contenders. Ratios near 1 therefore decide nothing.
 
 | | `clean`, 2 x 1 | `clean`, 4 x 1 | `lossy`, 2 x 1 | `lossy`, 4 x 1 |
@@ -55,3 +67,6 @@ a Python script in front of the command.
 
 The conda build found that Sennit did not compile with fmt 12. The recipe takes libfabric's and PMIx's headers from builds that still include them, since the packages that hold them
 today could not be tried.
+
+The recipe's first run from start to end found that the package could not be installed beside PyTorch. conda-forge ties whatever links fmt to one minor version, which was 12.2 for ours and 12.1 for PyTorch's.
+Pinning ours would last only until either moved, so the recipe compiles fmt in. It then built, and passed its tests with Open MPI, mpi4py and PyTorch 2.14.1.

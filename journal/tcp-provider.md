@@ -47,6 +47,10 @@ The gap that is left under Open MPI 4.1.4 is the price of P1, and not the provid
 so each small one waits for its delivery ACK. Open MPI's own TCP took 0.373 s at 4 x 1, against which the speed is 0.66.
 Open MPI 5 has no `osc/pt2pt`, and the night did not start there on `tcp;ofi_rxm`. It took 0.857 s (0.768-0.879) over `tcp`, and 0.883 s (0.818-0.899) over that MPI's own TCP.
 
+A second such machine gave 0.78 for Open MPI 4 at 4 x 2 again, and 0.99 with buffered sends. Raising `osc_pt2pt_buffer_size` to 128 KiB gained nothing there (0.713 s against 0.712).
+
+`tcp;ofi_rxm` has no recovery to compare with. Eight killed ranks at 4 x 1, on busy cores, cost a median of 0.17 s and at most 0.21 s over `tcp`, and 0.16 s and 0.17 s over `udp` (`bench/run survive --profile no-udp --kinds killed_rank`).
+
 ## All-to-all
 
 When bundles came, `all_to_all` began to go directly among up to four machines. `tcp` has no bundles, so it now keeps to the gateways. The setting `SENNIT_BUNDLES` cannot decide this, since ranks

@@ -77,3 +77,20 @@ The slow search among ranks that joined late had a plain cause. An exploration m
 
 What is left is a matter of meaning. A rank that sleeps outside the library while nobody needs it still counts as holding itself up, so its machine can be named in a job that has no other cause to show.
 The picture in the manual is the output of such a trial, drawn by `bench/terminal_svg.py`.
+
+Among 1,024 ranks on 16 emulated hosts of an idle machine, it named the host that slept for up to 2 s in each step after 3.6 s, in three views of three. That host had 93 to 100% of the blame, and the next at most 1%.
+
+## Cost
+
+Whole runs could not show it: three pairs on an idle machine took 1.55 s (1.38-1.61) alone and 1.59 s (1.42-1.64) watched. So `bench/run top` stops and continues the command every half second beside one long night, and compares neighbouring windows.
+It counts processor time and packets in a night whose ranks only wait, where no work hides them. These are means for a second at 3 x 8, on an idle machine of 32 cores, from 36 pairs of windows in the first row and 8 in the others.
+
+| | alone | watched | difference, with its standard error |
+|---|---|---|---|
+| the night's traffic, MB | 6,893 | 6,936 | +43 ± 37 |
+| a waiting rank's processor time, ms | 6.01 | 6.54 | +0.52 ± 0.19 |
+| its packets, loopback included | 25.5 | 31.2 | +5.7 ± 1.0 |
+| the command's processor time, ms | | 5.3 | |
+
+The watched night was 0.6% faster, which is noise. Two standard errors allow a slowing of at most 0.5%. An earlier count on such a machine, with three pairs of windows of 2 s, gave 1.5 ms and 6.9 packets for each rank.
+A rank reads four calls a second in a job of any size up to 250 machines, and fewer beyond. The cost was not measured among 1,000 ranks.

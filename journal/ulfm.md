@@ -33,4 +33,6 @@ those versions are refused with a message.
 | A rank is killed. | 20 of 20 | 0.11 to 0.32 s |
 | A machine is cut off. | 20 of 20 | 8.53 to 8.63 s |
 
+On 7ab461e3, after bundles and lanes and on busy cores, both rows were 20 of 20 again. The program went on after 0.06 to 0.24 s, and after 8.49 to 8.76 s.
+
 One job that ran for 520 s after the cut finished. Its twin with `mpirun`'s keepalives was ended by `mpirun`.
