@@ -78,8 +78,23 @@ These are medians and ranges of three alternating runs on an idle AMD machine of
 
 Over `direct` another thread pays for the sends, and bundles seem to lose. That was not followed up.
 
+## Turns of 12 to 48 KB
+
+A halo often has several messages for one peer. A single turn of over 12 KB used to make all bundles rest, so that the smaller turns and every delivery ACK went alone: 17 sends in a step of 8 KB at 3 x 8.
+These are gains in per cent by [switches within a run](clean-network.md#method), with standard errors of 1 to 2.5 (fd1d9022 and c359e729). Two figures are for 3 x 8 and 2 x 14.
+
+| | halo, 4 KB | halo, 8 KB | sends to all, 18 KB | night, 3 x 8 |
+|---|---|---|---|---|
+| **Bundles rest only after a turn of over 48 KB** (kept) | -0.2; +19.5 | +14.8; -0.5 | +1.1; -1.5 | +0.1 |
+| Turns of up to 20 KB are bundled | -1.1; -2.3 | +9.2; -2.5 | -10.8; -19.9 | +0.7 |
+| Turns of up to 34 KB | | +23.4; -12.6 | | |
+| Delivery ACKs are bundled even during the rest | | +6.2; +1.5 | | |
+| The ACKs of direct turns wait for each other too | | +10.5; +5.5 | | |
+
+The first changed nothing beyond its error at 1% loss, with up to 300 µs of computing in a step, or for `phases`. The last cost the night at 4 x 2 1.9 ± 0.9.
+
 ## Why not twice as fast
 
 - **Sends to all, 64 B at 2 x 14,** would have to take 108 µs. With buffered sends they take 96, in one send, so most of that is the work and the waiting for 54 operations. Completing on delivery adds 42: a second send, its carrier, and a second wait for the slowest rank.
-- **`MPI_Alltoall` of 64 B** appears to use Bruck's algorithm, whose five rounds have one message each, so there is nothing to bundle. The rival takes 80 µs that way, which is less than posting 54 operations takes. Forcing the direct algorithm was slower.
+- **`MPI_Alltoall` of 64 B** appears to use Bruck's algorithm, whose five rounds have one message each, so there is nothing to bundle. The rival takes 80 µs that way, which is less than posting 54 operations takes. Forcing the direct algorithm was slower. It now goes [in two stages](mpi-all-to-all.md).
 - **At 8 KB** a rank moves 220 KB each way. A bundled byte is copied four more times, twice between cores, which probably costs most of what the saved sends did. No copy was timed.

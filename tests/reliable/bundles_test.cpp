@@ -76,6 +76,12 @@ TEST(Bundles, TheyRestWhileBulkFlows) {
   EXPECT_EQ(overhear(network, 100).size(), 1U);
 }
 
+TEST(Bundles, TheyGoOnBesideTurnsThatAreJustTooLargeForThem) {
+  DenseMachine network(4);
+  ASSERT_TRUE(network.warm_up() && network.scatter(16'000));
+  EXPECT_EQ(overhear(network, 100).size(), 1U);
+}
+
 TEST(Bundles, TheDeliveryAcksOfAnExchangeWaitForEachOtherButNotForLong) {
   struct Case {
     std::uint32_t pending_receives;

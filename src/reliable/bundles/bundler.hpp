@@ -39,7 +39,7 @@ class Bundler {
   /// Call after each turn for bulk. Where that flows, carriers read bundles behind it, and sends are a small part of
   /// the cost. So bundles rest for a while. See journal/bundles.md.
   void sent_bulk(std::size_t bytes, Time now) {
-    if (bytes > kMostTurnBytes) rests_until_ = now + kRestAfterBulk;
+    if (bytes > kLongTurnBytes) rests_until_ = now + kRestAfterBulk;
   }
   /// Whether the session's next turn, with this backlog, may go in a bundle.
   bool suits(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {
@@ -65,6 +65,8 @@ class Bundler {
 
  private:
   static constexpr std::size_t kMostBytes = 128 << 10, kMostTurns = 256;
+  /// Bundles rest after a turn of more bytes than this. Beside shorter ones, sends are still much of the cost.
+  static constexpr std::size_t kLongTurnBytes = 48 << 10;
   static constexpr Duration kRestAfterBulk = std::chrono::milliseconds(2);
   static constexpr std::size_t kStoreBytes = kMostBytes + 4 * kMostTurnBytes;
 
