@@ -56,5 +56,7 @@ All suites of the manual's table ran again on 7ab461e3, on busy cores, and so di
 - **ADIOS2 did not.** conda-forge's build lacks libfabric, and it was not built from source. With Sennit 0.2 and libfabric 1.17, version 2.12.1 passed all 22 of the SST staging tests that need no MPI.
 - **mpi4py's `test_ulfm`** revokes without `--with-ft`, which `pml/ob1` honours and `pml/cm` ignores. The same three cases fail on libfabric's `tcp`, and all 24 pass on Sennit under `ob1`. That is not the default, since it gives up P1.
   With `--with-ft ulfm` the 16 cases on intracommunicators pass, and the shrink of an intercommunicator hangs, as it does over `btl tcp`.
+- **Its `test_spawn`** aborts between two hosts, also over `btl tcp`. In a second run of mpi4py's suites, on 4dfa1f09 and otherwise alike, a daemon of Open MPI died in it, and the command's status was 0.
+  Plain `mpirun` over `btl tcp` also gave 0 when its daemon was killed.
 - **Its `test_toplevel`** passes but never opens the plug-in, so `sennit mpirun` says that the job did not run on Sennit, and exits with 1.
 - **Mercury's** blocking `hg_bw_write`, in a debug build that checks every byte, reached the 40 s that the first trial allowed while at its last size. Given longer, and with Mercury mended, it passed in 54 s.
