@@ -176,7 +176,7 @@ A ring of waits no longer gets blame by itself, so the two ends of each slow lin
 `top_sees_waits_on_one_core` now also demands the slow machine's name. A reviewer who did not write this found the second stricter. The first **covers less**: nothing now demands blame for a slow link on which no transfer is under way.
 
 `Inspection.ListsTheOldestOfManyAndTheLossiestPeerFirst` failed once on overloaded cores, with a receive of before its sleep listed behind a later one. Ages come from a rough clock that stands still while the progress thread gets no core, which is the likely cause.
-The test now inspects once after the sleep, which reads the clock, and also checks that age. That reviewer found all its assertions kept. It **no longer shows** that the progress thread winds that clock by itself.
+The test now inspects once after the sleep, which reads the clock, and also checks that age. That reviewer found all its assertions kept. It **no longer shows** that the progress thread winds that clock by itself. `TheClockOfAgesGoesOnWhenABusyCallerLeaves` was added for that, with a sleep of 1 s where this one had 50 ms.
 
 ## Smaller changes before the release
 
@@ -192,7 +192,9 @@ A reviewer who did not write these read each difference, and found it as strict.
 
 ## Plants and judges on a stalled machine
 
-[checking-release.md](checking-release.md) has the reasons. No limit, seed or workload has changed. Unreviewed.
+[checking-release.md](checking-release.md) has the reasons. No limit, seed or workload has changed.
+A reviewer who did not write these found the plants and the times of pauses as strict: each plant must still be caught under its own promise, and a pause loses only time in which the peer was not stopped.
+The two excuses do **accept histories that were refused**. Those are the ones that 0.4's page on messaging already describes, and two new tests of the judge show that neighbouring histories are still refused.
 
 | test | change |
 |---|---|

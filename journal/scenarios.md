@@ -20,3 +20,8 @@ It ran sixteen cases at a time on four cores, four times as many as ctest allows
 | `bootstrap_answers_pile_up`, with absent endpoints | The launcher grew by 64 MB after 1,080 requests, which is the limit. On idle cores it grew by 46 MB after 270. | Nothing. **The growth may have no bound.** |
 
 In that run one job of `early_halt_hangs_joining_rank` also lasted until its limit of 55 s, which neither the old check nor the new one counts as a failure. Six further jobs took 13 s each. The cause is not known.
+
+## Precompiled headers
+
+CI takes over 20 minutes, and compiles the library six times. So a precompiled header of the standard library and fmt was tried on a dozen files, with gmock or CLI11 where they are used, by g++ and by clang under the sanitizers.
+It saved 22% of the processor time in `src`, and 19 to 26% in the tests. In the commands it cost 4 to 30% more, since many of them do not need CLI11. Most of the time goes to optimizing. That cannot bring CI to 15 minutes, and it would keep ccache from caching, so it was left out.

@@ -23,6 +23,22 @@ TEST(Inspection, AnAgeCountsFromThePostEvenAfterALongSleep) {
   EXPECT_LT(receive.age_ms * 1ms, std::chrono::steady_clock::now() - before + 500ms);
 }
 
+TEST(Inspection, TheClockOfAgesGoesOnWhenABusyCallerLeaves) {
+  const Settings settings = private_settings("udp");
+  Node node(settings), peer(settings);
+  const Peer to = node.peers.insert(peer.endpoint.address());
+  for (int i = 0; i < 100; ++i) {
+    peer.endpoint.receive(kAnyPeer, 1, {}).check();
+    node.finish(node.endpoint.send(to, 1, {}));
+  }
+  node.endpoint.receive(kAnyPeer, 1, {}).check();
+  std::this_thread::sleep_for(1s);
+  node.endpoint.receive(kAnyPeer, 2, {}).check();
+  const Inspection seen = node.endpoint.inspect();
+  EXPECT_EQ(seen.waiting.at(0).what, "receive from any peer, tag 0x1");
+  EXPECT_GE(seen.waiting.at(0).age_ms, seen.waiting.at(1).age_ms + 500);
+}
+
 TEST(Inspection, DoesNotBlameAMissingReceiveForASilentPeer) {
   Node node(private_settings("udp"));
   const Endpoint deaf(node.domain);
