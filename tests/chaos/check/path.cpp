@@ -81,12 +81,16 @@ void Path::find_long_silences(const Spans& observer_frozen) {
   Instant silence = 0, began = 0, last_end = 0;
   for (const auto& [begin, end] : troubled) {
     if (begin - last_end >= kRespite) silence = 0, began = begin;
+    const auto bound_demands_error_at = [&, from = begin] {
+      return observer_frozen.advance(std::max(began + kHarmlessInTurn - kSecond, from), kSecond);
+    };
+    // A long pause that begins only after that moment cannot undo the error.
     for (const auto& [stopped, woke] : observer_frozen) {
-      if (woke - stopped >= kDeadline && stopped < end) began = std::max(began, woke);
+      if (woke - stopped >= kDeadline && stopped < std::min(end, bound_demands_error_at()))
+        began = std::max(began, woke);
     }
-    const Instant harmful_from =
-        std::min(silence >= kHarmless ? begin : observer_frozen.advance(begin, kHarmless - silence),
-                 observer_frozen.advance(std::max(began + kHarmlessInTurn - kSecond, begin), kSecond));
+    const Instant harmful_from = std::min(
+        silence >= kHarmless ? begin : observer_frozen.advance(begin, kHarmless - silence), bound_demands_error_at());
     if (harmful_from <= end) after_silences_.add({harmful_from, troubled.advance(end, kSettling)});
     silence += end - begin - observer_frozen.overlap({begin, end});
     last_end = end;
