@@ -205,3 +205,7 @@ The two excuses do **accept histories that were refused**. Those are the ones th
 | `no-needless-failure` | It has **two more excuses**, both from [messaging.md](../docs/internals/messaging.md). The receive of a claimed message is pending since its claim. While a closed peer's adopted messages wait, a receive may fail with `peer_closed` for 3 s that do not count its process's computing. |
 | `trial` in `trial_test.cpp` | It prints the faults before it removes the record. |
 | The fuzzers' `Conversation` and `Mailslot` | They can have lanes. The older targets read their input as before. |
+
+## A later pause
+
+`Path::find_long_silences` let a pause of 10 s or more take an excuse back, although it began after the error was due. It now counts only pauses that began before. The client of the trial `mpi` also has an all-to-all in each step. Unreviewed.

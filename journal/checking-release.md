@@ -1,0 +1,39 @@
+# Checking the release of 0.5
+
+A language model that wrote none of the library ran [the check](../docs/internals/chaos.md) on fresh seeds, on four cores, and traced what it reported. No run lost data or gave a wrong answer.
+
+## The runs
+
+| commit | run | faults | operations | result |
+|---|---|---|---|---|
+| accb68d2 | 12 trials, seed 125117 | 335 | 2.6 million | [Late errors](late-errors.md) in `workers`. One planted error was missed. |
+| bce97f8d | the load of `EveryPromiseHoldsUnderFaults`, eight times, with stalls of 2 to 3 s | 96 | | No violation. |
+| 06f99ae1 | 13 trials, seed 796993 | 219 | 0.95 million | One false alarm, below. |
+| 06f99ae1 | `mpi`, which now has all-to-alls, seeds 928878 and 928879 | 8 | 43,000 | No violation. |
+| 8f36d629 | a load, seed 81299954, beside builds and trials | 1,000 | 7.0 million | **P4 was broken 51 times,** in three printed episodes. One of those, and a close of over 15 s, fell into stalls of up to 20 s. |
+| 8684c647 | a load, seed 825522399, with no stall over 0.6 s | 1,000 | 9.4 million | **P4 was broken 29 times,** in four printed episodes of up to 13.3 s. One false alarm, below. |
+
+Both loads had `--hosts 8 --per-host 3 --faults 1000 --gap 6 --rate 100 --largest 524288`. In three episodes of the second, the waiter was itself paused.
+**The fourth is not traced:** a waiter's port was cut 1.1 s after a cut of 11 s of its peer's had healed, and its sends had no error for 11.9 s. Nor is one of the first load, where a process of 4 s of age was cut off, and had none for 11.0 s.
+
+The simulator's plainest seeds run at 51 for each second of a core, with or without link-time optimization. About 225,000 fault seeds of seven families had two failures, both with hubs, and neither is traced.
+Seed 1343020783 gave up a peer that had closed and restarted, and in 1343071085 a send outlasted a one-way cut of 12 s. Both fail on accb68d2, and pass on 8f36d629, where they are other runs.
+
+## What was found in the library
+
+- **Two notices in a row lost a job's state.** The ranks of the second machine waited in `recover` for replacements of the first, and were killed with the only copy. A save before anybody leaves is now durable. The wait remains, and has an expected failure.
+- **The late `peer_closed` is no bug.** It shows at will if a peer closes under load, and restarts, while the receiver computes. The peer's unfinished sends keep their places ahead of its adopted injects, and fail the receives that would have had them.
+- **No fuzzer reached the lanes.** `fuzz-lanes` does, and found nothing in 100,000 inputs.
+
+## What was found in the check
+
+- A stall of the machine at the start of `storm` excused the planted failure without a cause. Such plants now lie before the trial.
+- In `bundles`, a node was killed during a pause, and its successor answered before the pause would have ended. The judge called that a false success.
+- A pause of 13 s, a minute after a failure, made that failure seem needless, because the waiter's close had joined all later troubles into one.
+- By reading alone: the receive of a claimed message was taken for a new operation, and a peer counted as paused until its watching thread got a core.
+
+## What a stalled machine can still do to it
+
+- A worker notes only its main thread's waits for a core, and only those of 0.1 s or more. A starved progress thread excuses nothing.
+- The judge expects a session to open within 3 s.
+- Waits for a core stop the clock of P4. So the planted bug `reports-death-late` was missed once, on overloaded cores.
