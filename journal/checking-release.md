@@ -16,7 +16,7 @@ A language model that wrote none of the library ran [the check](../docs/internal
 Both loads had `--hosts 8 --per-host 3 --faults 1000 --gap 6 --rate 100 --largest 524288`. In three episodes of the second, the waiter was itself paused.
 **The fourth is not traced:** a waiter's port was cut 1.1 s after a cut of 11 s of its peer's had healed, and its sends had no error for 11.9 s. Nor is one of the first load, where a process of 4 s of age was cut off, and had none for 11.0 s.
 
-The simulator's plainest seeds run at 51 for each second of a core, with or without link-time optimization. About 225,000 fault seeds of seven families had two failures, both with hubs, and neither is traced.
+The simulator's plainest seeds run at 51 for each second of a core, with or without link-time optimization. About 237,000 fault seeds of seven families had two failures, both with hubs, and neither is traced.
 Seed 1343020783 gave up a peer that had closed and restarted, and in 1343071085 a send outlasted a one-way cut of 12 s. Both fail on accb68d2, and pass on 8f36d629, where they are other runs.
 
 ## What was found in the library
