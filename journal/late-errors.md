@@ -17,6 +17,12 @@ So every question of the real load was logged, with the reason why its time did 
 | Keepalives went to whichever session asked just as one was free. | With 32 simulated hosts, single sessions were reported after 19 and 25 s. | An idle session may take its turn as early as it has waited long, up to 1.8 s. Peers without a session have a ration of their own. |
 | A machine vouched for a dead process up to its death, although nobody could reach it then. | Simulated, a death 6 s into a cut was reported after 13.9 s. | Once a process is seen to have stopped during a silence of its machine, the word for it goes back to 1.2 s after that began. |
 
+The load of 1,000 faults then had 4 late errors, against 338, and 12 needless failures. Each kind was one episode, with a cause of its own. The fixes for both came too late for 0.5.
+
+- **The waiter's own pause counts twice,** as time without questions and as a pause. Simulated, a pause of 3 s gives errors after 12.5 to 13.0 s. With the fix it is time without questions only if none can be sent on waking,
+  so that a starved process cannot give up a peer that it has never asked. A pause and under 1.25 s without questions then share the one margin that P4 leaves.
+- **A successor inherits the silence of its predecessor.** Its hello counts as a lone answer, so a pause of 4.8 s just after it failed the new session. With the fix, a session that takes over no operations gets a whole deadline.
+
 ## What was not chosen
 
 - **Counting the time of a cut against an open question.** After 4.9 s, a rationed session would have two or three tries left. At 1% loss that gives up some of 65,536 live peers.
@@ -24,11 +30,14 @@ So every question of the real load was logged, with the reason why its time did 
 - **Keeping the last silence once for each machine.** It was built. Retries that went to dead ports made a second, short silence, which replaced the first: 2 of 5 seeds were still late. So each process keeps its own.
 - **Taking the word back for any old mark.** A port that seems blocked for a moment has one too. With 30% loss after each of 200 cuts, 262 of 300 runs gave a live peer up, against about 4 in 100 before and now.
   So it is never taken back for a process that has sent the heartbeat, has been behind, or has been seen to run since.
-- **Stopping the deadline for a short overload, in place of beginning it again.** It was built, in the commit that also made drops count less. A real overload shows only now and then, and what lay between added up:
+- **Stopping the deadline for a short overload, in place of beginning it again.** It was built, in commit 4fa7ab3a. A real overload shows only now and then, and what lay between added up:
   the gather of `starved_root_is_given_up` failed in 4 of 12 seeds, against 2 before and now, and `crowded_detour_carries_sessions` in 4 of 16, against 3.
 - **Early turns for every kind of keepalive.** When 999 senders begin together, the early turns are one burst. That starved root then failed in every seed.
 
 ## What remains
+
+With those two fixes, and on shared cores, the same 1,000 faults had no needless failure, but 23 late errors in two episodes, after 10.2 and 11.8 s. In both the waiter's own port was cut, and the peer's machine had other faults.
+They are not traced. Time without questions is the first suspect, since the probes of a process that nobody answers are rationed most.
 
 Idle sessions are still checked in turn. With 16 of them between two of 32 machines, which is the share of a machine that has 512, a turn comes every 1.8 s.
 Where late answers also slowed the retries, 7 of 20 seeds then reported a cut of one pair of ports after 10.0 to 11.2 s. The test, `RationedKeepalives`, has 16 machines.
