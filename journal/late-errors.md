@@ -17,7 +17,7 @@ So every question of the real load was logged, with the reason why its time did 
 | Keepalives went to whichever session asked just as one was free. | With 32 simulated hosts, single sessions were reported after 19 and 25 s. | An idle session may take its turn as early as it has waited long, up to 1.8 s. Peers without a session have a ration of their own. |
 | A machine vouched for a dead process up to its death, although nobody could reach it then. | Simulated, a death 6 s into a cut was reported after 13.9 s. | Once a process is seen to have stopped during a silence of its machine, the word for it goes back to 1.2 s after that began. |
 
-The load of 1,000 faults then had 4 late errors, against 338, and 12 needless failures. Each kind was one episode, with a cause of its own. The fixes for both came too late for 0.5.
+The load of 1,000 faults then had 4 late errors, against 338, and 12 needless failures. Each kind was one episode, with a cause of its own. Both are fixed.
 
 - **The waiter's own pause counts twice,** as time without questions and as a pause. Simulated, a pause of 3 s gives errors after 12.5 to 13.0 s. With the fix it is time without questions only if none can be sent on waking,
   so that a starved process cannot give up a peer that it has never asked. A pause and under 1.25 s without questions then share the one margin that P4 leaves.

@@ -169,11 +169,18 @@ Duration Liveness::time_left_at_most(Time then, Time now) const {
   return std::max(time_left(then, now), unread_ + left);
 }
 
-// A lone answer puts the error off only as far as the promised bound allows.
+// A lone answer puts the error off only as far as the promised bound allows. So do a pause and a little time without
+// questions together, if each alone would.
 Duration Liveness::time_left(PeerIndex peer, Time best, Time now) const {
+  std::optional<Time> silent_since;
+  if (best <= own_proof(peer, now)) {
+    if (const Unconfirmed* lone = unconfirmed(peer)) silent_since = lone->since;
+  } else if (const Hearsay* hearsay = hearsay_.find(peer); hearsay != nullptr && hearsay->limit != 0) {
+    const Time asked = time_of(hearsay->opened_at, now) - longest_unchecked();
+    if (best > asked && best - asked < short_silence_) silent_since = asked;
+  }
   const Duration left = time_left(best, now);
-  const Unconfirmed* lone = unconfirmed(peer);
-  return lone != nullptr && best <= own_proof(peer, now) ? std::min(left, time_left_at_most(lone->since, now)) : left;
+  return silent_since ? std::min(left, time_left_at_most(*silent_since, now)) : left;
 }
 
 // Our own pauses put the error off only as far as the promised bound allows, but a process that has just woken listens
@@ -234,11 +241,14 @@ Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time
   const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent, left < deadline_ / 2}, now);
   const Time next = std::min(jittered(std::max(asked.again, now), now), std::max(asked.at_latest, now));
   if (hearsay.limit == 0 ? has_question || asked.sent : asked.excused) {
-    hearsay.limit = ticks(now - interval() * 5 / 4);  // It may have been asked just after the last check.
+    hearsay.limit = ticks(now - longest_unchecked());  // It may have been asked just after the last check.
     hearsay.opened_at = hearsay.asked_at = ticks(now);
     if (asked.excused) unconfirmed_.erase(peer);
   } else if (hearsay.limit != 0 && asked.at_latest != kNever) {
-    const Duration unasked = now - time_of(hearsay.asked_at, now) - asked.longest_gap;
+    // If only our own pause has held the question up, `time_left` allows for that.
+    const Time asked_at = time_of(hearsay.asked_at, now);
+    const Duration paused = asked.sent ? clock_.stopped_since(asked_at) : Duration::zero();
+    const Duration unasked = now - asked_at - paused - asked.longest_gap;
     if (unasked > Duration::zero()) {
       hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);
       hearsay.asked_at = ticks(now - asked.longest_gap);

@@ -152,6 +152,8 @@ class Liveness {
     bool overtaken = false;  ///< As in `Standing`.
   };
 
+  /// The longest time between two checks of a peer.
+  Duration longest_unchecked() const { return interval() * 5 / 4; }
   const Unconfirmed* unconfirmed(PeerIndex peer) const;
   /// When the peer last showed that it runs, by something that is no proof; or `Time::min()`.
   Time last_sign(PeerIndex peer, const Subject& subject) const;

@@ -60,6 +60,24 @@ TEST(LargeJob, TwoShortCutsFailNothingAt100msRtt) {
 
 TEST(LargeJob, TwoShortCutsFailNothingAt300msRtt) { EXPECT_EQ(failures(300ms, {1s, 10s}), 0); }
 
+TEST(Successor, InheritsNothingOfItsPredecessorsSilence) {
+  Side a{1, "a"}, b{2, "b"}, successor{2, "c"};
+  Wire wire;
+  a.waiting = true;
+  a.send_to(b, 100);
+  wire.run(a, b, 1s);
+  wire.state = [](const Side&, Packet&) { return std::optional<Duration>(); };
+  wire.run(a, b, 6s);
+  wire.state = [](const Side&, Packet&) { return std::optional(kPrompt); };
+  successor.send_to(a, 100);
+  wire.run(a, successor, 1s, [&] { return !a.endings.empty(); });
+  successor.paused = a.waiting = true;
+  wire.run(a, successor, kCut);
+  EXPECT_EQ(a.endings, std::vector{Errc::peer_restarted});
+  wire.run(a, successor, 10s - kCut);
+  EXPECT_EQ(a.endings.size(), 2U);
+}
+
 /// One that waits for a peer on whose machine 8,000 others call, so that only heartbeats keep it in touch.
 struct CrowdedPeer : ::testing::Test {
   CrowdedPeer() {

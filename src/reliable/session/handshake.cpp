@@ -205,6 +205,8 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   ActiveSession& active = adopt(peer, hello, now);
   sessions_.read_clock(peer, hello, now);
   if (!carries_on) active_sessions_.rewind(active, now);
+  // All that waited through the last session's silence has failed, so this one does not inherit it.
+  if (!attempted && !carries_on && !lapsed) liveness_.alive_at(peer, now);
   // An introduction answers nothing, so it proves nothing about the peer or the path.
   if (!hello.introduction) {
     const bool small_answer = attempted && !hellos_.padded_both_ways(peer, hello, now);

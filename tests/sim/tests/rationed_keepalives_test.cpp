@@ -101,6 +101,15 @@ TEST_P(RationedKeepalives, AFirstContactOverACutPairOfPortsFailsWithinTenSeconds
   EXPECT_EQ(failed_at_.size(), 1U);
 }
 
+TEST_P(RationedKeepalives, APauseOfTheWaiterDoesNotPutThatOff) {
+  add_cut(kWaiter, kVictim, 1h);
+  wait_for(kWaiter, kVictim);
+  cluster_.run_for(4s);
+  cluster_[kWaiter].process().pause_until(cluster_.now() + 3s);
+  cluster_.run_for(6s);
+  EXPECT_EQ(failed_at_.size(), 1U);
+}
+
 TEST_P(RationedKeepalives, APeerThatDiesDuringACutThatHealsIsReportedWithinTenSeconds) {
   add_cut(0, kPerHost, 6500ms, 0, kPerHost);
   wait_for(kWaiter, kVictim);
