@@ -53,7 +53,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
       met_queue || (sample.met_common_queue && !is_jitter) || (incast && !sample.queueing_delay);
   auto missing = static_cast<double>(sample.missing);
   if (classifier_.heavy_loss()) missing += hidden_losses(sample, random_loss());
-  suspects_overflow |= classifier_.observe(sample.leading, missing, sample.longest_gap, may_have_met_queue);
+  suspects_overflow |= classifier_.observe(sample.leading, missing, sample.longest_gap, may_have_met_queue, incast);
   misjudged_loss_ = classifier_.take_jump();
   if (misjudged_loss_) cwnd_.restart_slow_start();
   saw_congestion_ = overflowed || sample.ecn_marked;

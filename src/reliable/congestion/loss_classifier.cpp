@@ -29,7 +29,6 @@ void LossClassifier::learn(double arrived, double missing) {
   // The lower bound keeps it out of denormal numbers, which are slow, and the upper one keeps logarithms finite.
   random_loss_ = std::clamp((random_loss_ * weight_ + missing) / packets, 1e-9, kMostLoss);
   weight_ = std::min(packets, std::clamp(kMemoryLosses / random_loss_, kLeastMemory, kMostMemory));
-  look_for_rise(arrived, missing);
 }
 
 void LossClassifier::look_for_rise(double arrived, double missing) {
@@ -46,12 +45,15 @@ void LossClassifier::look_for_rise(double arrived, double missing) {
   recent_packets_ = recent_missing_ = 0;
 }
 
-bool LossClassifier::observe(std::size_t arrived, double missing, std::size_t longest_gap, bool met_queue) {
+bool LossClassifier::observe(std::size_t arrived, double missing, std::size_t longest_gap, bool met_queue,
+                             bool incast) {
   const auto good = static_cast<double>(arrived);
   const bool too_long = too_long_for_chance(longest_gap);
   const bool last_met_queue = good + missing != 0 ? std::exchange(last_met_queue_, met_queue) : met_queue;
   if (!(heavy_loss() ? last_met_queue : met_queue)) {
-    learn(good, too_long ? 1 : missing);
+    const double by_chance = too_long ? 1 : missing;
+    learn(good, by_chance);
+    if (!incast) look_for_rise(good, by_chance);
     return too_long;
   }
   if (missing == 0 && evidence_ == 0) return false;

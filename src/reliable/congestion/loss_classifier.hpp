@@ -11,7 +11,8 @@
 // a queue. See journal/heavy-loss.md.
 //
 // The estimate has a long memory, so a second such test looks for a rise among the packets that met no queue. When it
-// finds one, the estimate jumps to the loss since the rise began.
+// finds one, the estimate jumps to the loss since the rise began. It does not in an incast, whose queue an estimate
+// that is too high would keep full, so that nothing could correct it.
 //
 // Invariant: packets that met a queue never change the estimate of random loss.
 #pragma once
@@ -25,7 +26,7 @@ class LossClassifier {
  public:
   /// Takes in a run in which `arrived` packets came and `missing` did not, at most `longest_gap` of them in a row.
   /// Returns whether the losses show that a queue has overflowed.
-  bool observe(std::size_t arrived, double missing, std::size_t longest_gap, bool met_queue);
+  bool observe(std::size_t arrived, double missing, std::size_t longest_gap, bool met_queue, bool incast = false);
   double random_loss() const { return random_loss_; }
   /// Whether the estimated rate of random loss is above 2%, at which mistaking congestion for it would be costly.
   bool heavy_loss() const { return random_loss_ > kHeavyLoss; }
