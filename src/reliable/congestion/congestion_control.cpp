@@ -15,9 +15,9 @@ constexpr Duration kLongFullQueue = kLongQueue / 10;
 /// The packets that a run has probably lost beyond those that are `missing`. Lone and small packets seldom meet a
 /// queue, so heavy random loss would seem lighter than it is if their losses were counted short.
 double hidden_losses(const CongestionSample& sample, double random_loss) {
-  const double further_in_gap = random_loss / (1 - random_loss);
-  const auto tails = static_cast<double>(sample.repaired_tails);
-  return tails + (tails + static_cast<double>(sample.short_gaps)) * further_in_gap;
+  // A gap that no new data follows is mostly one lone packet.
+  const double further_in_gap = sample.leading != 0 ? random_loss / (1 - random_loss) : 0;
+  return static_cast<double>(sample.repaired_tails) + static_cast<double>(sample.short_gaps) * further_in_gap;
 }
 
 }  // namespace
