@@ -65,3 +65,7 @@ Each row is of runs side by side on four cores, with ten or fourteen busy loops.
 | **all four** | 3.4, 4.2, 4.4 | 9.0, 10.8, 14.1 | 321 | 12 |
 
 Simulated, `incast --size 64k --loss 30` went from between 69 and 79% of goodput to between 75 and 83% on three seeds, and its drops from 1.2% to between 1.7 and 2.2%.
+
+That version overestimated the loss of lone packets, as 43%, and an incast that followed then kept its queue full. With `--senders 7992 --receivers 8 --per-host 8` it dropped 6 to 23%, where it had dropped 3.3%.
+Now only a gap that new data follows counts as more than one packet, and the estimate makes no jump in an incast. That incast gets 88 to 94% and drops 3.5 to 4.9%. The one with a single receiver gets 57 to 79% on four seeds,
+where it had 68 to 84% before all these changes. The switches are in 6bf938f7.

@@ -87,7 +87,7 @@ Two hosts send to a third through a real port of 1 Gbit/s. Cells are Sennit's sh
 | 512 KB | 54; 69, 32 | 46; 66, 56 | 47; 44, 46 |
 | 2 MB | 76; 80, 73, 91 | 76; 79, 85 | 27; 58, 38 |
 
-So a third for each side is missed, as it was before. In a shallow queue BBR ignores the loss that it causes, and starves whatever heeds loss. In a deep one the flow that starts first keeps its lead for longer than these runs.
+So a third for each side is missed, as it was before. In a shallow queue BBR ignores the loss that it causes, and starves whatever heeds loss. In a deep one the flow that starts first keeps its lead for longer than these runs. [fair-shares.md](fair-shares.md) has what was done about it.
 
 ## Seeds and sizes that were not used for tuning
 
@@ -113,3 +113,27 @@ but made 999 senders overwhelm a root that needs 6 ms for a packet. So it asks o
 
 `sennit chaos trials --seed 389891 lossy` found reads and writes that took over 5 s: on a loaded machine in one run of four before the pacer, and in five of six with it. [heavy-loss.md](heavy-loss.md) has the cause.
 The night at 30% loss takes 0.22 to 0.46 s with the pacer, and 0.30 to 0.45 without.
+
+## A second look at the policer
+
+Between real processes it still dropped 4 to 20% over three seconds. The bad runs had a trial that failed because the policer's bucket was still empty, after which the limit was gone for 16 intervals.
+
+| | dropped, per cent |
+|---|---|
+| before | 4, 13, 20, 20 |
+| A limit that has passed a trial gets a second one. Under a limit, an interval ends as soon as it has lost too much. | not measured alone |
+| not kept: and any trial that halves the loss is repeated | 3.3 to 4.1 in six runs, but the dense case fell from 97, 1.1 to 95, 2.2 |
+
+## What was tried for the trunk, the night and late losses
+
+None of these was kept. Their switches are in 38f33003, and each figure is of two to four seeds.
+
+| change | gain | price |
+|---|---|---|
+| A window of under 32 packets is also reduced by the share that was lost, and grows by every byte. A process then has at most two such windows in flight. | The trunk gets **94 to 96, 1.6**. The incast of 64 KB gets 97 on all 16 seeds that were tried. | The bound counts the bytes of senders at all distances, so a few near messages could keep draining a distant transfer. It needs a count for each distance. |
+| The deeper reduction for any window, without that bound | trunk 95 to 97, 2.4 | dense 95 |
+| A grant is repeated without the wait of 5 ms while a queue stands. | The incast of 64 KB gets 97. With the first row, the small night takes 26 ms and not 30. | 192 ranks at 100 Gbit/s fall from 92 to between 59 and 89. Grants are repeated nine times as often. |
+| All timers are tight while a queue stands. | With the first and third rows, the small night takes 24 ms. | Those 192 ranks get 79 to 89. |
+| A reduction of the machine's window tightens the timers of all its processes. | none beyond the noise | |
+
+The slow seeds of the incast of 64 KB lose the end of one of the last grants, which costs 5 ms. The first row probably only moves that overflow to another moment.
