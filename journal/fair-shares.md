@@ -13,13 +13,15 @@ A machine that is alone filled the queue for no gain, and a later flow needs man
 - A limit of half the link's rate needs that rate, which a machine that comes second has never seen. It was not built.
 - **A cut on trial** measures the share itself, and can only lower the window. [`StandingQueue`](../src/reliable/congestion/standing_queue.hpp) does that.
 
-| queue of 2 MB | before | with the first version |
-|---|---|---|
-| before BBR | 92 | 56 |
-| after BBR | 79 | 54 |
-| before CUBIC | 83 | 56 |
-| after CUBIC | 77 | 55 |
+| queue of 2 MB | before | with the first version | now |
+|---|---|---|---|
+| before BBR | 92 | 56 | 57 |
+| after BBR | 79 | 54 | 56 |
+| before CUBIC | 83 | 56 | 55 |
+| after CUBIC | 77 | 55 | **68** |
+| after another job | | | 51 |
 
+The 68 just misses the aim. Presumably the queue that CUBIC already holds is taken for part of the path, so the machine may add as much again before a trial.
 With several other flows the machine's share is under a half, and nothing changes. A first version left the runs that met a short queue out of its count, and so cut deeper than it meant to.
 
 On a second machine, both the old and the new version had 43 to 56% at every size of queue, in the one round of three in which that machine was quiet. Why neither fault showed there was not traced.

@@ -121,8 +121,10 @@ Between real processes it still dropped 4 to 20% over three seconds. The bad run
 | | dropped, per cent |
 |---|---|
 | before | 4, 13, 20, 20 |
-| A limit that has passed a trial gets a second one. Under a limit, an interval ends as soon as it has lost too much. | not measured alone |
+| A limit that has passed a trial gets a second one. Under a limit, an interval ends as soon as it has lost too much. | 3.1, 5.3 and **12.9**, against an aim of 10 |
 | not kept: and any trial that halves the loss is repeated | 3.3 to 4.1 in six runs, but the dense case fell from 97, 1.1 to 95, 2.2 |
+
+On three fresh seeds, the dense case with 4,096 senders then had 97.9 and 0.46, the trunk 94 to 97 and 3.4, the stock case 89.8, and the night of 1,024 took 36.5 to 39.5 ms.
 
 ## What was tried for the trunk, the night and late losses
 
