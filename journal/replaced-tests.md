@@ -208,4 +208,4 @@ The two excuses do **accept histories that were refused**. Those are the ones th
 
 ## A later pause
 
-`Path::find_long_silences` let a pause of 10 s or more take an excuse back, although it began after the error was due. It now counts only pauses that began before. The client of the trial `mpi` also has an all-to-all in each step. Unreviewed.
+`Path::find_long_silences` let a pause of 10 s or more take an excuse back, although it began after the error was due. It now counts only pauses that began before. The client of the trial `mpi` also has an all-to-all in each step. A reviewer who did not write these agrees that a later pause cannot have caused an earlier error, and found that the client only gains a check.
