@@ -38,3 +38,6 @@ A machine whose host was busier gave 1.62, 2.70, 1.58 and 1.11 at 3 x 8, and 1.7
 - **Open MPI could pack each block by itself.** The first version did, and took 53 to 136 µs at 64 B, on other machines of the same kind. The array is now packed in one call.
 - **A byte's extra trip through shared memory would cost as much as its trip through the kernel.** It costs [more](far-cores.md). At 14,000 B the two stages took 688 µs against 795 directly at 3 x 8, but 966 against 830 at 2 x 14.
   So the estimate counts a byte two and a half times, and stops at 8 to 12 KB. It was not checked beyond four machines, where it weighs the stages against Bruck's algorithm.
+
+The memory for its copies was at first a `thread_local` vector. `exit` destroys that before it runs the program's handlers and the destructors of its globals, so an all-to-all in one of those wrote to freed memory.
+Each call now leaves its memory to the next. The scenario `mpi_all_to_all_works_at_exit` shows it.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <climits>
 #include <cstring>
 #include <memory>
@@ -19,7 +20,7 @@ namespace sennit::plugin::open_mpi {
 namespace {
 
 constexpr int kTag = -13;                    ///< MCA_COLL_BASE_TAG_ALLTOALL.
-constexpr std::size_t kMostBytes = 1 << 20;  ///< Of one rank's blocks. A thread keeps about four times that for copies.
+constexpr std::size_t kMostBytes = 1 << 20;  ///< Of one rank's blocks. About four times that is kept for copies.
 constexpr int kFewestRanks = 4;              ///< Two machines of two.
 
 void** selected_pml = nullptr;
@@ -66,15 +67,33 @@ struct Blocks {
   Datatype type;
 };
 
+/// One call's memory for copies, which it leaves to the next. A `thread_local` would be destroyed before the program's
+/// handlers at exit, which may still call MPI.
+class Room {
+ public:
+  Room() = default;
+  Room(const Room&) = delete;
+  Room& operator=(const Room&) = delete;
+  ~Room() { delete left_.exchange(memory_.release()); }
+
+  std::byte* of_at_least(std::size_t bytes) {
+    if (!memory_ || memory_->size() < bytes) memory_ = std::make_unique<Memory>(bytes);
+    return memory_->data();
+  }
+
+ private:
+  using Memory = std::vector<std::byte>;
+  static inline constinit std::atomic<Memory*> left_ = nullptr;
+  std::unique_ptr<Memory> memory_{left_.exchange(nullptr)};
+};
+
 /// One call. After an error it still ends every request that it has made, since those use its memory.
 class TwoStages {
  public:
   TwoStages(void* group, const Forwarders& forwarders, int ranks, std::size_t block_bytes)
       : group_(group), forwarders_(forwarders), ranks_(ranks), block_bytes_(block_bytes) {
-    thread_local std::vector<std::byte> memory;
     const std::size_t own_bytes = ranks * block_bytes, served_bytes = seats_ * served_.size() * block_bytes;
-    memory.resize(std::max(memory.size(), 2 * (own_bytes + served_bytes)));
-    outgoing_ = memory.data();
+    outgoing_ = room_.of_at_least(2 * (own_bytes + served_bytes));
     gathered_ = outgoing_ + own_bytes;
     forwarded_ = gathered_ + served_bytes;
     incoming_ = forwarded_ + served_bytes;
@@ -192,6 +211,7 @@ class TwoStages {
   const int ranks_;
   const std::size_t block_bytes_, seats_ = forwarders_.neighbours().size();
   const Forwarders::Ranks& served_ = forwarders_.served_by(forwarders_.seat());
+  Room room_;
   /// The messages that the first stage sends and receives, and those of the second.
   std::byte *outgoing_, *gathered_, *forwarded_, *incoming_;
   std::vector<Receive> receives_;

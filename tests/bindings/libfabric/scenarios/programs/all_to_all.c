@@ -3,6 +3,7 @@
 //   repeated       makes 500 calls of 8 bytes
 //   paused         does so without end, and rank 1 stops
 //   short          rank 1 gives smaller blocks than the others, and no call may succeed
+//   at_exit        checks all of those in one thread, and again in a handler at exit
 #include <mpi.h>
 #include <pthread.h>
 #include <signal.h>
@@ -55,6 +56,21 @@ static void* check_all(void* group) {
   return NULL;
 }
 
+static int finish(void) {
+  long own = wrong, all = 0;
+  int rank;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Reduce(&own, &all, 1, MPI_LONG, MPI_SUM, 0, MPI_COMM_WORLD);
+  if (rank == 0) printf("%ld wrong\n", all);
+  return MPI_Finalize();
+}
+
+static void check_and_finish(void) {
+  MPI_Comm world = MPI_COMM_WORLD;
+  check_all(&world);
+  finish();
+}
+
 int main(int argc, char** argv) {
   const char* mode = argc > 1 ? argv[1] : "";
   MPI_Comm world = MPI_COMM_WORLD, shuffled, copy;
@@ -71,6 +87,9 @@ int main(int argc, char** argv) {
   } else if (strcmp(mode, "short") == 0) {
     MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
     if (exchange(world, rank == 1 ? 2 : 3, PLAIN, 1) == MPI_SUCCESS) ++wrong;
+  } else if (strcmp(mode, "at_exit") == 0) {
+    check_all(&world);
+    return atexit(check_and_finish);
   } else {
     for (int left_out = 0; left_out < 2; ++left_out) {
       pthread_t thread;
@@ -84,8 +103,5 @@ int main(int argc, char** argv) {
       MPI_Comm_free(&copy);
     }
   }
-  long own = wrong, all = 0;
-  MPI_Reduce(&own, &all, 1, MPI_LONG, MPI_SUM, 0, world);
-  if (rank == 0) printf("%ld wrong\n", all);
-  return MPI_Finalize();
+  return finish();
 }
