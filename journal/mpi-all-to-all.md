@@ -41,3 +41,4 @@ A machine whose host was busier gave 1.62, 2.70, 1.58 and 1.11 at 3 x 8, and 1.7
 
 The memory for its copies was at first a `thread_local` vector. `exit` destroys that before it runs the program's handlers and the destructors of its globals, so an all-to-all in one of those wrote to freed memory.
 Each call now leaves its memory to the next. The scenario `mpi_all_to_all_works_at_exit` shows it.
+The key of the attribute that holds a communicator's machines was made once for the process, but ends with Open MPI's last session. It is now made anew, as `mpi_all_to_all_works_in_second_session` needs.

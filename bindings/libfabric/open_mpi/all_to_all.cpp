@@ -8,6 +8,8 @@
 #include <climits>
 #include <cstring>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <utility>
 
 #include "bindings/libfabric/open_mpi/forwarders.hpp"
@@ -28,16 +30,16 @@ void** selected_pml = nullptr;
 /// The machines of a communicator are found in its first all-to-all, and kept as an attribute.
 class KnownMachines {
  public:
-  KnownMachines() {
-    const auto copy = +[](void*, int, void*, void*, void*, int* is_copied) { return *is_copied = 0; };
-    const auto forget = +[](void*, int, void* value, void*) { return delete static_cast<Forwarders*>(value), 0; };
-    mpi().PMPI_Comm_create_keyval(copy, forget, &key_, nullptr);
+  /// A key ends with Open MPI's last session, after which a program may begin another.
+  void forget_key() {
+    const std::scoped_lock lock(mutex_);
+    key_.reset();
   }
 
   /// Returns an error of MPI's, or sets `found`.
-  int look_up(void* group, int ranks, const Forwarders*& found) const {
+  int look_up(void* group, int ranks, const Forwarders*& found) {
     int is_known = 0, rank = 0;
-    if (const int error = mpi().PMPI_Comm_get_attr(group, key_, static_cast<void*>(&found), &is_known)) return error;
+    if (const int error = mpi().PMPI_Comm_get_attr(group, key(), static_cast<void*>(&found), &is_known)) return error;
     if (is_known != 0) return 0;
     std::array<char, HOST_NAME_MAX + 1> name{};
     gethostname(name.data(), HOST_NAME_MAX);
@@ -49,12 +51,23 @@ class KnownMachines {
     mpi().PMPI_Comm_rank(group, &rank);
     auto forwarders = std::make_unique<Forwarders>(hosts, rank);
     found = forwarders.get();
-    return mpi().PMPI_Comm_set_attr(group, key_, forwarders.release());
+    return mpi().PMPI_Comm_set_attr(group, key(), forwarders.release());
   }
 
  private:
-  int key_ = 0;
+  int key() {
+    const auto copy = +[](void*, int, void*, void*, void*, int* is_copied) { return *is_copied = 0; };
+    const auto forget = +[](void*, int, void* value, void*) { return delete static_cast<Forwarders*>(value), 0; };
+    const std::scoped_lock lock(mutex_);
+    if (!key_) mpi().PMPI_Comm_create_keyval(copy, forget, &key_.emplace(), nullptr);
+    return *key_;
+  }
+
+  std::mutex mutex_;
+  std::optional<int> key_;
 };
+
+constinit KnownMachines known_machines;
 
 /// One of the program's two arrays, which has a block for each rank. Only Open MPI touches it, since it may be a GPU's.
 struct Blocks {
@@ -230,8 +243,7 @@ struct AllToAll {
     const Forwarders* forwarders = nullptr;
     // Under ULFM, and where the user has chosen so, messages do not go through pml/cm.
     if (ranks >= kFewestRanks && block_bytes != 0 && block_bytes <= kMostBytes / ranks && is_repaired(selected_pml)) {
-      static const KnownMachines known;
-      if (const int error = known.look_up(group, ranks, forwarders)) return error;
+      if (const int error = known_machines.look_up(group, ranks, forwarders)) return error;
     }
     if (forwarders == nullptr || !forwarders->pay_for(block_bytes))
       return original(from, from_count, from_type, to, to_count, to_type, group, module);
@@ -251,6 +263,7 @@ void stage_all_to_all(void** selected_table) {
   void* const chooser = find_in_mpi(kName);
   if (chooser == nullptr || selected_table == nullptr) return;
   selected_pml = selected_table;
+  known_machines.forget_key();
   AllToAll::original = reinterpret_cast<decltype(AllToAll::original)>(chooser);
   redirect_import(chooser, kName, reinterpret_cast<void*>(&AllToAll::repaired));
 }

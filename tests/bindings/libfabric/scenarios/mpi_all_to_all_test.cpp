@@ -37,6 +37,12 @@ static const Scenarios kTable{
       lab 2
       passes '^0 wrong' across 60 h0:2,h1:2 -np 4 $program at_exit
     )sh"},
+    {.name = "mpi_all_to_all_works_in_second_session", .versions = {kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile two_sessions
+      passes '^0 wrong' yielding 60 4 $program
+      has 8 '^0 wrong'
+    )sh"},
     {.name = "mpi_all_to_all_notices_silent_forwarder", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
       . "$here/mpi.sh"
       compile all_to_all
