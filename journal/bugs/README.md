@@ -116,10 +116,11 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 399, 364 are fixed and 35 are open.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 400, 384 are fixed, 15 are open, and one is a rule of the interface.
 
 | bug | state |
 |---|---|
+| [survive_misses_hidden_state](survive_misses_hidden_state.md) | **open** |
 | [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | fixed |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |

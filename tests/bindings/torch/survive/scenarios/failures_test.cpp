@@ -61,6 +61,15 @@ static const Scenarios kTable{
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},
+    {.name = "survive_misses_hidden_state",
+     .cases = {"draw_after_commit", "draw_between_loops", "draw_when_resumed", "sampler_without_generator",
+               "loader_seeded_once", "variable_of_train", "attribute_in_string"},
+     .open = "Some programs get other weights after a failure, and no error",
+     .script = R"sh(
+      logged $python $here/hidden_state.py Unseen.test_$1
+      control has 1 '^(OK|FAILED \(failures=[0-9]+\))$'
+      has 1 '^OK$'
+    )sh"},
     {.name = "uneven_commits_are_an_error", .cases = {"collective", "returned"}, .script = R"sh(
       ! OMP_NUM_THREADS=1 logged job 60 -n 3 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must call `state.commit\(\)`.* rank 1 commits where rank 2 has'

@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import nn
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, WeightedRandomSampler
 
 import sennit
 from sennit.torch import State
@@ -378,6 +378,82 @@ class WaysBack(Trials):
 
         self.expect_exact(within_epochs(loader))
         self.expect_exact(within_epochs(lambda state: map(torch.add, loader(state), loader(state))))
+
+
+def validate() -> None:
+    """A loader without a generator draws from the global one as it starts."""
+    list(DataLoader(range(2)))
+
+
+class Unseen(Trials):
+    """The programs of journal/bugs/survive_misses_hidden_state.md."""
+
+    def expect_exact_or_refused(self, train: Code, prepare: Code = id) -> None:
+        try:
+            outcome(train, prepare)
+        except (TypeError, RuntimeError):
+            return
+        self.expect_exact(train, prepare)
+
+    def test_draw_after_commit(self) -> None:
+        def train(state: State) -> None:
+            while state.step < STEPS:
+                step(state, noise())
+                state.commit()
+                validate()
+
+        self.expect_exact_or_refused(train)
+
+    def test_draw_between_loops(self) -> None:
+        def train(state: State) -> None:
+            while state.step < 2:
+                step(state, noise())
+                state.commit()
+            validate()
+            loop(state)
+
+        self.expect_exact_or_refused(train)
+
+    def test_draw_when_resumed(self) -> None:
+        def train(state: State) -> None:
+            if state.step > 0:
+                validate()
+            loop(state)
+
+        self.expect_exact_or_refused(train)
+
+    def test_sampler_without_generator(self) -> None:
+        sampler = WeightedRandomSampler([1] * 99, BATCHES)
+        loader = DataLoader(range(99), sampler=sampler, generator=torch.Generator())
+        self.expect_exact_or_refused(within_epochs(lambda _: loader))
+
+    def test_loader_seeded_once(self) -> None:
+        self.expect_exact_or_refused(
+            within_epochs(lambda state: DataLoader(range(BATCHES), shuffle=True, generator=state.generator)),
+            lambda state: setattr(state, "generator", torch.Generator().manual_seed(0)),
+        )
+
+    def test_variable_of_train(self) -> None:
+        def train(state: State) -> None:
+            scale = 1.0
+            state.model.register_forward_hook(lambda *arguments: arguments[-1] * scale)
+            while state.step < STEPS:
+                step(state)
+                scale /= 2
+                state.commit()
+
+        self.expect_exact_or_refused(train)
+
+    def test_attribute_in_string(self) -> None:
+        def register(state: State) -> None:
+            def hook(*arguments: Any, name: str = "calls") -> Any:
+                setattr(record, name, getattr(record, name) + 1)
+                return arguments[-1] / getattr(record, name)
+
+            record = type("Counts", (), {"calls": 0})()
+            state.model.register_forward_hook(hook)
+
+        self.expect_exact_or_refused(loop, register)
 
 
 with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
