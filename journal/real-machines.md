@@ -301,3 +301,6 @@ after the loss of 5% of its machines, and if not, what keeps the slowest machine
 
 It finished, but had one needless recovery in its first step. That build slept where it should yield, and still flooded a silent server. So the machines were given back, and borrowed once more for the same question with both mended,
 and with that day's changes to liveness: does it now pass with nobody given up, and do the plain night and the slow gather still?
+
+**The third question,** written once that had failed: is the fault in the job's size, or in 64 ranks on one slow core? Half the ranks on those machines have passed, but that halves both. So the same 16,000 ranks run on 250 machines of two cores,
+which is the smallest cluster that tells the two apart.
