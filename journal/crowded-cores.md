@@ -47,7 +47,7 @@ A trace of the scheduler on the crowded core showed how long a thread waits to g
 A waiting caller yields, and as the leader it kept the progress thread out meanwhile. So did the monitor and the collectives' thread, which looked like callers that nap. Now the progress thread stands in for a leader after 250 ms, as it did for a poller, and the library's threads never yield.
 
 **Sleeping in place of yielding lost.** After a yield of over 20 ms, waits slept for 16 times as long. With 128 ranks on a core the median step took 0.89 and 0.99 s, against 0.71 and 0.74 without that and 0.74 and 0.83 before.
-On 250 real machines it took 6.4 s against 5.4. The commit "Keep offering a crowded core" takes it out again.
+On 250 real machines it took 6.4 s against 5.4. It did not end the needless recoveries there either. Commit `852f2413` has that design.
 
 ## Shared memory
 
@@ -58,6 +58,8 @@ On 250 real machines it took 6.4 s against 5.4. The commit "Keep offering a crow
 
 ## What is left
 
+- **[Live ranks are still given up](real-machines.md#two-cores-pass-and-one-does-not) with 64 on a slow core.** The lab's six hosts on one core still had needless recoveries before the handshake was changed, and were not run after that.
+- **An endpoint of another `Fabric`, with the job's key, does not know the job's size.** If it is open while the ranks join, it should ping a slow server as in the second row above. That was not tried.
 - **Waiting is dear.** 64 ranks of the night that only wait took 32% of a core, and 48% with `survive`, before these changes. Each process wakes about 70 times a second, once or more for each peer that it watches.
   Batching those checks would change which peer gets a rationed keepalive, and was not tried so soon before a release.
 - **The kernel can starve one thread.** On the slowest of 250 real machines a progress thread was preempted in a page fault, and ran again 6.1 s later. That trace may have lost events. To its peers such a process is paused.

@@ -241,8 +241,8 @@ a silent machine, the slow gather, a power cut under a durable checkpoint, and `
 **The second question,** written once those had passed: does a night of 16,000 ranks on 250 machines, and the slow gather, finish with nobody given up, and survive the loss of 5% of the machines at once?
 One machine cannot hold so many processes, and the simulator charges nothing for a shared core. Each machine has one core, which is the least that there is.
 
-[docs/real-machines.md](../docs/real-machines.md) has the tables. The nights, the killed ranks, the first gather and the first silent machine on 24 machines are of `b2950f31` with the first commit of bundles.
-All else is of `52abc984`, which has lanes, with bundles as they were before they stopped during bulk, and with the mend of `sennit top`. Nothing later has run on real machines.
+[docs/real-machines.md](../docs/real-machines.md) has the tables for 24 machines. The nights, the killed ranks, the first gather and the first silent machine on 24 machines are of `b2950f31` with the first commit of bundles.
+All else is of `52abc984`, which has lanes, with bundles as they were before they stopped during bulk, and with the mend of `sennit top`. The manual's runs on 250 machines are [later ones](#the-fifth-version-again), of `c9c7e4ac`.
 
 ### The first question: they hold
 
@@ -259,7 +259,7 @@ Nobody was given up wrongly on 24 machines, and no byte was wrong.
 
 ### The second question: the plain night does, and the surviving one does not
 
-The plain night of 16,000 ranks finished at the first attempt, and was run once. Rank 0's sockets overflowed 20,509 times, and all others' 5 times. The surviving night failed in three ways in three attempts.
+The plain night of 16,000 ranks finished at the first attempt, in 81 s with a median step of 5.6 s, and was run once. Rank 0's sockets overflowed 20,509 times, and all others' 5 times. The surviving night failed in three ways in three attempts.
 
 1. **Needless recoveries.** It recovered from both losses of 13 machines, and only their ranks were written off. But 13.5 to 13.8 s after each, the epoch ended again with nobody lost, and after two minutes the night was still going on from step 0.
    No monitor suspected anybody, so an operation of the night itself had failed. The second time, three machines said that one restarted rank had never answered. The first time, no log said anything.
@@ -267,7 +267,7 @@ The plain night of 16,000 ranks finished at the first attempt, and was run once.
 3. **The same again never joined.** The first machine had 100 to 300 runnable threads and lost a quarter of its core to other guests. Its sockets dropped about 2.6 million packets, and ranks gave the bootstrap server up, even those beside it.
    On three other machines the contact point's thread took 33 to 47% of the core meanwhile: each waiting rank inquires there ten times a second, and it spins in between.
 
-The cause is not proven. All three look like processes that wait seconds for the one core, which `survive` loads further. With 32 ranks on each of the same machines the night went through both faults with no needless recovery.
+The cause is not proven. All three look like processes that wait seconds for the one core, which `survive` loads further. With 32 ranks on each of the same machines the night went through both faults with no needless recovery, at costs of 12.4 and 29.3 s.
 Its median step there was 3.6 s, where 0.3's plain night had 1.9 on other machines; the versions did not take turns. Machines with more cores were not tried at this size, and neither were 1,000 machines.
 
 **The slow gather of 16,000 finished** in 285 s, in one run of one step, and gave nobody up. In the first half of that the root took in 2.9 GB and matched only 1,011 messages, since [it reads most of them twice](starved-gather.md).
@@ -299,8 +299,46 @@ The figures for one process with many peers were measured again too, and are wor
 But that job has 384 ranks, so it has none of the work that grows with the job, no crowd at the bootstrap server, and no tunnel. Does the surviving night of 16,000 ranks now finish, with no fault and
 after the loss of 5% of its machines, and if not, what keeps the slowest machine busy? It failed only with 250 machines of one core, so that is the smallest cluster for it.
 
-It finished, but had one needless recovery in its first step. That build slept where it should yield, and still flooded a silent server. So the machines were given back, and borrowed once more for the same question with both mended,
+It finished, but had one needless recovery in its first step. That build slept in place of yielding, which was slower, and still flooded a silent server. So the machines were given back, and borrowed once more for the same question with both changed,
 and with that day's changes to liveness: does it now pass with nobody given up, and do the plain night and the slow gather still?
 
 **The third question,** written once that had failed: is the fault in the job's size, or in 64 ranks on one slow core? Half the ranks on those machines have passed, but that halves both. So the same 16,000 ranks run on 250 machines of two cores,
 which is the smallest cluster that tells the two apart.
+
+### Two cores pass, and one does not
+
+All runs have 250 machines of 64 ranks, and builds without link-time optimisation. Every run that finished had `wrong` 0. [The logs](results/real-machines/surviving-night-0.5.txt) and [the results](results/real-machines/runs-0.5.jsonl) are kept.
+The faults were the same each time: 13 machines lose power after 35 s, and 13 others are cut off from 95 to 110 s. The night had 14 steps on one core, and 30 on two so that it lasted for both faults.
+
+| machines | build | run | outcome |
+|---|---|---|---|
+| one core, first set | as `6b7442e7`, without that day's changes to the machine link | surviving, with faults | It finished in 223 s. Ranks on two machines were given up in the first step. The cut ended before anybody was written off. |
+| | | surviving, one step, twice | Both finished, with steps of 13.5 and 14.8 s. |
+| one core, second set | `06f99ae1` | surviving, with faults | It was still in step 0 after 280 s and eight recoveries. One live rank was written off. |
+| | | the same without faults, three steps, with a peer timeout of 30 s | It finished with no recovery. |
+| | | plain | Two runs of four gave up a live rank. |
+| | the same, but sleeping in place of yielding | surviving, three times | Each had two needless recoveries in 75 s. |
+| | the same without the changes to the machine link | surviving; plain | Two needless recoveries in 70 s; one run of three failed. |
+| | `accb68d2` | surviving; plain | A live rank was written off; one run of three did not join. |
+| | `c9c7e4ac` | the slow gather | It had not ended after 430 s, but two machines vanished meanwhile. |
+| two cores | `c9c7e4ac` | surviving, with faults | It finished in 122 s, with one recovery for each fault. Only the ranks of those machines were replaced. |
+| | | plain; the slow gather | They took 25 and 129 s, and gave nobody up. |
+
+**So the fault is the crowding, and not the size.** It is not mended. What differed between the two sets of one-core machines is not known, but every build failed on the second, so the first success does not show that the changes help there.
+Nearly all who were given up were in the first step of an epoch, which opens all sessions and takes 10 to 15 s. Machine 115 was among the two busiest of the first set and the busiest in several runs on the second, and its rank 7367 was given up on both.
+That points to the night's own plan, and was not followed up. On that machine a progress thread waited 4.3 s for the core after running for 21 ms.
+
+**The collapse of the join is explained.** On the second set it came in three joins of six with the old code, of which two were of a gather program that was stale by mistake. One was watched: 6,000 ports sent the server up to 30,000 packets a second,
+and the tunnel took 84% of its core. With [retries paced by the job's size](crowded-cores.md#a-slow-server-was-flooded) none of 14 joins there collapsed.
+
+1,000 machines were not tried. The night had passed only at the end, when neither the time nor the budget that was left would have covered a start of 40 minutes.
+`sennit chaos` last ran on real machines with version 0.3, and found no violation in 94 million operations on 320 of them.
+
+### Simulated again
+
+The figures in [docs/scale.md](../docs/scale.md) are of `06f99ae1`, which precedes the last changes to congestion control and liveness. The ranges for 64 KB at 30% loss, and for the link in mid-network, were measured with those changes to congestion control.
+The other ranges are older, and one new run fell within each. The figures of `sennit sim hub` are older too, and were not run again.
+
+- Joining 65,536 still takes 0.73 s, and the gather at the slowest root 11.3 s, where it took 10.9 the day before and 7.8 in 0.4. Neither cause was looked for.
+- 100,000 peers still take 61.7 MiB. With 30,000 this version takes 29.7 MiB and `06e6643e` takes 28.4, while the exchange lasts 0.2 s against 4.9. So the growth comes at larger sizes, perhaps where the peers outnumber the 32,768 receives that can be posted.
+- At 30% loss, one run of the incast to eight receivers dropped 9.9% of its packets, where the day before it had dropped 2.9%. Its goodput was the same.
