@@ -67,6 +67,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [second-version-speed.md](second-version-speed.md): version 0.2 against 0.1 and the baselines, with every run.
 - [third-version-speed.md](third-version-speed.md): version 0.3 against its targets and both earlier versions, and where bulk loses.
 - [costs-of-0.4.md](costs-of-0.4.md): what the fixes of version 0.4 cost.
+- [release-0.5.md](release-0.5.md): the release's figures, against 06e6643e and the first version.
 - [speed-of-0.5.md](speed-of-0.5.md): version 0.5 against 06e6643e and the baselines, with every run and the aims that it misses.
 - [bugs/](bugs/README.md): a page for each bug that was found in version 0.3 or in its fixes.
 
