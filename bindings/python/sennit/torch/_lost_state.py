@@ -9,7 +9,7 @@ from typing import Any
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils.data import DataLoader, RandomSampler
+from torch.utils.data import DataLoader, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
 
 from ._generators import differ, global_states
 from ._hook_variables import variables_of
@@ -22,6 +22,20 @@ its own, and seed that before each epoch:
 
     loader = DataLoader(..., generator=torch.Generator())
     loader.generator.manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
+
+_SAMPLER = """this commit lies within an epoch of a DataLoader whose {0} has drawn from torch's global generator. \
+After a failure it would draw again, which changes the order of the samples. Give it and the loader a generator, and \
+seed that before each epoch:
+
+    sampler = {0}(..., generator=torch.Generator())
+    loader = DataLoader(..., sampler=sampler, generator=sampler.generator)
+    loader.generator.manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
+
+_UNSEEDED = """this commit lies within an epoch of a DataLoader whose generator, or its sampler's, was not seeded \
+for that epoch. After a failure it would give another order of the samples or other random numbers, even if `State` \
+holds it. Seed it just before each epoch:
+
+    generator.manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
 
 _PERSISTENT = """a DataLoader's persistent workers are seeded only once, so after a failure they would change the \
 order of the samples or later random numbers. Leave `persistent_workers` out."""
@@ -51,12 +65,17 @@ class _WorkerDraws:
         return batch
 
 
-class _Epoch:
-    """A new iterator of a loader. After a failure it is made again, and draws its seeds again."""
+def _random_sampler_of(loader: Any) -> Any:
+    samplers = loader.sampler, *(getattr(each, "sampler", None) for each in (loader.sampler, loader.batch_sampler))
+    kinds = RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+    return next((each for each in samplers if isinstance(each, kinds)), None)
 
-    def __init__(self, loader: Any) -> None:
-        self._is_persistent, self._is_global = loader.persistent_workers, loader.generator is None
-        self._is_shuffled = isinstance(loader.sampler, RandomSampler)
+
+class _Epoch:
+    """A new iterator of a loader. After a failure it is made again, and draws other seeds, as the `refusal` says."""
+
+    def __init__(self, loader: Any, refusal: str, changes_order: bool) -> None:
+        self._refusal, self._changes_order, self._is_global = refusal, changes_order, loader.generator is None
         self._workers = _WorkerDraws(loader) if loader.num_workers else None
         self._left = torch.empty(0)  # The state in which it left the global generator.
 
@@ -72,8 +91,8 @@ class _Epoch:
     def check(self) -> None:
         """A second draw is harmless if nothing depends on the seeds, and nothing else has used that generator."""
         is_shared = self._is_global and not torch.equal(self._left, torch.get_rng_state())
-        if is_shared or self._is_shuffled or (self._workers is not None and self._workers.seen.item()):
-            raise RuntimeError(_PERSISTENT if self._is_persistent else _LOADER)
+        if is_shared or self._changes_order or (self._workers is not None and self._workers.seen.item()):
+            raise RuntimeError(self._refusal)
 
 
 class LostState:
@@ -82,6 +101,7 @@ class LostState:
     def __init__(self, is_committed: Callable[[Any], bool]) -> None:
         self._is_committed = is_committed
         self._epochs: weakref.WeakKeyDictionary[Any, _Epoch] = weakref.WeakKeyDictionary()  # By their iterators.
+        self._seeded: list[torch.Generator] = []  # Those that an epoch since the last commit found just seeded.
         self._hooks: list[tuple[Any, Any]] = []  # Each hook and its state, with their mark when it was registered.
 
     @contextlib.contextmanager
@@ -89,9 +109,9 @@ class LostState:
         iterate, register = DataLoader.__iter__, vars(DistributedDataParallel)["register_comm_hook"]
 
         def note_epoch(loader: Any) -> Any:
-            if loader.generator is not None and not loader.persistent_workers:
+            if (epoch := self._unrepeatable_epoch(loader)) is None:
                 return iterate(loader)
-            iterator = (epoch := _Epoch(loader)).begin(loader, iterate)
+            iterator = epoch.begin(loader, iterate)
             self._epochs.setdefault(iterator, epoch)  # Persistent workers keep their first iterator.
             return iterator
 
@@ -108,6 +128,30 @@ class LostState:
             epoch.check()
         if any(self._mark_of(hook) != mark for hook, mark in self._hooks):
             raise TypeError(_HOOK)
+        self._seeded.clear()
+
+    def _unrepeatable_epoch(self, loader: Any) -> _Epoch | None:
+        sampler = _random_sampler_of(loader)
+        generator = getattr(sampler, "generator", None)
+        changes_order = sampler is not None and not self._is_seeded(generator)
+        if loader.persistent_workers:
+            return _Epoch(loader, _PERSISTENT, changes_order=sampler is not None)
+        if changes_order and generator is None and (loader.generator is not None or type(sampler) is not RandomSampler):
+            return _Epoch(loader, _SAMPLER.format(type(sampler).__name__), changes_order)
+        if changes_order or not self._is_seeded(loader.generator):
+            return _Epoch(loader, _LOADER if loader.generator is None else _UNSEEDED, changes_order)
+        return None
+
+    def _is_seeded(self, generator: torch.Generator | None) -> bool:
+        """Several loaders may start from one seeding."""
+        if generator is None:
+            return False
+        if generator not in self._seeded:
+            fresh = torch.Generator(generator.device).manual_seed(generator.initial_seed())
+            if not torch.equal(generator.get_state(), fresh.get_state()):
+                return False
+            self._seeded.append(generator)
+        return True
 
     def _mark_of(self, roots: tuple[Any, Any]) -> list[Any]:
         """Stands for all that a state and its hook reach, but for what commits restore."""

@@ -57,13 +57,13 @@ static const Scenarios kTable{
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
-     .cases = {"StatefulHooks", "WaysBack"},
+     .cases = {"StatefulHooks", "WaysBack", "Samplers"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},
     {.name = "survive_misses_hidden_state",
-     .cases = {"draw_after_commit", "draw_between_loops", "draw_when_resumed", "sampler_without_generator",
-               "loader_seeded_once", "variable_of_train", "attribute_in_string"},
+     .cases = {"draw_after_commit", "draw_between_loops", "draw_when_resumed", "variable_of_train",
+               "attribute_in_string"},
      .open = "Some programs get other weights after a failure, and no error",
      .script = R"sh(
       logged $python $here/hidden_state.py Unseen.test_$1

@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import nn
-from torch.utils.data import DataLoader, WeightedRandomSampler
+from torch.utils.data import BatchSampler, DataLoader, SubsetRandomSampler, WeightedRandomSampler
 
 import sennit
 from sennit.torch import State
@@ -380,6 +380,32 @@ class WaysBack(Trials):
         self.expect_exact(within_epochs(lambda state: map(torch.add, loader(state), loader(state))))
 
 
+class Samplers(Trials):
+    def test_one_without_a_generator_is_refused(self) -> None:
+        for sampler in WeightedRandomSampler([1] * 99, BATCHES), SubsetRandomSampler(range(BATCHES)):
+            for generator in None, torch.Generator():
+                for way in {"sampler": sampler}, {"batch_sampler": BatchSampler(sampler, 1, False)}:
+                    loader = DataLoader(range(99), generator=generator, **way)
+                    with self.assertRaisesRegex(RuntimeError, f"whose {type(sampler).__name__} has drawn"):
+                        outcome(within_epochs(lambda _, loader=loader: loader), id)
+
+    def test_one_that_is_seeded_once_is_refused(self) -> None:
+        with self.assertRaisesRegex(RuntimeError, "was not seeded for that epoch"):
+            outcome(
+                within_epochs(lambda state: DataLoader(range(BATCHES), shuffle=True, generator=state.generator)),
+                lambda state: setattr(state, "generator", torch.Generator().manual_seed(0)),
+            )
+
+    def test_two_loaders_may_share_one_seeding(self) -> None:
+        def batches(state: State) -> Any:
+            generator = torch.Generator().manual_seed(state.step // BATCHES)
+            sampler = WeightedRandomSampler([1] * 99, BATCHES, generator=generator)
+            weighted = DataLoader(range(99), sampler=sampler, generator=generator)
+            return map(torch.add, weighted, DataLoader(range(BATCHES), shuffle=True, generator=generator))
+
+        self.expect_exact(within_epochs(batches))
+
+
 def validate() -> None:
     """A loader without a generator draws from the global one as it starts."""
     list(DataLoader(range(2)))
@@ -421,17 +447,6 @@ class Unseen(Trials):
             loop(state)
 
         self.expect_exact_or_refused(train)
-
-    def test_sampler_without_generator(self) -> None:
-        sampler = WeightedRandomSampler([1] * 99, BATCHES)
-        loader = DataLoader(range(99), sampler=sampler, generator=torch.Generator())
-        self.expect_exact_or_refused(within_epochs(lambda _: loader))
-
-    def test_loader_seeded_once(self) -> None:
-        self.expect_exact_or_refused(
-            within_epochs(lambda state: DataLoader(range(BATCHES), shuffle=True, generator=state.generator)),
-            lambda state: setattr(state, "generator", torch.Generator().manual_seed(0)),
-        )
 
     def test_variable_of_train(self) -> None:
         def train(state: State) -> None:
