@@ -28,10 +28,10 @@ The rest of the journal keeps the words of its time. These tables translate them
 |---|---|
 | `reliable/commons` | `reliable/shared_state` |
 | `reliable/weather` | `reliable/loss/network_estimates` |
-| `reliable/greeter` | `reliable/session/handshake` |
+| `reliable/greeter` | `reliable/lifecycle/handshake` |
 | `reliable/link` | `reliable/session/active_session` |
 | `reliable/links` | `reliable/session/active_sessions` |
-| `reliable/warden` | `reliable/session/session_timers` |
+| `reliable/warden` | `reliable/lifecycle/session_timers` |
 | `reliable/silence` | `reliable/session/last_outage` |
 | `reliable/round_trip` | `reliable/loss/rtt_estimator` |
 | `reliable/loss_recovery` | `reliable/loss/loss_detector` |

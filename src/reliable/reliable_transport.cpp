@@ -4,11 +4,11 @@
 #include <utility>
 
 #include "base/earliest.hpp"
+#include "reliable/lifecycle/session_starter.hpp"
+#include "reliable/lifecycle/session_timers.hpp"
 #include "reliable/path_client.hpp"
 #include "reliable/receive/lane_input.hpp"
 #include "reliable/send/tx_scheduler.hpp"
-#include "reliable/session/session_starter.hpp"
-#include "reliable/session/session_timers.hpp"
 
 namespace sennit::reliable {
 namespace {

@@ -1,5 +1,5 @@
 // The word of an endpoint's own machine that the endpoint is gone, signed with the job's key. A witness says it
-// (fabric/witness.hpp), and reliable/session/exit_proofs.hpp decides what it ends.
+// (fabric/witness.hpp), and reliable/lifecycle/exit_proofs.hpp decides what it ends.
 #pragma once
 
 #include <array>

@@ -3,7 +3,7 @@
 // If the peer keeps answering that the same bytes are missing, however often they are sent again, the session's packets
 // shrink: to the path's MTU if the kernel knows it, else to 1,200 bytes and then to the least that a provider must
 // carry. After half a minute they grow back, as far as mtu_cache.hpp allows. A path that does not carry even the
-// least size fails the session, through the padded keepalives of session/proof_of_life.hpp.
+// least size fails the session, through the padded keepalives of lifecycle/proof_of_life.hpp.
 #pragma once
 
 #include <algorithm>

@@ -2,10 +2,10 @@
 
 #include <optional>
 
+#include "reliable/lifecycle/exit_proofs.hpp"
+#include "reliable/lifecycle/handshake.hpp"
 #include "reliable/link_client.hpp"
 #include "reliable/receive/packet_input.hpp"
-#include "reliable/session/exit_proofs.hpp"
-#include "reliable/session/handshake.hpp"
 
 namespace sennit::reliable {
 

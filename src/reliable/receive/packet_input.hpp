@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "reliable/congestion/congestion_monitor.hpp"
+#include "reliable/lifecycle/hello_sender.hpp"
 #include "reliable/receive/inspection.hpp"
 #include "reliable/send/sent_records.hpp"
 #include "reliable/session/active_sessions.hpp"
-#include "reliable/session/hello_sender.hpp"
 
 namespace sennit::reliable {
 

@@ -7,8 +7,8 @@
 // after it has a later timestamp. Loss detection relies on both.
 #pragma once
 
+#include "reliable/lifecycle/proof_of_life.hpp"
 #include "reliable/send/sent_records.hpp"
-#include "reliable/session/proof_of_life.hpp"
 #include "reliable/tracer.hpp"
 
 namespace sennit::reliable {

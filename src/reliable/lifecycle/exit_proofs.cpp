@@ -1,4 +1,4 @@
-#include "reliable/session/exit_proofs.hpp"
+#include "reliable/lifecycle/exit_proofs.hpp"
 
 #include "base/library_epoch.hpp"
 #include "base/try_allocating.hpp"

@@ -1,4 +1,4 @@
-#include "reliable/session/session_timers.hpp"
+#include "reliable/lifecycle/session_timers.hpp"
 
 #include "base/assert.hpp"
 

@@ -1,4 +1,4 @@
-#include "reliable/session/hello_sender.hpp"
+#include "reliable/lifecycle/hello_sender.hpp"
 
 namespace sennit::reliable {
 namespace {

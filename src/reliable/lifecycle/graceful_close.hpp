@@ -9,9 +9,9 @@
 
 #include <vector>
 
+#include "reliable/lifecycle/keepalive.hpp"
 #include "reliable/send/transmitter.hpp"
 #include "reliable/session/active_sessions.hpp"
-#include "reliable/session/keepalive.hpp"
 
 namespace sennit::reliable {
 

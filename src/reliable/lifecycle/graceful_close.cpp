@@ -1,4 +1,4 @@
-#include "reliable/session/graceful_close.hpp"
+#include "reliable/lifecycle/graceful_close.hpp"
 
 #include <utility>
 

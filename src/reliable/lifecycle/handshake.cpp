@@ -1,4 +1,4 @@
-#include "reliable/session/handshake.hpp"
+#include "reliable/lifecycle/handshake.hpp"
 
 #include "base/assert.hpp"
 #include "base/library_epoch.hpp"

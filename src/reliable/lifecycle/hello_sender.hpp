@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/rate_limit.hpp"
-#include "reliable/session/proof_of_life.hpp"
+#include "reliable/lifecycle/proof_of_life.hpp"
 
 namespace sennit::reliable {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "reliable/lifecycle/hello_sender.hpp"
+#include "reliable/lifecycle/teardown.hpp"
 #include "reliable/session/active_sessions.hpp"
-#include "reliable/session/hello_sender.hpp"
-#include "reliable/session/teardown.hpp"
 
 namespace sennit::reliable {
 

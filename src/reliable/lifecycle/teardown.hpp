@@ -3,9 +3,9 @@
 // Invariant: the client hears that a session has ended before it gets back the payloads that were in flight in it.
 #pragma once
 
+#include "reliable/lifecycle/hello_sender.hpp"
 #include "reliable/send/transmitter.hpp"
 #include "reliable/session/active_sessions.hpp"
-#include "reliable/session/hello_sender.hpp"
 
 namespace sennit::reliable {
 

@@ -1,4 +1,4 @@
-#include "reliable/session/session_starter.hpp"
+#include "reliable/lifecycle/session_starter.hpp"
 
 namespace sennit::reliable {
 

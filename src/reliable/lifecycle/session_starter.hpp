@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "reliable/session/graceful_close.hpp"
-#include "reliable/session/handshake.hpp"
+#include "reliable/lifecycle/graceful_close.hpp"
+#include "reliable/lifecycle/handshake.hpp"
 
 namespace sennit::reliable {
 

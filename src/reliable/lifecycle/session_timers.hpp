@@ -4,10 +4,10 @@
 // The one exception is a FIN, of which there is a fixed number.
 #pragma once
 
+#include "reliable/lifecycle/graceful_close.hpp"
+#include "reliable/lifecycle/handshake.hpp"
 #include "reliable/loss/black_holes.hpp"
 #include "reliable/session/active_sessions.hpp"
-#include "reliable/session/graceful_close.hpp"
-#include "reliable/session/handshake.hpp"
 
 namespace sennit::reliable {
 

@@ -1,4 +1,4 @@
-#include "reliable/session/keepalive.hpp"
+#include "reliable/lifecycle/keepalive.hpp"
 
 namespace sennit::reliable {
 namespace {

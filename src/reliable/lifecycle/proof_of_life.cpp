@@ -1,4 +1,4 @@
-#include "reliable/session/proof_of_life.hpp"
+#include "reliable/lifecycle/proof_of_life.hpp"
 
 namespace sennit::reliable {
 namespace {

@@ -4,9 +4,9 @@
 // have none, or the peer stays silent, its machine is asked over the machine link.
 #pragma once
 
+#include "reliable/lifecycle/exit_proofs.hpp"
+#include "reliable/lifecycle/hello_sender.hpp"
 #include "reliable/session/active_sessions.hpp"
-#include "reliable/session/exit_proofs.hpp"
-#include "reliable/session/hello_sender.hpp"
 
 namespace sennit::reliable {
 

@@ -1,4 +1,4 @@
-#include "reliable/session/teardown.hpp"
+#include "reliable/lifecycle/teardown.hpp"
 
 namespace sennit::reliable {
 
