@@ -59,12 +59,18 @@ Pace::Admission Pace::admit_keepalive(const Address& peer, const Request& reques
   const bool is_spot_check = need == Need::spot_check;
   const std::uint32_t crowd = peer.ip != own_.ip ? crowd_of(machine) : 1;
   const Duration for_queue = std::min(kQueuesInGap * queueing_delay, interval());
-  Duration gap = paced(std::max(kKeepaliveGapPerMachine * crowd, for_queue), machine);
+  Duration gap = std::max(kKeepaliveGapPerMachine * crowd, for_queue);
+  if (need == Need::loss) gap = std::min(gap, gap_for_loss(machine));
+  // A deadline stands still while its question is held back. One or two late heartbeats are no reason for that: they
+  // may be the last that come, and their wait would then stand for good.
+  const bool is_repeat = need == Need::doubt || need == Need::loss;
+  const bool may_be_stragglers = machine.late_in_a_row != 0 && machine.late_in_a_row < kLateInOverload;
+  if (!is_repeat || !may_be_stragglers) gap = paced(gap, machine);
   if (is_spot_check) gap += gap * crowd / kMachinesThatHalveSpotChecks;
   // So about one at a time waits for a process that the whole crowd asks, however little of a core that has.
   if (is_spot_check || need == Need::grant)
     gap = std::max(gap, std::min(std::min(machine.keepalive_wait.get(), kSlowestKeepaliveGap) * crowd, timeout_));
-  if (need == Need::loss) gap = std::min(gap, retry_gap(machine, urgent));
+  if (need == Need::loss && urgent) gap = std::min(gap, fastest());
   SharedTime& turn = machine.keepalive_turns.at(static_cast<std::size_t>(need == Need::loss ? Need::doubt : need));
   // A session may take a turn as early as it has waited long, which orders them without a queue and at the same rate.
   const Duration early = std::min(waited, 3 * interval());

@@ -119,6 +119,21 @@ TEST_P(RationedKeepalives, APeerThatDiesDuringACutThatHealsIsReportedWithinTenSe
   EXPECT_EQ(failed_at_.size(), 1U);
 }
 
+// The late heartbeat looks like a queue, which makes keepalives rare, and no other comes to correct that.
+TEST_P(RationedKeepalives, ASendFailsWithinTenSecondsAlthoughTheLastHeartbeatWasLate) {
+  wait_for_each_other();
+  add_cut(kWaiter, kVictim, 1h);
+  cluster_[kWaiter].start(cluster_.now(), [this] { return cluster_[kWaiter].send(kVictim, 2, {}); });
+  cluster_.run_for(3s);
+  cluster_.set_climate({.reordering = 1, .reorder_delay = 600ms});
+  cluster_.run_for(700ms);
+  cluster_.set_climate({});
+  add_cut(0, kPerHost, 1h, 0, kPerHost);
+  add_cut(kPerHost, 0, 1h, 0, kPerHost);
+  cluster_.run_for(6300ms);
+  EXPECT_TRUE(failed_at_.contains({kWaiter, kVictim}));
+}
+
 TEST_P(RationedKeepalives, CutsOfUnderFiveSecondsFailNothing) {
   wait_for_each_other();
   for (const Node width : {1U, kPerHost, 1U, kPerHost}) {
