@@ -37,7 +37,19 @@ The load of 1,000 faults then had 4 late errors, against 338, and 12 needless fa
 ## What remains
 
 With those two fixes, and on shared cores, the same 1,000 faults had no needless failure, but 23 late errors in two episodes, after 10.2 and 11.8 s. In both the waiter's own port was cut, and the peer's machine had other faults.
-They are not traced. Time without questions is the first suspect, since the probes of a process that nobody answers are rationed most.
+Their records hold no reasons. They show that only the sessions with one machine were late, so the waiter's budget of probes, which was the first suspect, is unlikely.
+
+A logged trial of six real workers then showed a cause that fits. **One late heartbeat passed for a standing queue** of 0.1 to 1.7 s, and no other came to correct that. The two machines then repeated about one question a second,
+and a deadline lost up to 1.8 s as time without questions. Now one or two late heartbeats in a row do not slow the repeats, just as they do not count as an overload.
+Staged in `RationedKeepalives`, 4 of 40 seeds were late before, after up to 11.6 s. None of those is now, and the latest takes 9.5 s.
+Of 100 fresh seeds, three are still late, after 11.7 to 12.0 s, and one takes 10.0 s. Those are not traced. The three fit a run of three late heartbeats, which begins the deadline again.
+**The 1,000 faults have not been run with this fix.**
+
+Three weaknesses were seen on the way, and remain.
+
+- The probes of a session's own timers count as questions only if a check happens to follow one closely. Counting them all was built, and alone left 3 of those 40 seeds late, since late answers had slowed the timers too.
+- A blocked port would cap such a delay, but took 5 s to be noticed in a simulated job with half of its addresses dead. A busy machine pings nobody, so it learns only after the cut that its partner is dead.
+- Heartbeats that are retried because a port is blocked count as lost. Links of the lab seemed to lose 40 to 70%, and then demand two or three times as many questions before time counts.
 
 Idle sessions are still checked in turn. With 16 of them between two of 32 machines, which is the share of a machine that has 512, a turn comes every 1.8 s.
 Where late answers also slowed the retries, 7 of 20 seeds then reported a cut of one pair of ports after 10.0 to 11.2 s. The test, `RationedKeepalives`, has 16 machines.
