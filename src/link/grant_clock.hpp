@@ -40,6 +40,7 @@ struct PolicerState {
       lost;                                ///< The new bytes of the interval, its first transmissions, and those lost.
   Relaxed<double> limit;                   ///< The most bytes a second that are granted, or 0 for no limit.
   Relaxed<double> suspected_rate;          ///< The goodput before the trial, in bytes a second.
+  Relaxed<double> loss_before;             ///< The share of packets that was lost before the trial.
   Relaxed<std::uint32_t> trial_left;       ///< The intervals until the trial is judged, or 0 outside one.
   Relaxed<std::uint32_t> lossy_intervals;  ///< How many there have been in a row, without a limit.
   Relaxed<std::uint32_t> failed_trials;    ///< How many there have been in a row.
@@ -74,6 +75,7 @@ struct GrantClock {
   SharedTime queued_at;          ///< When a packet last arrived that had met a queue.
 
   PolicerState policer;
+  Relaxed<double> spare[8];
   StandingQueueState standing_queue;
 };
 

@@ -1,6 +1,7 @@
 #include "reliable/congestion/congestion_control.hpp"
 
 #include <utility>
+#include "base/trial.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -17,7 +18,7 @@ constexpr Duration kLongFullQueue = kLongQueue / 10;
 double hidden_losses(const CongestionSample& sample, double random_loss) {
   const double further_in_gap = random_loss / (1 - random_loss);
   const auto tails = static_cast<double>(sample.repaired_tails);
-  return tails + (tails + static_cast<double>(sample.short_gaps)) * further_in_gap;
+  return tails + TRIAL(SG,1) * (TRIAL(ST,1) * tails + static_cast<double>(sample.short_gaps)) * further_in_gap;
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
 
   const Duration waited = sample.queueing_delay.value_or(Duration::zero());
   const bool is_reduced = static_cast<double>(cwnd_.window()) < kInitialWindow;
-  const bool is_jitter = lasting_loss_.observe(sample, is_reduced, now) && waited <= kLongFullQueue;
+  const bool is_jitter = TRIAL(FL,1) && lasting_loss_.observe(sample, is_reduced, now) && waited <= kLongFullQueue;
   const bool met_queue = waited > sample.noticeable_delay() && !is_jitter;
   // Granted bytes count as in flight while their sender waits for its core, so the window must cover that wait too. A
   // queue that is short beside it shows no bottleneck.
@@ -55,7 +56,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   if (classifier_.heavy_loss()) missing += hidden_losses(sample, random_loss());
   suspects_overflow |= classifier_.observe(sample.leading, missing, sample.longest_gap, may_have_met_queue);
   misjudged_loss_ = classifier_.take_jump();
-  if (misjudged_loss_) cwnd_.restart_slow_start();
+  if (misjudged_loss_ && TRIAL(UNDO,1)) cwnd_.restart_slow_start();
   saw_congestion_ = overflowed || sample.ecn_marked;
   return saw_congestion_ && cwnd_.on_congestion();
 }

@@ -1,5 +1,5 @@
 #include "reliable/congestion/congestion_monitor.hpp"
-
+#include "base/trial.hpp"
 namespace sennit::reliable {
 namespace {
 
@@ -47,11 +47,11 @@ double CongestionMonitor::set_aside_own_losses(ReceiveState& stream, CongestionS
   if (!stream.own_control) {
     stream.own_control = std::make_unique<CongestionControl>(control_);
     control_.forget_losses();
-    pacer_.restart_slow_start(stream.credit.distance);
   }
   CongestionControl& own = *stream.own_control;
   if (stream.credit.wants_more()) own.cwnd().on_limited();
   own.on_arrival(sample, false, stream.lossy_sender.suspects_overflow, now);
+  if (own.misjudged_loss()) pacer_.restart_slow_start(stream.credit.distance);
   stream.credit.own_window = static_cast<std::uint32_t>(own.cwnd().window());
   sample.forget_losses();
   sample.filled_gap = false;
@@ -75,7 +75,11 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
     tracer_.trace(TraceEvent::cwnd_reduction, active.peer);
   }
   if (!sample.local && control_.misjudged_loss()) pacer_.restart_slow_start(active.in.credit.distance);
+  sample.random_loss = control_.random_loss();
   if (!sample.local) pacer_.on_arrival(sample, control_.saw_congestion(), grants.in_flight(), arrived, now);
+  if (TRIAL(SH, 0) && !sample.local && pacer_.take_overflow(active.in.credit.distance)) network_.expect_loss();
+  if (TRIAL(QL, 0) && sample.met_common_queue) network_.expect_loss();
+  if (TRIAL(QT, 0) && sample.new_bytes != 0) network_.queued = sample.met_common_queue;
   network_.set_random_loss(std::max(control_.random_loss(), own_loss));
 }
 

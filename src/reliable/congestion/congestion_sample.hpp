@@ -44,6 +44,7 @@ struct CongestionSample {
   Duration path_rtt{};        ///< The shortest round trip to this sender, or 0 if none is known.
   /// Whether the queue that all of this machine's packets share was long, for its size, when the run came.
   bool met_common_queue = false;
+  double random_loss = 0;
   bool has_own_losses = false;  ///< Whether the sender loses far more than the others, so that its losses are left out.
 
   void forget_losses() { leading = missing = gaps = short_gaps = longest_gap = repaired_tails = 0; }

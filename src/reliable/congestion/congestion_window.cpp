@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "base/trial.hpp"
 
 #include "base/assert.hpp"
 
@@ -17,7 +18,7 @@ constexpr double kLargeWindow = 256 << 10;
 
 CongestionWindow::CongestionWindow(std::size_t packet_bytes, std::size_t most_bytes)
     : packet_bytes_(static_cast<double>(packet_bytes)),
-      least_(kLeastPackets * packet_bytes_),
+      least_(TRIAL(CW, kLeastPackets) * packet_bytes_),
       queue_bytes_(std::max(least_, static_cast<double>(most_bytes))),
       window_(std::clamp(kInitialWindow, least_, most_)) {}
 

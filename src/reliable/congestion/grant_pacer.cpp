@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include "base/trial.hpp"
 
 #include "reliable/congestion/congestion_window.hpp"
 #include "reliable/congestion/policer.hpp"
@@ -118,6 +119,25 @@ std::uint64_t GrantPacer::draw(Distance distance, std::uint64_t wanted, bool is_
   return 0;
 }
 
+std::uint64_t GrantPacer::most_in_flight(Distance distance, Time now) const {
+  GrantClock& clock = clock_of(distance);
+  const double gain = clock.reduced_from.get() == 0 ? TRIAL(G0, 0) : TRIAL(G1, 0);
+  if (TRIAL(CAPM, 0) == 1 && clock.window.get() != 0 && now > clock.recovered_at.get()) return UINT64_MAX;
+  if (TRIAL(CAPM, 0) == 2 && window_of(clock) > kSmallWindowPackets * packet_) return UINT64_MAX;
+  if (gain == 0) return UINT64_MAX;
+  return static_cast<std::uint64_t>(std::max(gain * window_of(clock) + bytes_in(clock, 2 * lateness_), TRIAL(GM, 6) * packet_));
+}
+
+void GrantPacer::restart_slow_start(Distance distance) const {
+  GrantClock& clock = clock_of(distance);
+  if (window_of(clock) < kInitialWindow) clock.reduced_from.set(0);
+}
+
+bool GrantPacer::take_overflow(Distance distance) {
+  const Time at = clock_of(distance).recovered_at.get();
+  return at > std::exchange(overflow_seen_, std::max(at, overflow_seen_));
+}
+
 void GrantPacer::spend(std::uint64_t bytes) {
   std::exchange(ticket_clock_, nullptr)->served.add(ticket_bytes_ - static_cast<std::int64_t>(bytes));
 }
@@ -152,15 +172,28 @@ void GrantPacer::on_arrival(const CongestionSample& sample, bool congested, std:
   lateness_ = std::max(now - arrived, lateness_ - lateness_ / 16);
   if (clock.drawn.get() - clock.served.get() > std::llround(2 * quantum(clock))) clock.limited_at.raise(now);
   const bool queued = arrived - clock.queued_at.get() <= round_trip(clock);
+  if (!TRIAL(AR, 0) || arrived >= clock.recovered_at.get()) { clock.spare[0].add(sample.leading); clock.spare[1].add(sample.missing); }
   if (congested && (sample.ecn_marked || queued)) {
+    const double before = window_of(clock);
     reduce(clock, arrived, now);
+    if (TRIAL(PR, 0) && window_of(clock) < before) {
+      const double ok = clock.spare[0].take(), bad = clock.spare[1].take();
+      const double through = std::min((ok + TRIAL(PR, 0)) / (ok + bad + TRIAL(PR, 0)) / (1 - sample.random_loss), 1.0);
+      if (before < kSmallWindowPackets * packet_) clock.window.set(std::max(window_of(clock) * through, kLeastPackets * packet_));
+    }
+    if (TRIAL(FLOOR, 0)) clock.window.set(std::max(window_of(clock), TRIAL(FLOOR, 0) * packet_));
   } else if (sample.queueing_delay) {
     grow(clock, sample.new_bytes, arrived);
   }
-  if (const auto cut = StandingQueue(clock.standing_queue)
+  if (TRIAL(SQ,1)) if (const auto cut = StandingQueue(clock.standing_queue)
                            .on_arrival(sample.new_bytes, clock.base_rtt.get(), clock.queue.get(), arrived)) {
     clock.window.set(std::min(*cut, window_of(clock)));
     clock.reduced_from.set(*cut / kReduction);
+  }
+  static const void* first; if (!first && sample.new_bytes > 1300) first = this;
+  if (TRIAL(TR, 0) && first == this) {
+    static Time last; static double b, l, m, c, q, n; b += sample.new_bytes; l += sample.leading; m += sample.missing; c += congested; q += queued; ++n;
+    if (now - last > 1us * TRIAL(TR, 0)) { fprintf(stderr, "t %.1f MB/s %.0f win %.0f fl %zu base %ld q %ld peak %ld loss %.3f cong %.0f queued %.2f lim %.0f sus %.0f rl %.3f\n", now.time_since_epoch().count() % 100000000000 / 1e6, b / Seconds(now-last).count()/1e6, window_of(clock), in_flight, clock.base_rtt.get().count()/1000, clock.queue.get().count()/1000, clock.peak_queue.get().count()/1000, m/(l+m+1), c, q/n, clock.policer.limit.get()/1e6, clock.policer.suspected_rate.get()/1e6, sample.random_loss); last = now; b=l=m=c=q=n=0; }
   }
   if (Policer(clock.policer).on_arrival(sample, queued || !sample.queueing_delay, arrived))
     clock.drawn.add(static_cast<std::int64_t>(in_flight));
@@ -189,9 +222,9 @@ void GrantPacer::grow(GrantClock& clock, std::size_t bytes, Time arrived) const 
     const double smallness = std::min(window / packet_ / kSmallWindowPackets, 1.0);
     growth = kPacketsWhenQueued * packet_ / window * smallness * smallness;
   } else if (last != 0) {
-    growth = window < last / kReduction ? kGrowthNearLastReduction : kGrowth;
+    growth = window < last / kReduction && (!TRIAL(NL, 0) || window >= last * kReduction) ? kGrowthNearLastReduction : kGrowth;
   }
-  const double more = growth * std::min(static_cast<double>(bytes), window);
+  const double more = TRIAL(UG, 0) ? std::min(growth * static_cast<double>(bytes), window) : growth * std::min(static_cast<double>(bytes), window);
   clock.window.update([&](double seen) { return std::min((seen == 0 ? window : seen) + more, kMostWindow); });
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include "base/trial.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -29,7 +30,7 @@ void LossClassifier::learn(double arrived, double missing) {
   // The lower bound keeps it out of denormal numbers, which are slow, and the upper one keeps logarithms finite.
   random_loss_ = std::clamp((random_loss_ * weight_ + missing) / packets, 1e-9, kMostLoss);
   weight_ = std::min(packets, std::clamp(kMemoryLosses / random_loss_, kLeastMemory, kMostMemory));
-  look_for_rise(arrived, missing);
+  if (TRIAL(JUMP,1)) look_for_rise(arrived, missing);
 }
 
 void LossClassifier::look_for_rise(double arrived, double missing) {
@@ -41,7 +42,7 @@ void LossClassifier::look_for_rise(double arrived, double missing) {
     if (evidence_for(recent, believed, recent_packets_ - recent_missing_, recent_missing_) < kEvidenceAmidLoss) return;
     random_loss_ = recent;
     weight_ = recent_packets_;
-    jumped_ = true;
+    jumped_ = true; if (TRIAL(TJ,0)) fprintf(stderr,"j%.2f/%.0f ",recent,weight_);
   }
   recent_packets_ = recent_missing_ = 0;
 }
@@ -58,7 +59,7 @@ bool LossClassifier::observe(std::size_t arrived, double missing, std::size_t lo
   // An estimate from few packets may be too low by much of what is looked for, so the standard error that it has
   // beyond a full memory's is added.
   const double variance = random_loss_ * (1 - random_loss_) * std::max(1 / weight_ - 1 / kLeastMemory, 0.0);
-  const double error = random_loss_ > kLossOfOverflow ? std::sqrt(variance) : 0;
+  const double error = random_loss_ > kLossOfOverflow ? TRIAL(SIG,1) * std::sqrt(variance) : 0;
   const double own = std::clamp(random_loss_ + error, kLeastLoss, kMostLoss), overflowing = own + kLossOfOverflow;
   // An overflow may have begun at the longest gap, whatever came before it.
   evidence_ = std::max(evidence_ + evidence_for(overflowing, own, good, missing),

@@ -1,5 +1,5 @@
 #include "reliable/congestion/policer.hpp"
-
+#include "base/trial.hpp"
 namespace sennit::reliable {
 namespace {
 
@@ -25,7 +25,10 @@ bool Policer::on_arrival(const CongestionSample& sample, bool met_queue, Time ar
   if (!met_queue) state_.lost.add(sample.missing);
   const std::uint64_t sent = state_.sent.add(sample.leading + sample.missing);
   const Time began = state_.began_at.get();
-  if (sent < (arrived - began < kLongInterval ? kPacketsInInterval : kPacketsInLongInterval)) return false;
+  // Under a limit, there is no need to go on losing until the interval is full.
+  const bool is_over_rate = TRIAL(EARLY, 1) && state_.limit.get() != 0 && state_.trial_left.get() == 0 &&
+                            static_cast<double>(state_.lost.get()) > kLightLoss * kPacketsInInterval;
+  if (!is_over_rate && sent < (arrived - began < kLongInterval ? kPacketsInInterval : kPacketsInLongInterval)) return false;
   if (arrived - began <= kRoundTripsInInterval * sample.path_rtt || !state_.began_at.replace(began, arrived))
     return false;
 
@@ -42,14 +45,17 @@ bool Policer::on_arrival(const CongestionSample& sample, bool met_queue, Time ar
 
 bool Policer::end_interval(double loss, double goodput) {
   const double limit = state_.limit.get();
+  if (TRIAL(TP, 0) && (loss > kLightLoss || state_.trial_left.get() || !limit)) fprintf(stderr, "[%.0f/%.0f t%u %.2f]", limit/1e6, goodput/1e6, state_.trial_left.get(), loss);
   if (limit == 0) {
     state_.lossy_intervals.set(loss > kHeavyLoss ? state_.lossy_intervals.get() + 1 : 0);
-    if (state_.lossy_intervals.get() < kIntervalsBeforeTrial << (2 * state_.failed_trials.get())) return false;
+    if (state_.lossy_intervals.get() < (loss > 0.5 ? (unsigned)TRIAL(NI, 4) : kIntervalsBeforeTrial) << (2 * state_.failed_trials.get())) return false;
     state_.suspected_rate.set(goodput);
   } else if (const std::uint32_t left = state_.trial_left.get(); left != 0) {
     state_.trial_left.set(left - 1);
     if (left > 1) return false;
     const bool failed = loss > kLightLoss;
+    // Random loss would not have fallen. The policer's bucket may still be too empty for a burst.
+    if (TRIAL(HALF, 1) && failed && loss < state_.loss_before.get() / 2) return begin_trial(loss);
     state_.failed_trials.set(failed ? std::min(state_.failed_trials.get() + 1, kMostFailedTrials) : 0);
     if (failed) state_.limit.set(0);
     return false;
@@ -59,14 +65,16 @@ bool Policer::end_interval(double loss, double goodput) {
     state_.limit.set(limit > 2 * suspected ? 0 : std::max(limit * kLimitGrowth, limit + (limit - suspected) / 4));
     return false;
   }
-  begin_trial();
-  return true;
+  // A limit that has ended the loss before is not given up for one trial.
+  return begin_trial(limit == 0 ? loss : 1);
 }
 
-void Policer::begin_trial() {
+bool Policer::begin_trial(double loss) {
+  state_.loss_before.set(loss);
   state_.lossy_intervals.set(0);
   state_.trial_left.set(2);  // The first still has the losses of what was granted before.
   state_.limit.set(kTrialRate * state_.suspected_rate.get());
+  return true;
 }
 
 }  // namespace sennit::reliable

@@ -20,7 +20,7 @@ class Policer {
 
  private:
   bool end_interval(double loss, double goodput);
-  void begin_trial();
+  bool begin_trial(double loss);
 
   link::PolicerState& state_;
 };
