@@ -6,6 +6,7 @@
 
 #include "reliable/congestion/congestion_window.hpp"
 #include "reliable/congestion/policer.hpp"
+#include "reliable/congestion/standing_queue.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -39,7 +40,8 @@ Duration round_trip(const GrantClock& clock) {
 }
 
 double rate_of(const GrantClock& clock) {
-  const double rate = window_of(clock) / Seconds(round_trip(clock)).count(), limit = clock.policer.limit.get();
+  const double window = StandingQueue::bound(clock.standing_queue, window_of(clock));
+  const double rate = window / Seconds(round_trip(clock)).count(), limit = clock.policer.limit.get();
   return std::max(limit == 0 ? rate : std::min(rate, limit), GrantPacer::kLeastRate);
 }
 
@@ -155,6 +157,11 @@ void GrantPacer::on_arrival(const CongestionSample& sample, bool congested, std:
   } else if (sample.queueing_delay) {
     grow(clock, sample.new_bytes, arrived);
   }
+  if (const auto cut = StandingQueue(clock.standing_queue)
+                           .on_arrival(sample.new_bytes, clock.base_rtt.get(), clock.queue.get(), arrived)) {
+    clock.window.set(std::min(*cut, window_of(clock)));
+    clock.reduced_from.set(*cut / kReduction);
+  }
   if (Policer(clock.policer).on_arrival(sample, queued || !sample.queueing_delay, arrived))
     clock.drawn.add(static_cast<std::int64_t>(in_flight));
   // Repairs need no grant, but they take their part of the link.
@@ -168,6 +175,7 @@ void GrantPacer::reduce(GrantClock& clock, Time arrived, Time now) const {
   if (arrived < recovered || !clock.recovered_at.replace(recovered, now + recovery)) return;
   const double window = window_of(clock);
   clock.reduced_from.set(window);
+  StandingQueue(clock.standing_queue).give_up();
   clock.window.set(std::max(window * kReduction, kLeastPackets * packet_));
 }
 
