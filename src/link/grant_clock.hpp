@@ -41,6 +41,7 @@ struct PolicerState {
   Relaxed<double> limit;                   ///< The most bytes a second that are granted, or 0 for no limit.
   Relaxed<double> suspected_rate;          ///< The goodput before the trial, in bytes a second.
   Relaxed<std::uint32_t> trial_left;       ///< The intervals until the trial is judged, or 0 outside one.
+  Relaxed<bool> passed_trial;              ///< Whether the last trial ended the loss.
   Relaxed<std::uint32_t> lossy_intervals;  ///< How many there have been in a row, without a limit.
   Relaxed<std::uint32_t> failed_trials;    ///< How many there have been in a row.
 };

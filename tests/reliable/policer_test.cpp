@@ -55,6 +55,16 @@ TEST_F(PolicedPath, GetsItsFullRateBackWhenThePolicerGoes) {
   EXPECT_EQ(state_.limit.get(), 0);
 }
 
+TEST_F(PolicedPath, KeepsItsLimitThroughOneFailedTrialButNotTwo) {
+  send(1000, police);
+  while (state_.trial_left.get() == 0) send(1, police);
+  const auto random_loss = [](double) { return 0.25; };
+  send(30, random_loss);
+  EXPECT_NE(state_.limit.get(), 0);
+  send(30, random_loss);
+  EXPECT_EQ(state_.limit.get(), 0);
+}
+
 TEST_F(PolicedPath, IsNotWhatRandomLossIsTakenFor) {
   EXPECT_GT(send(10'000, [](double) { return 0.25; }).goodput, 0.74 * kFullRate);
 }

@@ -168,6 +168,12 @@ void GrantPacer::on_arrival(const CongestionSample& sample, bool congested, std:
   if (sample.missing != 0) clock.drawn.add(std::llround(static_cast<double>(sample.missing) * packet_));
 }
 
+void GrantPacer::restart_slow_start(Distance distance) const {
+  GrantClock& clock = clock_of(distance);
+  // Among hundreds of processes one is often mistaken, so a window that has not collapsed is left as it is.
+  if (window_of(clock) < kInitialWindow) clock.reduced_from.set(0);
+}
+
 void GrantPacer::reduce(GrantClock& clock, Time arrived, Time now) const {
   const Time recovered = clock.recovered_at.get();
   // A loss is confirmed by its repair, which takes a second round trip.

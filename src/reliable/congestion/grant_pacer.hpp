@@ -48,7 +48,7 @@ class GrantPacer {
   /// is the bytes that this process has granted and not received.
   void on_arrival(const CongestionSample& sample, bool congested, std::size_t in_flight, Time arrived, Time now);
   /// Call when the latest reductions have turned out to be needless.
-  void restart_slow_start(Distance distance) const { clock_of(distance).reduced_from.set(0); }
+  void restart_slow_start(Distance distance) const;
 
  private:
   link::GrantClock& clock_of(Distance distance) const { return clocks_[static_cast<std::size_t>(distance)]; }

@@ -25,7 +25,11 @@ bool Policer::on_arrival(const CongestionSample& sample, bool met_queue, Time ar
   if (!met_queue) state_.lost.add(sample.missing);
   const std::uint64_t sent = state_.sent.add(sample.leading + sample.missing);
   const Time began = state_.began_at.get();
-  if (sent < (arrived - began < kLongInterval ? kPacketsInInterval : kPacketsInLongInterval)) return false;
+  // Once the limit has passed the policer's rate, there is no need to go on losing until the interval is full.
+  const bool is_over_rate = state_.limit.get() != 0 && state_.trial_left.get() == 0 &&
+                            static_cast<double>(state_.lost.get()) > kLightLoss * kPacketsInInterval;
+  if (!is_over_rate && sent < (arrived - began < kLongInterval ? kPacketsInInterval : kPacketsInLongInterval))
+    return false;
   if (arrived - began <= kRoundTripsInInterval * sample.path_rtt || !state_.began_at.replace(began, arrived))
     return false;
 
@@ -49,7 +53,13 @@ bool Policer::end_interval(double loss, double goodput) {
   } else if (const std::uint32_t left = state_.trial_left.get(); left != 0) {
     state_.trial_left.set(left - 1);
     if (left > 1) return false;
-    const bool failed = loss > kLightLoss;
+    const bool failed = loss > kLightLoss, passed_last = state_.passed_trial.get();
+    state_.passed_trial.set(!failed);
+    // The policer's bucket may only have been too empty for a burst.
+    if (failed && passed_last) {
+      begin_trial();
+      return true;
+    }
     state_.failed_trials.set(failed ? std::min(state_.failed_trials.get() + 1, kMostFailedTrials) : 0);
     if (failed) state_.limit.set(0);
     return false;

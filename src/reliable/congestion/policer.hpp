@@ -3,7 +3,8 @@
 // Its drops meet no queue, so they look like random loss. The two differ in one way: only a policer's loss ends when
 // less is sent. So after lasting heavy loss there is a trial, in which a little less is granted than has been getting
 // through. If the loss ends, the limit stays, and rises until loss returns and starts the next trial. If not, the limit
-// goes, and the next trial waits four times as long, so that a path that really is lossy pays for only a few.
+// goes, and the next trial waits four times as long, so that a path that really is lossy pays for only a few. A limit
+// that has passed a trial goes only when two fail in a row.
 #pragma once
 
 #include "link/grant_clock.hpp"
