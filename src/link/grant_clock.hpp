@@ -45,6 +45,18 @@ struct PolicerState {
   Relaxed<std::uint32_t> failed_trials;    ///< How many there have been in a row.
 };
 
+/// See `reliable::StandingQueue`.
+struct StandingQueueState {
+  Relaxed<std::uint32_t> interval;  ///< The number of the present interval, from the start of the trial.
+  SharedTime began_at;              ///< When that interval began.
+  SharedTime arrived_at;            ///< When its newest packet came.
+  Relaxed<double> bytes;            ///< Its new bytes.
+  Relaxed<double> byte_seconds;     ///< The sum of those bytes, each times its round trip.
+  Relaxed<double> round_trip_before, round_trip_during;  ///< The means of two earlier intervals, in seconds.
+  Relaxed<double> cut_window;                            ///< The window in bytes that is tried.
+  Relaxed<double> trial_window;
+};
+
 struct GrantClock {
   Relaxed<std::int64_t> drawn;   ///< The bytes of all tickets ever drawn.
   Relaxed<std::int64_t> served;  ///< The clock's reading in bytes. A ticket is valid once this has reached its start.
@@ -63,6 +75,8 @@ struct GrantClock {
   SharedTime queued_at;          ///< When a packet last arrived that had met a queue.
 
   PolicerState policer;
+  StandingQueueState standing_queue;
+  Relaxed<double> spare[8];
 };
 
 }  // namespace sennit::link

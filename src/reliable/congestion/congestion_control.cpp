@@ -1,6 +1,7 @@
 #include "reliable/congestion/congestion_control.hpp"
 
 #include <utility>
+#include "base/trial.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -24,7 +25,10 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
     cwnd_.restart_slow_start();
   cwnd_.set_draining(draining);
 
-  const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) > sample.noticeable_delay();
+  const Duration waited = sample.queueing_delay.value_or(Duration::zero());
+  // On overloaded cores most packets are a little late, and would show a queue that no reduction drains.
+  const bool is_jitter = TRIAL(FL, 0) && sample.at_least_rate && waited <= kLongQueue / 10;
+  const bool met_queue = waited > sample.noticeable_delay() && !is_jitter;
   // Granted bytes count as in flight while their sender waits for its core, so the window must cover that wait too. A
   // queue that is short beside it shows no bottleneck.
   const bool at_bottleneck = met_queue && *sample.queueing_delay > sample.lag / kQueuesInLag;
@@ -33,15 +37,17 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   cwnd_.on_arrival(sample.local);
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, queue_stands_, incast);
   cwnd_.on_loss(sample.missing);
-  const Duration waited = sample.queueing_delay.value_or(Duration::zero());
   if (waited > kLongQueue) cwnd_.on_long_queue(sample.new_bytes);
   // A queue that overflows cannot grow, so with loss a far shorter one shows overload.
   saw_overload_ |= waited > kLongQueue / (sample.missing != 0 ? 10 : 1);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
-  const bool may_have_met_queue = met_queue || sample.met_common_queue || (incast && !sample.queueing_delay);
+  const bool may_have_met_queue = met_queue || (sample.met_common_queue && !is_jitter) || (incast && !sample.queueing_delay);
   // Lone packets seldom meet a queue, so heavy random loss would seem lighter than it is if theirs were left out.
-  const std::size_t missing = sample.missing + (classifier_.heavy_loss() ? sample.repaired_tails : 0);
+  auto missing = static_cast<double>(sample.missing);
+  if (classifier_.loses_much()) missing += static_cast<double>(sample.repaired_tails) + TRIAL(SG, 1) * static_cast<double>(sample.short_gaps + (TRIAL(ST, 1) ? sample.repaired_tails : 0)) * random_loss() / (1 - random_loss());
   suspects_overflow |= classifier_.observe(sample.leading, missing, sample.longest_gap, may_have_met_queue);
+  misjudged_loss_ = classifier_.take_jump() && TRIAL(UNDO, 1);
+  if (misjudged_loss_) cwnd_.restart_slow_start();
   saw_congestion_ = overflowed || sample.ecn_marked;
   return saw_congestion_ && cwnd_.on_congestion();
 }

@@ -37,6 +37,8 @@ class CongestionControl {
   bool take_overload() { return std::exchange(saw_overload_, false); }
   /// Whether the last sample bore an ECN mark or confirmed an overflow, even if the window was not reduced again.
   bool saw_congestion() const { return saw_congestion_; }
+  /// Whether the last sample showed that random loss has risen, so that recent reductions were probably needless.
+  bool misjudged_loss() const { return misjudged_loss_; }
   CongestionWindow& cwnd() { return cwnd_; }
   double random_loss() const { return classifier_.random_loss(); }
 
@@ -50,6 +52,7 @@ class CongestionControl {
   bool queue_stands_ = false;
   bool loss_proved_random_ = false;
   bool saw_congestion_ = false;
+  bool misjudged_loss_ = false;
   bool saw_overload_ = false;  ///< What `take_overload` will return.
 };
 

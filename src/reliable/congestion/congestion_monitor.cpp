@@ -1,5 +1,7 @@
 #include "reliable/congestion/congestion_monitor.hpp"
-
+#include "base/trial.hpp"
+#include <unistd.h>
+#include <string>
 namespace sennit::reliable {
 namespace {
 
@@ -47,6 +49,7 @@ double CongestionMonitor::set_aside_own_losses(ReceiveState& stream, CongestionS
   if (!stream.own_control) {
     stream.own_control = std::make_unique<CongestionControl>(control_);
     control_.forget_losses();
+    if (TRIAL(JUMP, 1)) pacer_.restart_slow_start(stream.credit.distance);
   }
   CongestionControl& own = *stream.own_control;
   if (stream.credit.wants_more()) own.cwnd().on_limited();
@@ -62,6 +65,7 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
                                 const GrantScheduler& grants, Time now) {
   measure_delay(active, sample, sent, arrived, grants.incast(), now);
   active.in.credit.distance = distance_of(sample);
+  sample.at_least_rate = !sample.local && pacer_.at_least_rate(active.in.credit.distance);
   sample.more_to_come =
       std::max(active.in.credit.demand, active.in.reassembly.highest()) > active.in.reassembly.total();
   if (sample.ecn_marked) statistics_.packets_ecn_marked += sample.packets;
@@ -73,7 +77,20 @@ void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample,
     ++statistics_.cwnd_reductions;
     tracer_.trace(TraceEvent::cwnd_reduction, active.peer);
   }
+  sample.random_loss = control_.random_loss();
+  if (!sample.local && control_.misjudged_loss()) pacer_.restart_slow_start(active.in.credit.distance);
   if (!sample.local) pacer_.on_arrival(sample, control_.saw_congestion(), grants.in_flight(), arrived, now);
+  if (TRIAL(SH, 0) && !sample.local && pacer_.take_overflow(active.in.credit.distance)) network_.expect_loss();
+  if (TRIAL(QL, 0) && sample.met_common_queue) network_.expect_loss();
+  if (TRIAL(QT, 0) && sample.new_bytes != 0) network_.queued = sample.met_common_queue;
+  if (TRIAL(TF, 0) && !sample.local) {
+    using namespace std::chrono_literals;
+    static FILE* f = fopen((getenv("TD") + std::to_string(now.time_since_epoch().count() / 1000)).c_str(), "w");
+    static Time last; static double b, l, m, c, q, n, own, dr; static Duration mq; b += sample.new_bytes; l += sample.leading; m += sample.missing; c += control_.saw_congestion(); q += sample.met_common_queue; ++n; own += sample.has_own_losses; dr += control_.cwnd().draining();
+    mq += sample.queueing_delay.value_or(0us);
+    const auto& k = machine_.grant_clocks[(int)active.in.credit.distance];
+    if (now - last > 1ms * TRIAL(TF, 0)) { fprintf(f, "t %.2f KB/s %.0f cwnd %zu pw %.0f fl %zu wait %zu want %ld rl %.3f loss %.2f cong %.0f drain %.2f own %.2f ownw %d lim %.0f dist %d base %ld min %ld q %ld qd %.2f allow %ld srtt %ld\n", now.time_since_epoch().count() % 1000000000000 / 1e9, b / (now-last).count()*1e6, control_.cwnd().window()/1000, k.window.get()/1000, grants.in_flight()/1000, grants.waiting(), (long)(active.in.credit.demand-active.in.credit.arrived)/1000, control_.random_loss(), m/(l+m+1e-9), c, dr/n, own/n, (int)active.in.credit.own_window/1000, k.policer.limit.get()/1e3, (int)active.in.credit.distance, k.base_rtt.get().count()/1000, sample.min_rtt.count()/1000, mq.count()/1000/(long)n, q/n, network_.ack_allowance().count()/1000, network_.typical_rtt().srtt().count()/1000); fflush(f); last = now; b=l=m=c=q=n=own=dr=0; mq={}; }
+  }
   network_.set_random_loss(std::max(control_.random_loss(), own_loss));
 }
 

@@ -25,6 +25,9 @@ struct CongestionSample {
   std::size_t missing = 0;      ///< The packets that are missing in the gaps which this run has revealed.
   std::size_t gaps = 0;         ///< How many those gaps are.
   std::size_t longest_gap = 0;  ///< The most packets that are missing in a row in those gaps.
+  /// Those of the gaps that are shorter than a full packet. Each counts as one missing, but may hide several.
+  std::size_t short_gaps = 0;
+  double random_loss = 0;
   /// The retransmissions that repaired the end of the stream before any gap had shown its loss.
   std::size_t repaired_tails = 0;
   /// How long the run waited in the network's queues. Empty until the session has its first RTT sample.
@@ -42,9 +45,10 @@ struct CongestionSample {
   Duration path_rtt{};        ///< The shortest round trip to this sender, or 0 if none is known.
   /// Whether the queue that all of this machine's packets share was long, for its size, when the run came.
   bool met_common_queue = false;
+  bool at_least_rate = false;   ///< Whether the machine's pacer can slow down no further.
   bool has_own_losses = false;  ///< Whether the sender loses far more than the others, so that its losses are left out.
 
-  void forget_losses() { leading = missing = gaps = longest_gap = repaired_tails = 0; }
+  void forget_losses() { leading = missing = gaps = short_gaps = longest_gap = repaired_tails = 0; }
   /// A run that took this much longer than it could have met a queue. Its packets also wait for each other.
   Duration noticeable_delay() const {
     return std::max<Duration>(std::chrono::microseconds(50 + 5 * std::max(packets, burst_packets)),

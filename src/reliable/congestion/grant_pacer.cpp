@@ -6,6 +6,8 @@
 
 #include "reliable/congestion/congestion_window.hpp"
 #include "reliable/congestion/policer.hpp"
+#include "reliable/congestion/standing_queue.hpp"
+#include "base/trial.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -39,7 +41,8 @@ Duration round_trip(const GrantClock& clock) {
 }
 
 double rate_of(const GrantClock& clock) {
-  const double rate = window_of(clock) / Seconds(round_trip(clock)).count(), limit = clock.policer.limit.get();
+  const double tried = clock.standing_queue.trial_window.get();
+  const double rate = (tried != 0 ? std::min(tried, window_of(clock)) : window_of(clock)) / Seconds(round_trip(clock)).count(), limit = clock.policer.limit.get();
   return std::max(limit == 0 ? rate : std::min(rate, limit), GrantPacer::kLeastRate);
 }
 
@@ -102,7 +105,7 @@ std::uint64_t GrantPacer::draw(Distance distance, std::uint64_t wanted, bool is_
   }
   // A process that takes about a round trip to get its core cannot spread its grants over one.
   const Duration burst = 2 * lateness_ >= round_trip(clock) ? 2 * lateness_ : kBurstTime;
-  advance(clock, std::min(window_of(clock), bytes_in(clock, burst)), now);
+  advance(clock, std::max(std::min(window_of(clock), bytes_in(clock, burst)), TRIAL(JUMP, 1) * kLeastRate * Seconds(burst).count()), now);
   if (ticket_clock_ == nullptr) take_ticket(clock, wanted, is_last, now);
   const std::int64_t ahead = ticket_start_ - clock.served.get();
   if (ahead <= 0)
@@ -113,6 +116,24 @@ std::uint64_t GrantPacer::draw(Distance distance, std::uint64_t wanted, bool is_
   due_ = now + std::min(wait, std::max(wait / (clock.reduced_from.get() == 0 ? 8 : 2), kFirstRtt / 2));
   clock.limited_at.raise(now);
   return 0;
+}
+
+std::uint64_t GrantPacer::most_in_flight(Distance distance, Time now) const {
+  GrantClock& clock = clock_of(distance);
+  (void)now;
+  const double gain = clock.reduced_from.get() == 0 ? TRIAL(G0, 0) : TRIAL(G1, 0);
+  if (gain == 0) return UINT64_MAX;
+  return static_cast<std::uint64_t>(std::max(gain * window_of(clock) + bytes_in(clock, 2 * lateness_), TRIAL(GM, 6) * packet_));
+}
+
+bool GrantPacer::at_least_rate(Distance distance) const {
+  const GrantClock& clock = clock_of(distance);
+  return clock.window.get() != 0 && window_of(clock) <= std::max(kLeastPackets * packet_ / kReduction, kLeastRate * Seconds(clock.base_rtt.get()).count());
+}
+
+bool GrantPacer::take_overflow(Distance distance) {
+  const Time at = clock_of(distance).recovered_at.get();
+  return at > std::exchange(overflow_seen_, std::max(at, overflow_seen_));
 }
 
 void GrantPacer::spend(std::uint64_t bytes) {
@@ -149,10 +170,25 @@ void GrantPacer::on_arrival(const CongestionSample& sample, bool congested, std:
   lateness_ = std::max(now - arrived, lateness_ - lateness_ / 16);
   if (clock.drawn.get() - clock.served.get() > std::llround(2 * quantum(clock))) clock.limited_at.raise(now);
   const bool queued = arrived - clock.queued_at.get() <= round_trip(clock);
+  clock.spare[0].add(sample.leading); clock.spare[1].add(sample.missing);
   if (congested && (sample.ecn_marked || queued)) {
+    const double before = window_of(clock);
     reduce(clock, arrived, now);
+    if (TRIAL(PR, 0) && window_of(clock) < before) {
+      const double ok = clock.spare[0].take(), bad = clock.spare[1].take();
+      const double through = std::min((ok + 1) / (ok + bad + 1) / (1 - sample.random_loss), 1.0);
+      clock.window.set(std::max(window_of(clock) * through, kLeastPackets * packet_));
+    }
   } else if (sample.queueing_delay) {
     grow(clock, sample.new_bytes, arrived);
+  }
+  if (TRIAL(SQ, 1))
+  if (const auto cut = StandingQueue(clock.standing_queue).on_arrival(sample.new_bytes, clock.base_rtt.get(), clock.queue.get(), arrived))
+    clock.window.set(std::min(*cut, window_of(clock)));
+  static const void* first = this;
+  if (TRIAL(TR, 0) && first == this) {
+    static Time last; static double b, l, m, c, q, n; b += sample.new_bytes; l += sample.leading; m += sample.missing; c += congested; q += queued; ++n;
+    if (now - last > 1us * TRIAL(TR, 0)) { fprintf(stderr, "t %.1f MB/s %.0f win %.0f fl %zu base %ld q %ld peak %ld loss %.3f cong %.0f queued %.2f lim %.0f\n", now.time_since_epoch().count() % 100000000000 / 1e6, b / Seconds(now-last).count()/1e6, window_of(clock), in_flight, clock.base_rtt.get().count()/1000, clock.queue.get().count()/1000, clock.peak_queue.get().count()/1000, m/(l+m+1), c, q/n, clock.policer.limit.get()/1e6); last = now; b=l=m=c=q=n=0; }
   }
   if (Policer(clock.policer).on_arrival(sample, queued || !sample.queueing_delay, arrived))
     clock.drawn.add(static_cast<std::int64_t>(in_flight));
@@ -167,6 +203,7 @@ void GrantPacer::reduce(GrantClock& clock, Time arrived, Time now) const {
   if (arrived < recovered || !clock.recovered_at.replace(recovered, now + recovery)) return;
   const double window = window_of(clock);
   clock.reduced_from.set(window);
+  StandingQueue(clock.standing_queue).start_over(now + recovery);
   clock.window.set(std::max(window * kReduction, kLeastPackets * packet_));
 }
 

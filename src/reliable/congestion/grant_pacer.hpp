@@ -40,6 +40,11 @@ class GrantPacer {
   std::uint64_t draw(Distance distance, std::uint64_t wanted, bool is_last, Time now);
   /// Uses the ticket up for a grant of `bytes`. The difference from what was drawn is settled with the clock.
   void spend(std::uint64_t bytes);
+  std::uint64_t most_in_flight(Distance distance, Time now) const;
+  bool take_overflow(Distance distance);
+  void restart_slow_start(Distance distance) const { clock_of(distance).reduced_from.set(0); }
+  /// Whether no further reduction would slow the clock.
+  bool at_least_rate(Distance distance) const;
   Time due() const { return due_; }
 
   /// Takes in how long a run waited in all the queues of its path. Returns whether the common queue is long.
@@ -63,6 +68,7 @@ class GrantPacer {
   std::int64_t ticket_start_ = 0;
   std::int64_t ticket_bytes_ = 0;
   Time due_ = kNever;
+  Time overflow_seen_{};
   /// How long this process has lately taken to get round to an arrival or a ticket.
   Duration lateness_{};
   bool alone_ = true;  ///< Whether no other process drew a ticket between our last two.

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <cstddef>
+#include <utility>
 
 namespace sennit::reliable {
 
@@ -21,10 +22,13 @@ class LossClassifier {
  public:
   /// Takes in a run in which `arrived` packets came and `missing` did not, at most `longest_gap` of them in a row.
   /// Returns whether the losses show that a queue has overflowed.
-  bool observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue);
+  bool observe(std::size_t arrived, double missing, std::size_t longest_gap, bool met_queue);
   double random_loss() const { return random_loss_; }
   /// Whether the estimated rate of random loss is above 2%, at which mistaking congestion for it would be costly.
   bool heavy_loss() const { return random_loss_ > kHeavyLoss; }
+  bool loses_much() const;
+  /// Whether, since the last call, the estimate has been found far too low, and so recent overflows doubtful.
+  bool take_jump() { return std::exchange(jumped_, false); }
 
  private:
   static constexpr double kHeavyLoss = 0.02;
@@ -35,8 +39,12 @@ class LossClassifier {
   double random_loss_ = 0;
   /// How many packets the estimate `random_loss_` is averaged over. It grows with each sample, up to a limit.
   double weight_ = 128;
+  /// The packets without a queue since the estimate was last checked against them, and how many of them were lost.
+  double recent_packets_ = 0, recent_missing_ = 0;
+  double all_loss_ = 0;  ///< A moving average of the loss among all packets, with or without a queue.
   /// The log-likelihood ratio that recent losses come from an overflow and not from chance. Reset when it is enough.
   double evidence_ = 0;
+  bool jumped_ = false;  ///< What `take_jump` will return.
   bool last_met_queue_ = false;  ///< Of the last run in which any packet arrived or was missing.
 };
 

@@ -95,6 +95,7 @@ std::uint64_t GrantScheduler::free_window(Time now) {
 
 std::uint64_t GrantScheduler::size_grant(const Credit& credit, std::uint64_t worth, std::uint64_t most, Time now) {
   const bool paced = pacer_ != nullptr && credit.distance != Distance::local;
+  if (paced && in_flight_ >= pacer_->most_in_flight(credit.distance, now)) return 0;
   const std::uint64_t allowed =
       paced ? pacer_->draw(credit.distance, most, credit.limit + most >= credit.demand, now) : most;
   if (paced && allowed == 0) {

@@ -37,6 +37,8 @@ class NetworkEstimates {
     lossy_until_packet_ = clock_.now() + kPacketsOfRecentLoss;
     ack_latency_.lost();
   }
+  void expect_loss() { lossy_until_packet_ = clock_.now() + kPacketsOfRecentLoss; }
+  bool queued = false;
   /// What `forget_losses_since` needs to go back to this moment.
   std::uint64_t loss_mark() const { return lossy_until_packet_; }
   /// Call when a packet that was taken for lost has come after all.

@@ -185,6 +185,7 @@ void PacketInput::Run::note_gap(std::uint64_t bytes) {
   const std::size_t packets = (bytes + payload - 1) / payload;
   sample_.missing += packets;
   sample_.gaps += packets != 0 ? 1 : 0;
+  sample_.short_gaps += bytes != 0 && bytes < payload ? 1 : 0;
   sample_.longest_gap = std::max(sample_.longest_gap, packets);
 }
 

@@ -164,7 +164,7 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now) {
     // session has been quiet while the queue built up, so the other sessions' round trips count too.
     pto = std::max(pto, network_->typical_rtt().pto());
     grant_timer_.start(now,
-                       2 * pto + (network_->lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait) +
+                       2 * pto + (network_->lossy() || network_->queued ? Duration::zero() : NetworkEstimates::kDelayedAckWait) +
                            network_->ack_allowance(),
                        network_->ack_allowance(), *jitter_);
   }
