@@ -27,7 +27,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
 
   const Duration waited = sample.queueing_delay.value_or(Duration::zero());
   // On overloaded cores most packets are a little late, and would show a queue that no reduction drains.
-  const bool is_jitter = TRIAL(FL, 0) && sample.at_least_rate && waited <= kLongQueue / 10;
+  const bool is_jitter = TRIAL(FL, 1) && lasting_loss_.observe(sample, cwnd_.window() < kInitialWindow, now) && waited <= kLongQueue / 10;
   const bool met_queue = waited > sample.noticeable_delay() && !is_jitter;
   // Granted bytes count as in flight while their sender waits for its core, so the window must cover that wait too. A
   // queue that is short beside it shows no bottleneck.

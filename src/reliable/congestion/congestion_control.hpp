@@ -15,6 +15,7 @@
 
 #include "reliable/congestion/congestion_sample.hpp"
 #include "reliable/congestion/congestion_window.hpp"
+#include "reliable/congestion/lasting_loss.hpp"
 #include "reliable/congestion/loss_classifier.hpp"
 #include "reliable/congestion/probe_rtt.hpp"
 #include "sennit/time.hpp"
@@ -45,6 +46,7 @@ class CongestionControl {
  private:
   CongestionWindow cwnd_;
   LossClassifier classifier_;
+  LastingLoss lasting_loss_;
   ProbeRtt probe_rtt_;
   /// The minimum RTT when `classifier_` was last reset. It is reset again when a much shorter RTT is seen.
   Duration baseline_ = kForever;

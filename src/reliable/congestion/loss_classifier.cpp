@@ -64,13 +64,13 @@ bool LossClassifier::observe(std::size_t arrived, double missing, std::size_t lo
   evidence_ = std::max(evidence_ + good * for_arrival + bad * for_loss, static_cast<double>(longest_gap) * for_loss);
   const double enough = random_loss_ > kLeastLoss / 3 ? kEvidenceAmidLoss : kEnoughEvidence;
   if (!too_long && evidence_ < enough) return false;
-  if (TRIAL(WT, 1) && all_loss_ > kLossOfOverflow) weight_ = std::min(weight_, kShortMemory);
+  if (TRIAL(WT, 0) && all_loss_ > kLossOfOverflow) weight_ = std::min(weight_, kShortMemory);
   // Under heavy loss that takes hundreds of packets, so an overflow that goes on need not be proved again in full.
   evidence_ = own < kLossOfOverflow ? 0 : std::min(evidence_, enough - kEnoughEvidence);
   return true;
 }
 
-bool LossClassifier::loses_much() const { return heavy_loss() || (TRIAL(AL, 1) && all_loss_ > kLossOfOverflow); }
+bool LossClassifier::loses_much() const { return heavy_loss() || (TRIAL(AL, 0) && all_loss_ > kLossOfOverflow); }
 
 bool LossClassifier::too_long_for_chance(std::size_t missing) const {
   return missing > 1 && std::pow(std::max(random_loss_, kHeavyLoss), static_cast<double>(missing - 1)) < kChanceOfGap;
