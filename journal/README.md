@@ -36,6 +36,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [lanes.md](lanes.md): several threads and flows for one large transfer.
 - [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it.
 - [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
+- [mpi-all-to-all.md](mpi-all-to-all.md): Open MPI's all-to-all in two stages, and up to what size that pays.
 - [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
 - [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
 - [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
