@@ -40,20 +40,22 @@ BouncePool::Lease::~Lease() {
   while (!empty()) release_oldest();
 }
 
-std::size_t BouncePool::Lease::place(ConstBytes payload, std::uint64_t frame) {
+std::size_t BouncePool::Lease::place(ConstBytes payload, std::uint64_t frame, Stores stores) {
   SENNIT_ASSERT(payload.size() <= kBlockBytes);
   if (empty() || filled_ + payload.size() > kBlockBytes) acquire();
   Block& block = *held_.back();
   block.last_frame = frame;
   const std::size_t offset = pool_.offset_of(block) + filled_;
   std::byte* to = pool_.memory_.as<std::byte>() + offset;
-  if (filled_ < block.written) {
+  if (stores == Stores::streaming) {
+    copy_streaming(to, payload);
+  } else if (filled_ < block.written) {
     copy_with_prefetch(to, payload);
   } else {
     std::memcpy(to, payload.data(), payload.size());
   }
   filled_ += (payload.size() + kCacheLine - 1) / kCacheLine * kCacheLine;
-  block.written = std::max(block.written, filled_);
+  if (stores == Stores::cached) block.written = std::max(block.written, filled_);
   return offset;
 }
 

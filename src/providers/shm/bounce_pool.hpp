@@ -17,6 +17,7 @@
 #include "base/intrusive_list.hpp"
 #include "providers/shm/layout.hpp"
 #include "providers/shm/segment.hpp"
+#include "providers/shm/streaming.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::shm {
@@ -44,7 +45,7 @@ class BouncePool {
     ListHook<Block> hook;
     Lease* holder = nullptr;
     std::uint64_t last_frame = 0;  ///< The position in the holder's ring of the last frame that names this block.
-    /// How many bytes at the block's start have been written, and so may be in a reader's cache.
+    /// How many bytes at the block's start have been written through the cache, and so are worth prefetching.
     std::size_t written = 0;
     /// How many of the `written` bytes have been taken back into this core's cache since the block returned.
     std::size_t prefetched = 0;
@@ -82,7 +83,7 @@ class BouncePool::Lease {
   /// Whether other sessions held every block when they last looked.
   bool shut_out() const { return empty() && !may_acquire(); }
   /// Copies a payload into the pool, for the frame at ring position `frame`, and returns its offset in the pool.
-  std::size_t place(ConstBytes payload, std::uint64_t frame);
+  std::size_t place(ConstBytes payload, std::uint64_t frame, Stores stores);
   /// Gives back to the pool the blocks whose frames the reader has consumed. It costs a cache miss if any is held.
   [[gnu::noinline]] void release_consumed();
   std::size_t held_bytes() const { return count_ * kBlockBytes; }

@@ -23,6 +23,7 @@ constexpr std::size_t kFramesAtOnce = 32;
 // A single copy of this much would keep the reader from its other peers for about 0.1 ms.
 constexpr std::size_t kMaxSingleCopy = 1 << 20;
 static_assert(kMaxSingleCopy <= RecordWord::kMaxPayload);
+static_assert(kLeastStreamed <= kLeastSingleCopy, "the reader needs the time of every copy that it could have saved");
 
 }  // namespace
 
@@ -134,10 +135,15 @@ RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, st
 }
 
 BounceReference RecordWriter::copy_to_pool(ConstBytes payload) {
-  const bool timed = payload.size() >= kLeastSingleCopy;
-  const Time start = timed ? now() : Time{};
-  const std::size_t offset = lease_.place(payload, ring_.position());
-  return {static_cast<std::uint32_t>(offset), timed ? static_cast<std::uint32_t>((now() - start).count()) : 0};
+  const auto place = [&](Stores stores) {
+    return static_cast<std::uint32_t>(lease_.place(payload, ring_.position(), stores));
+  };
+  if (payload.size() < kLeastStreamed) return {place(Stores::cached), 0};
+  const Time start = now();
+  const std::uint32_t offset = place(store_selector_.stores());
+  const Duration took = now() - start;
+  store_selector_.observe(payload.size(), took);
+  return {offset, static_cast<std::uint32_t>(took.count())};
 }
 
 bool RecordWriter::copy_on_request(Side& ours, Spill& spill) {

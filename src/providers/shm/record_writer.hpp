@@ -100,6 +100,7 @@ class RecordWriter {
   std::uint32_t copies_made_ = 0;
   std::size_t first_loan_ = 0, loan_count_ = 0, loaned_bytes_ = 0;
   SingleCopyGate gate_;
+  StoreSelector store_selector_;
   std::array<Loan, kMostLoans> loans_{};
 };
 

@@ -1,4 +1,4 @@
-#include "providers/shm/protocol_selector.hpp"
+#include "providers/shm/timed_choice.hpp"
 
 #include <algorithm>
 #include <limits>
@@ -14,18 +14,18 @@ constexpr float kMostSlowdown = 4;
 
 }  // namespace
 
-void ProtocolSelector::observe(bool by_single_copy, std::size_t bytes, Duration took) {
-  if (by_single_copy != single_copy_) return;  // It was sent before the last switch.
+void TimedChoice::observe(bool by_second, std::size_t bytes, Duration took) {
+  if (by_second != is_second_) return;  // It was sent before the last switch.
   sampled_bytes_ += static_cast<float>(bytes);
   samples_[count_++] = static_cast<float>(took.count()) / static_cast<float>(bytes);
   if (count_ == kSamples) decide();
 }
 
-void ProtocolSelector::decide() {
+void TimedChoice::decide() {
   const auto median = samples_.begin() + kSamples / 2;
   std::ranges::nth_element(samples_, median);
-  Measurement& current = measurements_[single_copy_];
-  const Measurement& other = measurements_[!single_copy_];
+  Measurement& current = measurements_[is_second_];
+  const Measurement& other = measurements_[!is_second_];
   current = {*median, std::exchange(sampled_bytes_, 0)};
   count_ = 0;
   bytes_since_switch_ += current.bytes;
@@ -42,7 +42,7 @@ void ProtocolSelector::decide() {
     on_trial_ = bytes_since_switch_ >= other.bytes * trial_gap_ * std::clamp(slowdown, 1.0F, kMostSlowdown);
     if (!on_trial_) return;
   }
-  single_copy_ = !single_copy_;
+  is_second_ = !is_second_;
   bytes_since_switch_ = 0;
 }
 
