@@ -18,7 +18,7 @@ namespace sennit::reliable {
 class Bundler {
  public:
   /// The largest backlog that goes in a bundle. Beyond it, the copies cost more than a send. See journal/bundles.md.
-  static constexpr std::size_t kMostTurnBytes = 12 << 10;
+  static constexpr std::size_t kMostTurnBytes = 20 << 10;
 
   Bundler(const Options& options, Carrier& carrier, const paths::Paths& paths, PacketBuilder& packet_builder,
           Statistics& statistics)
