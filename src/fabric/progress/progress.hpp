@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 // Which thread runs a domain's transports, and when. docs/internals/architecture.md has the whole picture.
 //
 // The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that
@@ -70,6 +71,7 @@ class Progress {
   /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
+    ++trial::posts;
     if (more) {
       poller_.more_follows();
     } else {

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "providers/shm/record_writer.hpp"
 
 #include <cstring>
@@ -138,11 +139,12 @@ BounceReference RecordWriter::copy_to_pool(ConstBytes payload) {
   const auto place = [&](Stores stores) {
     return static_cast<std::uint32_t>(lease_.place(payload, ring_.position(), stores));
   };
-  if (payload.size() < kLeastStreamed) return {place(Stores::cached), 0};
+  if (!trial::on(18) && payload.size() >= kLeastSingleCopy) { const Time t = now(); const auto o = place(Stores::cached); return {o, std::uint32_t((now() - t).count())}; }
+  if (payload.size() < kLeastStreamed || !trial::on(18)) return {place(Stores::cached), 0};
   const Time start = now();
-  const std::uint32_t offset = place(store_selector_.stores());
+  const std::uint32_t offset = place(trial::on(19) ? Stores::streaming : store_selector_.stores());
   const Duration took = now() - start;
-  store_selector_.observe(payload.size(), took);
+  if (!trial::on(19)) store_selector_.observe(payload.size(), took);
   return {offset, static_cast<std::uint32_t>(took.count())};
 }
 
