@@ -229,7 +229,7 @@ struct AllToAll {
 void stage_all_to_all(void** selected_table) {
   constexpr char kName[] = "ompi_coll_tuned_alltoall_intra_dec_fixed";
   void* const chooser = find_in_mpi(kName);
-  if (chooser == nullptr || selected_table == nullptr) return;
+  if (getenv("X_PLAIN") || chooser == nullptr || selected_table == nullptr) return;
   selected_pml = selected_table;
   AllToAll::original = reinterpret_cast<decltype(AllToAll::original)>(chooser);
   redirect_import(chooser, kName, reinterpret_cast<void*>(&AllToAll::repaired));

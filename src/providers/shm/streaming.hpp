@@ -36,10 +36,10 @@ inline void copy_streaming(std::byte* to, ConstBytes from) {
 class StoreSelector {
  public:
   Stores stores() const { return static_cast<Stores>(choice_.is_second()); }
-  /// Records how long a copy by the present `stores` took. A streamed one counts twice, since its reader must then
-  /// fetch the bytes from memory.
+  /// Records how long a copy by the present `stores` took. A streamed one counts a quarter more, since its reader
+  /// must then fetch the bytes from memory.
   void observe(std::size_t bytes, Duration took) {
-    choice_.observe(choice_.is_second(), bytes, stores() == Stores::streaming ? 2 * took : took);
+    choice_.observe(choice_.is_second(), bytes, stores() == Stores::streaming ? took * 5 / 4 : took);
   }
 
  private:

@@ -41,7 +41,7 @@ class Bundler {
   /// Call after each turn for bulk. Where that flows, carriers read bundles behind it, and sends are a small part of
   /// the cost. So bundles rest for a while. See journal/bundles.md.
   void sent_bulk(std::size_t bytes, Time now) {
-    if (bytes > most_turn()) rests_until_ = now + kRestAfterBulk;
+    if (bytes > (trial::on(12) ? 4 : 1) * most_turn()) rests_until_ = now + kRestAfterBulk;
   }
   /// Whether the session's next turn, with this backlog, may go in a bundle.
   bool suits(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {

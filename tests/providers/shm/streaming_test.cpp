@@ -40,7 +40,7 @@ double share_streamed(StoreSelector& selector, Duration cached, Duration streami
 TEST(Streaming, IsChosenOnlyWhileItAlsoPaysForTheReader) {
   StoreSelector selector;
   EXPECT_EQ(selector.stores(), Stores::cached);
-  EXPECT_LT(share_streamed(selector, 3us, 2us), 0.05);
+  EXPECT_LT(share_streamed(selector, 9us, 8us), 0.05);
   EXPECT_GT(share_streamed(selector, 6us, 2us), 0.95);
   EXPECT_LT(share_streamed(selector, 1us, 2us), 0.15);
 }
