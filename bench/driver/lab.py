@@ -77,6 +77,7 @@ class Lab:
         self._environment = {
             **os.environ,
             **({"MTU": str(network.mtu)} if network.mtu else {}),
+            **({"SENNIT_PROVIDERS": network.providers} if network.providers else {}),
             **netlab_variables,
             "NETLAB": f"bench{os.getpid()}",
             "SLOTS": str(shape.slots),

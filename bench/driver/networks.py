@@ -10,6 +10,7 @@ class Network:
     profile: str
     fault: tuple = ()  # a netlab command
     mtu: int | None = None
+    providers: str | None = None  # those that Sennit needs here, also to start a baseline
 
     @property
     def best_tcp(self):
@@ -31,7 +32,7 @@ GROUPS = {
     "conditions": list(FAULTS),
     "sweep": [f"{LOSS_PREFIX}{percent}" for percent in (0, 0.01, 0.1, 1, 5, 10, 30)],
 }
-NAMES = [*PROFILES, "jumbo", "capped", *FAULTS, LOSS_PREFIX + "PERCENT", *GROUPS]
+NAMES = [*PROFILES, "jumbo", "capped", "no-udp", *FAULTS, LOSS_PREFIX + "PERCENT", *GROUPS]
 
 
 def named(name):
@@ -41,6 +42,8 @@ def named(name):
         return Network(name, "clean", mtu=9000)
     if name == "capped":
         return Network(name, "clean", ("cap", "5000"))
+    if name == "no-udp":
+        return Network(name, "clean", ("block-udp",), providers="shm,tcp")
     if name in FAULTS:
         return Network(name, "wire", FAULTS[name])
     if name.startswith(LOSS_PREFIX):

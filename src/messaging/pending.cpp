@@ -37,6 +37,11 @@ std::string_view waits_for(const UnexpectedMessage& unexpected) {
   return unexpected.claim == Claim{} ? "no matching receive" : "claimed, and not yet received or discarded";
 }
 
+bool is_under_way(const Request& request) {
+  return request.is_rma() ? request.stage != Stage::fenced
+                          : request.stage == Stage::rendezvous_small || request.stage == Stage::rendezvous_large;
+}
+
 }  // namespace
 
 std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
@@ -57,7 +62,8 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
          .tag = request.is_rma() ? 0 : request.tag,
          .size = request.size(),
          .context = request.context,
-         .untagged = request.untagged});
+         .untagged = request.untagged,
+         .is_under_way = is_under_way(request)});
   });
   kind_begins = list.size();
   mechanisms.matcher.receives().all().for_each([&](const Receive& receive) {
@@ -68,7 +74,8 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
          .ignore = receive.pattern.ignore,
          .size = receive.buffer.size,
          .context = receive.context,
-         .untagged = receive.pattern.untagged});
+         .untagged = receive.pattern.untagged,
+         .is_under_way = !receive.accepting});
   });
   kind_begins = list.size();
   mechanisms.matcher.unexpected().all().for_each([&](const UnexpectedMessage& unexpected) {

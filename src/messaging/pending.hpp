@@ -24,6 +24,8 @@ struct Pending {
   bool unexpected = false;
   Duration age{};              ///< How long ago it was posted or arrived, by the clock given to `Messenger::observe`.
   std::string_view waits_for;  ///< What it is waiting for, as static text such as "no matching receive".
+  /// Whether it is sure to complete without another call by the peer's program: it is matched, or a remote access.
+  bool is_under_way = false;
 };
 
 struct Mechanisms;

@@ -23,7 +23,11 @@ struct RankSample {
   /// Those of the library's own endpoints beside it, or 0.
   std::array<std::uint16_t, 4> other_ports{};
   std::uint16_t is_waiting = 0;  ///< 1 if the program was in a wait or a poll, and had a core.
-  Address waits_for;             ///< The peer of its latest pending operation, or one with port 0.
+  /// 1 if an operation with `waits_for` needs nothing more of either program, and only the network holds it up.
+  std::uint16_t is_transferring = 0;
+  /// The peer of such an operation, or else of its latest pending one. It has port 0 if there is none.
+  Address waits_for;
+  std::array<Address, 3> also_waits_for{};  ///< The peers of further pending operations, the latest first.
 
   bool operator==(const RankSample&) const = default;
 };
@@ -33,7 +37,7 @@ struct Survey {
   /// What QUIC takes any path to carry (RFC 9000, section 14).
   static constexpr std::size_t kMostBytes = 1200;
   // An answer or a question with so many fits into that.
-  static constexpr std::size_t kMostSamples = 12, kMostContacts = 8, kMostPorts = 512;
+  static constexpr std::size_t kMostSamples = 7, kMostContacts = 8, kMostPorts = 512;
 
   enum class Purpose : std::uint8_t {
     question,

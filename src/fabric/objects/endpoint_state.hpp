@@ -87,6 +87,7 @@ class EndpointState : public InDomain {
   bool is_open() const;
   void give_up(Peer peer);
   std::optional<std::string> route(Peer peer);
+  bool uses_tcp() const { return port_.uses_tcp(); }
   PeerPath path(Peer peer);
   Duration silence_of(Peer peer);
   void leave_last_words(std::uint64_t words);

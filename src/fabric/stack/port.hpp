@@ -42,6 +42,7 @@ class Port {
   bool allows_shm() const { return selection_.shm; }
   DatagramProvider* provider() const { return sockets_ ? sockets_->provider() : nullptr; }
   const std::string& provider_name() const { return selection_.datagrams->name; }
+  bool uses_tcp() const { return selection_.datagrams && provider_name() == "tcp"; }
   /// The socket that accepts shared-memory sessions, or null if another process has its name.
   const shm::Listener* listener() { return sockets_->listener(); }
   /// The packets that the provider has dropped since this epoch began. There must be a provider.

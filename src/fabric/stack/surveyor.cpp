@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/launcher_rank.hpp"
+#include "base/random.hpp"
 #include "fabric/progress/progress_thread.hpp"
 #include "fabric/stack/stack.hpp"
 
@@ -16,6 +17,39 @@ constexpr Duration kPromptRead = 250us;
 constexpr std::size_t kPendingOfAKind = 64;
 
 bool is_librarys_own(const Stack& stack) { return stack.port().options().buffers_outlast_exit; }
+
+/// A pending operation with a named peer. Those that sort first are likeliest to be what the program waits for.
+struct Wait {
+  bool needs_peers_program;
+  Duration age;            ///< An old operation may be a receive that is posted for good.
+  std::uint64_t tiebreak;  ///< Random, so that ranks with many peers do not all leave out the same ones.
+  Address peer;
+
+  auto operator<=>(const Wait&) const = default;
+};
+
+void add_waits(Stack& stack, Time now, std::vector<Wait>& waits) {
+  Random random(now.time_since_epoch().count());
+  for (const messaging::Pending& pending : stack.messenger().pending(kPendingOfAKind)) {
+    if (pending.unexpected || pending.peer == messaging::kAnySource) continue;
+    // Messaging cannot tell a message that nobody has asked for from one that has yet to arrive.
+    const Transport* network = pending.operation == Operation::send ? stack.datagrams() : nullptr;
+    const PathState path = network != nullptr ? network->path_to(pending.peer, now) : PathState{};
+    const bool is_transfer = pending.is_under_way || path.connecting || path.unacknowledged_bytes != 0;
+    waits.push_back({!is_transfer, pending.age, random.next(), stack.peers().table().address_of(pending.peer)});
+  }
+}
+
+void name_awaited_peers(std::vector<Wait> waits, wire::RankSample& sample) {
+  const auto take_likeliest = [&] {
+    const Address peer = waits.empty() ? Address{} : std::ranges::min(waits).peer;
+    std::erase_if(waits, [&](const Wait& wait) { return wait.peer == peer; });
+    return peer;
+  };
+  sample.is_transferring = !std::ranges::all_of(waits, &Wait::needs_peers_program);
+  sample.waits_for = take_likeliest();
+  std::ranges::generate(sample.also_waits_for, take_likeliest);
+}
 
 }  // namespace
 
@@ -40,7 +74,7 @@ std::string Surveyor::invitation() const {
   const Port& port = stack_.port();
   const PortRange& range = port.settings().port_range;
   return fmt::format(R"({{"address": "{}", "uses_tcp": {}, "ports": [{}, {}, {}], "key": [{}]}})",
-                     port.address().to_string(), port.provider_name() == "tcp", range.first, range.last, range.reserved,
+                     port.address().to_string(), port.uses_tcp(), range.first, range.last, range.reserved,
                      fmt::join(std::bit_cast<std::array<std::uint8_t, sizeof(Digest)>>(key().bytes()), ","));
 }
 
@@ -60,7 +94,7 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
   wire::RankSample sample{.rank = launcher_rank().value_or(wire::RankSample::kUnknownRank),
                           .is_waiting = !ProgressThread::is_current() && away < kPromptRead};
   std::size_t others = 0;
-  Duration youngest = Duration::max();
+  std::vector<Wait> waits;
   for (Stack* stack : stack_.peers().domain().inspector.stacks()) {
     if (stack != &stack_ && !is_librarys_own(*stack)) continue;
     if (stack != &stack_ && others < sample.other_ports.size())
@@ -74,13 +108,9 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
     Gauges gauges;
     if (stack->datagrams() != nullptr) stack->datagrams()->measure(gauges);
     if (stack == &stack_ || sample.rtt_us == 0) sample.rtt_us = static_cast<std::uint32_t>(gauges.rtt_us);
-    // An older operation may be a receive that is posted for good.
-    for (const messaging::Pending& pending : stack->messenger().pending(kPendingOfAKind)) {
-      if (pending.unexpected || pending.peer == messaging::kAnySource || pending.age >= youngest) continue;
-      youngest = pending.age;
-      sample.waits_for = stack->peers().table().address_of(pending.peer);
-    }
+    add_waits(*stack, now, waits);
   }
+  name_awaited_peers(std::move(waits), sample);
   return sample;
 }
 

@@ -41,6 +41,7 @@ const Layout& Call::layout() const { return communicator_.layout(); }
 Rank Call::rank() const { return communicator_.rank(); }
 const ExchangeRole& Call::exchange_role() const { return communicator_.exchange_role(); }
 OneMachine& Call::one_machine() const { return communicator_.one_machine(); }
+const Channel& Call::channel() const { return communicator_.posts().channel(); }
 
 bool Call::may_spin() const {
   return !options_.background && !options_.confirmed && sequence_ == communicator_.oldest_sequence();

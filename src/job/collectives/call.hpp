@@ -117,6 +117,7 @@ class Call final : public Listener {
   Rank rank() const;
   const ExchangeRole& exchange_role() const;
   OneMachine& one_machine() const;
+  const Channel& channel() const;
   /// See `OneMachine::count`.
   std::uint64_t number_for_slots() const { return number_for_slots_; }
   /// Whether the caller waits for this call, needs no proof of delivery, and has finished all earlier calls.

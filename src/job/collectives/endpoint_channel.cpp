@@ -91,6 +91,11 @@ Duration EndpointChannel::silence_of(const Address& peer) try {
   return Duration::zero();
 }
 
+// `Settings::bundles` must not count, since ranks may differ in it. Ranks on `tcp` reach only others on `tcp`.
+bool EndpointChannel::can_bundle() const {
+  return endpoint_ == nullptr || !fabric::Access::state(*endpoint_)->uses_tcp();
+}
+
 std::uint64_t EndpointChannel::draw_memory_name() { return unguessable_number(); }
 
 std::shared_ptr<void> EndpointChannel::attach_memory(std::uint64_t name, std::size_t size_bytes,

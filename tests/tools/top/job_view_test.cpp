@@ -81,6 +81,15 @@ TEST(Top, FindsEveryRankFromOneAndAsksEachMachineOnceInARound) {
   }
 }
 
+TEST(Top, FindsAllRanksThatJoinLateWithinThreeSeconds) {
+  Watched job(2, 100);
+  for (int rank = 1; rank < 200; ++rank) job.stopped.insert(rank);
+  job.run(7);
+  job.stopped.clear();
+  job.run(12);
+  EXPECT_EQ(job.view.ranks().size(), 200);
+}
+
 TEST(Top, BlamesTheEndOfAChainOfWaits) {
   Watched job(8, 4);
   job.behaviour = [&](int rank) {
@@ -98,10 +107,44 @@ TEST(Top, BlamesTheCommonEndOfSlowLinks) {
     const int other = rank / 4 == 2                 ? 12 + 4 * (rank % 4)
                       : rank >= 12 && rank % 4 == 0 ? 8 + (rank - 12) / 4 % 4
                                                     : 8 + rank % 4;
-    return RankSample{.is_waiting = 1, .waits_for = job.address_of(other)};
+    const bool is_in_pair = rank / 4 == 2 || (rank >= 12 && rank < 28 && rank % 4 == 0);
+    return RankSample{.is_waiting = 1, .is_transferring = is_in_pair, .waits_for = job.address_of(other)};
   };
   job.run(16);
   EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr("The slowest machine is 10.0.0.2."));
+}
+
+TEST(Top, BlameLeavesARingByAnOlderWait) {
+  Watched job(8, 4);
+  job.behaviour = [&](int rank) {  // Ranks 0 and 4 wait for each other, and all the rest but rank 21 for rank 0.
+    RankSample sample{.is_waiting = rank != 21, .waits_for = job.address_of(rank == 0 ? 4 : 0)};
+    if (rank == 4) sample.also_waits_for = {job.address_of(9), job.address_of(21)};
+    return sample;
+  };
+  job.run(16);
+  EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr("The slowest machine is 10.0.0.5."));
+  EXPECT_DOUBLE_EQ(job.view.machines()[0].blame, 1);
+}
+
+TEST(Top, ARingInWhichNothingTravelsGetsNoBlame) {
+  Watched job(8, 4);
+  job.behaviour = [&](int rank) {  // Nobody names rank 21, whose message any source's receive would take.
+    return RankSample{.is_waiting = rank != 21, .waits_for = job.address_of(rank == 0 ? 1 : 0)};
+  };
+  job.run(16);
+  EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr("The slowest machine is 10.0.0.5."));
+}
+
+TEST(Top, AReceiveThatIsPostedForGoodDrawsNoBlame) {
+  Watched job(8, 4);
+  job.behaviour = [&](int rank) {  // Rank 0 sleeps, and all have an old receive from it.
+    return RankSample{.is_waiting = rank != 0 && rank != 31,
+                      .waits_for = job.address_of((rank + 1) % 32),
+                      .also_waits_for = {job.address_of(0)}};
+  };
+  job.run(16);
+  EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr("The slowest machine is 10.0.0.7."));
+  EXPECT_DOUBLE_EQ(job.view.machines()[0].blame, 31.0 / 32);
 }
 
 TEST(Top, NamesNobodyIfAllCompute) {

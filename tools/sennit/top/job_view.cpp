@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/random.hpp"
+#include "top/blame.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -82,9 +83,10 @@ std::vector<JobView::Question> JobView::take(const Survey& answer) {
   answered_in_ = round_;
   for (const RankSample& sample : answer.samples) {
     const std::uint16_t age = static_cast<std::uint16_t>(round_) - sample.round;
-    if (age > kRoundsLate || age >= round_) continue;
-    Rank& rank = ranks_[{answer.from.ip, sample.port}];
-    rank.latest = sample, rank.heard_in = round_ - age;
+    // A rank that our questions do not list yet took its sample at the last exploration.
+    if (age > kRoundsPerExploration || age >= round_) continue;
+    Rank& rank = ranks_.try_emplace({answer.from.ip, sample.port}, Rank{.heard_in = round_}).first->second;
+    if (age <= kRoundsLate) rank.latest = sample, rank.heard_in = round_ - age;
   }
   std::vector<Question> questions;
   for (const Address& contact : answer.contacts) {
@@ -117,42 +119,13 @@ void JobView::tally(Round& round, Time taken_at) {
   }
 }
 
-// Each rank waits for at most one other, so every chain ends in a ring. A rank that does not wait is a ring of one.
 void JobView::blame(Round& round) const {
-  std::map<Address, std::size_t> numbers;  // Of the rank that owns each port.
-  std::vector<const std::pair<const Address, Rank>*> ranks;
-  for (const auto& rank : ranks_) {
-    if (!rank.second.latest && !is_silent(rank.second)) continue;
-    for (const std::uint16_t port : rank.second.latest.value_or(RankSample{}).other_ports)
-      numbers.try_emplace({rank.first.ip, port}, ranks.size());
-    numbers[rank.first] = ranks.size();
-    ranks.push_back(&rank);
+  std::map<Address, RankSample> samples;
+  for (auto [address, sample, is_silent] : ranks()) {
+    if (is_silent) sample.is_waiting = 0;
+    samples.emplace_hint(samples.end(), address, sample);
   }
-  const std::size_t unknown = ranks.size();  // What a rank waits for if it names no peer.
-  std::vector<std::size_t> next(unknown + 1, unknown), waiters(unknown + 1);
-  for (std::size_t number = 0; number < unknown; ++number) {
-    const Rank& rank = ranks[number]->second;
-    if (is_silent(rank) || rank.latest->is_waiting == 0) {
-      next[number] = number;
-    } else if (const auto awaited = numbers.find(rank.latest->waits_for); awaited != numbers.end()) {
-      next[number] = awaited->second;
-    }
-    ++waiters[next[number]];
-  }
-  // Kahn's algorithm hands each chain's weight on, and leaves only the rings.
-  std::vector<double> weights(unknown + 1, 1);
-  std::vector<std::size_t> ends;
-  for (std::size_t number = 0; number < unknown; ++number) {
-    if (waiters[number] == 0) ends.push_back(number);
-  }
-  while (!ends.empty()) {
-    const std::size_t number = ends.back();
-    ends.pop_back();
-    weights[next[number]] += std::exchange(weights[number], 0);
-    if (--waiters[next[number]] == 0 && next[number] != unknown) ends.push_back(next[number]);
-  }
-  for (std::size_t number = 0; number < unknown; ++number)
-    round[machine_of(ranks[number]->first)].blame += weights[number] / double(unknown);
+  for (const auto& [rank, part] : share_blame(samples)) round[machine_of(rank)].blame += part;
 }
 
 std::vector<MachineRow> JobView::machines() const {

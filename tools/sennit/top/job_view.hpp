@@ -1,8 +1,5 @@
 // What `sennit top` knows of a job. It chooses whom to ask, takes the answers in, and works out who holds the others
-// up. It does no I/O.
-//
-// Each round takes one sample of every rank. From each rank that was waiting, it follows who waits for whom until that
-// ends: at a rank that was not waiting, or in a ring, such as the two ends of a slow link. That gets the blame.
+// up. Each round takes one sample of every rank. It does no I/O.
 #pragma once
 
 #include <deque>

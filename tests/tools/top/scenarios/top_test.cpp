@@ -22,6 +22,7 @@ static const sennit::test::Scenarios kTable{
       must within 30 sees_all
       has 1 "^$(netlab addr 2) .* [0-4]?[0-9]% +[0-9]+%"
       has 2 "^($(netlab addr 0)|$(netlab addr 1)) .* ([89][0-9]|100)% +[0-9]+%"
+      has 1 "The slowest machine is $(netlab addr 2)\.\$"
     )sh"},
 
     {.name = "top_serves_metrics_on_loopback", .seconds = 10, .script = R"sh(

@@ -1,0 +1,80 @@
+#include "top/blame.hpp"
+
+#include <vector>
+
+namespace sennit::tool {
+namespace {
+
+/// The two ends of a transfer, or twice a rank that is not waiting.
+using Cause = std::array<Address, 2>;
+
+struct Rank;
+
+struct Waiter {
+  Rank* rank;
+  std::size_t place;  ///< Of this wait among that rank's. Its latest has 0.
+};
+
+struct Rank {
+  Address address;
+  wire::RankSample sample;
+  std::vector<Waiter> waiters{};
+  std::optional<Cause> cause{};
+};
+
+/// Lists each rank's waiters, and finds the ranks that are a cause themselves.
+void link(std::vector<Rank>& ranks) {
+  std::map<Address, Rank*> owners;
+  for (Rank& rank : ranks) {
+    for (const std::uint16_t port : rank.sample.other_ports) owners.try_emplace({rank.address.ip, port}, &rank);
+    owners[rank.address] = &rank;
+  }
+  for (Rank& rank : ranks) {
+    const wire::RankSample& sample = rank.sample;
+    Rank* const first = owners[sample.waits_for];
+    if (sample.is_waiting == 0) {
+      rank.cause = {rank.address, rank.address};
+    } else if (sample.is_transferring != 0 && first != nullptr && first->sample.is_waiting != 0) {
+      rank.cause = {rank.address, first->address};
+    } else {
+      if (first != nullptr) first->waiters.push_back({&rank, 0});
+      for (std::size_t i = 0; i < sample.also_waits_for.size(); ++i) {
+        if (Rank* const other = owners[sample.also_waits_for[i]]) other->waiters.push_back({&rank, i + 1});
+      }
+    }
+  }
+}
+
+/// Hands each cause back along the waits. As in Prim's algorithm, the wait with the lowest place is always taken next.
+void spread_causes(std::vector<Rank>& ranks) {
+  std::multimap<std::size_t, std::pair<Rank*, Cause>> offers;
+  const auto offer_to_waiters = [&](const Rank& rank) {
+    if (!rank.cause) return;
+    for (const Waiter& waiter : rank.waiters) offers.insert({waiter.place, {waiter.rank, *rank.cause}});
+  };
+  for (const Rank& rank : ranks) offer_to_waiters(rank);
+  while (!offers.empty()) {
+    const auto [rank, cause] = offers.extract(offers.begin()).mapped();
+    if (rank->cause) continue;
+    rank->cause = cause;
+    offer_to_waiters(*rank);
+  }
+}
+
+}  // namespace
+
+std::map<Address, double> share_blame(const std::map<Address, wire::RankSample>& samples) {
+  std::vector<Rank> ranks;
+  ranks.reserve(samples.size());
+  for (const auto& [address, sample] : samples) ranks.push_back({address, sample});
+  link(ranks);
+  spread_causes(ranks);
+  std::map<Address, double> shares;
+  for (const Rank& rank : ranks) {
+    if (!rank.cause) continue;
+    for (const Address& end : *rank.cause) shares[end] += 0.5 / double(ranks.size());
+  }
+  return shares;
+}
+
+}  // namespace sennit::tool
