@@ -45,12 +45,12 @@ WHO = {
 # A lab is its shape, its network and whether cores are spare. A case is its program, its steps and its contenders.
 PATTERNS = [(name, 300, "S O ucx net") for name in ("phases", "all-to-all")]
 PROGRAMS = [
-    ("solver", 0, "M Mbuf MO tcp ucx ucx5"),
+    ("solver", 0, "M Mbuf MO ucx ucx5"),
     ("stencil", 0, "M MO tcp ucx"),
     ("lammps", 0, "M MO ucx"),
     ("gromacs", 0, "M MO ucx"),
 ]
-DENSE = [("night", 500, "S O F tcp rxm rxm26"), ("exchanges", 0, "M MO tcp ucx ucx5")]
+DENSE = [("night", 500, "S O F tcp rxm rxm26"), ("exchanges", 0, "M tcp ucx")]
 PLANS = {
     "headline": {
         ("4x2", "clean", True): [("night", 500, "S O F P Senc tcp rxm rxm26"), ("sleepy", 300, "S O tcp rxm"), *PATTERNS],
@@ -63,13 +63,10 @@ PLANS = {
         ("3x8", "lossy", True): [("night", 50, "S O F tcp rxm")],
         ("3x8", "shallow", True): [("night", 20, "S O F tcp rxm26")],
         ("2x14", "clean", True): DENSE,
-        ("4x1", "clean", True): [*PROGRAMS, ("hpcc", 0, "M MO tcp ucx")],
+        ("4x1", "clean", True): [*PROGRAMS, ("hpcc", 0, "M tcp ucx")],
         ("4x1", "clean", False): [(name, 0, "M ucx") for name, _, _ in PROGRAMS],
-    },
-    "bulk": {
-        ("2x1", "clean", False): [("bulk1", 0, "S O tcp rxm rxm26")],
-        ("2x1", "clean", 8): [("bulk4", 0, "S O tcp rxm"), ("bulk32", 0, "S O M Senc tcp rxm")],
-        ("2x1", "wire", 8): [("bulk64", 0, "S tcp")],
+        ("2x1", "clean", False): [("bulk1", 0, "S O tcp rxm")],
+        ("2x1", "clean", 8): [("bulk4", 0, "S tcp rxm"), ("bulk32", 0, "S O M Senc tcp rxm")],
         ("2x1", "lossy", 8): [("bulk64", 0, "S tcp")],
         ("2x1", "capped", 8): [("bulk64", 0, "S")],
     },
@@ -167,7 +164,7 @@ def main():
             text = subprocess.getoutput(f"timeout 300 {command} 2>&1").replace(" | ", "|")
             state["once"] += [f"$ {command[-50:]}: {time.monotonic() - began:.0f} s"]
             state["once"] += [line[:300] for line in text.splitlines()[-25:] if line.strip("|- ")]
-    elif len(spent) < int(os.environ.get("ROUNDS", 5)) and sum(spent) + min(spent, default=0) < SECONDS:
+    elif len(spent) < 3 or len(spent) < int(os.environ.get("ROUNDS", 5)) and sum(spent) + min(spent, default=0) < SECONDS:
         began = time.monotonic()
         with tempfile.TemporaryDirectory() as scratch:
             os.chdir(scratch)
