@@ -37,22 +37,28 @@ constexpr Repair kRepairsOfPmlCm[] = {
     {kSeries4, watch_waits},
 };
 
+/// The slots of a pml's table, or null. Version 5 has `pml_revoke_comm` ahead of them.
+void** find_pml(const char* name, const Version& version) {
+  auto** const table = static_cast<void**>(find_in_mpi(name));
+  return table != nullptr && version[0] == 5 ? table + 1 : table;
+}
+
 /// Open MPI has loaded its components by now, and has not yet copied their tables.
 void repair(const Version& version, bool has_mtl) {
   constexpr char kOutOfReach[] =
       "Open MPI gives wrong answers unless the plug-in repairs some of its calls, and this program hides them. Link it "
       "with the shared libmpi.";
-  auto** messages = static_cast<void**>(find_in_mpi("ompi_pml_cm"));
+  void** const messages = find_pml("ompi_pml_cm", version);
   if ((messages == nullptr && has_mtl) || !repair_local_copies()) {
     show_once(kOutOfReach);
     refuse(FI_ENOSYS, kOutOfReach);
   }
-  if (messages != nullptr && version[0] == 5) ++messages;  // It has `pml_revoke_comm` ahead of the slots.
   if (messages != nullptr && !is_repaired(messages)) {
     for (const Repair& each : kRepairsOfPmlCm) {
       if (each.versions.contain(version)) each.apply(messages);
     }
   }
+  if (has_mtl) stage_all_to_all(find_pml("mca_pml", version));
   if (void* const windows = find_in_mpi("ompi_osc_pt2pt_module_template");
       windows != nullptr && kSeries4.contain(version))
     repair_osc_pt2pt(static_cast<void**>(windows));

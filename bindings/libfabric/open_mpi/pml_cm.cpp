@@ -12,8 +12,6 @@
 namespace sennit::plugin::open_mpi {
 namespace {
 
-constexpr int kNoMemory = 39;  ///< MPI_ERR_NO_MEM.
-
 struct BufferedSendInit {
   static int repaired(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
                       void*** request) {
@@ -66,18 +64,14 @@ bool is_received_in_place(std::size_t count, Datatype type) {
 
 /// MPI_Mrecv. Unless the data is received in place, mtl/ofi leaves it in a buffer of its own and reports success.
 struct MatchedReceive {
-  struct Status {
-    int source, tag, error, canceled;
-    std::size_t bytes;
-  };
-  static int repaired(void* buffer, std::size_t count, Datatype type, void* message, Status* status) {
+  static int repaired(void* buffer, std::size_t count, Datatype type, void* message, MessageStatus* status) {
     if (is_received_in_place(count, type)) return original(buffer, count, type, message, status);
     const std::size_t room = count * Layout(type).size;
     if (room > INT_MAX) return refuse_call("in this Open MPI, so large an MPI_Mrecv must be contiguous. Use MPI_Recv.");
     const std::unique_ptr<std::byte[]> packed(new (std::nothrow) std::byte[room]);
     if (!packed) return kNoMemory;
-    Status ignored{};
-    Status& result = status != nullptr ? *status : ignored;
+    MessageStatus ignored{};
+    MessageStatus& result = status != nullptr ? *status : ignored;
     if (const int error = original(packed.get(), room, mpi().packed, message, &result)) return error;
     return mpi().ompi_datatype_sndrcv(packed.get(), static_cast<int>(std::min(result.bytes, room)), mpi().packed,
                                       buffer, static_cast<int>(count), type);

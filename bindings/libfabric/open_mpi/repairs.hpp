@@ -23,6 +23,9 @@ void repair_osc_pt2pt(void** first);
 void repair_osc_rdma(void** first);
 void watch_for_accumulates(fid_ep& endpoint);
 
+/// No repair, but a faster MPI_Alltoall. Takes the table into which Open MPI will copy that of the pml that it selects.
+void stage_all_to_all(void** selected_table);
+
 /// Returns false if the faulty function is out of reach, as in a program that is linked statically.
 bool repair_local_copies();
 

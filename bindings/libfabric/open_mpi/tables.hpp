@@ -17,6 +17,16 @@ using Offset = std::ptrdiff_t;
 
 inline constexpr int kSynchronousMode = 0;  ///< MCA_PML_BASE_SEND_SYNCHRONOUS.
 inline constexpr int kBufferedMode = 2;     ///< MCA_PML_BASE_SEND_BUFFERED.
+inline constexpr int kStandardMode = 4;     ///< MCA_PML_BASE_SEND_STANDARD.
+
+inline constexpr int kTruncated = 15;  ///< MPI_ERR_TRUNCATE.
+inline constexpr int kNoMemory = 39;   ///< MPI_ERR_NO_MEM.
+
+/// MPI_Status.
+struct MessageStatus {
+  int source, tag, error, canceled;
+  std::size_t bytes;
+};
 
 // In Open MPI 4's `mca_pml_base_module_t`.
 inline constexpr std::size_t kRecvInitSlot = 6, kIrecvSlot = 7, kSendInitSlot = 9, kIsendSlot = 10, kSendSlot = 11,
@@ -34,6 +44,14 @@ struct Calls {
   SENNIT_CALL(PMPI_Type_commit, int(Datatype*));
   SENNIT_CALL(PMPI_Type_free, int(Datatype*));
   SENNIT_CALL(PMPI_Test, int(void**, int*, void*));
+  SENNIT_CALL(PMPI_Wait, int(void**, MessageStatus*));
+  SENNIT_CALL(PMPI_Comm_size, int(void*, int*));
+  SENNIT_CALL(PMPI_Comm_rank, int(void*, int*));
+  SENNIT_CALL(PMPI_Comm_create_keyval,
+              int(int (*)(void*, int, void*, void*, void*, int*), int (*)(void*, int, void*, void*), int*, void*));
+  SENNIT_CALL(PMPI_Comm_get_attr, int(void*, int, void*, int*));
+  SENNIT_CALL(PMPI_Comm_set_attr, int(void*, int, void*));
+  SENNIT_CALL(PMPI_Allgather, int(const void*, int, Datatype, void*, int, Datatype, void*));
   SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
   SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
   SENNIT_CALL(opal_progress, void());
