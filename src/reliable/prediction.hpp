@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #pragma once
 
 #include "sennit/time.hpp"
@@ -10,7 +11,7 @@ class Prediction {
   static constexpr Duration kSpan = std::chrono::milliseconds(1);
 
   /// Call when the general path has found nothing amiss in the session, and no backlog waiting for the peer.
-  void renew(Time now) { until_ = now + kSpan; }
+  void renew(Time now) { until_ = now + (trial::on(9) ? 10 : 1) * kSpan; }
   void withdraw() { until_ = {}; }
   bool holds(Time now) const { return now < until_; }
 

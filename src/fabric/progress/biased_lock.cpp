@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "fabric/progress/biased_lock.hpp"
 
 #include <linux/futex.h>
@@ -88,7 +89,7 @@ void BiasedLock::count_streak() {
   void* const self = __builtin_thread_pointer();
   streak_ = self == last_holder_ ? streak_ + 1 : 1;
   last_holder_ = self;
-  if (streak_ < kStreakForBias || !can_bias_ || ProgressThread::is_current()) return;
+  if (trial::on(4) || streak_ < kStreakForBias || !can_bias_ || ProgressThread::is_current()) return;
   if (bias_owner_.load(std::memory_order_relaxed) == nullptr) bias_owner_ = self;
   if (bias_owner_.load(std::memory_order_relaxed) == self) biased_ = true;
 }

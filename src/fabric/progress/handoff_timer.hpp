@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 // Tells the progress thread when the application has left the library. A caller only stores the time of each visit. The
 // progress thread sleeps until the last visit that it knows of would be too long ago, and then looks again, without the
 // lock.
@@ -54,7 +55,7 @@ class HandoffTimer {
   /// Whether an application thread has been in the library since the last `take_over`.
   bool caller_in_charge() const { return caller_in_charge_.load(); }
   /// When the progress thread should take over, unless the application comes back before then.
-  Time due() const { return served_at_.load(std::memory_order_relaxed) + kAbsence; }
+  Time due() const { return served_at_.load(std::memory_order_relaxed) + (trial::on(7) && trial::quiet ? 4 * kAbsence : kAbsence); }
   /// When the progress thread should next wake to check `due`.
   Time next_look(Time now, bool may_use_slack = true);
   /// When the progress thread should next wake, if the application is overdue only because it has lost its core inside

@@ -42,9 +42,30 @@ Progress::Progress(SideTask side_task, ExitHold exit_hold, std::function<void()>
     : exit_hold_(std::move(exit_hold)), on_replacements_(std::move(on_replacements)), regions_(regions) {
   leader_event_.descriptor();  // Made now, since waiting must not fail.
   progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
+  if ((trial::varied | trial::fixed) & 16) helper_.emplace([this] {
+    while (!helper_ends_) {
+      const std::uint64_t slot = now().time_since_epoch().count() >> trial::shift;
+      const Time end{Duration((slot + 1) << trial::shift)};
+      if (!(trial::bits_at(slot) & 16)) std::this_thread::sleep_until(end);
+      while (now() < end) {
+        SpinPolicy::relax();
+        if (!trial::go.load(std::memory_order_relaxed)) continue;
+        lock_.lock();
+        while (trial::go.load(std::memory_order_relaxed)) {
+          const Time t = poller_.read_clock();
+          handoff_.served(t);
+          if (!pass(t, kNeverMet).busy) SpinPolicy::relax();
+        }
+        lock_.unlock();
+      }
+    }
+  });
 }
 
 Progress::~Progress() {
+  helper_ends_ = true;
+  trial::go = false;
+  helper_.reset();
   lock();
   stopping_ = true;
   handoff_.take_over(Time{});

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 // Which thread runs a domain's transports, and when. docs/internals/architecture.md has the whole picture.
 //
 // The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that
@@ -48,13 +49,16 @@ class Progress {
   /// Takes the domain's lock. Throws `Error` in a forked child, where it may be held by a thread that does not exist.
   void lock() {
     owner_.check();
+    if (trial::go.load(std::memory_order_relaxed) && !ProgressThread::is_current()) trial::go = false;
     lock_.lock();
   }
   void unlock() {
     if (leader_ != nullptr || followers_.need_waking()) [[unlikely]] {
       wake_waiters();
     }
+    const bool go = std::exchange(trial::wants_go, false);
     lock_.unlock();
+    if (go) trial::go.store(true, std::memory_order_release);
   }
 
   bool inherited() const { return owner_.inherited(); }
@@ -70,6 +74,7 @@ class Progress {
   /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
+    ++trial::posts;
     if (more) {
       poller_.more_follows();
     } else {
@@ -143,7 +148,8 @@ class Progress {
   const std::function<void()> on_replacements_;
   const messaging::RegionTable& regions_;
   std::uint32_t replacements_seen_ = 0;  ///< The value of `unannounced_replacements` at the last pass.
-  std::optional<ProgressThread> progress_thread_;
+  std::optional<ProgressThread> progress_thread_, helper_;
+  std::atomic<bool> helper_ends_ = false;
 };
 
 }  // namespace sennit::fabric

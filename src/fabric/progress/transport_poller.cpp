@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "fabric/progress/transport_poller.hpp"
 
 #include <sys/epoll.h>
@@ -232,7 +233,7 @@ std::optional<Time> TransportPoller::prepare_to_sleep(Time now, PollList& watche
   return deadline;
 }
 
-Time TransportPoller::read_clock() { return clock_ = sennit::now(); }
+Time TransportPoller::read_clock() { clock_ = sennit::now(); trial::tick(clock_); return clock_; }
 
 Time TransportPoller::recent_time() { return coarse_now() > clock_ ? read_clock() : clock_; }
 

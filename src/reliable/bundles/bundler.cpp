@@ -16,7 +16,7 @@ std::size_t full_packet_bytes(const ActiveSession& active) {
 
 bool Bundler::suits_with_care(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {
   const SendState& out = active.out;
-  const bool is_small = backlog_bytes + (out.stream.end() - out.sent()) <= kMostTurnBytes && !out.spread();
+  const bool is_small = backlog_bytes + (out.stream.end() - out.sent()) <= most_turn() && !out.spread();
   const bool is_in_trouble = out.must_probe() || out.loss_detector.has_losses() || out.is_overdue() ||
                              active.padding.pads() || active.confirmation.pending();
   // An ACK frame may need all of the smallest packet.

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 // The sending side of bundles. A send costs the kernel about as much as 20 KB do, so the small turns of one slice that
 // go to the same machine leave as one burst, to one of their receivers. docs/internals/bundles.md describes the whole.
 //
@@ -20,6 +21,8 @@ class Bundler {
   /// The largest backlog that goes in a bundle. Beyond it, the copies cost more than a send. See journal/bundles.md.
   static constexpr std::size_t kMostTurnBytes = 12 << 10;
 
+  static std::size_t most_turn() { return trial::on(0) ? 34 << 10 : kMostTurnBytes; }
+  void sent_directly(ActiveSession& active, Time now) { if (trial::on(2) && active.in.peer_inbox) exchange_.add(now); }
   Bundler(const Options& options, Carrier& carrier, const paths::Paths& paths, PacketBuilder& packet_builder,
           Statistics& statistics)
       : is_allowed_(options.settings.bundles),
@@ -39,11 +42,11 @@ class Bundler {
   /// Call after each turn for bulk. Where that flows, carriers read bundles behind it, and sends are a small part of
   /// the cost. So bundles rest for a while. See journal/bundles.md.
   void sent_bulk(std::size_t bytes, Time now) {
-    if (bytes > kMostTurnBytes) rests_until_ = now + kRestAfterBulk;
+    if (bytes > most_turn()) rests_until_ = now + kRestAfterBulk;
   }
   /// Whether the session's next turn, with this backlog, may go in a bundle.
-  bool suits(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {
-    return active.in.peer_inbox && now >= rests_until_ && suits_with_care(active, backlog_bytes, now);
+  bool suits(const ActiveSession& active, std::size_t backlog_bytes, bool acks, Time now) const {
+    return active.in.peer_inbox && !trial::on(11) && (now >= rests_until_ || (acks && trial::on(1)) || trial::on(12)) && suits_with_care(active, backlog_bytes, now);
   }
   /// Calls `give_turn`, and keeps the packets that it has built until `flush`, which must follow in the same slice.
   template <class GiveTurn>
@@ -66,7 +69,7 @@ class Bundler {
  private:
   static constexpr std::size_t kMostBytes = 128 << 10, kMostTurns = 256;
   static constexpr Duration kRestAfterBulk = std::chrono::milliseconds(2);
-  static constexpr std::size_t kStoreBytes = kMostBytes + 4 * kMostTurnBytes;
+  static constexpr std::size_t kStoreBytes = kMostBytes + 12 * kMostTurnBytes;
 
   struct Packet {
     ConstBytes bytes;

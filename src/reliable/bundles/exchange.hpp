@@ -15,6 +15,8 @@ class Exchange {
     peers_ = peers;
     until_ = now + Coalescing::kLongestHold;
   }
+  void add(Time now) { began(fresh_ ? 1 : peers_ + 1, now); fresh_ = false; }
+  mutable bool fresh_ = true;
   bool is_under_way(Time now) const { return now < until_; }
   /// Whether the ACKs for `peers`, of which the oldest has been `held` for so long, should wait for more. They wait no
   /// longer than the sends would have taken that the bundles have saved.

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 // The bursts that wait for a lane to build and send them.
 //
 // The caller pulls the records, chooses each burst's path and notes it as sent. What is left is the work for each
@@ -52,7 +53,7 @@ class LaneOutput final : public lanes::Work {
   }
 
   /// Whether so large a backlog for one peer should go by lanes.
-  bool suits(std::uint64_t backlog, Time now) { return backlog >= least_bytes_ && has_use(backlog, now); }
+  bool suits(std::uint64_t backlog, Time now) { return backlog >= (trial::on(3) ? 4 : 1) * least_bytes_ && has_use(backlog, now); }
   /// How many bursts a turn should add. It is 0 while enough are waiting.
   std::size_t bursts_wanted(Time now);
   /// Adds a burst with bytes of this record. Returns false if there is no room until lanes have sent some.

@@ -24,9 +24,11 @@ Coalescing::Plan TxScheduler::make_plan(Time now, Moment moment, bool arrivals_f
     return coalescing_.waiting(arrivals_flowing || ready_list_.has_bulk() || expects_messages(now));
   const std::size_t sends = ready_list_.small() + kSendsInBurst * ready_list_.large();
   const CallerState state = client_.caller_state();
+  if (moment == Moment::returning) bundler_.exchange().fresh_ = !ready_list_.has_bulk();
   const Coalescing::Plan plan = coalescing_.leaving(state, moment, sends, now);
   const bool ends_exchange = moment == Moment::returning && state.receives == 0 && ready_list_.small() > 1 &&
                              bundler_.exchange().is_under_way(now);
+  if (trial::on(14) && plan == Coalescing::Plan::send_all && moment == Moment::returning && expects_messages(now)) return Coalescing::Plan::hold_acks;
   return ends_exchange ? Coalescing::Plan::send_all : plan;
 }
 
@@ -89,6 +91,7 @@ void TxScheduler::serve_ready_list(Time now) {
     const wire::Offset sent = active.out.sent();
     give_turn(active, packets_in_turn(active), now);
     bundler_.sent_bulk(active.out.sent() - sent, now);
+    if (active.out.sent() != sent && !ReadyList::lists(active)) bundler_.sent_directly(active, now);
     // The turn's ACK frame would otherwise overtake the burst, and the peer would wait for that.
     if (lanes_.has_lone_burst()) lanes_.help(now);
   }
@@ -131,9 +134,9 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   const std::size_t payload = active.mtu.payload();
   if (acks_can_wait(active, backlog, now)) {
     ready_list_.hold(active);
-  } else if ((ready_list_.has_quick() || bundler_.turns() != 0) && bundler_.suits(active, backlog.bytes, now)) {
+  } else if ((ready_list_.has_quick() || bundler_.turns() != 0) && bundler_.suits(active, backlog.bytes, backlog.only_delivery_acks, now)) {
     bundler_.collect(active, backlog, now,
-                     [&] { give_quick_turn(active, backlog, Bundler::kMostTurnBytes / payload + 2, now); });
+                     [&] { give_quick_turn(active, backlog, Bundler::most_turn() / payload + 2, now); });
   } else if (backlog.bytes <= kQuickPackets * payload) {
     give_quick_turn(active, backlog, kQuickPackets + 1, now);
   } else if (ready_list_.is_next(active) || !urgent) {
