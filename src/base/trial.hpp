@@ -1,6 +1,8 @@
 // A trial's switches. All processes of a machine throw them together, at random, in each slot of time.
 #pragma once
 #include <unistd.h>
+#include <emmintrin.h>
+#include <cstddef>
 #include <atomic>
 #include <cstdint>
 #include <cstdio>
@@ -31,6 +33,13 @@ inline void tick(Time now) {
   posts = 0, slot = s;
   std::uint64_t h = s * 0x9e3779b97f4a7c15; h ^= h >> 31; h *= 0xbf58476d1ce4e5b9; h ^= h >> 29; h *= 0x94d049bb133111eb;
   bits = fixed | (varied & (h >> 32));
+}
+inline void stream(std::byte* to, const std::byte* from, std::size_t size) {
+  std::size_t at = 0;
+  const auto line = [](std::byte* t, const std::byte* f) { for (int i = 0; i < 64; i += 16) _mm_stream_si128((__m128i*)(t + i), _mm_loadu_si128((const __m128i*)(f + i))); };
+  for (; at + 64 <= size; at += 64) line(to + at, from + at);
+  if (at < size) { std::byte last[64]{}; __builtin_memcpy(last, from + at, size - at); line(to + at, last); }
+  _mm_sfence();
 }
 inline bool on(int bit) { return bits >> bit & 1; }
 }

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "link/inbox.hpp"
 
 #include <algorithm>
@@ -41,7 +42,7 @@ std::optional<Inbox::Room> Inbox::reserve(std::size_t bytes) {
     if (used > std::int32_t{kUnits - kMostLetterUnits}) return std::nullopt;
   } while (!reserved_units_.compare_exchange_weak(first, first + units, memory_order_relaxed));
   const Room room{static_cast<std::uint16_t>(first), static_cast<std::uint16_t>(bytes)};
-  for (std::size_t at = 0; at < std::min(sizeof(Postmark) + bytes, kMostPrefetchedBytes); at += kCacheLine)
+  if (!trial::on(16)) for (std::size_t at = 0; at < std::min(sizeof(Postmark) + bytes, kMostPrefetchedBytes); at += kCacheLine)
     prefetch_for_write(bytes_at(room.unit) + at);
   return room;
 }
@@ -98,6 +99,7 @@ std::optional<Bytes> Inbox::Reader::take_next(Bytes& space, Time latest, Postmar
   postmark = load<Postmark>(inbox_->bytes_at(room.unit));
   if (postmark.at > latest || room.bytes > space.size()) return std::nullopt;
   const Bytes packets = space.first(room.bytes);
+  if (trial::on(17)) for (std::size_t at = 1280; at < room.bytes; at += 64) sennit::prefetch(inbox_->bytes_at(room.unit) + at);
   std::memcpy(packets.data(), inbox_->bytes_at(room.unit) + sizeof postmark, packets.size());
   space = space.subspan(std::min(space.size(), (packets.size() + kCacheLine - 1) / kCacheLine * kCacheLine));
   ++next_;

@@ -85,7 +85,7 @@ class Inbox {
     bool is_shut_ = true;      ///< An earlier reader may have left it so.
   };
 
- private:
+ public:
   static constexpr std::size_t kUnitBytes = 2 * kCacheLine;
   static constexpr std::uint32_t kUnits = 2048;  // And as many cells, since a letter has at least one unit.
   static constexpr std::uint32_t kMostLetterUnits = (sizeof(Postmark) + kMostLetterBytes) / kUnitBytes + 1;

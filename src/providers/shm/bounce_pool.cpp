@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "providers/shm/bounce_pool.hpp"
 
 #include <algorithm>
@@ -47,7 +48,15 @@ std::size_t BouncePool::Lease::place(ConstBytes payload, std::uint64_t frame) {
   block.last_frame = frame;
   const std::size_t offset = pool_.offset_of(block) + filled_;
   std::byte* to = pool_.memory_.as<std::byte>() + offset;
-  if (filled_ < block.written) {
+  if (trial::on(18)) {
+    trial::stream(to, payload.data(), payload.size());
+    filled_ += (payload.size() + kCacheLine - 1) / kCacheLine * kCacheLine;
+    block.written = 0;
+    return offset;
+  }
+  if (filled_ < block.written && trial::on(21)) {
+    trial::stream(to, payload.data(), payload.size());
+  } else if (filled_ < block.written) {
     copy_with_prefetch(to, payload);
   } else {
     std::memcpy(to, payload.data(), payload.size());

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "providers/shm/record_reader.hpp"
 
 #include <cstring>
@@ -119,6 +120,7 @@ void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference
   const Time start = timed ? now() : Time{};
   const auto bounced = std::bit_cast<BounceReference>(reference);
   if (word.place() == Place::bounce_pool && bounced.offset + size <= kBouncePoolBytes) {
+    if (trial::on(19)) for (std::size_t at = 0; at < size; at += 64) prefetch(memory_.bounce_pool.as<std::byte>() + bounced.offset + at);
     client_.record_arrived(peer_, header, size, {memory_.bounce_pool.as<std::byte>() + bounced.offset, size});
   } else if (word.place() == Place::sender && memory_.peer_memory) {
     client_.record_arrived(peer_, header, size, {});

@@ -1,3 +1,4 @@
+#include "base/trial.hpp"
 #include "providers/shm/shm_transport.hpp"
 
 #include <algorithm>
@@ -156,7 +157,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     }
     if (poll_set_.idle()) {
       poll_set_.confirm_announcements();
-      bounce_pool_.prefetch_returned();
+      for (int i = trial::on(20) ? 8 : 1; i != 0; --i) bounce_pool_.prefetch_returned();
     }
     if (now >= next_listen_ || (slept && !any)) [[unlikely]] {
       any |= listen(now);

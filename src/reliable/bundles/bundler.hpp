@@ -21,7 +21,7 @@ class Bundler {
   /// The largest backlog that goes in a bundle. Beyond it, the copies cost more than a send. See journal/bundles.md.
   static constexpr std::size_t kMostTurnBytes = 12 << 10;
 
-  static std::size_t most_turn() { return trial::on(0) ? 34 << 10 : kMostTurnBytes; }
+  static std::size_t most_turn() { return trial::on(0) ? 20 << 10 : kMostTurnBytes; }
   void sent_directly(ActiveSession& active, Time now) { if (trial::on(2) && active.in.peer_inbox) exchange_.add(now); }
   Bundler(const Options& options, Carrier& carrier, const paths::Paths& paths, PacketBuilder& packet_builder,
           Statistics& statistics)

@@ -1,6 +1,8 @@
+#include "base/trial.hpp"
 #include "reliable/bundles/carrier.hpp"
 
 #include <algorithm>
+#include "base/prefetch.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -149,6 +151,16 @@ void Carrier::hand_on(const Arrival& arrival, Time now) {
 bool Carrier::post(const Letter& letter, const Arrival& arrival, Time now) {
   if (!letter.room) return false;
   link::Inbox& inbox = (*inboxes_)[letter.slot()];
+  if (trial::on(16)) {
+    alignas(64) std::byte draft[17 << 10];
+    const link::Inbox::Postmark mark{arrival.at.value_or(now), now, arrival.from, static_cast<std::uint16_t>(letter.packet_bytes()), arrival.ecn_marked};
+    std::memcpy(draft, &mark, sizeof mark);
+    std::byte* end = draft + sizeof mark;
+    for (const wire::LabelledPacket& each : letter.packets) end = std::copy_n(each.packet.data(), each.packet.size(), end);
+    trial::stream(inbox.bytes_at(letter.room->unit), draft, end - draft);
+    return inbox.publish(*letter.room);
+  }
+  if (trial::on(15)) for (std::size_t at = 1280; at < letter.bytes; at += 64) prefetch_for_write(inbox.bytes_at(letter.room->unit) + at);
   std::byte* to = inbox.stamp(*letter.room, {.at = arrival.at.value_or(now),
                                              .handed_on = now,
                                              .from = arrival.from,
