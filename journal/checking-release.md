@@ -19,6 +19,20 @@ Both loads had `--hosts 8 --per-host 3 --faults 1000 --gap 6 --rate 100 --larges
 The simulator's plainest seeds run at 51 for each second of a core, with or without link-time optimization. About 237,000 fault seeds of seven families had two failures, both with hubs, and neither is traced.
 Seed 1343020783 gave up a peer that had closed and restarted, and in 1343071085 a send outlasted a one-way cut of 12 s. Both fail on accb68d2, and pass on 8f36d629, where they are other runs.
 
+## After the last fixes
+
+A model that had written none of the code repeated the check on 64a06a84: 33 runs from seed 688984610 on, with 1,882 faults and 18.2 million operations. None lost data or gave a wrong answer, and all 143 planted errors were caught. The load of 1,000 faults had no violation. Three trials had some:
+
+| trial | violation |
+|---|---|
+| `workers`, 688984613 | **P4, 32 times.** On saturated cores, three sessions with a blocked port failed only as the cut healed, after up to 11.1 s. |
+| `teams`, 688984611 | The lab gave notice to a new replacement without listing it. That is the lab's fault, and is not fixed. |
+| `lane_workers`, 688984615 | A paused worker died of SIGHUP. The shell that had started the trial exited during that pause, which may have orphaned its process group. That is not confirmed. |
+
+The first 400,000 simulator seeds from 830,000,000 on had two violations. Seed 830227640 looks like [the known late receive from any peer](bugs/unread_message_delays_error.md). In 830077701 a peer was given up amid 15% loss and two pauses of under 5 s, 2 s apart. Neither is traced.
+
+Version 0.5 is not released, because P4 is still missed and `survive` can still give other weights.
+
 ## What was found in the library
 
 - **Two notices in a row lost a job's state.** The ranks of the second machine waited in `recover` for replacements of the first, and were killed with the only copy. A save before anybody leaves is now durable. The wait remains, and has an expected failure.
