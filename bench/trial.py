@@ -70,6 +70,7 @@ PLANS = {
         ("2x1", "lossy", 8): [("bulk64", 0, "S tcp")],
         ("2x1", "capped", 8): [("bulk64", 0, "S")],
     },
+    "night": {("4x2", "clean", True): [("night", 500, "S O")]},
     "late": {
         ("4x2", "clean", True): [("night", 500, "S O"), ("all-to-all", 300, "S O")],
         ("4x2", "lossy", True): [("night", 100, "S O")],
