@@ -29,7 +29,7 @@ A model that had written none of the code repeated the check on 64a06a84: 33 run
 | `teams`, 688984611 | The lab gave notice to a new replacement without listing it. That is the lab's fault, and is not fixed. |
 | `lane_workers`, 688984615 | A paused worker died of SIGHUP. The shell that had started the trial exited during that pause, which may have orphaned its process group. That is not confirmed. |
 
-The first 700,000 simulator seeds from 830,000,000 on had four violations. Seed 830227640 looks like [the known late receive from any peer](bugs/unread_message_delays_error.md). In 830077701, 830540630 and 830562447 a peer was given up amid 15 to 30% loss and two pauses of under 5 s, 2 s apart. None is traced, and all but the last fail on accb68d2 too.
+A million simulator seeds from 830,000,000 on had six violations, and no lost data or wrong answer. Seed 830227640 looks like [the known late receive from any peer](bugs/unread_message_delays_error.md). In 830077701, 830540630 and 830562447 a peer was given up amid 15 to 30% loss and two pauses of under 5 s, 2 s apart. In 830938097 one was given up amid 30% loss, a one-way cut and a pause. In 830874176 a write waited for 12.3 s in a black hole that began with its target's pause. None is traced, and all but 830562447 fail on accb68d2 too.
 
 Version 0.5 is not released, because P4 is still missed and `survive` can still give other weights.
 
