@@ -38,6 +38,12 @@ and a reader trusts only a file that it can rename. A reader with another /dev/s
 The second copy in memory was chosen later, since a rollback could let two sides go on, while a lost copy only makes a minority wait. It is an empty file, which goes when the record is final.
 It made the file's length, the count of its links and the void mark needless, and they are gone. Its cost is that a logout which empties /dev/shm loses the proof for ranks that were killed together with their launcher.
 
+## A crowded folder
+
+Each rank at first listed its job's folder into a vector of paths. All scenarios had one job name, and had left 7,291 records there, of addresses that were gone. That list took 4.5 MiB in every rank,
+so `rank_of_65536_takes_16_mib` began to fail, with 16.3 MiB, on code that had passed it four times. The folder is now read as a stream, and beside the same files the rank takes 11.8 MiB.
+The first guesses were wrong: an idle machine made no difference, and nor did reserving the address table's vector. Each scenario now has a folder of its own, so that none depends on earlier runs.
+
 ## Tests
 
 The scenarios `job/recovery/proof` cover a launcher that has given up, one that is killed, and an intact, empty and old disk after the first machine went on alone. A real reboot has not been tried.

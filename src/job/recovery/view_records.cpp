@@ -47,24 +47,23 @@ bool is_ours_alone(const fs::path& folder) {
          (facts.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
-// The constructor of libstdc++'s `directory_iterator` ends the process if memory runs out.
-std::vector<fs::path> paths_in(const fs::path& folder) {
-  std::vector<fs::path> paths;
+// The constructor of libstdc++'s `directory_iterator` ends the process if memory runs out. No list is made, since
+// earlier jobs may have left thousands of files.
+void for_each_in(const fs::path& folder, auto visit) {
   const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(folder.c_str()), &closedir);
   while (const dirent* entry = stream ? readdir(stream.get()) : nullptr) {
-    if (entry->d_name[0] != '.') paths.push_back(folder / entry->d_name);
+    if (entry->d_name[0] != '.') visit(folder / entry->d_name);
   }
-  return paths;
 }
 
 void remove_old_jobs() {
-  for (const fs::path& job : paths_in(users_folder())) {
+  for_each_in(users_folder(), [](const fs::path& job) {
     struct stat facts{};
-    if (lstat(job.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode)) continue;
-    if (std::time(nullptr) - facts.st_mtime < kLongestKept.count()) continue;
-    for (const fs::path& record : paths_in(job)) remove_record(record);
+    if (lstat(job.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode)) return;
+    if (std::time(nullptr) - facts.st_mtime < kLongestKept.count()) return;
+    for_each_in(job, remove_record);
     rmdir(job.c_str());
-  }
+  });
 }
 
 /// Tells a file from every other that the system has had, even with the same name and contents.
@@ -139,17 +138,17 @@ std::vector<ViewRecords::Ended> ViewRecords::ended(std::optional<membership::Slo
   std::vector<Ended> found;
   if (!is_ours_alone(users_folder())) return found;
   std::map<decltype(Address::ip), bool> is_local;  // Asking the kernel takes long.
-  for (const fs::path& path : paths_in(folder_)) {
+  for_each_in(folder_, [&](const fs::path& path) {
     const Record record = parse(path.filename());
-    if (slot && record.slot != slot) continue;
+    if (slot && record.slot != slot) return;
     const auto [machine, is_new] = is_local.try_emplace(record.monitor.ip);
     if (is_new) machine->second = bootstrap::is_this_machine(record.monitor);
-    if (!machine->second) continue;
+    if (!machine->second) return;
     const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-    if (!file || path != path_of(record, file)) continue;
+    if (!file || path != path_of(record, file)) return;
     // Its process may have renamed it and ended since it was opened.
     if (flock(file.get(), LOCK_SH | LOCK_NB) == 0 && access(path.c_str(), F_OK) == 0) found.push_back({path, record});
-  }
+  });
   return found;
 }
 
