@@ -209,3 +209,17 @@ The two excuses do **accept histories that were refused**. Those are the ones th
 ## A later pause
 
 `Path::find_long_silences` let a pause of 10 s or more take an excuse back, although it began after the error was due. It now counts only pauses that began before. The client of the trial `mpi` also has an all-to-all in each step. A reviewer who did not write these agrees that a later pause cannot have caused an earlier error, and found that the client only gains a check.
+
+## Two faults of the lab (unreviewed)
+
+No judge, limit, seed or workload has changed.
+
+| test | change |
+|---|---|
+| `give_notice` in `trials/elastic.py` | It also lists the ranks that begin their logs between the signal and their launcher's end. A launcher restarts nobody after notice, so those were started before it. `kill_machines` shares that code, and now lists the old logs before the ranks, so that none falls between the two. |
+| `Lab.start` | Each worker of a load has its own process group, still in the lab's session. A paused one died of SIGHUP if the lab's shell exited. |
+
+## Records of views in scenarios
+
+Each scenario now has its own `/var/tmp/sennit-UID`, since those of earlier tests piled up there. A reviewer who did not write this found it as strict: no limit has changed, and `old_records_take_no_memory` holds 20,000 old records to the same 16 MiB.
+That reviewer also read `run-ctest` and the end of `tests/fuzz/run`. Both still fail if any test does.

@@ -168,6 +168,8 @@ class Lab:
                     stdout=log,
                     stderr=log,
                     start_new_session=self.NEW_SESSIONS,
+                    # If the lab's shell exits, the kernel hangs up on the lab's group should a member be paused.
+                    process_group=None if self.NEW_SESSIONS else 0,
                 )
             finally:
                 bear_children_beside("self")

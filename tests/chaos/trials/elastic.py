@@ -46,14 +46,15 @@ class ElasticJob(Job):
         """Any number of machines are taken back at once, but one stays. They are lent again soon after."""
         stays = self.random.choice([host for host in self.launchers if self.workers(host)])
         hosts = self.random.sample(sorted(set(self.launchers) - {stays}), self.random.choice([1, 1, 2, 3, 5]))
-        launchers = [self.launchers[host] for host in hosts]
+        launchers, earlier = [self.launchers[host] for host in hosts], self.logs(hosts)
         lives = [name for host in hosts for name in self.ranks(host).values()]
 
         def wait() -> None:
             wait_for(lambda: all(launcher.poll() is not None for launcher in launchers), 45)
 
         pids = [launcher.pid for launcher in launchers]
-        self.fault(0, lambda: send_signal(pids, signal.SIGUSR2), wait, kind="notice", harmless=True, noticed=lives)
+        fault = self.fault(0, lambda: send_signal(pids, signal.SIGUSR2), wait, kind="notice", harmless=True)
+        fault["noticed"] = sorted({*lives, *self.logs(hosts) - earlier})
         self.note_statuses(hosts)
         self.kill_machines([host for host in hosts if self.launchers[host].poll() is None])
         time.sleep(self.random.uniform(0, 3))

@@ -86,19 +86,19 @@ class Job(Lab):
         """The ranks give up their work and live on, which the judge takes for a kill of nobody."""
         self.fault(0, lambda: send_signal(victims, signal.SIGUSR1), lambda: None, kind="kill", lives=[])
 
+    def logs(self, hosts: list[int]) -> set[str]:
+        """Those of the dead too. A rank that has only just been started has none yet."""
+        return {name for host in hosts for name in glob.glob(f"rank-{host}-*", root_dir=self.folder)}
+
     def kill_machines(self, hosts, mute=False):
         """Launchers that are to be `mute` are stopped first. Others may yet prove an exit, or restart a rank."""
-
-        def logs():
-            return {name for host in hosts for name in glob.glob(f"rank-{host}-*", root_dir=self.folder)}
-
+        launchers, earlier = [self.launchers[host].pid for host in hosts], self.logs(hosts)
         victims = {pid: name for host in hosts for pid, name in self.ranks(host).items()}
-        launchers, earlier = [self.launchers[host].pid for host in hosts], logs()
         send_signal(launchers if mute else [], signal.SIGSTOP)
         fault = self.kill(victims, launchers)
         for host in hosts:
             self.launchers[host].wait()
-        fault["lives"] += logs() - earlier
+        fault["lives"] += self.logs(hosts) - earlier
 
     def lose_machines(self, hosts, seconds, mute=False):
         self.kill_machines(hosts, mute)
