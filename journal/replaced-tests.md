@@ -111,7 +111,7 @@ The first vote of a save has 17 words, and had 13. So has that of the rank that 
 ## The recorded check
 
 A reviewer who did not write these found promise 46 and the mutant stricter, and the rest as strict, with one exception. The judge passed over a restore that gave no part to any rank, at which
-the old program would have crashed. The reviewer has made that a violation of promise 47, and nobody has checked that edit. The two changes of the lab only make its faults agree with its record.
+the old program would have crashed. The reviewer has made that a violation of promise 47. A second reviewer found that this edit only adds a check. The two changes of the lab only make its faults agree with its record.
 
 | test | change |
 |---|---|
@@ -209,6 +209,10 @@ The two excuses do **accept histories that were refused**. Those are the ones th
 ## A later pause
 
 `Path::find_long_silences` let a pause of 10 s or more take an excuse back, although it began after the error was due. It now counts only pauses that began before. The client of the trial `mpi` also has an all-to-all in each step. A reviewer who did not write these agrees that a later pause cannot have caused an earlier error, and found that the client only gains a check.
+
+## Samplers that are refused
+
+The expected failures `sampler_without_generator` and `loader_seeded_once` became `Samplers` in `hidden_state.py`. A reviewer who did not write this found them stricter: the same programs had to be exact or refused, and must now be refused with their cause.
 
 ## Two faults of the lab (unreviewed)
 
