@@ -118,20 +118,24 @@ std::optional<EndpointTable::Entry> EndpointTable::read(std::size_t place) const
   return entry.ticket > kBeingWritten && holds(entry) ? std::optional(entry) : std::nullopt;
 }
 
-std::vector<EndpointTable::Entry> EndpointTable::entries() const {
-  std::vector<Entry> all;
+void EndpointTable::for_each(const std::function<void(const Entry&)>& visit) const {
   const std::size_t used = layout_ != nullptr ? std::min<std::size_t>(layout_->places_used, kPlaces) : 0;
   for (std::size_t place = 0; place < used; ++place) {
-    if (const auto entry = read(place)) all.push_back(*entry);
+    if (const auto entry = read(place)) visit(*entry);
   }
+}
+
+std::vector<EndpointTable::Entry> EndpointTable::entries() const {
+  std::vector<Entry> all;
+  for_each([&](const Entry& entry) { all.push_back(entry); });
   return all;
 }
 
 std::set<std::uint64_t> EndpointTable::processes() const {
   std::set<std::uint64_t> names;
-  for (const Entry& entry : entries()) {
+  for_each([&](const Entry& entry) {
     if (const Place& place = layout_->places[entry.place]; place.gone != entry.ticket) names.insert(place.maker);
-  }
+  });
   return names;
 }
 

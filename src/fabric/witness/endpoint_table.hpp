@@ -6,6 +6,7 @@
 // the ticket, so that a late one means nothing to the entry's next user.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <vector>
@@ -41,6 +42,8 @@ class EndpointTable {
   void remove(const Entry& entry);
   bool holds(const Entry& entry) const;
   std::vector<Entry> entries() const;
+  /// The same without a copy of the table, for what every process does periodically.
+  void for_each(const std::function<void(const Entry&)>& visit) const;
   /// The names of the processes that made the entries which are not marked as gone.
   std::set<std::uint64_t> processes() const;
   std::optional<Entry> find(const Address& address) const;

@@ -63,12 +63,12 @@ void Witness::run() {
 
 void Witness::sweep(Time now) {
   udp::VacantPort::Finder finder;
-  for (const EndpointTable::Entry& entry : table_.entries()) {
-    if (now - table_.tended_at(entry) < 2 * kPeriod) continue;
+  table_.for_each([&](const EndpointTable::Entry& entry) {
+    if (now - table_.tended_at(entry) < 2 * kPeriod) return;
     std::optional<udp::VacantPort> port = finder.try_to_take(entry.address);
     if (!port) {
       if (table_.mark_if_ended(entry) && table_.claim_announcement(entry, kAnnouncements)) announce_without_port(entry);
-      continue;
+      return;
     }
     table_.tend(entry, now);
     if (const auto since = table_.retired_since(entry)) {
@@ -81,7 +81,7 @@ void Witness::sweep(Time now) {
       serve(stand_in);
     }
     if (stand_ins_.size() > most_stand_ins_) drop_a_stand_in(now);
-  }
+  });
 }
 
 // An exit that nobody answers for costs its peers a timeout, but lost words may cost them their job. So words go last,
