@@ -24,6 +24,15 @@ A save now puts its copies only on ranks that stay.
 A launcher signals its ranks one after the other, so a machine sometimes left in two recoveries. That was first taken to be merely slower. The recorded check then showed the second rank waiting for the first one's
 replacement, with the only other copy of a part, until the machine was taken away. A notice from `sennit run` now counts for all its ranks. Under other launchers the race remains, for the time of one all-reduce.
 
+Two machines that got notice a second apart still hung: the second waited for the first one's replacement until it was killed.
+
+| option | verdict |
+|---|---|
+| Any notice makes the job shrink | It breaks a program that has said that it cannot. |
+| The rank leaves at once | A restart that is 0.1 s away would have let it save and leave in order. |
+| The rank leaves after a while | It may hold the last copy of a part, and a replacement may still come before its machine goes. |
+| **After a while a job that may shrink does. In any other the rank leaves, unless those that stay need its copies** | Chosen. Leaving in order also keeps the quorum, which a machine that is switched off does not. A rank with a last copy still waits, on purpose. |
+
 ## Teams
 
 | option | verdict |

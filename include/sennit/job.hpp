@@ -67,6 +67,7 @@ struct Recovery {
   std::vector<int> lost;          ///< The ranks that are gone, as they were numbered before.
   std::vector<int> replacements;  ///< The ranks that are new processes, as they are numbered now.
   /// Whether this process has left the job on notice, and should exit with status 0. The lists are then empty.
+  /// Any `recover` can say so, and a further one throws `Errc::closed`.
   bool has_left = false;
 };
 

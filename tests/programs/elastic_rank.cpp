@@ -93,7 +93,8 @@ class Worker {
 
   const bool has_teams_ = number_in("TEAM_SIZE", 0) != 0;
   const std::optional<int> wanted_ = std::getenv("WANTED") ? std::optional(number_in("WANTED", 0)) : std::nullopt;
-  const Duration patience_ = std::chrono::seconds(number_in("WAIT_SECONDS", 0));
+  const std::chrono::seconds wait_{number_in("WAIT_SECONDS", 0)};
+  const Duration patience_ = wait_ < 0s ? kForever : wait_;
   Job job_ = Job::join({.survive = true, .team_size = number_in("TEAM_SIZE", 0)});
   std::uint64_t visits_ = 0;
   MemoryRegion region_{job_.domain(), bytes_of(visits_), {.key = kVisitsKey}};

@@ -32,6 +32,14 @@ bool is_among(const std::vector<const Member*>& list, const Member& member) {
   return std::ranges::any_of(list, [&](const Member* listed) { return *listed == member; });
 }
 
+/// The members for which the change that made this view has begun a next epoch, or has ended the job.
+SlotSet members_gone_on(const View& view, const Change& change) {
+  if (change.phase == Phase::halted) return {};
+  if (change.phase == Phase::finished || !view.has_teams()) return view.slots();
+  const Team* team = change.teams.empty() ? nullptr : view.roster.team_of(change.teams.bounds.front());
+  return team != nullptr ? view.roster.slots_of(*team) : SlotSet{};
+}
+
 }  // namespace
 
 void Membership::found(View view) {
@@ -83,6 +91,18 @@ void Membership::dismiss(const SlotSet& members, std::uint32_t epoch) {
   if (standing_ != Standing::member || finished() || epoch != epoch_) return;
   news_.leaving |= members & team_;
   revoke();
+}
+
+void Membership::announce_notice(std::uint32_t epoch) {
+  if (standing_ == Standing::member && !finished() && is_halted_ && epoch == epoch_)
+    news_.noticed |= SlotSet::of(self_.slot);
+}
+
+std::optional<SlotSet> Membership::staying_after_notice() const {
+  if ((news_.noticed & team_).empty() || !news_.suspicions.suspected().empty() ||
+      view_->vacancies_with(self_.slot).empty())
+    return std::nullopt;
+  return team_ - news_.noticed;
 }
 
 SlotSet Membership::expected_spares() const {
@@ -238,8 +258,9 @@ void Membership::enter(View view, Change change) {
     }
     tally_ = {.promised = {1, overlay_->first_of(members_).slot}};
     // A change for one team may have overtaken the news of another.
-    const bool all_resume = last_change_.phase == Phase::running && !view_->has_teams();
-    if (!all_resume && !finished()) news_.leaving = before.leaving & members_;
+    const SlotSet undecided = members_ - members_gone_on(*view_, last_change_);
+    news_.leaving = before.leaving & undecided;
+    news_.noticed = before.noticed & undecided;
     strike(before.struck);
     strike(news_.leaving);
   } else if (standing_ == Standing::candidate) {
@@ -312,6 +333,7 @@ void Membership::take_from_member(const Report& report) {
   strike(report.news.struck);
   news_.leaving |= report.news.leaving & members_;
   news_.spares |= report.news.spares - members_;
+  news_.noticed |= report.news.noticed & members_;
   if (report.tally.latest_proposal() == nullptr || is_allowed(report.tally.proposal)) tally_.merge(report.tally);
   for (const LastWords& last_words : report.last_words) take_last_words(last_words);
   silences_.merge(report.finders & members_, report.news.suspicions, news_.suspicions);

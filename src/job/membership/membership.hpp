@@ -69,6 +69,8 @@ class Membership {
   void revoke(Slot failed = kNoSlot);
   /// Revokes, and has these members of the team removed. It is ignored unless the present view is of this epoch.
   void dismiss(const SlotSet& members, std::uint32_t epoch);
+  /// Tells the team that this member has had notice. It is ignored unless the team has halted in this epoch.
+  void announce_notice(std::uint32_t epoch);
   /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
   /// `checkpoints` is its `checkpoint::Ledger::saved`, which the next epoch's view passes on to replacements.
   /// A team of an elastic job grows up to `size`.
@@ -110,6 +112,8 @@ class Membership {
   }
   /// Whether the members have agreed that it is over.
   bool is_halted() const { return is_halted_; }
+  /// The team's members without notice, if others have announced theirs, a place is vacant and nobody is suspected.
+  std::optional<SlotSet> staying_after_notice() const;
   /// How many spares a team could hope to get now. While a member is suspected, no change could admit any.
   std::size_t spares() const;
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }

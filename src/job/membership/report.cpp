@@ -144,7 +144,7 @@ struct Stream {
             report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
             tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack, news.leaving,
-            news.struck, news.spares, tally.demands);
+            news.struck, news.spares, news.noticed, tally.demands);
     sound = sound && report.lack <= Lack::view;
     report.last_words.resize(count(report.last_words.size()));
     for (LastWords& last_words : report.last_words) (*this)(last_words.slot, last_words.words);
@@ -186,7 +186,7 @@ std::uint64_t News::digest(const SlotSet& exits, const SlotSet& silences) const 
     const SlotSet covered = slots & (counter == Suspicions::kExited ? exits : silences);
     for (const Slot bound : covered.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
   }
-  for (const SlotSet* set : {&leaving, &struck, &spares}) {
+  for (const SlotSet* set : {&leaving, &struck, &spares, &noticed}) {
     digest = mix(digest + 1);
     for (const Slot bound : set->bounds) digest = mix(digest + bound);
   }

@@ -26,6 +26,7 @@ struct News {
   SlotSet leaving{};  ///< The members that are to be removed though they have not failed.
   SlotSet struck{};   ///< In a job with teams, the first member of each running team whose epoch is over.
   SlotSet spares{};   ///< The spares that have been ready during this view. Some may have gone since.
+  SlotSet noticed{};  ///< The members that have had notice, and are waiting for their team's next epoch.
 };
 
 /// What a receiver could not find of the tables that a report has named.

@@ -103,8 +103,7 @@ bool View::allows(const Change& change) const {
            std::ranges::adjacent_find(change.lost, std::greater_equal()) == change.lost.end() &&
            std::ranges::all_of(change.lost, [this](Slot slot) { return find(slot) != nullptr; });
   }
-  if (change.phase == Phase::finished)
-    return (phase == Phase::running || is_elastic()) && change == Change{.phase = Phase::finished};
+  if (change.phase == Phase::finished) return change == Change{.phase = Phase::finished};
   if (is_elastic()) return change.lost.empty() && allows_admission(*this, change);
   return phase == Phase::halted && change.lost.empty() &&
          std::ranges::includes(vacant, change.admitted, {}, {}, &Member::slot);
@@ -174,6 +173,16 @@ Table<Member> View::ranks_with(Slot member) const {
     if (seat.is_vacant == 0) ranks.push_back(*find(seat.slot));
   }
   return ranks;
+}
+
+std::vector<Slot> View::vacancies_with(Slot member) const {
+  std::vector<Slot> slots(vacant.begin(), vacant.end());
+  if (const Team* team = roster.team_of(member)) {
+    for (const Seat& seat : roster.seats_of(*team)) {
+      if (seat.is_vacant != 0) slots.push_back(seat.slot);
+    }
+  }
+  return slots;
 }
 
 std::optional<int> View::rank_of(Slot slot, Slot member) const {

@@ -3,6 +3,7 @@
 //     running -> halted -> ... -> halted -> running -> ... -> finished
 //
 // Members are lost only by a change to `halted`, and admitted only by a change to `running`, which begins an epoch.
+// A halted job finishes only if all its members leave.
 // This is the view of virtual synchrony (Birman and Joseph, 1987), with the primary-partition rule.
 //
 // In a job with teams, a change halts or resumes only those that it concerns, and the view is halted while any team is.
@@ -83,6 +84,8 @@ struct View {
   // named.
   /// The team's members, in the order of their ranks.
   Table<Member> ranks_with(Slot member) const;
+  /// The slots of the team's members that have been lost since it last ran.
+  std::vector<Slot> vacancies_with(Slot member) const;
   /// The rank of the slot's member, if it is in the team.
   std::optional<int> rank_of(Slot slot, Slot member) const;
   std::uint32_t epoch_of(Slot member) const { return has_teams() ? roster.team_of(member)->epoch : epoch; }

@@ -52,16 +52,6 @@ RankAddress with_wide_port(RankAddress rank_address, Teams* teams) {
   return rank_address;
 }
 
-std::vector<membership::Slot> vacancies_of(const View& view, membership::Slot member) {
-  std::vector<membership::Slot> vacant(view.vacant.begin(), view.vacant.end());
-  if (const membership::Team* team = view.roster.team_of(member)) {
-    for (const membership::Seat& seat : view.roster.seats_of(*team)) {
-      if (seat.is_vacant != 0) vacant.push_back(seat.slot);
-    }
-  }
-  return vacant;
-}
-
 std::string what_recovery_awaits(const std::vector<membership::Slot>& vacant, const membership::SlotSet& suspected) {
   const auto ranks = [](membership::Slot first, std::size_t count) {
     return count == 1 ? fmt::format("rank {}", first) : fmt::format("rank {} and {} more", first, count - 1);
@@ -449,11 +439,13 @@ void Survival::resize(std::optional<int> size, const OnWait& on_wait) {
 
 Recovery Survival::recover(const RecoveryOptions& options) {
   const Time deadline = deadline_after(now(), options.timeout);
+  if (has_left_) throw Error(Errc::closed, "this rank has left the job on notice: see `Recovery::has_left`");
   if (!called_) {
     called_ = now();
+    notice_timer_.emplace(job_.fabric.settings().peer_timeout);
     reminder_.emplace();
   }
-  if (!unreported_ && (has_left_ || agree_on_next_epoch(options, deadline))) {
+  if (!unreported_ && agree_on_next_epoch(options, deadline)) {
     if (has_left_) return {.has_left = true};
     const std::shared_ptr<const View> next = last_running_view();
     Recovery recovery{.lost = next->ranks_lost_since(*view_, slot_), .replacements = next->ranks_admitted(slot_)};
@@ -497,10 +489,25 @@ void Survival::remind() {
       return member.slot < slot_ && membership.view()->contains(member) && !suspected.contains(member.slot);
     };
     return std::pair(std::ranges::none_of(ranks_, is_below),
-                     what_recovery_awaits(vacancies_of(*membership.view(), slot_), suspected));
+                     what_recovery_awaits(membership.view()->vacancies_with(slot_), suspected));
   });
   Log(job_.fabric.settings())
       .write(speaks ? LogLevel::warn : LogLevel::info, "recovering: waited {} s so far for {}", *seconds, what);
+}
+
+bool Survival::follow_notice() {
+  using Step = membership::NoticeTimer::Step;
+  const bool has_notice = notice() != Notice::none;
+  if (has_notice) monitor_.with_membership([this](Membership& membership) { membership.announce_notice(epoch_); });
+  const Step step = monitor_.ask([this](const Membership& each) { return notice_timer_->step(each, now()); });
+  if (step != Step::leave || notice_timer_->staying().contains(slot_)) return step != Step::wait;
+  const membership::SlotSet& staying = notice_timer_->staying();
+  const auto stays = [&](Rank rank) { return staying.contains(ranks_[rank].slot); };
+  if (staying.empty() || job_.ledger->is_all_kept_by(epoch_, stays)) {
+    is_leaving_ = true;
+    monitor_.with_membership([this](Membership& each) { each.dismiss(membership::SlotSet::of(slot_), epoch_); });
+  }
+  return true;
 }
 
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
@@ -516,12 +523,21 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
   // Once we have said that we are ready, a completion may be the news that the next epoch is over too.
   if (std::exchange(emptied_in_, epoch_) != epoch_) discard_completions();
 
-  const Time waiting_ends = deadline_after(*called_, options.wait_for_replacements);
   wish_for(options.wait_for_replacements <= Duration::zero() ? Wish::shrink : Wish::replace_all);
-  if (options.wait_for_replacements > Duration::zero() && waiting_ends < deadline &&
-      !wait(over, waiting_ends, options.on_wait))
-    wish_for(Wish::replace_some);
-  if (!wait(over, deadline, options.on_wait)) return false;
+  Time shrinks_at = options.wait_for_replacements > Duration::zero()
+                        ? deadline_after(*called_, options.wait_for_replacements)
+                        : kNever;
+  // Notice comes by a signal, which wakes nobody.
+  while (!wait(over, std::min({deadline, shrinks_at, now() + kOnWaitPeriod}), {})) {
+    const bool is_hurried = follow_notice();
+    if (shrinks_at != kNever && (is_hurried || now() >= shrinks_at)) {
+      wish_for(Wish::replace_some);
+      shrinks_at = kNever;
+    }
+    if (now() >= deadline) return false;
+    InOnWait::call(options.on_wait);
+    job_.owner.check();  // It may have forked.
+  }
   const auto is_out = [](const Membership& membership) { return membership.finished() || membership.is_out(); };
   // Those that stay may be too few to decide without us, so they must know that it is decided.
   if (is_leaving_ && monitor_.wait_until(is_out, now()))

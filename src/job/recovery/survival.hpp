@@ -10,6 +10,7 @@
 #include <atomic>
 
 #include "job/bootstrap/join_wait.hpp"
+#include "job/membership/notice_timer.hpp"
 #include "job/recovery/epoch_endpoints.hpp"
 #include "job/recovery/monitor.hpp"
 #include "job/recovery/teams.hpp"
@@ -80,6 +81,9 @@ class Survival {
   /// Waits until the members have agreed on the next epoch, or on this rank's leaving. Returns false if the deadline
   /// comes first, as `await_the_others` does.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
+  /// Announces this rank's notice, and has it leave once that is due, unless those that stay need its copies. Returns
+  /// whether a notice in the team has ended the wait for replacements.
+  bool follow_notice();
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);
   void log_recovery();
   /// Says in the log what a long recovery is waiting for.
@@ -109,8 +113,9 @@ class Survival {
   /// The latest epoch whose completions `recover` has taken off the queue.
   std::optional<std::uint32_t> emptied_in_;
   std::optional<Time> called_;  ///< When `recover` was first called for the recovery that is under way.
-  std::optional<bootstrap::Reminder> reminder_;  ///< Set while `called_` is.
-  std::optional<Time> entered_;                  ///< When the group of all ranks was opened for the present epoch.
+  std::optional<bootstrap::Reminder> reminder_;          ///< Set while `called_` is.
+  std::optional<membership::NoticeTimer> notice_timer_;  ///< Begun at `called_`.
+  std::optional<Time> entered_;  ///< When the group of all ranks was opened for the present epoch.
 
   /// The thread that runs the membership protocol. It is the last member, because it uses the others.
   Monitor monitor_;

@@ -122,6 +122,51 @@ TEST(Elastic, ASaveBeforeSomeLeaveIsOnDiskIfTheRestAreKilledWhileTheyWaitForRepl
   EXPECT_THAT(result.output, HasSubstr("steps: 6\n"));
 }
 
+TEST(Elastic, RanksThatAllGetNoticeWhileTheyWaitForReplacementsLeave) {
+  for (const char* options : {"", "--start-with 4"}) {
+    const ShellResult result = elastic(fmt::format(R"sh(
+      export FOLDER=$dir/saved NODES=2 WAIT_SECONDS=-1 SENNIT_PEER_TIMEOUT=3s
+      for i in 0 1; do machine $i -n 4 --notice USR1 {}; done; await 'epoch 0 part' 4
+      kill -USR1 ${{launcher[1]}}; await 'left at step' 2; kill -USR1 ${{launcher[0]}}; await 'left at step' 4
+      wait ${{launcher[0]}}; echo "left with $?"; wait
+      for i in 0 1; do machine $i -n 4 --name next; done; await 'epoch 0 part' 8; stop
+      echo "steps: $(sed -n 's/.*\(left at\|from disk at\) step //p' $dir/log | uniq -c | xargs)")sh",
+                                                   options));
+    expect_no_trouble(result);
+    EXPECT_THAT(result.output, HasSubstr("left with 0"));
+    EXPECT_THAT(result.output, HasSubstr("steps: 8 "));
+  }
+}
+
+// Ranks 0 and 2 hold each other's copies, as do 1 and 3. Rank 0 can leave only once rank 2 is back.
+TEST(Elastic, ARankWithNoticeLeavesAWaitingJobUnlessItHasALastCopy) {
+  for (const int noticed : {0, 1}) {
+    const ShellResult result = elastic(fmt::format(R"sh(
+      export NODES=4 WAIT_SECONDS=-1 SENNIT_PEER_TIMEOUT=3s; noticed={}
+      for i in 0 1 2 3; do machine $i -n 4 --notice USR1; done; await 'epoch 0 part' 4
+      kill -KILL $(pid_of 2); await ': failure' 3; wait ${{launcher[2]}}; kill -USR1 ${{launcher[$noticed]}}
+      if ((noticed == 1)); then await 'left at step'; else sleep 4; echo "left early: $(grep -c 'left at' $dir/log)"; fi
+      export JOIN=$((1 - noticed)); machine 2 -n 4; await 'left at step'; wait ${{launcher[$noticed]}}; echo "left with $?"
+      machine $noticed -n 4; await "epoch $((2 - noticed)) part" 4; stop)sh",
+                                                   noticed));
+    expect_no_trouble(result);
+    EXPECT_THAT(result.output, HasSubstr("left with 0"));
+    EXPECT_EQ(occurrences(result, "of 4: finished"), 4) << result;
+    EXPECT_EQ(occurrences(result, "left early: 0"), 1 - noticed) << result;
+  }
+}
+
+TEST(Elastic, NoticeCutsAFiniteWaitForReplacementsShortAndNothingIsLost) {
+  const ShellResult result = elastic(R"(
+    export NODES=3 WAIT_SECONDS=1000 SENNIT_PEER_TIMEOUT=3s
+    for i in 0 1 2; do machine $i -n 3 --notice USR1; done; await 'epoch 0 part' 3
+    kill -USR1 ${launcher[2]}; await 'left at step'; kill -USR1 ${launcher[1]}; await 'of 2: left at step'
+    wait ${launcher[1]}; machine 1 -n 3; await 'of 2: epoch 2 part' 2; stop)");
+  expect_no_trouble(result);
+  EXPECT_EQ(occurrences(result, "of 2: finished"), 2) << result;
+  EXPECT_EQ(occurrences(result, ": failure") + occurrences(result, "repeats"), 0) << result;
+}
+
 TEST(Elastic, MostOfAJobCanLeaveAtOnceWithOneCopyOfTheCheckpoint) {
   const ShellResult result = elastic(R"(
     export NODES=4

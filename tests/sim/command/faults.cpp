@@ -23,7 +23,7 @@ struct Arguments {
     const bool survival = name != "faults";
     survival ? marks.for_each_of_survival(visit) : marks.for_each(visit);
     if (name == "checkpoints") marks.for_each_of_checkpoints(visit);
-    if (name == "elastic") marks.for_each_of_elastic(visit);
+    if (name == "elastic" || name == "notices") marks.for_each_of_elastic(visit);
     if (survival && sweep.first_seed >= sim::kFirstCombinedSeed) marks.for_each_of_combined(visit);
   }
 };
@@ -105,6 +105,10 @@ void define_sim_power_cuts(CLI::App& command) {
 
 void define_sim_elastic(CLI::App& command) {
   define_sweep(command, std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_elastic}, .name = "elastic"}));
+}
+
+void define_sim_notices(CLI::App& command) {
+  define_sweep(command, std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_notices}, .name = "notices"}));
 }
 
 void define_sim_checkpoints(CLI::App& command) {

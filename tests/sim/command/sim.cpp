@@ -285,6 +285,7 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_sim_survival(*sim.add_subcommand("survival", "Check collectives and recovery under seeded faults"));
   define_sim_power_cuts(*sim.add_subcommand("power-cuts", "Check checkpoints on disk under seeded faults"));
   define_sim_elastic(*sim.add_subcommand("elastic", "Check spares, growing, leaving and teams under seeded faults"));
+  define_sim_notices(*sim.add_subcommand("notices", "Check that notice ends the wait for a replacement"));
   define_sim_checkpoints(*sim.add_subcommand("checkpoints", "Check saves and restores under seeded faults"));
   define_peers(*sim.add_subcommand("peers", "What thousands of peers cost one process"));
   define_all_to_all(*sim.add_subcommand("all-to-all", "Every process sends to every other"));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.hpp"
 #include "sim/faults/plan.hpp"
 #include "sim/survival/collectives_application.hpp"
 
@@ -61,6 +62,22 @@ void SimulatedRank::resize(const membership::SlotSet& leaving, std::uint32_t siz
   tell([leaving, epoch = membership_.epoch()](Membership& membership) { membership.dismiss(leaving, epoch); });
 }
 
+void SimulatedRank::heed_notices(bool has_notice) {
+  has_notice_ = has_notice;
+  monitor_.process.wake(heeds_at_ = world_.now());
+}
+
+void SimulatedRank::follow_notice(Time now) {
+  using Step = membership::NoticeTimer::Step;
+  heeds_at_ = now + kOnWaitPeriod;
+  if (has_notice_ && recovers_at_ == kNever) membership_.announce_notice(membership_.epoch());
+  const Step step = notice_timer_.step(membership_, now);
+  if (step != Step::wait && settles_at_ != kNever) settles_at_ = now;
+  const membership::Slot slot = membership_.self().slot;
+  if (step == Step::leave && !notice_timer_.staying().contains(slot))
+    membership_.dismiss(membership::SlotSet::of(slot), membership_.epoch());
+}
+
 void SimulatedRank::wait_as_spare() {
   if (!std::exchange(is_spare_, true))
     tell([](Membership& membership) {
@@ -81,6 +98,7 @@ bool SimulatedRank::over() const {
 
 Time SimulatedRank::run_monitor(Time now) {
   for (const auto& action : std::exchange(told_, {})) action(membership_);
+  if (now >= heeds_at_) follow_notice(now);
   Time next = kNever;
   do {
     for (const Completion& completion : std::exchange(monitor_.completions, {})) {
@@ -92,7 +110,7 @@ Time SimulatedRank::run_monitor(Time now) {
     follow_membership(now);
     on_turn_(*this);
   } while (!monitor_.completions.empty());
-  return std::min({next, recovers_at_, settles_at_, leaves_at_ > now ? leaves_at_ : kNever});
+  return std::min({next, heeds_at_, recovers_at_, settles_at_, leaves_at_ > now ? leaves_at_ : kNever});
 }
 
 void SimulatedRank::follow_membership(Time now) {

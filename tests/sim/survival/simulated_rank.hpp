@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "job/membership/contacts.hpp"
+#include "job/membership/notice_timer.hpp"
 #include "sim/scenarios/process_channel.hpp"
 #include "sim/survival/application.hpp"
 
@@ -44,6 +45,8 @@ class SimulatedRank {
   void pause_until(Time end);
   /// Does what `Job::resize` does once its barrier has returned.
   void resize(const membership::SlotSet& leaving, std::uint32_t size);
+  /// From now on it follows notices while it waits in `recover`. If it has one itself, it leaves when that is due.
+  void heed_notices(bool has_notice);
   /// Whether a real process would have exited by now.
   bool over() const;
   std::uint64_t calls_done() const { return calls_done_; }
@@ -77,6 +80,7 @@ class SimulatedRank {
 
   Time run_monitor(Time now);
   void follow_membership(Time now);
+  void follow_notice(Time now);
   void wait_as_spare();
   void open_epoch(std::uint32_t number);
   Time run_application(Time now);
@@ -93,7 +97,9 @@ class SimulatedRank {
   std::unique_ptr<Epoch> epoch_;
   std::uint64_t calls_done_ = 0;
   std::uint32_t epoch_seen_ = 0, wanted_size_ = 0;
-  bool is_spare_ = false;
+  bool is_spare_ = false, has_notice_ = false;
+  membership::NoticeTimer notice_timer_{Settings().peer_timeout};
+  Time heeds_at_ = kNever;
   Time recovers_at_ = kNever, settles_at_ = kNever, leaves_at_ = kNever, paused_until_{};
   Station monitor_;
 };

@@ -24,6 +24,7 @@ using Standing = Membership::Standing;
 
 constexpr Duration kHarmless = 5s, kNotice = 10s, kLongestFault = 25s;
 constexpr Duration kTimeout = 120s;  // After the last fault, for all that is left of the job's work.
+constexpr Duration kLateRestart = 40s;
 constexpr Duration kInquiryGap = 300ms;
 constexpr std::uint32_t kNodesForRank = 8;  // Room for a few processes, with two endpoints each.
 
@@ -102,6 +103,16 @@ class SurvivalRun {
     }
     for (int resizes = pick(random_, {0, 1, 2, 5}); resizes > 0; --resizes)
       later(random_.between(Duration(), 2 * program_.most_computing * program_.calls + 200ms), [this] { resize(); });
+    return *this;
+  }
+
+  /// One rank is then lost for long, and others get notice. Half of the runs have no other fault.
+  SurvivalRun& with_notices() {
+    const bool is_calm = random_.chance(0.5);
+    if (is_calm) faults_left_ = 0;
+    // Another team may take the restart that one is waiting for.
+    program_.wait_for_replacements = shape_.team_size != 0 || random_.chance(0.3) ? 2 * kLateRestart : kForever;
+    later(any_magnitude(random_, program_.most_computing), [this, is_calm] { give_notices(is_calm); });
     return *this;
   }
 
@@ -244,6 +255,24 @@ class SurvivalRun {
     caller.resize(leaving, size);
   }
 
+  void give_notices(bool is_calm) {
+    if (ranks_.empty()) return;
+    harmless_ = false;
+    has_resized_ = true;
+    roster_.allow_any_halt();
+    end(*std::next(ranks_.begin(), random_.below(ranks_.size())), true, kLateRestart);
+    const double share = pick(random_, {0.3, 0.8, 1.0});
+    for (Rank& rank : ranks_) {
+      const Membership& membership = rank.process->membership();
+      const bool has_notice = membership.standing() == Standing::member && random_.chance(share);
+      rank.process->heed_notices(has_notice);
+      if (has_notice) dismissed_.insert(membership.self());
+      if (has_notice && is_calm)
+        later(kLateRestart,
+              [this, self = membership.self(), epoch = membership.epoch()] { check_gone_on(self, epoch); });
+    }
+  }
+
   /// What the contact points do. A replacement that finds no job for a while gives up.
   void inquire(const membership::Member& candidate, int in_vain = 0) {
     Rank* rank = find(candidate);
@@ -311,6 +340,15 @@ class SurvivalRun {
         write_offs_.check(before, member, world_.now());
     }
     if (view.is_elastic() && before.number + 1 == view.number) roster_.check(before, view);
+  }
+
+  void check_gone_on(const membership::Member& noticed, std::uint32_t epoch) {
+    const Rank* rank = find(noticed);
+    if (rank == nullptr) return;
+    const Membership& membership = rank->process->membership();
+    if (membership.standing() == Standing::member && membership.is_halted() && membership.epoch() == epoch &&
+        !cannot_tell(*membership.view()))
+      throw Violation("survival-progress", "{} waits on in spite of its notice", rank->process->name());
   }
 
   /// Nobody gives up for want of a quorum that it has.
@@ -535,6 +573,12 @@ class SurvivalRun {
 RunResult run_survival(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).run(); }
 
 RunResult run_elastic(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).made_elastic().run(); }
+
+RunResult run_notices(std::uint64_t seed, std::FILE* trace) {
+  SurvivalRun run(seed, trace);
+  if (seed % 2 == 0) run.made_elastic();
+  return run.with_notices().run();
+}
 
 RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace) {
   return SurvivalRun(seed, trace).with_checkpoints().run();

@@ -28,4 +28,8 @@ RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace = nullptr);
 /// and lose members on notice. It also checks the rules of the roster, and that only teams that were struck halt.
 RunResult run_elastic(std::uint64_t seed, std::FILE* trace = nullptr);
 
+/// The same faults in a plain or an elastic job, some of whose ranks get notice while they wait for a late replacement.
+/// It also checks that they do not wait for it.
+RunResult run_notices(std::uint64_t seed, std::FILE* trace = nullptr);
+
 }  // namespace sennit::sim

@@ -32,6 +32,12 @@ TEST(Survival, ElasticJobsAndTeamsKeepTheirRulesUnderAnyFault) {
   result.marks.for_each_of_elastic([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
 }
 
+TEST(Survival, RanksWithNoticeDoNotWaitForALateReplacement) {
+  const SeedSweepResult result = run_seed_sweep({.runs = 60, .jobs = kWorkers, .run = run_notices});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  EXPECT_NE(result.marks.ranks_left, 0U);
+}
+
 TEST(Survival, SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines) {
   const SeedSweepResult result =
       run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .jobs = kWorkers, .run = run_survival});
