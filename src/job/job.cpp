@@ -156,7 +156,8 @@ struct Job::State : JobState {
   /// says that this rank is in `recover`.
   std::vector<int> catch_up(const OnWait& on_wait, bool ready = false);
   Recovery recover_through_server(const RecoveryOptions& options);
-  std::vector<int> recover_if_no_restart_is_due(const OnWait& on_wait);
+  std::vector<int> recover_if_no_restart_is_due(bool only_refreshes, const OnWait& on_wait);
+  std::optional<Address> take_owner_of_closed_region();
   Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready);
   Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
   void open_detour(std::list<Mailbox>& own);
@@ -509,14 +510,26 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
+  fabric::Progress& progress = fabric::Access::state(job.queue)->progress();
+  const bool only_refreshes = progress.has_been_absent();
   std::vector<int> restarted = job.catch_up(on_wait);
-  return restarted.empty() ? job.recover_if_no_restart_is_due(on_wait) : restarted;
+  if (restarted.empty()) restarted = job.recover_if_no_restart_is_due(only_refreshes, on_wait);
+  progress.note_absence();
+  return restarted;
 }
 
-std::vector<int> Job::State::recover_if_no_restart_is_due(const OnWait& on_wait) {
+std::optional<Address> Job::State::take_owner_of_closed_region() {
+  const auto owner = static_cast<Rank>(fabric::Access::state(endpoint)->take_revoker().value_or(kUnlistedPeer));
+  return owner < size ? std::optional(address_table.rank_addresses[owner].control()) : std::nullopt;
+}
+
+std::vector<int> Job::State::recover_if_no_restart_is_due(bool only_refreshes, const OnWait& on_wait) {
   std::unique_lock lock(refreshing);
   if (const auto member = collectives->take_member_that_gave_up()) refresh_loop.begin(*member);
-  const std::optional<Address> awaited = refresh_loop.take_awaited(endpoint, fabric.settings().peer_timeout / 2);
+  if (const auto owner = take_owner_of_closed_region(); !only_refreshes) refresh_loop.after_other_calls(owner);
+  const Duration patience = fabric.settings().peer_timeout / 2;
+  std::optional<Address> awaited = refresh_loop.take_awaited(endpoint, patience);
+  if (!awaited) awaited = refresh_loop.take_owner(patience);
   if (!awaited) return {};
   const auto& listed = address_table.rank_addresses;
   const auto its_rank = static_cast<int>(std::ranges::find(listed, *awaited, &RankAddress::control) - listed.begin());
@@ -525,8 +538,8 @@ std::vector<int> Job::State::recover_if_no_restart_is_due(const OnWait& on_wait)
     return {};
   Log(fabric.settings())
       .write(LogLevel::warn,
-             "rank {} has given up a collective and lives on, so rank {}'s loop on `refresh` recovers without a "
-             "restart; call `recover` in its place",
+             "rank {} has given up a collective or a region and lives on, so rank {}'s loop on `refresh` recovers "
+             "without a restart; call `recover` in its place",
              its_rank, rank);
   const std::vector<int> restarted = recover_through_server({.on_wait = on_wait}).lost;
   return restarted.empty() ? std::vector{its_rank} : restarted;
@@ -644,6 +657,7 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   if (!old_members.empty()) collectives->fail_groups_of_restarted(old_members);
   begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
   collectives->take_member_that_gave_up();
+  take_owner_of_closed_region();
   refresh_loop = {};
   auto next_world = std::make_shared<const Group>(world_of(news.epoch));
   address_table.recoveries = news.recoveries;

@@ -278,6 +278,8 @@ void Messenger::incarnation_met(PeerIndex peer, const Acquaintance& met) {
 
 const std::set<PeerIndex>& Messenger::warned_of_restart() const { return parts_->warned_of_restart; }
 
+std::optional<PeerIndex> Messenger::take_revoker() { return parts_->initiator.take_revoker(); }
+
 void Messenger::forget_warning(PeerIndex peer) { parts_->warned_of_restart.erase(peer); }
 
 void Messenger::await_reading_of_restart(PeerIndex peer) { parts_->queued_failures[peer].has_restarted = true; }

@@ -141,6 +141,12 @@ std::optional<std::uint64_t> EndpointState::words_left_at(const Address& address
   return health() == Errc::ok ? stack_->words_left_at(address) : std::nullopt;
 }
 
+std::optional<Peer> EndpointState::take_revoker() {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->messenger().take_revoker() : std::nullopt;
+  return index ? std::optional(stack_->peers().number_of(*index)) : std::nullopt;
+}
+
 Statistics EndpointState::statistics() {
   const auto locked = lock();
   return stack_ ? stack_->statistics() : Statistics{};

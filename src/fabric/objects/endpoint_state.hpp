@@ -94,6 +94,8 @@ class EndpointState : public InDomain {
   std::optional<std::uint64_t> last_words_of(Peer peer);
   /// See `Transport::words_left_at`.
   std::optional<std::uint64_t> words_left_at(const Address& address);
+  /// See `Initiator::take_revoker`.
+  std::optional<Peer> take_revoker();
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);

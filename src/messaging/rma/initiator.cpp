@@ -197,6 +197,7 @@ void Initiator::write_terms(Request& request, OutRecord& record) {
 
 bool Initiator::answer(PeerState& peer_state, Request& request, Status status) {
   if (request.stage != Stage::awaiting || (status.ok() && reply_size(request) != 0)) return false;
+  if (status == Errc::revoked) revoker_ = peer_state.peer;
   finish(peer_state, request, status);
   return true;
 }

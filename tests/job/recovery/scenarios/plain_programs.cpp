@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <fstream>
 #include <sennit/sennit.hpp>
+#include <thread>
 
 #include "scenario/program.hpp"
 
@@ -89,6 +90,42 @@ SENNIT_PROGRAM(plain_saver) try {
 } catch (const std::exception& error) {
   std::printf("rank %s ends: %s\n", getenv("SENNIT_JOB_RANK"), error.what());
   return 1;
+}
+
+// A master meets a closed region, and then waits long for a result while it polls `refresh`. That must not recover.
+SENNIT_PROGRAM(idle_master) {
+  sennit::Job job = sennit::Job::join();
+  std::jthread poller;
+  if (job.rank() == 0 && std::string(argv[1]) == "own_thread") {
+    poller = std::jthread([&job](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); usleep(10000)) job.refresh();
+    });
+    usleep(300000);
+  }
+  std::vector<char> field(8);
+  sennit::RemoteAddress theirs;
+  try {
+    const sennit::MemoryRegion region(job.domain(), field);
+    theirs = job.all_gather(region.remote())[1];
+    throw std::runtime_error("a task has failed");
+  } catch (const std::runtime_error&) {
+    job.barrier();
+  }
+  if (job.rank() == 0) {
+    job.endpoint().read(sennit::Peer(1), theirs, field).check();
+    if (job.queue().next()->status != sennit::Errc::revoked) return 1;
+    job.endpoint().receive(sennit::Peer(1), 1, field).check();
+    while (!job.queue().next(std::chrono::milliseconds(10))) {
+      if (!poller.joinable()) job.refresh();
+    }
+  } else {
+    usleep(2500000);
+    job.endpoint().async_send(sennit::Peer(0), 1, field).wait().check();
+  }
+  poller = {};
+  job.barrier();
+  std::printf("finished in epoch %u\n", job.epoch());
+  return 0;
 }
 
 // A group of one gives its own values after a revocation, or fails. It never leaves its output as it was.

@@ -20,13 +20,15 @@ static const sennit::test::Scenarios kTable{
       trial lives refresh
     )sh"},
 
-    {.name = "refresh_outwaits_owner_of_closed_region",
-     .seconds = 15,
-     .open = "A loop on `refresh` waits for ever if an exception has closed a region, and its rank lives on",
-     .script = R"sh(
+    {.name = "refresh_outwaits_owner_of_closed_region", .seconds = 15, .script = R"sh(
       trial() { logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; has 4 'finished at step 6'; }
       control trial stale
       trial stale refresh
+    )sh"},
+
+    {.name = "pool_goes_on_after_closed_region", .cases = {"same_thread", "own_thread"}, .script = R"sh(
+      SENNIT_PEER_TIMEOUT=3s must logged job 20 -n 2 -- idle_master $1
+      has 2 'finished in epoch 0'
     )sh"},
 
     {.name = "python_recovers_without_survive", .cases = {"1", "3"}, .script = R"sh(
