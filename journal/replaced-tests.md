@@ -227,3 +227,7 @@ No judge, limit, seed or workload has changed.
 
 Each scenario now has its own `/var/tmp/sennit-UID`, since those of earlier tests piled up there. A reviewer who did not write this found it as strict: no limit has changed, and `old_records_take_no_memory` holds 20,000 old records to the same 16 MiB.
 That reviewer also read `run-ctest` and the end of `tests/fuzz/run`. Both still fail if any test does.
+
+## A loop on `refresh`, and notice (unreviewed)
+
+`refresh_outwaits_owner_of_closed_region` is no longer expected to fail, and its script is the same. `elastic_rank` takes a negative `WAIT_SECONDS` for a wait without end, which no earlier test gives.
