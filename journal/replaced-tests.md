@@ -221,6 +221,7 @@ No judge, limit, seed or workload has changed.
 | test | change |
 |---|---|
 | `give_notice` in `trials/elastic.py` | It also lists the ranks that begin their logs between the signal and their launcher's end. A launcher restarts nobody after notice, so those were started before it. `kill_machines` shares that code, and now lists the old logs before the ranks, so that none falls between the two. |
+| `ElasticJob` | The signalling of `give_notice` and the ending of `endure` are functions, which the new trial `notices` shares. Only in that trial is every `data_lost` a violation. |
 | `Lab.start` | Each worker of a load has its own process group, still in the lab's session. A paused one died of SIGHUP if the lab's shell exited. |
 
 ## Records of views in scenarios
@@ -228,6 +229,6 @@ No judge, limit, seed or workload has changed.
 Each scenario now has its own `/var/tmp/sennit-UID`, since those of earlier tests piled up there. A reviewer who did not write this found it as strict: no limit has changed, and `old_records_take_no_memory` holds 20,000 old records to the same 16 MiB.
 That reviewer also read `run-ctest` and the end of `tests/fuzz/run`. Both still fail if any test does.
 
-## A loop on `refresh`, and notice (unreviewed)
+## A loop on `refresh`, and notice
 
-`refresh_outwaits_owner_of_closed_region` is no longer expected to fail, and its script is the same. `elastic_rank` takes a negative `WAIT_SECONDS` for a wait without end, which no earlier test gives.
+`refresh_outwaits_owner_of_closed_region` is no longer expected to fail, and its script is the same. `elastic_rank` takes a negative `WAIT_SECONDS` for a wait without end, which no earlier test gives. A reviewer who did not write this found the first stricter, and nothing else changed.

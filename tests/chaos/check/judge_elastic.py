@@ -80,6 +80,7 @@ def leaving(events: list[Event], truth: dict, verdict: Verdict) -> None:
     leavers = [answer for answer in answers if answer.rank in answer.leaving] + only(events, "left")
     verdict.totals["ranks that left"] += len(only(events, "left"))
     each(verdict, 65, leavers, lambda leaver: leaver.process in noticed, "it had no notice")
+    each(verdict, 65, only(events, "data_lost"), lambda _: truth.get("may_lose_data", True), "a last copy has left")
 
 
 def ending(events: list[Event], truth: dict, verdict: Verdict) -> None:

@@ -488,6 +488,7 @@ PLANTS = dict(
     shared_disk=DISKS,
     elastic=ELASTIC,
     teams=TEAMS,
+    notices=[(65, "a last copy leaves", edit("restored", what="data_lost"))],
     shapes=[(69, "a failed accumulate is applied twice", change(WRITE, dict(ok=False), flaws=SPOILED))],
     keepers=KEEPERS,
     overtaken=OVERTAKEN,

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -46,6 +47,13 @@ class ElasticJob(Job):
         """Any number of machines are taken back at once, but one stays. They are lent again soon after."""
         stays = self.random.choice([host for host in self.launchers if self.workers(host)])
         hosts = self.random.sample(sorted(set(self.launchers) - {stays}), self.random.choice([1, 1, 2, 3, 5]))
+        self.notify(hosts)
+        time.sleep(self.random.uniform(0, 3))
+        for host in hosts:
+            self.launch(host)
+
+    def notify(self, hosts: list[int]) -> None:
+        """Returns when their launchers have ended, for which they have 45 s."""
         launchers, earlier = [self.launchers[host] for host in hosts], self.logs(hosts)
         lives = [name for host in hosts for name in self.ranks(host).values()]
 
@@ -57,9 +65,27 @@ class ElasticJob(Job):
         fault["noticed"] = sorted({*lives, *self.logs(hosts) - earlier})
         self.note_statuses(hosts)
         self.kill_machines([host for host in hosts if self.launchers[host].poll() is None])
-        time.sleep(self.random.uniform(0, 3))
-        for host in hosts:
+
+    def notify_in_turn(self) -> None:
+        """One machine goes, and one or two more get notice while `recover` waits. The second must leave before any
+        comes back, unless it may have the last copy of a part."""
+        first, *others = self.random.sample(sorted(self.launchers), self.random.choice([2, 3, 3]))
+        is_killed, are_lent = self.random.random() < 0.3, threading.Event()
+
+        def leave_and_return(host: int) -> None:
+            self.notify([host])
+            are_lent.wait()
             self.launch(host)
+
+        (self.kill_machines if is_killed else self.notify)([first])
+        for host in others:
+            time.sleep(self.random.choice([0, 0.05, 1, 4.2, 8.5]) * self.random.uniform(0.98, 1.02))
+            self.later(leave_and_return, host)
+        seconds = self.random.choice([4.2, 8.4, 12, 20]) if is_killed or len(others) > 1 else 50
+        wait_for(lambda: all(self.launchers[host].poll() is not None for host in others), seconds)
+        are_lent.set()
+        self.launch(first)
+        self.settle()
 
     def note_statuses(self, hosts: list[int]) -> None:
         self.truth["statuses"] += [dict(host=host, at=now(), status=self.launchers[host].poll()) for host in hosts]
@@ -86,6 +112,9 @@ class ElasticJob(Job):
                 time.sleep(self.random.choice([0.01, 0.05, 0.2, 0.5]))
                 self.later(self.strike, MILD)
             self.settle()
+        self.end()
+
+    def end(self) -> None:
         self.fills_up()
         self.suffer(0, [], [])
         wait_for(lambda: all(launcher.poll() is not None for launcher in self.launchers.values()), 15)
@@ -107,4 +136,17 @@ def teams(folder: str, seed: int) -> None:
         job.endure([*FAULTS, "pause", "cut"])
 
 
-TRIALS = [elastic, teams]
+def notices(folder: str, seed: int) -> None:
+    """Machines get notice in turn, while their job waits for replacements, for a minute or without end."""
+    with ElasticJob(folder, seed, [-1, 60][seed % 2], 0) as job:
+        job.truth["may_lose_data"] = False
+        job.want(HOSTS * PER_HOST)
+        for _ in until(120):
+            job.fills_up()
+            if job.truth["short_of"]:
+                break
+            job.notify_in_turn()
+        job.end()
+
+
+TRIALS = [elastic, teams, notices]
