@@ -232,3 +232,8 @@ That reviewer also read `run-ctest` and the end of `tests/fuzz/run`. Both still 
 ## A loop on `refresh`, and notice
 
 `refresh_outwaits_owner_of_closed_region` is no longer expected to fail, and its script is the same. `elastic_rank` takes a negative `WAIT_SECONDS` for a wait without end, which no earlier test gives. A reviewer who did not write this found the first stricter, and nothing else changed.
+`refresh_outwaits_owner_of_closed_region` is no longer expected to fail, and its script is the same. `elastic_rank` takes a negative `WAIT_SECONDS` for a wait without end, which no earlier test gives.
+
+## A node that is killed just after `restarted` (unreviewed)
+
+`clients/node.cpp` now records its wait in `restarted` before it takes completions, as well as afterwards. One that was killed in between left no record of the wait, so its accesses seemed to have stood still. No limit has changed.

@@ -157,6 +157,7 @@ class Node {
       if (life == old || n == node_) continue;
       const bool moved = board_.lives[life].port != board_.lives[old].port;
       const bool report = (moved || draw(2)) && wire_.restarted(n, board_.lives[life], !moved);
+      note_absence(awake, 1);  // now, since it may be killed while it takes what has ended meanwhile
       while (take(0ms)) {
       }
       add({.kind = kTold,
