@@ -53,7 +53,9 @@ void keep_in_python(const Channel& test) {
   setenv("PYTHONPATH", SENNIT_BUILD_DIR "/python", 1);
   setenv("OPENBLAS_NUM_THREADS", "1", 1);
   const std::string channel = std::to_string(dup(test.descriptor()));
-  execl("/usr/bin/python3", "python3", SENNIT_SOURCE_DIR "/tests/lifetimes/keeper.py", channel.c_str(), nullptr);
+  // Python finds its modules by its name, so a bare one would lead to those of another Python on the PATH.
+  const char* python = "/usr/bin/python3";
+  execl(python, python, SENNIT_SOURCE_DIR "/tests/lifetimes/keeper.py", channel.c_str(), nullptr);
 }
 
 #ifdef SENNIT_WITH_PLUGIN
