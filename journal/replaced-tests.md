@@ -214,9 +214,10 @@ The two excuses do **accept histories that were refused**. Those are the ones th
 
 The expected failures `sampler_without_generator` and `loader_seeded_once` became `Samplers` in `hidden_state.py`. A reviewer who did not write this found them stricter: the same programs had to be exact or refused, and must now be refused with their cause.
 
-## Two faults of the lab (unreviewed)
+## Two faults of the lab
 
-No judge, limit, seed or workload has changed.
+No judge, limit, seed or workload has changed. A reviewer who did not write these found them as strict: the ranks that are added belong to a launcher that had notice, and a rank of any other launcher still may not leave.
+The judge does not check that such a launcher restarts nobody. `Elastic.AJobIsOverWhenAllHaveNoticeAndSoAreItsSpares` checks that for ranks that have left.
 
 | test | change |
 |---|---|
