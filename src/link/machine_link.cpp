@@ -289,8 +289,8 @@ void MachineLink::run(Time now) {
     own_port_.forget();
     return state_.roster.put(own_mark(Roster::State::asleep, now));
   }
-  next_run_ = check_own_port(now);
   behind_ = client_.has_been_behind();
+  next_run_ = check_own_port(now);
   state_.roster.put(own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
   if (const std::optional<Address>& contact = own_port_.contact()) remind(*contact, now);
   if (!reachable) return;
@@ -303,7 +303,8 @@ void MachineLink::run(Time now) {
 }
 
 Time MachineLink::check_own_port(Time now) {
-  if (const std::optional<Address> awaited = own_port_.awaited()) {
+  // The pong may be among what a process that is behind has yet to read.
+  if (const std::optional<Address> awaited = own_port_.awaited(); awaited && (!behind_ || blocked_since() != kNever)) {
     const RemoteMachine& machine = state_.machine_at(*awaited, now);
     const Time ponged_at = machine.ponged_port == awaited->port ? machine.ponged_at.get() : Time{};
     const auto report = report_on(*awaited, 0, now);

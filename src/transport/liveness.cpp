@@ -22,6 +22,8 @@ constexpr Duration kLatestError = milliseconds(9750);
 constexpr Duration kListenAfterShortPause = milliseconds(1500);
 constexpr Duration kLongestListening = milliseconds(1750);  // After a short pause. P4 allows 2 s.
 constexpr Duration kListenAfterLongPause = milliseconds(5500);
+// If no more of a silence is left uncounted, the longest harmless outage still leaves time to listen within the bound.
+constexpr Duration kMostUncounted = milliseconds(2500);
 
 std::uint32_t ticks(Time time) {
   return static_cast<std::uint32_t>(std::chrono::duration_cast<milliseconds>(time.time_since_epoch()).count()) | 1U;
@@ -126,9 +128,14 @@ Liveness::Evidence Liveness::evidence_of(PeerIndex peer, Time now) {
   Hearsay& hearsay = hearsay_[peer];
   const std::optional<Word> word = word_of_(peer, now);
   // A word is kept, since its machine stops speaking of a peer once that has a successor.
-  Time alive_at = hearsay.alive_at != 0 ? time_of(hearsay.alive_at, now) : own;
-  if (word) alive_at = std::min(word->alive_at, word->counts_until);
+  const Time before = hearsay.alive_at != 0 ? time_of(hearsay.alive_at, now) : own;
+  const Time alive_at = word ? std::min(word->alive_at, word->counts_until) : before;
   hearsay.alive_at = alive_at > own ? ticks(alive_at) : 0;
+  if (word && hearsay.limit != 0 && between(ticks(before), ticks(alive_at)) > Duration::zero()) {
+    judge_overload(peer, now);
+    // Our questions may be standing in the queue that has held this word up.
+    if (now - word->alive_at > scaled(kMostUncounted)) hearsay.in_overload = 1;
+  }
   const Time proof = std::max(own, hearsay.limit != 0 ? std::min(alive_at, time_of(hearsay.limit, now)) : alive_at);
   if (!word || now - word->alive_at > deadline_ / 3) return {proof};
   // A port seems blocked for a moment whenever a ping is lost.
@@ -169,15 +176,15 @@ Duration Liveness::time_left_at_most(Time then, Time now) const {
   return std::max(time_left(then, now), unread_ + left);
 }
 
-// A lone answer puts the error off only as far as the promised bound allows. So do a pause and a little time without
-// questions together, if each alone would.
+// A lone answer puts the error off only as far as the promised bound allows. So does the word for a peer that leaves a
+// question unanswered, except in an overload.
 Duration Liveness::time_left(PeerIndex peer, Time best, Time now) const {
   std::optional<Time> silent_since;
-  if (best <= own_proof(peer, now)) {
-    if (const Unconfirmed* lone = unconfirmed(peer)) silent_since = lone->since;
-  } else if (const Hearsay* hearsay = hearsay_.find(peer); hearsay != nullptr && hearsay->limit != 0) {
-    const Time asked = time_of(hearsay->opened_at, now) - longest_unchecked();
-    if (best > asked && best - asked < short_silence_) silent_since = asked;
+  const Time own = own_proof(peer, now);
+  const Hearsay* hearsay = hearsay_.find(peer);
+  if (best <= own || (hearsay != nullptr && hearsay->limit != 0 && !hearsay->in_overload)) {
+    const Unconfirmed* lone = unconfirmed(peer);
+    if (lone != nullptr || best > own) silent_since = lone != nullptr ? lone->since : own;
   }
   const Duration left = time_left(best, now);
   return silent_since ? std::min(left, time_left_at_most(*silent_since, now)) : left;
@@ -238,26 +245,64 @@ Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time
   Hearsay& hearsay = hearsay_[peer];
   const bool has_question = hearsay.limit != 0 || may_have_lapsed || subject.awaits_answer(peer);
   const bool in_doubt = has_question || now - evidence.proof > deadline_ / 4;
-  const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent, left < deadline_ / 2}, now);
-  const Time next = std::min(jittered(std::max(asked.again, now), now), std::max(asked.at_latest, now));
-  if (hearsay.limit == 0 ? has_question || asked.sent : asked.excused) {
-    hearsay.limit = ticks(now - longest_unchecked());  // It may have been asked just after the last check.
-    hearsay.opened_at = hearsay.asked_at = ticks(now);
-    if (asked.excused) unconfirmed_.erase(peer);
-  } else if (hearsay.limit != 0 && asked.at_latest != kNever) {
-    // If only our own pause has held the question up, `time_left` allows for that.
-    const Time asked_at = time_of(hearsay.asked_at, now);
-    const Duration paused = asked.sent ? clock_.stopped_since(asked_at) : Duration::zero();
-    const Duration unasked = now - asked_at - paused - asked.longest_gap;
-    if (unasked > Duration::zero()) {
-      hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);
-      hearsay.asked_at = ticks(now - asked.longest_gap);
-      // No second answer can be demanded of the peer, but its machine is being asked, and must give one.
-      if (hearsay.alive_at != 0 && is_news(peer, time_of(hearsay.alive_at, now))) unconfirmed_.erase(peer);
-    }
+  const Time presses_at = now + left - (deadline_ - short_silence_);
+  const bool pressing = now >= presses_at;
+  const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent, pressing, left < deadline_ / 2}, now);
+  if (hearsay.limit != 0) {
+    discount(peer, asked, now);
+  } else if (has_question || asked.sent) {
+    // The wait for a turn to ask counts no more than that for a repeat.
+    const Time own = own_proof(peer, now);
+    const Time refused_at = hearsay.asked_at != 0 ? std::max(own, time_of(hearsay.asked_at, now)) : own;
+    hearsay.uncounted_ms = 0;
+    leave_uncounted(hearsay, now - own - longest_unchecked() - held_by_pause(refused_at, asked));
+    judge_overload(peer, now);
+    open_question(peer, asked, now);
   }
-  if (asked.sent) hearsay.asked_at = ticks(now);
-  return next;
+  if (asked.sent || hearsay.limit == 0) hearsay.asked_at = ticks(now);
+  return std::min(
+      {jittered(std::max(asked.again, now), now), std::max(asked.at_latest, now), pressing ? kNever : presses_at});
+}
+
+Duration Liveness::held_by_pause(Time since, const Asked& asked) const {
+  return asked.sent && !asked.excused ? clock_.stopped_since(since) : Duration::zero();
+}
+
+void Liveness::open_question(PeerIndex peer, const Asked& asked, Time now) {
+  Hearsay& hearsay = hearsay_[peer];
+  hearsay.limit = ticks(now - longest_unchecked());  // It may have been asked just after the last check.
+  hearsay.opened_at = hearsay.asked_at = ticks(now);
+  if (asked.excused) unconfirmed_.erase(peer);
+}
+
+void Liveness::discount(PeerIndex peer, const Asked& asked, Time now) {
+  Hearsay& hearsay = hearsay_[peer];
+  const Time asked_at = time_of(hearsay.asked_at, now);
+  // A real overload shows only now and then, so each sign of one begins the deadline again.
+  if (asked.excused) {
+    leave_uncounted(hearsay, now - asked_at);
+    return open_question(peer, asked, now);
+  }
+  if (asked.at_latest == kNever) return;
+  const Duration unasked = now - asked_at - held_by_pause(asked_at, asked) - asked.longest_gap;
+  if (unasked <= Duration::zero()) return;
+  leave_uncounted(hearsay, unasked);
+  hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);
+  hearsay.asked_at = ticks(now - asked.longest_gap);
+  // No second answer can be demanded of the peer, but its machine is being asked, and must give one.
+  if (hearsay.alive_at != 0 && is_news(peer, time_of(hearsay.alive_at, now))) unconfirmed_.erase(peer);
+}
+
+void Liveness::leave_uncounted(Hearsay& hearsay, Duration span) const {
+  const Duration sum = milliseconds(hearsay.uncounted_ms) + std::max(span, Duration::zero());
+  hearsay.uncounted_ms = std::min(sum, deadline_) / milliseconds(1);
+}
+
+void Liveness::judge_overload(PeerIndex peer, Time now) {
+  Hearsay& hearsay = hearsay_[peer];
+  const Duration awake = clock_.awake_between(own_proof(peer, now), now);
+  hearsay.in_overload =
+      milliseconds(hearsay.uncounted_ms) > std::clamp(awake / 3, short_silence_, scaled(kMostUncounted));
 }
 
 }  // namespace sennit

@@ -4,7 +4,9 @@
 // A peer is watched for as long as something depends on it. Only an answer to something that we sent proves that it is
 // alive, and only as of when we sent that, so a path that fails in one direction is found too. Its machine's word, over
 // the machine link, counts as well, but only up to the first *question* that the peer itself leaves unanswered. The
-// time in which there was no packet to spare for repeating that question does not count against it. The peer is given
+// time in which either side was behind, or there was no packet to spare for that question, does not count against it.
+// But it puts the error off beyond the promised bound only if it is a large part of the silence: see `judge_overload`.
+// The peer is given
 // up once a whole deadline has passed since the last proof, and this process has listened for long enough since its
 // own last pause: see `time_left`.
 //
@@ -46,6 +48,7 @@ class Liveness {
     bool in_doubt;            ///< A question is unanswered, or its machine has not vouched for it lately.
     bool overtaken;           ///< It has run since it left a question unanswered, or since our port was blocked.
     bool urgent;              ///< It is in the last eighth of its deadline.
+    bool pressing = false;    ///< Whether more than a `short_silence` counts against it.
     bool half_spent = false;  ///< Whether half of the deadline has passed without a proof, our own or its machine's.
   };
 
@@ -141,10 +144,15 @@ class Liveness {
 
   /// What is kept of a peer that has been silent for an `interval`, in the units of `proofs_`. 0 stands for none.
   struct Hearsay {
-    std::uint32_t alive_at = 0;   ///< Its machine's latest word.
-    std::uint32_t limit = 0;      ///< Up to when that counts, while a question is unanswered.
-    std::uint32_t asked_at = 0;   ///< When that was last sent, plus the time since then that does not count.
-    std::uint32_t opened_at = 0;  ///< When it was first found unanswered.
+    std::uint32_t alive_at = 0;  ///< Its machine's latest word.
+    std::uint32_t limit = 0;     ///< Up to when that counts, while a question is unanswered.
+    /// When that was last sent, plus the time since then that does not count. Without one, when it last could not be.
+    std::uint32_t asked_at = 0;
+    std::uint32_t opened_at = 0;  ///< When it was first found unanswered, or last excused.
+    /// For how much of the peer's own silence either side was behind, or there was no packet to ask it with.
+    std::uint32_t uncounted_ms : 31 = 0;
+    /// Whether that was enough, when its machine's latest word came, to put the error off beyond the promised bound.
+    std::uint32_t in_overload : 1 = 0;
   };
 
   struct Evidence {
@@ -166,6 +174,16 @@ class Liveness {
   void check(PeerIndex peer, Time now, Subject& subject);
   /// Has the subject ask a silent peer, and returns when to check that again.
   Time ask(PeerIndex peer, const Evidence& evidence, Duration left, Time now, Subject& subject);
+  /// For how long nothing but our own pause has held a question up. `time_left` allows for that.
+  Duration held_by_pause(Time since, const Asked& asked) const;
+  void open_question(PeerIndex peer, const Asked& asked, Time now);
+  /// Takes the time in which an open question was excused, or could not be repeated, off the peer's account.
+  void discount(PeerIndex peer, const Asked& asked, Time now);
+  /// Adds to `uncounted_ms`.
+  void leave_uncounted(Hearsay& hearsay, Duration span) const;
+  /// Sets `in_overload`. It takes over a third of the silence so far, and over a `short_silence`, but 2.5 s are always
+  /// enough. A machine that has fallen silent changes nothing, since an outage is no overload.
+  void judge_overload(PeerIndex peer, Time now);
   Time own_proof(PeerIndex peer, Time now) const;
   Evidence evidence_of(PeerIndex peer, Time now);
   /// When the silence began in which a question has gone unanswered, or `now` if none has.

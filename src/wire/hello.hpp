@@ -40,6 +40,14 @@ struct Hello {
   bool dismissal = false;
 
   bool holds_open() const { return next_nonce != 0; }
+
+  /// The lowest bit of a hello's timestamp says whether it is padded, so that its echo tells the sender.
+  static constexpr Timestamp stamp(Time now, bool padded) {
+    return (timestamp_of(now) & ~Timestamp{1}) | (padded ? 1 : 0);
+  }
+  /// Whether both this hello and the one that it answers were padded. A peer may pad its answer to a small hello for
+  /// reasons of its own, which does not show that large packets reach it.
+  bool padded_both_ways() const { return padded && !introduction && (echo_timestamp & 1) != 0; }
 };
 
 /// Encodes and signs a hello. If it will travel `in_envelope`, that counts towards its padding.

@@ -38,7 +38,7 @@ class Machines : public testing::Test, paths::Directory {
     std::size_t job_size() const override { return world.ranks.size(); }
 
     void run(Time now) {
-      for (; !socket.empty() && socket.front().first <= now; socket.pop_front())
+      for (; !socket.empty() && socket.front().first + lag <= now; socket.pop_front())
         link.take(socket.front().second, socket.front().first, now);
       for (auto& [peer, due] : watched) {
         if (now >= due) due = link.watch(peer, false, now);
@@ -51,6 +51,7 @@ class Machines : public testing::Test, paths::Directory {
     MachineLink link;
     std::map<Address, Time> watched;
     std::deque<std::pair<Time, Heartbeat>> socket;
+    Duration lag{};  ///< For how long packets lie in its socket.
     bool stopped = false, behind = false;
   };
 
@@ -160,6 +161,14 @@ TEST_F(Machines, ABlockedPortIsFoundOnBothSidesAndItsNeighboursAreNotBlamed) {
       EXPECT_GE(age(rank_at(1, 0), rank_at(0, rank)), kTimeout);
     }
   }
+}
+
+TEST_F(Machines, AProcessThatReadsEverythingSecondsLateDoesNotTakeItsPortForBlocked) {
+  add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
+  watch_all(1, 0);
+  run_for(5s);
+  rank_at(0, 0).behind = true, rank_at(0, 0).lag = 6s;
+  EXPECT_LT(oldest(1min, rank_at(1, 0), rank_at(0, 0)), kHarmlessAge);
 }
 
 TEST_F(Machines, ACutInOneDirectionEndsAllProofsAndBlocksNoPort) {

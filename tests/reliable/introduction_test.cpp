@@ -68,6 +68,41 @@ TEST_P(Introduction, TurningItDownLateInABlackHoleDoesNotRestartTheDeadline) {
   EXPECT_EQ(a.statistics.sessions_carried_on, 1U);
 }
 
+// The hello that rides on a session's packets is small, however long the peer has been silent.
+TEST_P(Introduction, APaddedAnswerToItDoesNotRestartTheDeadlineInABlackHole) {
+  // After a loss, probes repeat the data, in small packets of its own.
+  Side c = side(3, "c");
+  wire.state = [count = 0](const Side&, Packet& packet) mutable {
+    return packet.size() > 1000 && ++count == 2 ? std::nullopt : std::optional(20us);
+  };
+  ASSERT_TRUE(deliver(c, a, 20'000));
+  wire.run(c, a, 1s);
+
+  cut();
+  b.send_to(a, 30);  // After an attempt has failed, it turns an introduction down.
+  wire.run(a, b, 10s);
+  b.waiting = true;
+  b.transport->watch(b.peers.intern(a.address()));
+  a.waiting = true;
+  a.send_to(b, 30);
+  const Time began = wire.now;
+  wire.run(a, b, 3s);
+  wire.state = [&](const Side& from, Packet& packet) {
+    return &from == &b || packet.size() <= 400 ? std::optional(20us) : std::nullopt;
+  };
+  b.paused = true;
+  wire.run(a, b, 1s);
+  b.paused = false;
+  ASSERT_TRUE(wire.run(a, b, 1s, [&] { return b.received == 30; }));
+  for (const std::uint64_t bytes : {30, 100'000}) {
+    wire.run(a, b, 20ms);
+    a.send_to(b, bytes);
+  }
+  wire.run(a, b, 2s);
+  b.paused = true;  // Or its own error would end the session.
+  EXPECT_TRUE(wire.run(a, b, began + 10s - wire.now, [&] { return !a.endings.empty(); }));
+}
+
 TEST_P(Introduction, SimultaneousZeroRttOpensGiveOneSessionWhateverIsLost) {
   for (unsigned lost = 0; lost < 256; ++lost) {
     Side c = side(1, "c"), d = side(2, "d");

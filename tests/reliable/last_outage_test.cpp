@@ -69,6 +69,24 @@ TEST(Silences, HeldPacketsThatTrickleInDuringASecondOutageDoNotPutTheErrorOff) {
   }
 }
 
+// Only a question that is asked after the first outage can show that it has ended, and the first few of those are lost.
+TEST(Silences, LateAnswersLeaveEnoughTriesBetweenTwoOutages) {
+  Side a{1, "a"}, b{2, "b"};
+  Wire wire;
+  a.waiting = true;
+  a.send_to(b, 100);
+  wire.run(a, b, 1s);
+  int to_drop = 6;
+  wire.state = [&, began = wire.now](const Side& from, Packet&) -> std::optional<Duration> {
+    const Duration time = wire.now - began;
+    if (&from == &b || time >= 11800ms) return 20us;
+    if (time < 2s) return 4500ms;
+    return time < 4900ms || time >= 6900ms || to_drop-- > 0 ? std::nullopt : std::optional(20us);
+  };
+  wire.run(a, b, 20s);
+  EXPECT_TRUE(a.endings.empty());
+}
+
 TEST(Silences, ThirtyPercentLossFailsNoTransferAtARoundTripOfASecond) {
   for (int seed = 0; seed < 300; ++seed) {
     Side a{1, "a"}, b{2, "b"};

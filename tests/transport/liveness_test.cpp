@@ -32,7 +32,7 @@ class Watch : public testing::Test, Liveness::Subject {
   const Time start{1h};
   Time now = start;
   bool needed = true, answers = false;
-  bool machine_vouches = false, has_spare_packets = true, has_data_in_flight = false;
+  bool machine_vouches = false, has_spare_packets = true, has_data_in_flight = false, is_behind = false;
   Time port_blocked_since = kNever;
   int probes = 0;
   std::optional<Time> given_up, found;
@@ -41,6 +41,7 @@ class Watch : public testing::Test, Liveness::Subject {
   bool needs(PeerIndex) const override { return needed; }
   bool awaits_answer(PeerIndex) const override { return has_data_in_flight; }
   Liveness::Asked ask(PeerIndex peer, const Liveness::Standing&, Time when) override {
+    if (is_behind) return {.excused = true, .again = when + 500ms, .at_latest = when + 500ms};
     if (!has_spare_packets) return {.longest_gap = 1s, .again = when + 1s, .at_latest = when + 500ms};
     ++probes;
     if (answers) liveness.alive_at(peer, when);
@@ -82,6 +83,51 @@ TEST_F(Watch, OnlyTheTimeInWhichAQuestionIsRepeatedCountsAgainstAPeerThatItsMach
   EXPECT_FALSE(given_up);
   run_for(2500ms);
   EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, TwoSecondsOfOverloadOrRationingDoNotPutTheErrorBeyondTenSeconds) {
+  machine_vouches = true;
+  for (const bool is_overload : {true, false}) {
+    for (Duration before{}; before <= 8s; before += 250ms) {
+      given_up.reset();
+      liveness.watch(kPeer, now);
+      run_for(before);
+      is_behind = has_spare_packets = is_overload;
+      run_for(2s);
+      is_behind = false, has_spare_packets = true;
+      run_for(8s - before);
+      ASSERT_TRUE(given_up) << is_overload << ' ' << before / 1ms;
+    }
+  }
+}
+
+TEST_F(Watch, AnOutageAtAnyMomentOfALongOverloadFailsNothing) {
+  has_data_in_flight = true;
+  for (Duration before{}; before <= 20s; before += 100ms) {
+    liveness.alive_at(kPeer, now);
+    machine_vouches = is_behind = true;
+    run_for(before);
+    machine_vouches = is_behind = false;
+    run_for(5s);
+    machine_vouches = is_behind = true;
+    run_for(20s);
+    ASSERT_FALSE(given_up) << before / 1ms;
+  }
+}
+
+TEST_F(Watch, APauseOfOursBeforeTheFirstQuestionDoesNotPutTheErrorBeyondTenSeconds) {
+  machine_vouches = has_data_in_flight = true;
+  now += 4s;
+  run_for(6s);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, PausesOfOursWhileAPeerCouldNotBeAskedTakeNothingFromItsDeadline) {
+  machine_vouches = true, has_spare_packets = false;
+  for (int i = 0; i < 10; ++i) run_once_after(2s);
+  has_spare_packets = true;
+  run_for(7s);
+  EXPECT_FALSE(given_up);
 }
 
 TEST_F(Watch, NoMachinesWordCountsOnceOurOwnPortIsBlocked) {

@@ -158,7 +158,7 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       // A second answer to our first hellos shows only that the peer is behind with its reading.
       if (hello.echo != session.nonce || !active.confirmation.pending()) {
         confirm(active);
-      } else if (hellos_.padded_both_ways(peer, hello, now)) {
+      } else if (hello.padded_both_ways()) {
         proof_of_life_.answered(active, std::min(sessions_.challenged_at(hello, now), now), true, now);
       }
       break;
@@ -173,7 +173,7 @@ bool Handshake::needs_padding(PeerIndex peer, const wire::Hello& hello, Time now
   const Session& session = sessions_[peer];
   const bool awaits_restart =
       session.state == Session::State::connecting && session.took_packet && hellos_.long_silent(peer, now);
-  return (awaits_restart || is_running_out(peer, now)) && !hellos_.padded_both_ways(peer, hello, now);
+  return (awaits_restart || is_running_out(peer, now)) && !hello.padded_both_ways();
 }
 
 bool Handshake::is_running_out(PeerIndex peer, Time now) const {
@@ -209,7 +209,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (!attempted && !carries_on && !lapsed) liveness_.alive_at(peer, now);
   // An introduction answers nothing, so it proves nothing about the peer or the path.
   if (!hello.introduction) {
-    const bool small_answer = attempted && !hellos_.padded_both_ways(peer, hello, now);
+    const bool small_answer = attempted && !hello.padded_both_ways();
     take_answer(active, hello, carries_on || lapsed || small_answer, now);
   } else {
     paths_.session_introduced(hello.from, now);
@@ -233,7 +233,7 @@ ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time n
 void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, bool inherits_operations, Time now) {
   // The answer may have been on its way for seconds, and its sender dead for as long.
   const Time challenged = sessions_.challenged_at(hello, now);
-  const bool padded = hellos_.padded_both_ways(active.peer, hello, now);
+  const bool padded = hello.padded_both_ways();
   // Operations that have long waited keep their deadline until data is shown to pass, as they would in the old session.
   const bool in_doubt = inherits_operations && hellos_.long_silent(active.peer, now);
   if (!in_doubt) proof_of_life_.answered(active, challenged, padded, now);

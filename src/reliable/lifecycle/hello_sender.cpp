@@ -38,7 +38,7 @@ void HelloSender::send_unsent(std::size_t most, Time now) {
       unsent_.pop_front();  // The answer to a repeat has overtaken it.
       continue;
     }
-    hello.timestamp = wire::timestamp_of(now);
+    hello.timestamp = wire::Hello::stamp(now, hello.padded);
     const paths::Departure departure = paths_.depart(hello.to, turn, now);
     if (!packet_builder_.send_or_drop(departure, wire::sign(hello, job_key_, !departure.envelope.empty()))) return;
     unsent_.pop_front();

@@ -38,11 +38,6 @@ class HelloSender {
   /// Tells a peer that has sent its FIN that the session is over.
   void answer_fin(const ActiveSession& active, Time now);
 
-  /// Whether both this answer and our hello that it echoes were padded. A peer may pad its answer to a small hello for
-  /// reasons of its own, which does not show that our large packets arrive.
-  bool padded_both_ways(PeerIndex peer, const wire::Hello& answer, Time now) const {
-    return answer.padded && proof_of_life_.long_silent(peer, sessions_.challenged_at(answer, now));
-  }
   bool long_silent(PeerIndex peer, Time now) const { return proof_of_life_.long_silent(peer, now); }
 
  private:

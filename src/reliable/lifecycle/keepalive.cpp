@@ -20,10 +20,13 @@ bool Keepalive::awaits_answer(PeerIndex peer) const {
          (active->out.next_deadline() != kNever || active->handshake_timer.running() || active->in.awaits_granted());
 }
 
-Time Keepalive::due(PeerIndex peer, Time now) {
-  const Duration lag = std::max(network_.ack_allowance(), pacer_.queues().wait(sessions_.address_of(peer).ip, now));
-  const Duration gap = std::clamp(lag, liveness_.interval() / 8, liveness_.interval());
-  return std::max(pacer_.last_probed(peer, now) + gap, pacer_.patient_until(peer, now));
+// Answers are also late after a pause, or if the network has held them. So they slow the questions down only while that
+// takes no tries from a peer that may need them.
+Time Keepalive::due(PeerIndex peer, const Liveness::Standing& standing, Time now) {
+  const Duration lag = std::max(standing.pressing ? Duration::zero() : network_.ack_allowance(),
+                                pacer_.queues().wait(sessions_.address_of(peer).ip, now));
+  const Time due = pacer_.last_probed(peer, now) + std::clamp(lag, liveness_.interval() / 8, liveness_.interval());
+  return standing.pressing ? due : std::max(due, pacer_.patient_until(peer, now));
 }
 
 Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standing, Time now) {
@@ -31,14 +34,16 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   const auto report = link_.report_on(address, sessions_.present_incarnation(peer), now);
   // While our port seems blocked, even a fresh word counts for nothing. A peer that we went on sparing would be given
   // up unasked.
-  const bool word_is_void = report && standing.half_spent && now - report->alive_at < liveness_.deadline() / 4;
+  const bool word_is_void = report && standing.half_spent && now - report->alive_at < liveness_.deadline() / 4 &&
+                            link_.blocked_towards(address) != kNever;
   const bool is_behind = report && (report->behind || report->overloaded) && !report->exited && !word_is_void;
   const Duration interval = liveness_.interval(), since_probe = now - pacer_.last_probed(peer, now);
-  Liveness::Asked asked{
-      .excused = is_behind || (report && link_.is_behind()), .longest_gap = interval, .again = due(peer, now)};
+  Liveness::Asked asked{.excused = is_behind || (report && link_.is_behind()),
+                        .longest_gap = interval,
+                        .again = due(peer, standing, now)};
   bool needs_link = is_behind || (report && standing.in_doubt);
   // However long that lasts, only the peer can say whether it still holds the session.
-  if (is_behind && liveness_.silence(peer, now) < kTimeoutsOfRespite * liveness_.deadline()) {
+  if (is_behind && !standing.urgent && liveness_.silence(peer, now) < kTimeoutsOfRespite * liveness_.deadline()) {
     asked.again = now + interval;
   } else if (asked.again > now) {
     asked.sent = since_probe < interval / 4;  // The session's own timers are asking.
@@ -51,7 +56,7 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
       probe(peer, now);
     }
     asked.longest_gap = admission.longest_gap;
-    asked.again = asked.sent ? due(peer, now) : now + admission.retry_after;
+    asked.again = asked.sent ? due(peer, standing, now) : now + admission.retry_after;
     needs_link |= !asked.sent;
   }
   if (needs_link) asked.at_latest = link_.watch(address, standing.urgent, now);

@@ -41,7 +41,7 @@ class Keepalive final : public Liveness::Subject {
 
  private:
   /// When this session may next be sent a keepalive, whatever the other sessions want.
-  Time due(PeerIndex peer, Time now);
+  Time due(PeerIndex peer, const Liveness::Standing& standing, Time now);
   /// Whether this machine has heard that the peer has exited, or that another incarnation has its address.
   bool seems_gone(PeerIndex peer, Time now) const;
   link::Pace::Admission admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind, Time now);

@@ -210,7 +210,7 @@ std::optional<PeerIndex> Sessions::next_aborted() {
 
 void Sessions::void_challenges(PeerIndex peer, Time now) {
   require_challenge(peer);
-  voided_until_[peer] = wire::time_of(wire::timestamp_of(now));
+  voided_until_[peer] = wire::time_of(wire::Hello::stamp(now, false));
 }
 
 wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now) {
@@ -222,7 +222,7 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .echo = open ? session.peer_nonce : 0,
           .next_nonce = open ? next_nonce(peer, session) : 0,
           .incarnation = incarnation(),
-          .timestamp = wire::timestamp_of(now),
+          .timestamp = wire::Hello::stamp(now, false),
           .echo_timestamp = introduces ? wire::timestamp_of(Time(known_for)) : peer_timestamp,
           .from = own_address_,
           .to = peers_.address_of(peer),

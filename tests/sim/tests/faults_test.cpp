@@ -74,6 +74,12 @@ TEST(Faults, SeedsThatFailedBeforeTheReleasePass) {
   }
 }
 
+// Late answers slowed the keepalives down, and a small hello passed for a padded one: journal/late-errors.md.
+TEST(Faults, PausesAmidLossOrABlackHoleBreakNoPromise) {
+  for (const std::uint64_t seed : {830077701, 830540630, 830562447, 830938097, 830874176})
+    expect_clean({.first_seed = seed});
+}
+
 TEST(Faults, ALaterPauseOfItsOwnDoesNotMakeAFailureNeedless) {
   for (const std::uint64_t seed : {1052006702, 52237413}) expect_clean({.first_seed = seed});
 }

@@ -46,6 +46,9 @@ class RationedKeepalives : public testing::TestWithParam<std::uint64_t> {
     const Time now = cluster_.now();
     cluster_.world_of(0).network.network_faults().add_cut({from, to, now, now + length, above_bytes, width});
   }
+  void overflow_socket_of(Node node) {
+    for (int packet = 0; packet < 1000; ++packet) cluster_[node].process().socket().drop_damaged_packet();
+  }
   /// Every process of the waiter's host waits for every one of the victim's, and the other way round.
   void wait_for_each_other() {
     for (Node here = 0; !is_absent(here); ++here) {
@@ -77,6 +80,29 @@ TEST_P(RationedKeepalives, ADamagedPacketNowAndThenDoesNotPutThatOff) {
     cluster_.run_for(1s);
   }
   EXPECT_EQ(failed_at_.size(), 2U);
+}
+
+// Found by `sennit chaos`. Its socket has overflowed meanwhile, so for a moment the peer says that it is behind.
+TEST_P(RationedKeepalives, APauseOfThePeerDoesNotPutThatOff) {
+  wait_for_each_other();
+  add_cut(kWaiter, kVictim, 1h);
+  cluster_[kWaiter].start(cluster_.now(), [this] { return cluster_[kWaiter].send(kVictim, 2, {}); });
+  cluster_[kVictim].process().pause_until(cluster_.now() + 2500ms);
+  overflow_socket_of(kVictim);
+  cluster_.run_for(10s);
+  EXPECT_TRUE(failed_at_.contains({kWaiter, kVictim}));
+}
+
+TEST_P(RationedKeepalives, APeerThatIsBehindForLongAfterItsPauseIsNotGivenUp) {
+  wait_for_each_other();
+  add_cut(kWaiter, kVictim, 15s);  // As its full socket would.
+  cluster_[kVictim].process().pause_until(cluster_.now() + 4900ms);
+  for (int step = 0; step < 150; ++step) {
+    overflow_socket_of(kVictim);
+    cluster_.run_for(100ms);
+  }
+  cluster_.run_for(10s);
+  EXPECT_TRUE(failed_at_.empty());
 }
 
 TEST_P(RationedKeepalives, ReplayedHeartbeatsDoNotPutThatOff) {
@@ -145,6 +171,7 @@ TEST_P(RationedKeepalives, CutsOfUnderFiveSecondsFailNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 6));
+INSTANTIATE_TEST_SUITE_P(OnceLate, RationedKeepalives, testing::Values(113, 180));
 
 }  // namespace
 }  // namespace sennit::sim
