@@ -477,8 +477,19 @@ def add_twice(record: judge_elastic.Record) -> None:
         image["sums"][0, 0] += np.uint64(1)
 
 
+def change_news(record: judge_elastic.Record) -> None:
+    """Only an event that two ranks have had after the same one can be compared."""
+    seen = set()
+    for log in judge_elastic.grouped(only(record.events, "told"), "process").values():
+        for earlier, event in zip(log, log[1:]):
+            if str(earlier.news) in seen:
+                event.news = [99]
+                return
+            seen.add(str(earlier.news))
+
+
 TEAMS = [
-    (67, "an event is missed", edit("told", news=[99])),
+    (67, "an event is missed", change_news),
     (68, "a team that is gone still adds", edit("added", what="buried", gone=0, later=1)),
     (68, "an error is late", edit("added", what="missed", began=0)),
     (70, "a shot counts twice", add_twice),
