@@ -235,6 +235,11 @@ That reviewer also read `run-ctest` and the end of `tests/fuzz/run`. Both still 
 `refresh_outwaits_owner_of_closed_region` is no longer expected to fail, and its script is the same. `elastic_rank` takes a negative `WAIT_SECONDS` for a wait without end, which no earlier test gives. A reviewer who did not write this found the first stricter, and nothing else changed.
 `refresh_outwaits_owner_of_closed_region` is no longer expected to fail, and its script is the same. `elastic_rank` takes a negative `WAIT_SECONDS` for a wait without end, which no earlier test gives.
 
-## A node that is killed just after `restarted` (unreviewed)
+## A node that is killed just after `restarted`
 
 `clients/node.cpp` now records its wait in `restarted` before it takes completions, as well as afterwards. One that was killed in between left no record of the wait, so its accesses seemed to have stood still. No limit has changed.
+A reviewer who did not write this found it as strict: the new span lies within the old, and the judge merges them.
+
+## A plant that was missed (unreviewed)
+
+The plant "an event is missed" of `teams` once struck a newcomer's only event, which nothing can be compared with. It now changes one that another rank has had after the same event. The judge is the same.
