@@ -19,16 +19,27 @@ The first version refused a hook that named the list of its own handles.
 
 ## Random numbers
 
-Nothing that the library sees tells the last draw of the preparations from the first of a step. Only the last option was built.
+Nothing that the library sees tells the last draw of the preparations from the first of a step. The first design learnt where the loop starts, compared how much its first two rounds had drawn, and refused.
+It needed three fixes, refused loops whose draws vary, and [missed all that follows a commit](bugs/survive_misses_hidden_state.md). These were the options for its successor. Only the last two were built.
 
 | option | verdict |
 |---|---|
-| Demand `restore` of every program that draws before its first commit. | It is complete and short, but refuses any loop with dropout. |
-| Let survivors check that a resumed call passes through the generator's states that they saw. | It ends the job at its first recovery, and sees nothing if the failure came before a draw. |
-| Learn where the loop starts, and restore the generators there. | A wrong guess would give wrong weights. |
-| **Learn where the loop starts, and refuse.** | Chosen. A wrong refusal costs one line, at the second step. |
+| Demand `restore`, or a loop that the library drives, of every program that draws. | It is complete and short, but refuses any loop with dropout that works today. |
+| Seed the generators anew at each step. | It changes every program's numbers, and still leaves out a scheduler's step. |
+| Take back the seed of every loader. | It changes the numbers of correct programs. |
+| Give a resumed loader the generators of its epoch's start, so that `shuffle=True` is exact. | After a commit at an epoch's last batch, one program enters that epoch again and another the next. Both look alike when the loader starts. |
+| Intercept each draw. | torch's compiler and TorchScript know `torch.randn` by its identity, a mode turns off the transformer's fast path, and `from random import random` escapes. |
+| Compare amounts for what follows a commit too. | It refuses a correct loop that begins with `random.sample` and ends with a call of a logger. |
+| **Give each commit a route, take back what cannot matter, and blame only what is certain or named.** | Chosen. |
+| **Let survivors compare their second try at a step with their first.** | Chosen as the net below that. It cannot repair, since the lost rank's first try has gone with it. |
 
-It is not complete: the first call cannot show what only a later one does. `hidden_state_is_restored_or_refused` runs 14 kinds of hook and seven preparations before five loops.
+The result is longer than what it replaces, and still reads the source. It is not complete, and [cannot be without refusing correct programs](bugs/survive_misses_unnamed_draw.md).
+
+`every_place.py` puts 13 statements at each of 32 places in 12 loops, and fails at every step. Its oracle is a plain return to the last commit: a program that is exact under that must keep its numbers, and must not be refused. It showed these wrong guesses:
+
+- To take back a loader's seed at every start of an epoch changed the numbers of correct programs. It is now taken back only while the loop's counters are as they were committed.
+- A change that both tries have made was thought harmless. A decay at the start of an epoch is made once by one, and twice by the other.
+- A commit before the line that counts the epoch leaves nothing out. It repeats the whole round.
 
 ## Commits of only some ranks
 

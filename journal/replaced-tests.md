@@ -243,3 +243,12 @@ A reviewer who did not write this found it as strict: the new span lies within t
 ## A plant that was missed (unreviewed)
 
 The plant "an event is missed" of `teams` once struck a newcomer's only event, which nothing can be compared with. It now changes one that another rank has had after the same event. The judge is the same.
+## The way back to a commit
+
+These changes in `tests/bindings/torch` are unreviewed.
+
+| test | change |
+|---|---|
+| `test_a_draw_or_a_seed_before_it_is_refused` | It is now two tests with the same programs. Those whose loop reads `State` in its header, and those that only start a loader, must be exact. The others must still be refused. That loader now runs to its end. |
+| The five cases of `survive_misses_hidden_state` | They accepted an exact run or a refusal, and were expected to fail. Four must now be exact, and `variable_of_train` must be refused. `attribute_in_string` also computes a name. |
+| `loops.py` | Its runs without a failure now have the checks of `survive`, none of which may refuse them. |

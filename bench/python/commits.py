@@ -31,6 +31,7 @@ def train(state: sennit.torch.State) -> None:
     if not options.only_waiting:
         endings["wait=False"] = lambda: state.commit(wait=False)
     times: dict[str, list[float]] = {name: [] for name in endings}
+    state.restore()
     for name in [*endings] * 5:
         for step in range(8):
             start = time.perf_counter()

@@ -508,7 +508,7 @@ def outcome(loop, failures=(), is_replaced=False):
         state._commits = commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False)
         if not commits.go_back():
             commits.save()
-        with contextlib.suppress(Failure):
+        with contextlib.suppress(Failure), contextlib.nullcontext() if failures else commits.watching():
             loop(state)
             break
     checkpoint.close()

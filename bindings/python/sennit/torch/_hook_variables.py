@@ -18,6 +18,7 @@ from . import _kinds as kinds
 from ._source import may_assign
 
 _FRAMEWORKS = "torch", "sennit"  # Their own hooks keep what they need in modules.
+_REFLECTION = {"setattr", "vars", "__dict__", "__setattr__"}  # With these, code may reach any attribute.
 ABSENT = object()  # The value of a variable that has none.
 
 
@@ -59,7 +60,9 @@ def _slot(name: str, holder: Any, key: str) -> Variable:
 
 def _attributes(holder: Any, keys: set[str]) -> Iterator[Variable]:
     has_name = isinstance(holder, (type, types.FunctionType, types.ModuleType))
-    for key in sorted(keys):
+    if keys & _REFLECTION and not has_name and hasattr(holder, "__dict__"):
+        yield _constant(f"vars({type(holder).__name__}())", vars(holder))
+    for key in sorted(each for each in keys if not each.startswith("__") or each == "__call__"):
         name = f"{holder.__name__ if has_name else type(holder).__name__ + '()'}.{key}"
         if isinstance(holder, type) or isinstance(getattr(type(holder), key, None), types.MemberDescriptorType):
             yield _slot(name, holder, key)
@@ -74,7 +77,11 @@ def _codes_in(code: types.CodeType) -> Iterator[types.CodeType]:
 
 
 def _names_in(function: Any) -> set[str]:
-    return {name for code in _codes_in(function.__code__) for name in code.co_names if not name.startswith("__")}
+    names = {name for code in _codes_in(function.__code__) for name in code.co_names}
+    if names & {"getattr", "globals", *_REFLECTION}:
+        values = [each for code in _codes_in(function.__code__) for each in code.co_consts] + kinds.kept_by(function)
+        names |= {each for each in values if type(each) is str and each.isidentifier()}
+    return {name for name in names if name in _REFLECTION or not name.startswith("__")}
 
 
 def _of_function(function: Any) -> Iterator[Variable]:
@@ -83,7 +90,7 @@ def _of_function(function: Any) -> Iterator[Variable]:
     outer = {key: _slot(f"{code.co_name}.{key}", cell, "cell_contents") for key, cell in cells}
     outer |= {key: _entry(key, function.__globals__, key) for key in named if key not in outer}
     for key, each in outer.items():
-        yield each if may_assign(code, key) else _constant(each.name, each.read())
+        yield each if may_assign(code, key) or "globals" in code.co_names else _constant(each.name, each.read())
     for key, value in *enumerate(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).items():
         yield _constant(f"{code.co_name}.defaults[{key!r}]", value)
 

@@ -19,6 +19,7 @@ from .. import _values
 from . import _kinds as kinds
 from ._hook_variables import ABSENT, Variable, is_cursor, is_of_a_library, variables_of
 from ._inventory import Inventory, SideInventory
+from ._source import counts_from_a_constant, returns_a_value
 from ._storages import StorageWriter
 from ._wrappers import replaced
 
@@ -29,6 +30,10 @@ _KEY = "kept by a hook"
 _NOT_PLAIN = "Let it keep only tensors and plain data"
 _RENEWED = """the hook is registered anew for each commit, so after a failure a new one would get what an old one \
 had kept. Remove it before the commit, or register it only once"""
+_COUNTED = """a hook computes with `{0}`, which `train` changes from commit to commit, and which would start again \
+after a failure. Keep it in `State`, from before `survive` is called:
+
+    state.{0} = {1}"""
 
 
 class _Kept:
@@ -103,6 +108,8 @@ class Hooks:
         self._kept: dict[Hashable, _Kept] = {}  # By their variables' identities, in the order of their finding.
         self._counts: collections.Counter[str] = collections.Counter()  # How many of those have each name.
         self._handles: list[Any] = []  # Of the hooks that `train` has registered.
+        self._returning: list[tuple[Any, Any]] = []  # Those that return a value, each after its handle.
+        self._counted: dict[tuple[int, str], str] = {}  # What their counts held at their first commit.
         self._awaited: dict[str, Any] = {}  # What the commit holds for hooks that `train` has yet to register again.
         self._short_lived: set[str] = set()  # The names of the variables that have gone after just one commit.
         self._is_anothers = False  # Whether the commit is another rank's.
@@ -121,6 +128,7 @@ class Hooks:
 
     def record(self) -> bytearray:
         self._forget_removed()
+        self._refuse_counts()
         records = ((name, each.record()) for name, each in self._named())
         return _values.dumps(self._awaited | {name: packed for name, packed in records if packed is not None})
 
@@ -136,6 +144,18 @@ class Hooks:
             self._forget_removed()
         self._short_lived.clear()
         self.put_back(record)
+
+    def returning(self) -> list[str]:
+        self._returning = [each for each in self._returning if _is_registered(each[0])]
+        return sorted(getattr(hook, "__qualname__", type(hook).__qualname__) for _, hook in self._returning)
+
+    def _refuse_counts(self) -> None:
+        """A variable of `train` starts again after a failure, which is easily overlooked where only a hook reads it."""
+        for handle, hook in (each for each in self._returning if _is_registered(each[0])):
+            for name, first in counts_from_a_constant(hook.__code__) if hasattr(hook, "__code__") else ():
+                value = repr(hook.__closure__[hook.__code__.co_freevars.index(name)].cell_contents)
+                if self._counted.setdefault((handle.id, name), value) != value:
+                    raise TypeError(_COUNTED.format(name, first))
 
     def stop_resuming(self) -> None:
         self._awaited = {}
@@ -161,7 +181,9 @@ class Hooks:
             owner = arguments[0] if "." in register.__qualname__ else None
             if not isinstance(owner, torch.Tensor) or owner.is_leaf:
                 self._forget_removed()
-                self._watch(keywords["hook"] if "hook" in keywords else arguments[owner is not None], handle)
+                self._watch(hook := keywords["hook"] if "hook" in keywords else arguments[owner is not None], handle)
+                if (owner is None or self._is_committed(owner)) and not is_of_a_library(hook) and returns_a_value(hook):
+                    self._returning.append((handle, hook))
             return handle
 
         return note

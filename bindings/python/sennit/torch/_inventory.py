@@ -36,7 +36,7 @@ class Inventory:
 
     def __init__(self, root: dict[str, Any], allow_pickle: bool, beside: Any = None, is_for_others: bool = False):
         self.allow_pickle, self._is_for_others = allow_pickle, is_for_others
-        self._root, self._beside = root, beside
+        self.root, self._beside = root, beside
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
         found = [each for each in self._walk(None) if _is_original(each)]
@@ -115,7 +115,7 @@ class Inventory:
 
     def _walk(self, extra: Any) -> list[_Found]:
         found: dict[int, _Found] = {}
-        roots = (extra, "wrappers"), (self._beside, "generators"), (self._root, "state")
+        roots = (extra, "wrappers"), (self._beside, "generators"), (self.root, "state")
         unread = collections.deque((value, path, False, False) for value, path in roots)
         while unread:
             value, path, is_held, is_lent = unread.pop()

@@ -348,7 +348,7 @@ class Fingerprint(pickle.Pickler):
         if isinstance(value, (type, types.FunctionType)):
             self.is_picklable &= "<" not in value.__qualname__
             line = value.__code__.co_firstlineno if isinstance(value, types.FunctionType) else 0
-            return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, _kept_by(value))]
+            return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, kept_by(value))]
         if (
             isinstance(value, torch.Tensor)
             or type(value) in GENERATOR_CLASSES
@@ -372,7 +372,7 @@ class Fingerprint(pickle.Pickler):
         return "part"
 
 
-def _kept_by(function: Any) -> list[Any]:
+def kept_by(function: Any) -> list[Any]:
     """Its closure, defaults and attributes. Those of torch's own functions hold caches, as of compiled code."""
     if isinstance(function, type) or function.__globals__.get("__name__", "").startswith("torch."):
         return []

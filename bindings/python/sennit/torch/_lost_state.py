@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader, RandomSampler, SubsetRandomSampler, Wei
 from ._generators import differ, global_states
 from ._hook_variables import variables_of
 from ._kinds import OPAQUE, Fingerprint, kind_of
+from ._own_samplers import samplers_of
 from ._wrappers import replaced
 
 _LOADER = """this commit lies within an epoch of a DataLoader that has drawn from torch's global generator. After a \
@@ -65,10 +66,9 @@ class _WorkerDraws:
         return batch
 
 
-def _random_sampler_of(loader: Any) -> Any:
-    samplers = loader.sampler, *(getattr(each, "sampler", None) for each in (loader.sampler, loader.batch_sampler))
+def random_sampler_of(loader: Any) -> Any:
     kinds = RandomSampler, SubsetRandomSampler, WeightedRandomSampler
-    return next((each for each in samplers if isinstance(each, kinds)), None)
+    return next((each for each in samplers_of(loader) if isinstance(each, kinds)), None)
 
 
 class _Epoch:
@@ -85,21 +85,25 @@ class _Epoch:
                 stack.enter_context(replaced(loader, "worker_init_fn", self._workers.init))
                 stack.enter_context(replaced(loader, "collate_fn", self._workers.collate))
             iterator = iterate(loader)
-        self._left = torch.get_rng_state()
+        self._left = torch.default_generator.get_state()
         return iterator
 
-    def check(self) -> None:
-        """A second draw is harmless if nothing depends on the seeds, and nothing else has used that generator."""
-        is_shared = self._is_global and not torch.equal(self._left, torch.get_rng_state())
+    def check(self, is_undone: bool) -> None:
+        """A second draw is harmless if nothing depends on the seeds, and it `is_undone` or nothing else has used that
+        generator."""
+        is_shared = (
+            self._is_global and not is_undone and not torch.equal(self._left, torch.default_generator.get_state())
+        )
         if is_shared or self._changes_order or (self._workers is not None and self._workers.seen.item()):
             raise RuntimeError(self._refusal)
 
 
 class LostState:
-    """Serves one call of `train`. `is_committed` tells whether commits restore an object in place."""
+    """Serves one call of `train`. `is_committed` tells whether commits restore an object in place, and
+    `is_undone` whether a resumed call would take back the seed that a loader's iterator has drawn."""
 
-    def __init__(self, is_committed: Callable[[Any], bool]) -> None:
-        self._is_committed = is_committed
+    def __init__(self, is_committed: Callable[[Any], bool], is_undone: Callable[[Any], bool] = lambda _: False) -> None:
+        self._is_committed, self._is_undone = is_committed, is_undone
         self._epochs: weakref.WeakKeyDictionary[Any, _Epoch] = weakref.WeakKeyDictionary()  # By their iterators.
         self._seeded: list[torch.Generator] = []  # Those that an epoch since the last commit found just seeded.
         self._hooks: list[tuple[Any, Any]] = []  # Each hook and its state, with their mark when it was registered.
@@ -124,14 +128,14 @@ class LostState:
                 yield
 
     def check(self) -> None:
-        for epoch in self._epochs.values():
-            epoch.check()
+        for iterator, epoch in self._epochs.items():
+            epoch.check(self._is_undone(iterator))
         if any(self._mark_of(hook) != mark for hook, mark in self._hooks):
             raise TypeError(_HOOK)
         self._seeded.clear()
 
     def _unrepeatable_epoch(self, loader: Any) -> _Epoch | None:
-        sampler = _random_sampler_of(loader)
+        sampler = random_sampler_of(loader)
         generator = getattr(sampler, "generator", None)
         changes_order = sampler is not None and not self._is_seeded(generator)
         if loader.persistent_workers:

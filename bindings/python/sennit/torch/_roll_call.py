@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
+
 import numpy as np
 
-from ..errors import TimedOut
+from ..errors import PeerFailed, TimedOut
+from ._first_state import broadcast_value
 from ._joining import JoinedJob
 
 _FIRST_LOOK_SECONDS, _LONGEST_GAP_SECONDS = 0.5, 8.0
@@ -16,15 +19,17 @@ condition that differs between ranks, such as `if rank == 0` or a clock's time""
 class RollCall:
     def __init__(self, joined: JoinedJob):
         self._joined = joined
+        self.has_refused = False
 
-    def answer(self, commits: bool) -> None:
-        """Every rank calls this before each commit, and when `train` has returned."""
+    def answer(self, commits: bool, refusal: str | None) -> None:
+        """Every rank calls this before each commit, and when `train` has returned. All of them raise any one's
+        `refusal`, since they would outlive that rank and go on."""
         job = self._joined.job
-        ranks = np.array([job.rank, -1] if commits else [-1, job.rank], np.int64)
+        ranks = np.array([job.rank if each else -1 for each in (commits, not commits, refusal)], np.int64)
         request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS
         while True:
             try:
-                committing, returned = request.wait(seconds)
+                committing, returned, refusing = request.wait(seconds)
                 break
             except TimedOut:
                 seconds = min(2 * seconds, _LONGEST_GAP_SECONDS)
@@ -33,5 +38,11 @@ class RollCall:
                 if (ahead := group._channel.next_rank_if_ahead()) is not None:
                     what = f"rank {job.rank} commits where rank {ahead} has gone on to its next collective"
                     raise RuntimeError(_UNEVEN.format(what))
+        if refusing >= 0:
+            self.has_refused = True
+            with contextlib.suppress(PeerFailed):
+                refusal = broadcast_value(job, refusal, int(refusing))
+                job.world.barrier()
+            raise RuntimeError(refusal or f"rank {refusing} could not go on from this commit after a failure")
         if min(committing, returned) >= 0:
             raise RuntimeError(_UNEVEN.format(f"rank {committing} commits where rank {returned} has left `train`"))

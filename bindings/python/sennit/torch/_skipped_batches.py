@@ -6,6 +6,8 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from torch.utils.data import IterableDataset
+
 from ._generators import differ, global_generators, global_states
 from ._kinds import GENERATOR
 
@@ -30,9 +32,10 @@ class SkippedBatches:
         self._expected: list[tuple[str, int]] = []  # The committed positions, while `train` is on its way back.
         self._before: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()  # Each one's first batch.
         self._after: tuple[Any, ...] = ()  # The global generators' states after the last batch of any.
+        self.has_drawn_order = False  # Whether those were of a data set that chooses its own order, and have drawn.
 
     def positions(self) -> list[tuple[str, int]]:
-        return [_position_of(each) for each in self._iterators if each._num_yielded]
+        return self._expected or [_position_of(each) for each in self._iterators if each._num_yielded]
 
     def expect(self, positions: list[tuple[str, int]]) -> None:
         self._expected = positions
@@ -56,6 +59,7 @@ class SkippedBatches:
                     if differ(last, present):
                         raise RuntimeError(_DRAWN_SINCE)
                     GENERATOR.put(generator, first)
+                    self.has_drawn_order |= isinstance(iterator._dataset, IterableDataset)
         batch = fetch(iterator)
         self._after = global_states()
         return batch

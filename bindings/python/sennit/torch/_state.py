@@ -9,7 +9,7 @@ import torch
 if TYPE_CHECKING:
     from ._commits import Commits
 
-_is_compiling = getattr(getattr(torch, "compiler", None), "is_compiling", bool)
+is_compiling = getattr(getattr(torch, "compiler", None), "is_compiling", bool)
 
 
 class State:
@@ -48,19 +48,21 @@ class State:
             self._commits.restore(made_by_train)
 
     def __getattribute__(self, name: str) -> Any:
-        if not _is_compiling() and name in super().__getattribute__("__dict__") and self._commits is not None:
-            self._commits.way_back.note()
+        if not is_compiling() and name in super().__getattribute__("__dict__") and self._commits is not None:
+            self._commits.way_back.note_use(name)
         return super().__getattribute__(name)
 
     def __getattr__(self, name: str) -> Any:
         if name == "_commits":
             return None
+        if not is_compiling() and self._commits is not None:
+            self._commits.way_back.note_use(name)
         raise AttributeError(name)
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name != "_commits" and self._commits is not None:
-            if not _is_compiling():
-                self._commits.way_back.note()
+            if not is_compiling():
+                self._commits.way_back.note_use(name)
             if name == "step" and value != super().__getattribute__("step"):
                 self._commits.count_step()
         object.__setattr__(self, name, value)

@@ -24,6 +24,7 @@ from ._hooks import Hooks
 from ._inventory import Inventory
 from ._resizing import Resizing
 from ._roll_call import RollCall
+from ._second_try import Tries
 from ._state import State
 from ._storages import StorageWriter
 from ._stores import NoStore
@@ -104,10 +105,11 @@ def survive(
     checkpoint = Checkpoint(job, copies, name="sennit.torch", folder=folder)
     first_state = FirstState(job, state, allow_pickle)
     changes_size = wait_for_replacements is not None or grow_to is not None
-    resizing, roll_call = Resizing(job, grow_to), RollCall(joined)
+    resizing, roll_call, tries = Resizing(job, grow_to), RollCall(joined), Tries()
     while True:
         try:
-            commits = Commits(checkpoint, inventory, Wrappers(), changes_size, resizing, hooks, roll_call)
+            tries.begin_call((job.rank, job.size))
+            commits = Commits(checkpoint, inventory, Wrappers(), changes_size, resizing, hooks, roll_call, tries)
             if not commits.go_back(job.size):
                 first_state.share()
                 commits.save()
@@ -115,7 +117,7 @@ def survive(
             state._commits = commits
             with _unspecialized_scripts(), commits.watching():
                 result = train(state)
-            roll_call.answer(commits=False)
+            commits.vote(commits=False)
             checkpoint.end_save()
             if folder is not None:
                 _flush(checkpoint)
@@ -125,7 +127,7 @@ def survive(
             # An error that has passed through a future or through autograd has lost its type.
             recovers = isinstance(error, PeerFailed) or (isinstance(error, Exception) and joined.has_lost_a_rank())
             joined.revoke()  # To the others, any way of leaving is a failure that they outlive.
-            if not recovers:
+            if not recovers or roll_call.has_refused:
                 raise
         finally:
             state._commits = None

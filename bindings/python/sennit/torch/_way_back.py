@@ -1,173 +1,304 @@
-"""Keeps the random numbers right while `train` makes its *way back* from its first line to the last commit.
-
-Before `state.restore()`, every call of `train` gets the random numbers that the first got. A draw between there and the
-loop would be made once more after each failure, and so is refused as soon as the loop has come round.
-"""
+"""Keeps a call of `train` that makes its *way back* to the last commit from computing anything else than an unbroken
+one. What cannot matter is undone, and the rest is refused. docs/internals/training.md has the rules."""
 
 from __future__ import annotations
 
 import contextlib
-import functools
-import random
-import threading
+import weakref
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
-import numpy as np
 import torch
-from torch.utils.data import DataLoader
-from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from .. import _values
-from ._generators import amount_between, differ, global_generators, has_new_seed
-from ._kinds import GENERATOR
+from ._blame import may_remove_hooks, suspects_between
+from ._generators import differ
+from ._inventory import Inventory
+from ._judge import Judge
+from ._kinds import LEAVES
+from ._lost_state import random_sampler_of
+from ._own_samplers import OwnSamplers
+from ._preparations import Preparations
+from ._route import Route, route_to
+from ._second_try import SecondTry, Tries
+from ._sightings import Sightings
 from ._skipped_batches import SkippedBatches
-from ._source import Place, here
-from ._trail import Change, Trail
-from ._wrappers import replaced
+from ._source import Place
+from ._trail import SET_GRADIENTS, SET_MODES, Trail, Watched
 
-_BEFORE_THE_LOOP = """`train` {} before its loop, by line {} of {}. After a failure it would do so again, and get \
-other random numbers than a run without one. Add this line after its preparations, just before the loop:
+_NOT_RESTORED = """the `train` that made the last commit used a random generator before its loop, and this one cannot \
+go on from there without this line just before its own:
 
-    state.restore()
+    state.restore()"""
 
-Draw what each epoch needs, such as its order, from a generator that is not in `State`, and seed that for the epoch:
 
-    generator = torch.Generator().manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
+class _Progress(NamedTuple):
+    """What commits hold, so that every call of `train` comes to the same routes."""
 
-_NOT_RESTORED = "`train` called `state.restore()` before the last commit, and so must whenever it goes on from that"
+    commits: int = 0  # How many have followed some training.
+    training: Place = ()  # Where it has last trained: by `backward`, or in a program without that, by counting a step.
+    has_backward: bool = False
+    opening: Place = ()  # Where it has committed before it ever trained.
+    moved: tuple[str, ...] = ()  # The integers of `State` that have changed between that training and the commit.
+    counters: tuple[str, ...] = ()  # The attributes of `State` that steer the loops around the last commit.
+    lasting_hooks: tuple[str, ...] = ()  # As in `SecondTry`.
+    leaves_out_code: bool = False  # Whether its route leaves out more than harmless calls.
+    left_out: tuple[str, ...] = ()  # As for `keep_settings`.
 
 
 class WayBack:
-    """Serves one call of `train`. `generators` are those that commits restore, by their paths."""
+    """Serves one call of `train`. `hooks` names those of its hooks that return a value."""
 
-    def __init__(self, generators: dict[str, Any]) -> None:
-        self._generators = generators
-        self._paths = {id(each): path for path, each in generators.items()}
-        self._thread: int | None = None  # That of `train`, while it runs.
-        self._trail: Trail | None = Trail(follows_restore=False)  # None once any call's loop has come round.
-        self._seen: dict[str, Any] = {}  # The generators' states when they were last looked at.
-        self._entered: dict[str, Any] = {}  # Their states when this call began.
-        self._first: dict[str, Any] = {}  # When the first call began, for those that it changed before `restore`.
-        self._awaits_restore = False  # Whether they have been given those, in place of the commit's.
-        self._seeded: set[str] = set()  # Those that have been seeded since the last commit.
-        self._refusals: dict[str, str] = {}  # For each that the way back moves, what to say if the loop draws from it.
-        self._refusal: str | None = None
-        self.skipped = SkippedBatches()
+    def __init__(self, state: Inventory, tries: Tries, hooks: Callable[[], list[str]]) -> None:
+        self._state, self._tries = state.root, tries
+        self.watched, self.sightings, self.skipped = Watched(state), Sightings(self), SkippedBatches()
+        self.trail, self.judge = Trail(self.watched), Judge(self.watched, state.root, self.sightings.frames)
+        self._preparations = Preparations(self.watched, self.trail, self.judge)
+        self._second_try = SecondTry(tries, self.watched, self.trail, self.judge, hooks)
+        self._samplers = OwnSamplers(self.watched, self.trail, tries.loaders)
+        self._progress, self.route = _Progress(), Route()
+        self._integers: dict[str, int] = {}  # Those of `State` at the last training.
+        self._marks: dict[str, str] = {}  # From the last commit until `train` next trains.
+        self._marked_at: Place = ()
+        self._counted_at: Place = ()  # Where a counter has first changed since the commit, so all calls come there.
+        self._is_outside = False  # Whether a resumed call has yet to come to the route's entrance.
+        self._is_own = True  # Whether the commit is this rank's.
+        self.reload: Callable[[], None] | None = None  # Takes models back to the commit, until `train` is there.
+        self._put_settings_back: Callable[[], None] | None = None  # Likewise.
+        # For each iterator of a loader: where it was made, and the generators that the loader was given.
+        self._loaders: weakref.WeakKeyDictionary[Any, tuple[Place, Any]] = weakref.WeakKeyDictionary()
+        self._committed_counters: dict[str, int] = {}
+        self._waited_at: set[Place] = set()  # The places of the waits for other ranks since the commit.
 
-    def record(self) -> bytearray:
-        return _values.dumps((self._trail is None, self._first, self._refusals, self.skipped.positions()))
+    def record(self) -> dict[str, bytearray]:
+        first, positions = self._preparations.before_restore, self.skipped.positions()
+        return {
+            "way back": _values.dumps((False, first, self.judge.spoilt, positions)),
+            "route": _values.dumps((tuple(self._progress), tuple(self.route), self._preparations.before_loop)),
+        }
 
-    def resume(self, record: Any, is_own: bool, is_of_this_job: bool) -> None:
-        is_checked, first, refusals, positions = _values.loads(record)
-        self._trail = None if is_checked else self._trail
-        self._refusals = refusals if is_of_this_job else {}  # The program may have been mended since.
+    def resume(self, commit: Any, is_own: bool, is_same_job: bool) -> None:
+        _, before_restore, spoilt, positions = _values.loads(commit["way back"])
+        progress, route, before_loop = _values.loads(commit["route"]) if "route" in commit else ((), (), {})
+        self._progress, self.route = _Progress(*progress), Route(*route)
+        self._is_outside, self._is_own = bool(self.route.commit), is_own
+        self._second_try.first = self._tries.go_back(self._progress.commits)
+        self._second_try.lasting_hooks = self._progress.lasting_hooks if is_own and is_same_job else ()
+        self.judge.spoilt = spoilt if is_same_job else {}  # The program may have been mended since.
         self.skipped.expect(positions)
-        self._first = {path: state for path, state in first.items() if is_own and path in self._generators}
-        self._awaits_restore = bool(self._first)
-        for path, state in self._first.items():
-            GENERATOR.put(self._generators[path], state)
+        if is_own and (self._is_outside or before_restore):
+            self._preparations.resume(before_restore, before_loop)
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
-        fetch = _BaseDataLoaderIter.__next__
-
-        def note_fetch(iterator: Any) -> Any:
-            self.note()
-            return self.skipped.fetch(iterator, fetch)
-
-        self._thread, self._entered = threading.get_ident(), self._states()
-        self._seen = dict(self._entered)
-        seeders = (torch, "manual_seed"), (random, "seed"), (np.random, "seed")
-        with contextlib.ExitStack() as stack:
-            for (owner, name), generator in zip(seeders, global_generators()):
-                stack.enter_context(replaced(owner, name, self._moving(getattr(owner, name), generator, seeds=True)))
-            # `LostState` knows whether anything depends on what a loader draws as it starts.
-            iterate = self._moving(DataLoader.__iter__, torch.default_generator, seeds=False)
-            stack.enter_context(replaced(DataLoader, "__iter__", iterate))
-            stack.enter_context(replaced(_BaseDataLoaderIter, "__next__", note_fetch))
+        self._begin()
+        self._preparations.begin()
+        with self.sightings.watching():
             yield
-
-    def note(self) -> None:
-        """Call wherever `train` is seen."""
-        if self._trail is None or self._thread != threading.get_ident():
-            return
-        if (changes := self._trail.visit(here(), self._take_draws())) is None:
-            return
-        self._trail = None
-        self._refusals = {each.generator: self._refusal_of(each) for each in reversed(changes)}
-        self._refusal = next((self._refusal_of(each) for each in changes if each.is_draw), None)
-        if self._refusal:
-            raise RuntimeError(self._refusal)
-
-    def check_commit(self) -> None:
-        if self._awaits_restore:
-            raise RuntimeError(_NOT_RESTORED)
-        self.note()
-        self._take_draws()
-        if self._refusal:
-            raise RuntimeError(self._refusal)
-        if self._trail is not None:
-            self._trail.count_commit(here())
-        self._seeded.clear()
-        self.skipped.expect([])
 
     @contextlib.contextmanager
     def restoring(self) -> Iterator[None]:
         """Goes round `state.restore()`, where the way back begins anew."""
-        now = self._states()
-        self._first |= {path: each for path, each in self._entered.items() if differ(each, now[path])}
-        yield
-        self._awaits_restore, self._seen, self._seeded = False, self._states(), set()
-        self._trail = self._trail and Trail(follows_restore=True)
+        self._preparations.end_at_restore()
+        with self.sightings.pausing():
+            yield
+        self.trail.place = self.judge.restored_at = self.sightings.here()
+        self._begin()
         self.skipped.forget_draws()
 
-    def _states(self) -> dict[str, Any]:
-        return {path: GENERATOR.read(each) for path, each in self._generators.items()}
+    def note_use(self, name: str) -> None:
+        """Call before an attribute of `State` is read or set."""
+        if self.sightings.is_in_train():
+            self.trail.reads.add(place := self.sightings.here(), name, value := self._state.get(name))
+            if place != self.trail.place and (not self.trail.has_trained or type(value) in LEAVES):
+                self._come_to(place)
 
-    def _take_draws(self) -> dict[str, Any]:
-        """How much has been drawn since the last look from each generator whose committed state still mattered."""
-        draws = {}
-        for path in self._seen if self._trail else self._refusals.keys() & self._seen:
-            before, after = self._seen[path], GENERATOR.read(self._generators[path])
-            self._seen[path] = after
-            if has_new_seed(before, after):
-                self._seeded.add(path)
-                self._add_move(path, here())
-            elif path not in self._seeded and differ(before, after):
-                draws[path] = amount_between(before, after)
-                self._refusal = self._refusal or self._refusals.get(path)
-        return draws
+    def note(self, again: bool = True) -> None:
+        if (place := self.sightings.here()) != self.trail.place or again:
+            self._come_to(place)
 
-    def _moving(self, call: Callable[..., Any], generator: Any, seeds: bool) -> Callable[..., Any]:
-        """Wraps a call that changes a generator, but gives the program none of its numbers."""
-        path = self._paths[id(generator)]
+    def note_training(self, loss: torch.Tensor | None) -> None:
+        """Call before `backward`, and without a loss when `state.step` is about to change."""
+        if (loss is None and self._progress.has_backward) or not self.sightings.is_in_train():
+            return
+        self.note()
+        if self._is_outside:  # It is a warm-up.
+            return
+        self._progress = self._progress._replace(training=self.trail.place, has_backward=loss is not None)
+        if not self.trail.has_trained or self._second_try.is_due(self._counters()):
+            self._try_step(loss=loss)
+        self.trail.has_trained, self._marks = True, {}
+        self.trail.reads.has_trained = True
+        self._samplers.note_training()
+        self._integers = {name: each for name, each in self._state.items() if type(each) is int}
 
-        @functools.wraps(call)
-        def move(*arguments: Any, **keywords: Any) -> Any:
-            if self._thread != threading.get_ident() or not (self._trail or path in self._refusals):
-                return call(*arguments, **keywords)
+    def start_loader(self, iterate: Callable[[Any], Any], loader: Any) -> Any:
+        """A loader draws a seed for its workers, even if it has none. Where a resumed call may start one more or less
+        often than an unbroken call, both take that draw back."""
+        self.note()
+        generator, sampler = torch.default_generator, random_sampler_of(loader)
+        undoes, before = sampler is None and self._may_be_unmatched(), generator.get_state()
+        place, iterator = self.trail.place, self._samplers.start(iterate, loader)
+        torch.empty((), dtype=torch.int64).random_(generator=(after_seed := torch.Generator().set_state(before)))
+        if undoes and torch.equal(after_seed.get_state(), generator.get_state()):
+            generator.set_state(before)
+        self.trail.has_loaders_seed |= not torch.equal(before, generator.get_state())
+        own = loader.generator, getattr(sampler, "generator", None)
+        self._loaders[iterator] = place, own
+        self.trail.overlook((generator, *own))  # `LostState` knows whether anything depends on these draws.
+        return iterator
+
+    def fetch(self, fetch: Callable[[Any], Any], iterator: Any) -> Any:
+        self.note()
+        was_fetching, self.trail.is_fetching = self.trail.is_fetching, True
+        try:
+            with self._samplers.fetching(iterator):
+                return self.skipped.fetch(iterator, fetch)
+        finally:
+            self.trail.overlook(self._loaders[iterator][1] if iterator in self._loaders else ())
             self.note()
-            self._take_draws()
-            result = call(*arguments, **keywords)
-            before, self._seen[path] = self._seen[path], GENERATOR.read(generator)
-            if seeds:
-                self._seeded.add(path)
-            if seeds or differ(before, self._seen[path]):
-                self._add_move(path, here())
-            return result
+            self.trail.is_fetching = was_fetching
 
-        return move
+    def wait(self, call: Callable[..., Any], *arguments: Any) -> Any:
+        """Goes round a call in which a survivor may learn of a failure before it has trained."""
+        if self.trail.has_trained or self._is_outside:
+            return call(*arguments)
+        self.note()
+        is_first = (place := self.trail.place) not in self._waited_at
+        self._waited_at.add(place)
+        if is_first and self._second_try.is_due(self._counters(), place):
+            self._try_step(place)
+        try:
+            return call(*arguments)
+        except Exception:
+            if is_first and self.route.is_in_step(place):
+                self._try_step(place)
+            raise
 
-    def _add_move(self, path: str, place: Place) -> None:
-        if self._trail is not None:
-            self._trail.add(Change(path, place, is_draw=False))
+    def undoes_seed_of(self, iterator: Any) -> bool:
+        """An iterator that is made before the loop has no position in `State`, and so is left to the stricter rule."""
+        place = self._loaders[iterator][0] if iterator in self._loaders else ()
+        return place >= self.route.entrance and self.route.may_differ_at(place)
 
-    def _refusal_of(self, change: Change) -> str:
-        names = dict(zip(map(id, global_generators()), ("torch's", "Python's", "NumPy's")))
-        owner = names.get(id(self._generators[change.generator]))
-        generator = f"{owner} global generator" if owner else f"`{change.generator}`"
-        file, line = change.place[-1]
-        return _BEFORE_THE_LOOP.format(
-            f"{'seems to draw from' if change.is_draw else 'changes'} {generator}", line, file
+    def prepare_commit(self) -> None:
+        """Finds the route to this commit, and judges all changes since the last one."""
+        if not self.sightings.is_in_train():
+            return
+        self.note()
+        if self._preparations.awaits_restore:
+            raise RuntimeError(_NOT_RESTORED)
+        trail, last = self.trail, self.route
+        if goes_on := [each for each in (self._counted_at, self._progress.training) if last.leaves_out(each)]:
+            last = last._replace(outer_end=last.round_end if min(goes_on) >= last.round_end else ())
+        trail.reads.commits.add(trail.place)
+        if self._is_outside:
+            self._end_preparations(set())
+        elif trail.has_trained or trail.place > self.route.commit:  # Otherwise it lies on the way back to the last one.
+            self._find_route()
+            self._preparations.settle(self.route)
+        self.judge.refuse(self._samplers.refusal_of_commit())
+        for change, reads in trail.changes.items():
+            if not (change.is_seed and change.end < self.route.rejoins == self.route.commit):  # It leads here again.
+                self.judge.judge(change, reads, self.route, last)
+        trail.begin()
+        self._committed_counters, self._waited_at = self._counters(), set()
+        self.reload = self.reload if trail.place < self.route.rejoins else None
+        has_more = self._progress.leaves_out_code or self.route.entrance < self.route.rejoins
+        self._marks = self.watched.marks() if has_more else {}
+        self._marked_at, self._counted_at = trail.place, ()
+        if trail.place >= self.route.rejoins:
+            self.skipped.expect([])
+
+    def _may_be_unmatched(self) -> bool:
+        """Whether only one of a resumed and an unbroken call may come here, and with the commit's random numbers."""
+        trail, path = self.trail, self.watched.path_of(torch.default_generator)
+        if trail.has_trained or self._counters() != self._committed_counters or trail.is_seeded(path):
+            return False
+        if self._preparations.awaits_restore or (self._is_outside and path in self._preparations.before_loop):
+            return False
+        is_once = self.route.entrance < trail.place < self.route.rejoins and trail.reads.is_at_zero(
+            trail.place, self._progress.moved
         )
+        return self.route.may_differ_at(trail.place) and not (is_once and self.route.rejoins != self.route.commit)
+
+    def _find_route(self) -> None:
+        place, reads, progress = self.trail.place, self.trail.reads, self._progress
+        if self.trail.has_trained:
+            now = {name: each for name, each in self._state.items() if type(each) is int}
+            moved = tuple(name for name, was in self._integers.items() if now.get(name) != was)
+            progress = progress._replace(commits=progress.commits + 1, moved=moved)
+        elif not progress.training:
+            progress = progress._replace(opening=place)
+        training = () if place == progress.opening and not progress.has_backward else progress.training
+        self.route = route_to(place, training, reads, progress.moved)
+        self._progress = progress._replace(
+            counters=tuple(sorted(reads.counters_of(place))),
+            lasting_hooks=() if may_remove_hooks(place) else tuple(self._second_try.hooks()),
+            leaves_out_code=any(map(self.route.leaves_out, suspects_between(place, self.route.outer_end))),
+            left_out=tuple(sorted(self.judge.attributes_left_out(self.route) & (SET_MODES | SET_GRADIENTS))),
+        )
+
+    def _begin(self) -> None:
+        self.trail.begin()
+        self._second_try.committed = self.watched.all_marks() if self.route.commit or self._second_try.first else {}
+        self._committed_counters = self._counters()
+        if self.reload and self._is_outside and self.route.rejoins != self.route.commit:
+            self._put_settings_back = self.watched.keep_settings(self._progress.left_out)
+
+    def _counters(self) -> dict[str, Any]:
+        return {name: each for name in ("step", *self._progress.counters) if type(each := self._state.get(name)) is int}
+
+    def _come_to(self, place: Place) -> None:
+        if self._is_outside and place and place[0][0] != self.route.commit[0][0]:  # `train` has been edited.
+            self.route, self._is_outside = Route(), False
+            self._preparations.awaits_restore |= bool(self._preparations.before_loop)
+        route = self.route
+        if not self.trail.has_trained and not self._counted_at and self._counters() != self._committed_counters:
+            self._counted_at = self.trail.place
+        leaves_round = self._marked_at == route.commit != place and not route.leaves_out(place)
+        if self._marks and (
+            (leaves_round and self._progress.leaves_out_code) or self._marked_at != place == route.rejoins
+        ):
+            before, self._marks = self._marks, self.watched.marks()
+            for path, _ in sorted(before.items() - self._marks.items()):
+                self.trail.add(path, self._marked_at, place)
+            self._marked_at = place
+        changed = self.trail.come_to(place)
+        self._preparations.note_arrival()
+        if self._is_outside and place >= route.entrance and not self._preparations.awaits_restore:
+            self._is_outside = False
+            self._end_preparations(set() if place == route.entrance else changed)
+        if (
+            self._second_try.committed
+            and self._second_try.changed_early is None
+            and place >= route.rejoins
+            and not self._is_outside
+        ):
+            self._second_try.changed_early = changed = self._second_try.changed_marks()
+            if place == route.rejoins and self.reload and self._counters() == self._committed_counters:
+                self._refuse_repeats(changed)
+            self.reload = self._put_settings_back = None
+
+    def _refuse_repeats(self, changed: set[str]) -> None:
+        """A resumed call is back in the commit's round, unless all counters have moved on. Nothing may have changed."""
+        if self.route.rejoins == self.route.commit or set(self._progress.counters) - set(self._progress.moved):
+            states, committed = self.trail.states, self.trail.committed
+            drawn = (path for path in self.watched.generators if differ(states[path], committed[path]))
+            for path in *drawn, *filter(self.watched.is_trained, sorted(changed)):
+                self.judge.note_repeat(path, self.trail.place)
+
+    def _end_preparations(self, in_use: set[str]) -> None:
+        """Takes back what they have changed, unless the program has gone to another step by itself."""
+        if self._is_own and self._committed_counters == self._counters():
+            if self.reload and self.trail.place <= self.route.entrance:
+                if any(map(self.watched.is_trained, self._second_try.changed_marks())):
+                    with self.sightings.pausing():
+                        self.reload()
+                    self.trail.forget(self.watched.schedulers)
+                elif self._put_settings_back:
+                    self._put_settings_back()
+            self._preparations.end_at_loop(self.route, in_use)
+
+    def _try_step(self, place: Place = (), loss: torch.Tensor | None = None) -> None:
+        self._second_try.has_drawn = self._preparations.has_drawn_otherwise or self.skipped.has_drawn_order
+        self._second_try.note(self._progress.commits, self.route, self._counters(), place, loss)

@@ -57,18 +57,32 @@ static const Scenarios kTable{
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
-     .cases = {"StatefulHooks", "WaysBack", "Samplers"},
+     .cases = {"StatefulHooks", "WaysBack", "Samplers", "OwnSamplers", "SecondTries"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},
     {.name = "survive_misses_hidden_state",
      .cases = {"draw_after_commit", "draw_between_loops", "draw_when_resumed", "variable_of_train",
                "attribute_in_string"},
-     .open = "Some programs get other weights after a failure, and no error",
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py OnceUnseen.test_$1"},
+    {.name = "survive_misses_unnamed_draw",
+     .open = "A library's draw after a commit is left out with no error, unless a survivor has begun the next step",
      .script = R"sh(
-      logged $python $here/hidden_state.py Unseen.test_$1
-      control has 1 '^(OK|FAILED \(failures=[0-9]+\))$'
+      logged $python $here/hidden_state.py Unseen
+      control has 1 '^(OK|FAILED \(failures=1\))$'
       has 1 '^OK$'
+    )sh"},
+    {.name = "a_change_at_any_place_of_a_loop_is_exact_or_refused",
+     .cases = {"while+for+from_variable", "seldom+commit_first+two_loops", "between_epochs+within_epochs+plain_loader",
+               "dropping+only_steps+phases"},
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 25,
+     .script = "$python $here/every_place.py $tmp ${1//+/ }"},
+    {.name = "what_one_rank_would_leave_out_is_refused_by_all", .cores = 2, .script = R"sh(
+      ! OMP_NUM_THREADS=1 logged job 60 -n 2 --keep-going -- $python $here/ordinary.py shuffled "$(mktemp -d)" ||
+        fail "it ran"
+      has 2 "RuntimeError: .train. changes torch's global generator after a commit"
     )sh"},
     {.name = "uneven_commits_are_an_error", .cases = {"collective", "returned"}, .script = R"sh(
       ! OMP_NUM_THREADS=1 logged job 60 -n 3 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"

@@ -23,6 +23,7 @@ from sennit.torch._commits import Commits
 from sennit.torch._generators import global_generators
 from sennit.torch._hooks import Hooks
 from sennit.torch._inventory import Inventory
+from sennit.torch._second_try import Tries
 from sennit.torch._wrappers import Wrappers
 
 EPOCHS, BATCHES = 2, 3
@@ -72,9 +73,9 @@ def outcome(train: Code, prepare: Code, failing: tuple[int, ...] = (), is_replac
                 total_calls, history, model = 0, [], nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1))
                 optimizer, dice = torch.optim.SGD(model.parameters(), 0.01), np.random.default_rng(0)
                 prepare(state := State(model=model, optimizer=optimizer, epoch=0, batch=0, dice=dice))
-                hooks = Hooks(inventory := Inventory(vars(state), False, global_generators()))
+                hooks, tries = Hooks(inventory := Inventory(vars(state), False, global_generators())), Tries()
             try:
-                commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False, hooks=hooks)
+                commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False, hooks=hooks, tries=tries)
                 if not commits.go_back():
                     commits.save()
                 state._commits = commits
@@ -304,10 +305,15 @@ def within_epochs(batches: Callable[[State], Any]) -> Code:
     return train
 
 
+def validate() -> None:
+    """A loader without a generator draws from the global one as it starts."""
+    list(DataLoader(range(2)))
+
+
 class WaysBack(Trials):
     loops = counted, counted_from_a_variable, with_a_progress_bar, committing_first, by_epochs
     preparations = (
-        *(lambda: torch.rand(1), random.random, np.random.rand, lambda: next(iter(DataLoader([0])))),
+        *(lambda: torch.rand(1), random.random, np.random.rand, validate),
         *(lambda: torch.manual_seed(0), lambda: random.seed(1), lambda: np.random.seed(1)),
     )
 
@@ -316,10 +322,18 @@ class WaysBack(Trials):
         for each in self.loops:
             self.expect_exact(functools.partial(each, prepare=int))
 
-    def test_a_draw_or_a_seed_before_it_is_refused(self) -> None:
-        for each, prepare in itertools.product(self.loops, self.preparations):
-            self.expect_refused(r"    state.restore\(\)", functools.partial(each, prepare=prepare))
-        self.expect_refused("`state.dice`", lambda state: counted(state, state.dice.random))
+    def test_a_draw_or_a_seed_before_it_is_taken_back(self) -> None:
+        for each, prepare in itertools.product((counted, committing_first, by_epochs), self.preparations):
+            self.expect_exact(functools.partial(each, prepare=prepare))
+        self.expect_exact(lambda state: counted(state, state.dice.random))
+        self.expect_exact(lambda state: (offset := noise(), loop(state, lambda: noise() + offset))[1])
+
+    def test_or_refused_where_the_loops_start_is_not_seen(self) -> None:
+        for each, prepare in itertools.product((counted_from_a_variable, with_a_progress_bar), self.preparations):
+            if prepare is validate:
+                self.expect_exact(functools.partial(each, prepare=prepare))
+            else:
+                self.expect_refused(r"    state.restore\(\)", functools.partial(each, prepare=prepare))
         self.expect_refused("torch's", lambda state: (state.commit(), torch.rand(1), loop(state)))
         self.expect_refused("NumPy's", lambda state: (state.restore(), np.random.rand(), loop(state)))
 
@@ -406,20 +420,97 @@ class Samplers(Trials):
         self.expect_exact(within_epochs(batches))
 
 
-def validate() -> None:
-    """A loader without a generator draws from the global one as it starts."""
-    list(DataLoader(range(2)))
+class Shuffling:
+    def __init__(self, order: Callable[[], Any] | None = None) -> None:
+        self.order, self.generator = order, np.random.default_rng(0)
+
+    def __iter__(self) -> Iterator[int]:
+        yield from map(int, self.order() if self.order else self.generator.integers(99, size=BATCHES))
+
+
+class OwnSamplers(Trials):
+    def test_one_that_draws_from_a_global_generator_is_refused(self) -> None:
+        for order in lambda: torch.randperm(3), lambda: np.random.permutation(3), lambda: random.sample(range(9), 3):
+            loader = DataLoader(range(99), sampler=Shuffling(order), generator=torch.Generator())
+            self.expect_refused("sampler has drawn", within_epochs(lambda _, loader=loader: loader))
+
+    def test_so_is_one_whose_generator_goes_on_from_epoch_to_epoch(self) -> None:
+        for workers in 0, 1:
+            loader = DataLoader(range(99), sampler=Shuffling(), num_workers=workers)
+            self.expect_refused("`Shuffling.generator`", within_epochs(lambda _, loader=loader: loader))
+
+    def test_also_between_epochs_unless_the_state_holds_it(self) -> None:
+        def train(state: State) -> None:
+            loader = DataLoader(range(BATCHES), shuffle=True, generator=getattr(state, "shuffler", torch.Generator()))
+            state.commit()
+            for _ in range(state.epoch, EPOCHS):
+                for number in loader:
+                    step(state, noise() * number)
+                state.epoch += 1
+                state.commit()
+
+        self.expect_refused("`RandomSampler.generator`", train)
+        self.expect_exact(train, lambda state: setattr(state, "shuffler", torch.Generator()))
+
+    def test_one_that_is_seeded_for_each_epoch_is_exact(self) -> None:
+        def loader(state: State) -> Any:
+            sampler.generator = np.random.default_rng(state.epoch)
+            return DataLoader(Noisy(range(99)), sampler=sampler)
+
+        sampler = Shuffling()
+        self.expect_exact(within_epochs(loader))
+
+
+def with_an_unnamed_draw(state: State) -> None:
+    for _ in range(state.step, STEPS):
+        step(state, noise())
+        state.commit()
+        torch.utils.data.random_split(range(2), [1, 1])
 
 
 class Unseen(Trials):
-    """The programs of journal/bugs/survive_misses_hidden_state.md."""
+    def test_a_draw_that_no_source_names_is_noticed_without_a_first_try(self) -> None:
+        with contextlib.suppress(RuntimeError):
+            self.assertEqual(outcome(with_an_unnamed_draw, id, (4,), True), outcome(with_an_unnamed_draw, id))
 
-    def expect_exact_or_refused(self, train: Code, prepare: Code = id) -> None:
-        try:
-            outcome(train, prepare)
-        except (TypeError, RuntimeError):
-            return
-        self.expect_exact(train, prepare)
+
+class SecondTries(Trials):
+    def outcome_after_failure(self, train: Code) -> Any:
+        outcome(train, id)
+        return outcome(train, id, (4,))
+
+    def test_a_hook_that_is_not_registered_again_is_refused(self) -> None:
+        def train(state: State) -> None:
+            while state.step < STEPS:
+                if state.step == 2:
+                    state.model[0].weight.register_hook(lambda gradient: gradient / 2)
+                step(state)
+                state.commit()
+
+        self.assertRaisesRegex(RuntimeError, "removes the hooks", self.outcome_after_failure, train)
+        self.assertRaisesRegex(RuntimeError, "removes the hooks", outcome, train, id, (4,), is_replaced=True)
+
+    def test_so_is_a_draw_that_no_source_names(self) -> None:
+        with self.assertRaisesRegex(RuntimeError, "torch's global generator as before"):
+            self.outcome_after_failure(with_an_unnamed_draw)
+
+    def test_a_stream_of_data_is_not(self) -> None:
+        def train(state: State) -> None:
+            state.calls = getattr(state, "calls", 0) + 1
+            while state.step < STEPS:
+                state.optimizer.param_groups[0]["lr"] = 0.01 / next(stream)
+                step(state, torch.randn(next(stream), 4))
+                state.commit()
+                validate()
+            return state.calls
+
+        stream = itertools.count(1)
+        with self.assertWarnsRegex(RuntimeWarning, "another loss"):
+            self.assertEqual(self.outcome_after_failure(train)[0], 2)
+
+
+class OnceUnseen(Trials):
+    """The programs of journal/bugs/survive_misses_hidden_state.md."""
 
     def test_draw_after_commit(self) -> None:
         def train(state: State) -> None:
@@ -428,7 +519,7 @@ class Unseen(Trials):
                 state.commit()
                 validate()
 
-        self.expect_exact_or_refused(train)
+        self.expect_exact(train)
 
     def test_draw_between_loops(self) -> None:
         def train(state: State) -> None:
@@ -438,7 +529,7 @@ class Unseen(Trials):
             validate()
             loop(state)
 
-        self.expect_exact_or_refused(train)
+        self.expect_exact(train)
 
     def test_draw_when_resumed(self) -> None:
         def train(state: State) -> None:
@@ -446,7 +537,7 @@ class Unseen(Trials):
                 validate()
             loop(state)
 
-        self.expect_exact_or_refused(train)
+        self.expect_exact(train)
 
     def test_variable_of_train(self) -> None:
         def train(state: State) -> None:
@@ -457,18 +548,30 @@ class Unseen(Trials):
                 scale /= 2
                 state.commit()
 
-        self.expect_exact_or_refused(train)
+        def from_the_state(state: State) -> None:
+            scale, batches = 0.5**state.step, 0
+            state.model.register_forward_hook(lambda *arguments: arguments[-1] * scale)
+            state.model.register_forward_hook(lambda *_: logging.debug("batch %d of this call", batches))
+            while state.step < STEPS:
+                step(state)
+                scale /= 2
+                batches += 1
+                state.commit()
+
+        self.expect_refused(r"    state.scale = 1.0", train)
+        self.expect_exact(from_the_state)
 
     def test_attribute_in_string(self) -> None:
         def register(state: State) -> None:
             def hook(*arguments: Any, name: str = "calls") -> Any:
                 setattr(record, name, getattr(record, name) + 1)
-                return arguments[-1] / getattr(record, name)
+                setattr(record, f"more_{name}", getattr(record, f"more_{name}", 0) + 1)
+                return arguments[-1] / sum(vars(record).values())
 
             record = type("Counts", (), {"calls": 0})()
             state.model.register_forward_hook(hook)
 
-        self.expect_exact_or_refused(loop, register)
+        self.expect_exact(loop, register)
 
 
 with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:

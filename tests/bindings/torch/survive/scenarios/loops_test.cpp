@@ -79,6 +79,8 @@ const Scenarios kTable{
           {"bare_validation+new_teacher 1", "bare_validation+new_scale 1", "momentum+accumulation 1"}),
     exact("survive_thaws_frozen_layers", "shapes",
           {"two_phases+freeze+early 1", "two_phases+freeze+early 0", "two_phases+freeze 1", "two_phases+early 1"}),
+    exact("plain_loaders_and_a_late_validation_keep_every_bit", "ordinary", {"plain 1", "between+workers 0 1"}),
+    exact("a_compiled_step_with_backward_keeps_every_bit", "ordinary", {"compiled 1"}, {kLatestTorch}),
     exact("a_commit_under_no_sync_keeps_each_ranks_buffers", "leftovers", {"in_1+no_sync+quantization 1"}),
     exact("a_commit_under_no_sync_keeps_what_is_unreduced", "leftovers",
           {"in_1+no_sync+unused_heads 1", "in_3+no_sync+unused_heads+bucket_views 0"}, {kLatestTorch}),
