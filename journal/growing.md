@@ -31,7 +31,8 @@ Two machines that got notice a second apart still hung: the second waited for th
 | Any notice makes the job shrink | It breaks a program that has said that it cannot. |
 | The rank leaves at once | A restart that is 0.1 s away would have let it save and leave in order. |
 | The rank leaves after a while | It may hold the last copy of a part, and a replacement may still come before its machine goes. |
-| **After a while a job that may shrink does. In any other the rank leaves, unless those that stay need its copies** | Chosen. Leaving in order also keeps the quorum, which a machine that is switched off does not. A rank with a last copy still waits, on purpose. |
+| The rank leaves after a while, if ranks that stay hold all its parts | Built, in a4078c39, and it lost data in the trial `notices` (seed 692752296). The leavers' places were vacant too, so the awaited machine no longer completed the recovery, and those with last copies were killed. Letting all leavers go or none would do the same after a later notice. |
+| **After a while a job that may shrink does. Any other ends if all have notice and its state is on disk** | Chosen. In the remaining cases the ranks wait until they are killed, on purpose: until then a replacement saves the job. |
 
 ## Teams
 

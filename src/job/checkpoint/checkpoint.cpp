@@ -356,6 +356,7 @@ std::uint64_t Checkpoint::flush(const OnWait& on_wait) try {
     state_->offer();
     if (const std::optional<Error> failure = epoch->await_writer(await)) throw Error(*failure);
   }
+  state_->store.note_flushed();
   return state_->store.committed().number;
 } catch (const std::bad_alloc&) {
   state_->give_up();

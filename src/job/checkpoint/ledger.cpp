@@ -8,7 +8,7 @@ namespace sennit::checkpoint {
 std::unique_ptr<Ledger::Claim> Ledger::Claim::try_make(const std::shared_ptr<Ledger>& ledger, std::uint64_t hash) {
   std::unique_ptr<Claim> claim(new Claim(hash));
   const std::scoped_lock lock(ledger->mutex_);
-  if (!ledger->claimed_.try_emplace(hash).second) return nullptr;
+  if (!ledger->claimed_.emplace(hash, false).second) return nullptr;
   claim->ledger_ = ledger;
   return claim;
 }
@@ -24,13 +24,14 @@ Ledger::Claim::~Claim() {
 void Ledger::Claim::set_saved(bool is_saved) {
   const std::scoped_lock lock(ledger_->mutex_);
   was_used_ = true;
+  ledger_->claimed_.at(hash_) = false;
   is_saved ? ledger_->saved_.insert(hash_) : ledger_->saved_.erase(hash_);
   ledger_->keep_locked();
 }
 
-void Ledger::Claim::set_holders(HoldersOfVersions holders) {
+void Ledger::Claim::set_flushed() {
   const std::scoped_lock lock(ledger_->mutex_);
-  ledger_->claimed_.at(hash_) = std::move(holders);
+  ledger_->claimed_.at(hash_) = true;
 }
 
 void Ledger::learn(const SavedNames& names) {
@@ -62,16 +63,10 @@ bool Ledger::is_overfull() const {
   return names > SavedNames::kMost;
 }
 
-bool Ledger::is_all_kept_by(std::uint32_t epoch, const std::function<bool(std::uint32_t rank)>& stays) const {
-  const auto part_is_kept = [&](const auto& holders) { return std::ranges::any_of(holders, stays); };
-  const auto version_is_kept = [&](const auto& version) {
-    const OtherHolders* known = version ? version->get() : nullptr;
-    return known != nullptr ? known->epoch == epoch && std::ranges::all_of(known->of_each_part, part_is_kept)
-                            : !version;
-  };
+bool Ledger::is_all_flushed() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::all_of(claimed_,
-                             [&](const auto& claim) { return std::ranges::all_of(claim.second, version_is_kept); });
+  const auto is_flushed = [this](std::uint64_t hash) { return claimed_.contains(hash) && claimed_.at(hash); };
+  return saved_.is_known && std::ranges::all_of(saved_.hashes, is_flushed);
 }
 
 void Ledger::keep_with(std::function<void(const SavedNames&)> keep) {

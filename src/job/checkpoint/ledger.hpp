@@ -6,12 +6,10 @@
 // checkpoint without a version is therefore new if any rank lacks its name.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "job/membership/saved_names.hpp"
 
@@ -19,17 +17,8 @@ namespace sennit::checkpoint {
 
 using membership::SavedNames;
 
-/// For each part of a version that this rank holds, the other ranks that do.
-struct OtherHolders {
-  std::uint32_t epoch = 0;  ///< The epoch whose ranks they are.
-  std::vector<std::vector<std::uint32_t>> of_each_part{};
-};
-
 class Ledger {
  public:
-  /// For a store's committed version and its candidate: nothing if there is none, and null if they are not known.
-  using HoldersOfVersions = std::array<std::optional<std::shared_ptr<const OtherHolders>>, 2>;
-
   /// One store's use of a name. A process has at most one for each name, and the name is no longer saved once it ends.
   class Claim {
    public:
@@ -39,7 +28,8 @@ class Ledger {
     /// Returns null if the name has a claim already.
     static std::unique_ptr<Claim> try_make(const std::shared_ptr<Ledger>& ledger, std::uint64_t hash);
     void set_saved(bool is_saved);
-    void set_holders(HoldersOfVersions holders);
+    /// Notes that the latest version is durable. That counts until the next `set_saved`.
+    void set_flushed();
 
    private:
     explicit Claim(std::uint64_t hash) : hash_(hash) {}
@@ -58,8 +48,8 @@ class Ledger {
   bool may_be_saved(std::uint64_t hash) const;
   /// Whether the saved and the claimed names together are more than `SavedNames::kMost`.
   bool is_overfull() const;
-  /// Whether the ranks of this epoch that `stays` picks are known to hold every part of which this process has a copy.
-  bool is_all_kept_by(std::uint32_t epoch, const std::function<bool(std::uint32_t rank)>& stays) const;
+  /// Whether this process knows that every saved name has its latest version on disk.
+  bool is_all_flushed() const;
 
   /// Has `keep` called with `saved` whenever a save or a restore has changed that.
   void keep_with(std::function<void(const SavedNames&)> keep);
@@ -71,7 +61,7 @@ class Ledger {
 
   mutable std::mutex mutex_;  ///< Each checkpoint may have a thread of its own.
   SavedNames saved_;
-  std::map<std::uint64_t, HoldersOfVersions> claimed_;
+  std::map<std::uint64_t, bool> claimed_;  ///< The names that have a claim, and whether each is flushed.
   std::function<void(const SavedNames&)> keep_;
   SavedNames kept_;  ///< What `keep_` was last called with.
 };

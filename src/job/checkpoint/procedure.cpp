@@ -22,15 +22,11 @@ Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, s
       dropped(std::move(dropped_slots)),
       slot(slot_of(rank)) {
   const Holders all = placement.holders();
-  OtherHolders others{epoch};
   holders.assign(all[rank].begin() + 1, all[rank].end());
   for (Rank owner = 0; owner < all.size(); ++owner) {
+    if (owner != rank && std::ranges::count(all[owner], rank) != 0) owners.push_back(owner);
     neighbours += placement.share_machine(owner, rank) ? 1 : 0;
-    if (std::ranges::count(all[owner], rank) == 0) continue;
-    if (owner != rank) owners.push_back(owner);
-    std::ranges::remove_copy(all[owner], std::back_inserter(others.of_each_part.emplace_back()), rank);
   }
-  other_holders = std::make_shared<const OtherHolders>(std::move(others));
 }
 
 Slot Seat::slot_of(Rank any) const {

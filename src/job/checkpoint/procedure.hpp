@@ -23,10 +23,9 @@ struct Seat {
   std::uint32_t first_size;   ///< The size that the job began with. No version that it saved has more parts.
   std::vector<Slot> dropped;  ///< The slots that the job has gone on without, in ascending order.
   Slot slot;
-  std::vector<Rank> holders;                          ///< The other ranks that get a copy of what this one saves.
-  std::vector<Rank> owners;                           ///< The other ranks whose copies this one gets.
-  std::size_t neighbours = 0;                         ///< How many ranks this one's machine has, itself included.
-  std::shared_ptr<const OtherHolders> other_holders;  ///< Those of a new version.
+  std::vector<Rank> holders;   ///< The other ranks that get a copy of what this one saves.
+  std::vector<Rank> owners;    ///< The other ranks whose copies this one gets.
+  std::size_t neighbours = 0;  ///< How many ranks this one's machine has, itself included.
 };
 
 /// Starts a collective on a group of all ranks that nothing else uses, and returns at once.

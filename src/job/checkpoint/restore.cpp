@@ -13,23 +13,6 @@ using Kind = Collective::Kind;
 // The flag in the word of a holding. Its other bits are the part's number.
 constexpr std::uint32_t kOrphan = 1U << 31;
 
-OtherHolders other_holders_after(std::span<const Holding> holdings, std::span<const RepairPlan::Move> moves,
-                                 const Seat& seat) {
-  const auto for_each_copy = [&](auto visit) {
-    for (const Holding& holding : holdings) visit(holding.rank, holding.part);
-    for (const RepairPlan::Move& move : moves) visit(move.to, move.part);
-  };
-  std::map<Part, std::size_t> own;  // Where each of this rank's parts is in the result.
-  for_each_copy([&](Rank rank, Part part) {
-    if (rank == seat.rank) own.emplace(part, own.size());
-  });
-  OtherHolders others{seat.epoch, std::vector<std::vector<Rank>>(own.size())};
-  for_each_copy([&](Rank rank, Part part) {
-    if (rank != seat.rank && own.contains(part)) others.of_each_part[own[part]].push_back(rank);
-  });
-  return others;
-}
-
 }  // namespace
 
 void Restore::open() {
@@ -85,10 +68,8 @@ std::vector<Holding> Restore::all_holdings() const {
 
 void Restore::exchange_sizes() {
   Version& version = store_.committed();
-  const std::vector<Holding> holdings = all_holdings();
-  const RepairPlan plan(seat_.placement, version.parts, holdings);
+  const RepairPlan plan(seat_.placement, version.parts, all_holdings());
   if (!plan.lost.empty()) return refuse_for_loss(plan.lost);
-  after_moves_ = std::make_shared<const OtherHolders>(other_holders_after(holdings, plan.moves, seat_));
   const int own = seat_.rank < plan.own_part.size() ? static_cast<int>(plan.own_part[seat_.rank]) : Restored::kNoPart;
   restored_ = {version.number, static_cast<int>(version.parts), own, {}};
   for (Part part = 0; part < version.parts; ++part) {
@@ -154,7 +135,6 @@ void Restore::fill_buffers() {
     return refuse(Errc::protocol_error,
                   fmt::format("rank {} was sent a corrupt copy of the checkpoint", corrupt_at - 1));
   }
-  store_.set_other_holders(std::move(after_moves_));
   if (misfit_at != 0) {
     return refuse(Errc::invalid_argument,
                   fmt::format("cannot restore version {} of {}: {}", restored_.version, store_.title(),

@@ -48,7 +48,6 @@ class Restore final : public Procedure {
   std::vector<std::uint32_t> counts_;      ///< For each rank, how many holdings it reports.
   std::vector<RepairPlan::Move> moves_;    ///< Those of the plan that begin or end at this rank.
   std::vector<std::uint64_t> move_sizes_;  ///< The size in bytes of the copy that each of `moves_` carries.
-  std::shared_ptr<const OtherHolders> after_moves_;
   /// The copies that other ranks are sending to this one. They join the store once they are whole.
   std::map<Part, Copy> arriving_;
   /// For the last vote: the numbers, plus one, of a rank that got a corrupt copy and of one whose buffers do not fit.

@@ -33,7 +33,7 @@ void Save::exchange_sizes() {
 
 void Save::write_copy() {
   for (const std::uint64_t size_bytes : owners_sizes_) require_of_peers(size_bytes <= opening_.size_bytes);
-  version_ = &store_.new_candidate(seat_.placement.size(), seat_.other_holders);
+  version_ = &store_.new_candidate(seat_.placement.size());
   version_->own_part = seat_.rank;
   const auto add_copy = [&](Part part, std::size_t size_bytes) {
     version_->copies[part] = store_.allocate(part, size_bytes);

@@ -63,33 +63,17 @@ void Store::follow(const Vote& result) {
     commit();
   }
   candidate_ = {};
-  tell_ledger_of_holders();
 }
 
-Version& Store::new_candidate(std::uint32_t parts, std::shared_ptr<const OtherHolders> other_holders) {
+Version& Store::new_candidate(std::uint32_t parts) {
   SENNIT_ASSERT(parts != 0 && parts < 1U << kPartsBits);
   claim_->set_saved(true);  // Now, since another rank may commit the version before this one does.
-  candidate_ = {.number = committed_.number + 1, .parts = parts, .other_holders = std::move(other_holders)};
-  tell_ledger_of_holders();
-  return candidate_;
+  return candidate_ = {.number = committed_.number + 1, .parts = parts};
 }
 
 void Store::commit() {
   spare_ = std::exchange(committed_, std::exchange(candidate_, {})).copies;
   knows_history_ = true;
-  tell_ledger_of_holders();
-}
-
-void Store::set_other_holders(std::shared_ptr<const OtherHolders> other_holders) {
-  committed_.other_holders = std::move(other_holders);
-  tell_ledger_of_holders();
-}
-
-void Store::tell_ledger_of_holders() {
-  const auto of = [](const Version& version) {
-    return version.number != 0 ? std::optional(version.other_holders) : std::nullopt;
-  };
-  claim_->set_holders({of(committed_), of(candidate_)});
 }
 
 void Store::forget() {
@@ -97,7 +81,6 @@ void Store::forget() {
   knows_history_ = false;
   committed_ = {};
   candidate_ = {};
-  tell_ledger_of_holders();
 }
 
 Copy Store::allocate(Part part, std::size_t size_bytes) {

@@ -27,7 +27,6 @@ struct Version {
   std::map<Part, Copy> copies{};
   Part own_part = 0;  ///< The part from which holes are filled.
   std::map<Part, std::vector<Hole>> holes{};
-  std::shared_ptr<const OtherHolders> other_holders{};  ///< Null unless a save or a restore has shown them.
 };
 
 /// What a rank says at the start of a save or restore. The ranks' votes are combined by taking the largest of each
@@ -66,18 +65,16 @@ class Store {
   Version& committed() { return committed_; }
   const Version& committed() const { return committed_; }
   /// Starts the version after the committed one, with no copies yet.
-  Version& new_candidate(std::uint32_t parts, std::shared_ptr<const OtherHolders> other_holders = {});
+  Version& new_candidate(std::uint32_t parts);
   void commit();
-  /// Notes where a restore has left the copies of the committed version.
-  void set_other_holders(std::shared_ptr<const OtherHolders> other_holders);
+  /// Tells the ledger that the committed version is durable. There may be no candidate.
+  void note_flushed() { claim_->set_flushed(); }
   /// Drops every version, to make way for one from disk. Until that is committed, the checkpoint counts as lost.
   void forget();
   /// Memory for a copy of the candidate. It is taken from the version before last, if that had this part.
   Copy allocate(Part part, std::size_t size_bytes);
 
  private:
-  void tell_ledger_of_holders();
-
   Version committed_, candidate_;
   std::map<Part, Copy> spare_;  ///< Copies that are of no more use, kept for their memory.
   std::shared_ptr<Ledger> ledger_;

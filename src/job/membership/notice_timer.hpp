@@ -1,8 +1,8 @@
 // How long a halted team goes on waiting for replacements once one of its members has had notice.
 //
 // Restarts and spares get the first half of a peer timeout, since a rank that recovers can save and leave in order. A
-// team that may shrink then does so, for the same reason. After the second half, the ranks with notice may leave as
-// they are. The time begins again whenever those that stay change, so all that leave have counted on the same ranks.
+// team that may shrink then does so, for the same reason. After the second half, a team may leave as it is if all have
+// notice. A part of it never may: its places would be vacant too, and could hold up the recovery that others need.
 #pragma once
 
 #include "job/membership/membership.hpp"
@@ -19,11 +19,9 @@ class NoticeTimer {
   Step step(const Membership& membership, Time now) {
     const std::optional<SlotSet> staying = membership.staying_after_notice();
     if (std::exchange(staying_, staying) != staying || !staying) since_ = now;
-    if (now - since_ >= peer_timeout_) return Step::leave;
+    if (staying && staying->empty() && now - since_ >= peer_timeout_) return Step::leave;
     return now - since_ >= peer_timeout_ / 2 ? Step::shrink : Step::wait;
   }
-  /// The team's members without notice. Valid unless the last step was `wait`.
-  const SlotSet& staying() const { return staying_.value(); }
 
  private:
   Duration peer_timeout_;

@@ -500,14 +500,11 @@ bool Survival::follow_notice() {
   const bool has_notice = notice() != Notice::none;
   if (has_notice) monitor_.with_membership([this](Membership& membership) { membership.announce_notice(epoch_); });
   const Step step = monitor_.ask([this](const Membership& each) { return notice_timer_->step(each, now()); });
-  if (step != Step::leave || notice_timer_->staying().contains(slot_)) return step != Step::wait;
-  const membership::SlotSet& staying = notice_timer_->staying();
-  const auto stays = [&](Rank rank) { return staying.contains(ranks_[rank].slot); };
-  if (staying.empty() || job_.ledger->is_all_kept_by(epoch_, stays)) {
+  if (step == Step::leave && job_.ledger->is_all_flushed()) {
     is_leaving_ = true;
     monitor_.with_membership([this](Membership& each) { each.dismiss(membership::SlotSet::of(slot_), epoch_); });
   }
-  return true;
+  return step != Step::wait;
 }
 
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {

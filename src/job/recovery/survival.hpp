@@ -81,7 +81,7 @@ class Survival {
   /// Waits until the members have agreed on the next epoch, or on this rank's leaving. Returns false if the deadline
   /// comes first, as `await_the_others` does.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
-  /// Announces this rank's notice, and has it leave once that is due, unless those that stay need its copies. Returns
+  /// Announces this rank's notice, and has it leave once that is due, if its checkpoints are all on disk. Returns
   /// whether a notice in the team has ended the wait for replacements.
   bool follow_notice();
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);

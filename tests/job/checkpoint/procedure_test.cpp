@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <ranges>
-#include <set>
 
 #include "job/checkpoint/lock_step.hpp"
 #include "job/checkpoint/restore.hpp"
@@ -116,25 +115,6 @@ TEST(Procedure, AVoteForAVersionThatCannotExistCostsNoCopy) {
   EXPECT_EQ(job.call<Restore>(overwrite_word(left, std::uint64_t{9} << 24 | kRanks)), Errc::protocol_error);
   EXPECT_EQ(job.stores[0].committed().number, 1U);
   EXPECT_EQ(job.call<Restore>(), Errc::ok);
-}
-
-// Rank 0 has its own part, which rank 1 has too, and that of rank 2.
-TEST(Procedure, ARankKnowsWhoElseHoldsItsPartsOnlyAfterASaveOrRestoreOfTheEpoch) {
-  SmallJob job;
-  const auto is_kept_by = [&](std::set<Rank> staying) {
-    return job.stores[0].ledger().is_all_kept_by(*job.epoch, [&](Rank rank) { return staying.contains(rank); });
-  };
-  const auto needs_both = [&] { return is_kept_by({1, 2}) && !is_kept_by({0, 1}) && !is_kept_by({0, 2}); };
-  EXPECT_TRUE(is_kept_by({}));
-  ASSERT_EQ(job.call<Save>(), Errc::ok);
-  EXPECT_TRUE(needs_both());
-  for (const Rank lost : {1, 0}) {
-    ++*job.epoch;
-    EXPECT_FALSE(is_kept_by({1, 2}));
-    job.stores[lost] = Store(newcomer());
-    ASSERT_EQ(job.call<Restore>(), Errc::ok);
-    EXPECT_TRUE(needs_both());
-  }
 }
 
 TEST(Procedure, FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved) {

@@ -138,21 +138,21 @@ TEST(Elastic, RanksThatAllGetNoticeWhileTheyWaitForReplacementsLeave) {
   }
 }
 
-// Ranks 0 and 2 hold each other's copies, as do 1 and 3. Rank 0 can leave only once rank 2 is back.
-TEST(Elastic, ARankWithNoticeLeavesAWaitingJobUnlessItHasALastCopy) {
-  for (const int noticed : {0, 1}) {
-    const ShellResult result = elastic(fmt::format(R"sh(
-      export NODES=4 WAIT_SECONDS=-1 SENNIT_PEER_TIMEOUT=3s; noticed={}
-      for i in 0 1 2 3; do machine $i -n 4 --notice USR1; done; await 'epoch 0 part' 4
-      kill -KILL $(pid_of 2); await ': failure' 3; wait ${{launcher[2]}}; kill -USR1 ${{launcher[$noticed]}}
-      if ((noticed == 1)); then await 'left at step'; else sleep 4; echo "left early: $(grep -c 'left at' $dir/log)"; fi
-      export JOIN=$((1 - noticed)); machine 2 -n 4; await 'left at step'; wait ${{launcher[$noticed]}}; echo "left with $?"
-      machine $noticed -n 4; await "epoch $((2 - noticed)) part" 4; stop)sh",
-                                                   noticed));
+// Either some ranks have no notice, or the checkpoint is only in memory.
+TEST(Elastic, RanksWithNoticeAwaitALateReplacementThatCanSaveTheJob) {
+  for (const char* setting : {"export FOLDER=$dir/saved; noticed=(1)", "noticed=(0 1)"}) {
+    const ShellResult result = elastic(setting + std::string(R"sh(
+      export NODES=3 WAIT_SECONDS=-1 SENNIT_PEER_TIMEOUT=3s
+      for i in 0 1 2; do machine $i -n 3 --notice USR1; done; await 'epoch 0 part' 3
+      kill -USR1 ${launcher[2]}; await 'left at step'; wait ${launcher[2]}
+      for i in ${noticed[*]}; do kill -USR1 ${launcher[$i]}; done
+      sleep 4; echo "left so far: $(grep -c 'left at' $dir/log)"
+      JOIN=0 machine 2 -n 3; await 'left at step' $((1 + ${#noticed[*]}))
+      for i in ${noticed[*]}; do wait ${launcher[$i]}; JOIN=2 machine $i -n 3; done; await 'epoch 2 part' 3; stop)sh"));
     expect_no_trouble(result);
-    EXPECT_THAT(result.output, HasSubstr("left with 0"));
-    EXPECT_EQ(occurrences(result, "of 4: finished"), 4) << result;
-    EXPECT_EQ(occurrences(result, "left early: 0"), 1 - noticed) << result;
+    EXPECT_THAT(result.output, HasSubstr("left so far: 1\n"));
+    EXPECT_EQ(occurrences(result, "of 3: finished"), 3) << result;
+    EXPECT_EQ(occurrences(result, "repeats") + occurrences(result, "from disk"), 0) << result;
   }
 }
 

@@ -29,7 +29,7 @@ RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace = nullptr);
 RunResult run_elastic(std::uint64_t seed, std::FILE* trace = nullptr);
 
 /// The same faults in a plain or an elastic job, some of whose ranks get notice while they wait for a late replacement.
-/// It also checks that they do not wait for it.
+/// It also checks that they do not wait for it, if they may shrink or all have notice.
 RunResult run_notices(std::uint64_t seed, std::FILE* trace = nullptr);
 
 }  // namespace sennit::sim
