@@ -240,9 +240,9 @@ That reviewer also read `run-ctest` and the end of `tests/fuzz/run`. Both still 
 `clients/node.cpp` now records its wait in `restarted` before it takes completions, as well as afterwards. One that was killed in between left no record of the wait, so its accesses seemed to have stood still. No limit has changed.
 A reviewer who did not write this found it as strict: the new span lies within the old, and the judge merges them.
 
-## A plant that was missed (unreviewed)
+## A plant that was missed
 
-The plant "an event is missed" of `teams` once struck a newcomer's only event, which nothing can be compared with. It now changes one that another rank has had after the same event. The judge is the same.
+The plant "an event is missed" of `teams` once struck a newcomer's only event, which nothing can be compared with. It now changes one that another rank has had after the same event. The judge is the same. A reviewer who did not write this found it as strict: the plant must still be caught under promise 67, and counts as missed if it finds no such event.
 ## The way back to a commit
 
 These changes in `tests/bindings/torch` are unreviewed.
