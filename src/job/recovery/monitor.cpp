@@ -97,8 +97,8 @@ void Monitor::run() try {
     if (revoked) options_.on_revoked(epoch);
     if (has_views) options_.on_views({});
     changed_.notify_all();
-    sleep_until(next);
-    count = mailbox_.queue().poll(completions);
+    // A poll takes the endpoint from the progress thread, which must then be woken to take it back.
+    count = sleep_until(next) ? mailbox_.queue().poll(completions) : 0;
   }
 } catch (const std::exception&) {
   break_down();
@@ -119,7 +119,7 @@ void Monitor::keep_on_disk(std::uint64_t last_words) {
   if (options_.slots == 1) return;
   records_.keep({incarnation_, last_words, options_.slot, membership_.self().monitor});
   // The job has agreed that this slot's earlier processes are gone, so their words decide nothing more.
-  if (membership_.standing() == Membership::Standing::member && !std::exchange(has_been_member_, true))
+  if (membership_.standing() == Membership::Standing::member && std::exchange(has_earlier_records_, false))
     records_.remove_ended(options_.slot);
 }
 
@@ -141,11 +141,13 @@ void Monitor::keep_record() {
 }
 
 // Waiting on the queue would spin first, on a core that the application needs.
-void Monitor::sleep_until(Time deadline) {
+bool Monitor::sleep_until(Time deadline) {
   std::array<pollfd, 2> watched{{{mailbox_.queue().descriptor(), POLLIN, 0}, {wake_.descriptor(), POLLIN, 0}}};
   const timespec timeout = to_timespec(std::max(deadline - now(), Duration::zero()));
-  if (mailbox_.queue().prepare_to_sleep()) ::ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  if (!mailbox_.queue().prepare_to_sleep()) return true;
+  ::ppoll(watched.data(), watched.size(), &timeout, nullptr);
   if (watched[1].revents != 0) wake_.value();  // Makes its descriptor unreadable again.
+  return watched[0].revents != 0;
 }
 
 Time Monitor::take_turn(std::span<const Completion> completions) {

@@ -71,7 +71,8 @@ class Monitor {
   void run();
   /// Leaves the job, since the membership may be in any state. The others are told as of a crash.
   void break_down() noexcept;
-  void sleep_until(Time deadline);
+  /// Returns whether the queue may have completions.
+  bool sleep_until(Time deadline);
   /// Acts on these completions and on the time, and sends what is due. Returns when it must next run.
   Time take_turn(std::span<const Completion> completions);
   /// Logs whom this rank has accused, and notes the milestones.
@@ -90,7 +91,8 @@ class Monitor {
   membership::Membership membership_;
   ViewRecords records_;
   const std::uint64_t incarnation_ = mailbox_.endpoint().incarnation();
-  bool has_been_member_ = false;
+  /// Found out before the job starts. All monitors of a machine would otherwise list the folder together, just then.
+  bool has_earlier_records_ = records_.has_other_of(options_.slot);
   membership::Contacts contacts_;
   std::optional<ContactPoints> contact_points_;
   std::uint32_t recorded_step_ = 0;

@@ -140,7 +140,7 @@ std::vector<ViewRecords::Ended> ViewRecords::ended(std::optional<membership::Slo
   std::map<decltype(Address::ip), bool> is_local;  // Asking the kernel takes long.
   for_each_in(folder_, [&](const fs::path& path) {
     const Record record = parse(path.filename());
-    if (slot && record.slot != slot) return;
+    if ((slot && record.slot != slot) || (own_file_ && path == own_path_)) return;
     const auto [machine, is_new] = is_local.try_emplace(record.monitor.ip);
     if (is_new) machine->second = bootstrap::is_this_machine(record.monitor);
     if (!machine->second) return;
@@ -164,6 +164,13 @@ std::vector<Record> ViewRecords::final_records(std::optional<membership::Slot> s
   return records;
 }
 
+bool ViewRecords::has_other_of(membership::Slot slot) const {
+  bool found = false;
+  for_each_in(folder_,
+              [&](const fs::path& path) { found |= path != own_path_ && parse(path.filename()).slot == slot; });
+  return found;
+}
+
 void ViewRecords::publish_ended() const {
   std::optional<fabric::EndpointTable> table;
   for (const Record& record : final_records()) {
@@ -174,7 +181,8 @@ void ViewRecords::publish_ended() const {
 
 void ViewRecords::remove_ended(std::optional<membership::Slot> slot) const {
   for (const auto& [path, record] : ended(slot)) remove_record(path);
-  rmdir(folder_.c_str());
+  // Even a try in vain takes the locks of two folders, and on a crowded core all monitors then queue for many seconds.
+  if (!own_file_) rmdir(folder_.c_str());
 }
 
 }  // namespace sennit::recovery

@@ -42,6 +42,8 @@ class ViewRecords {
   void publish_ended() const;
   /// Removes the records of the processes that have ended: those of one slot, or else all.
   void remove_ended(std::optional<membership::Slot> slot = {}) const;
+  /// Whether the folder has a record of another process of this slot, ended or not.
+  bool has_other_of(membership::Slot slot) const;
 
  private:
   struct Ended {
