@@ -41,6 +41,16 @@ static const sennit::test::Scenarios kTable{
       must await 30 1 ^delivered
     )sh"},
 
+    // All 2,000 machines would retry together, so each sends a silent server about 30 packets. In a small job it is
+    // 180.
+    {.name = "large_job_spares_silent_server", .script = R"sh(
+      lab 2
+      netlab on 1 sennit run -n 16000 --nodes 2000 --node-rank 1 --root h0:7000 -- one_barrier &>>$log &
+      packets=$(netlab on 0 timeout 100 "$python" "$here/silent_server.py" 7000 4)
+      echo "$packets packets"
+      holds "$packets" '<=' 70
+    )sh"},
+
     // Joining between this version and 0.3 must say `version_mismatch`, in both directions.
     {.name = "join_hides_version_mismatch", .script = R"sh(
       "$python" "$here/older_version.py" serve 7000 &
