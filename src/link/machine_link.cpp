@@ -35,6 +35,7 @@ MachineLink::MachineLink(MachineState& state, Client& client, const Options& opt
     : state_(state), client_(client), options_(options), random_(options.incarnation + options.own.port) {
   std::uint64_t none = 0;
   state_.identity.compare_exchange_strong(none, random_.next() | 1);
+  if (options_.runnable_state) state_.neighbour_at(options_.own.port, options_.born).name = options_.process_name;
   state_.roster.put(own_mark(Roster::State::asleep, {}));
 }
 
@@ -63,12 +64,26 @@ Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
   return std::min(next, ask_if_unlisted(machine, peer, urgent, now));
 }
 
+void MachineLink::inquire(const Address& peer, Time now) {
+  if (!options_.runnable_state) return;
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  if (!machine.inquiry_turn.take_turn(pace_.retry_gap(machine, false), now)) return;
+  const Address to = peer.ip == options_.own.ip ? options_.own : draw_beside(peer);
+  if (to == peer) return;
+  state_.watched_at.raise(now);
+  client_.send(compose(Purpose::inquiry, now), to, false, now);
+}
+
 // The speaker and the deputy may have stopped, and only the peer is sure to have a path.
 Address MachineLink::choose_receiver(const RemoteMachine& machine, const Address& peer, bool is_retry) {
   const std::array<std::uint16_t, 4> ports{machine.speaker, machine.deputy, peer.port, peer.port};
   if (const std::uint16_t port = ports[is_retry ? random_.below(ports.size()) : 0]) return {peer.ip, port};
+  return is_retry && machine.speaker == 0 ? draw_beside(peer) : peer;
+}
+
+Address MachineLink::draw_beside(const Address& peer) {
   Address chosen = peer;
-  if (!is_retry || machine.speaker != 0 || options_.directory == nullptr) return chosen;
+  if (options_.directory == nullptr) return chosen;
   std::uint64_t found = 0;
   options_.directory->for_each([&](const Address& address) {
     if (address.ip == peer.ip && random_.below(++found) == 0) chosen = address;
@@ -113,11 +128,13 @@ std::optional<Time> MachineLink::time_of(std::uint64_t stamp, Time now) const {
 }
 
 void MachineLink::send_with_roster(wire::Heartbeat heartbeat, const Address& to, bool is_overdue, Time now) {
-  std::vector<Roster::Mark> marks = state_.roster.list(2 * options_.timeout, now);
+  std::vector<Roster::Mark> marks = list_marks(now);
   std::erase_if(marks, [&](const Roster::Mark& mark) { return mark.port == options_.own.port; });
   marks.insert(marks.begin(), own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
   const milliseconds unit(heartbeat.age_unit_ms);
-  for (const Roster::Mark& mark : marks) {
+  for (Roster::Mark& mark : marks) {
+    const std::optional<Time> starved = starved_at(mark, now);
+    if (starved) mark.state = Roster::State::behind, mark.at = *starved;
     const Duration age = std::max(now - mark.at, Duration::zero());
     const bool has_run = mark.state == Roster::State::awake || mark.state == Roster::State::behind;
     const auto units = std::min<Duration::rep>((age + unit - Duration(1)) / unit, Listed::kUnknownAge);
@@ -148,6 +165,13 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
     if (!is_stale || !behind_) client_.send(answer, from, false, now);
     return;
   }
+  if (purpose == Purpose::inquiry) {
+    if (is_stale) return;
+    begin_marking(from, now);
+    const auto is_starved = [&](const Roster::Mark& mark) { return starved_at(mark, now).has_value(); };
+    if (std::ranges::any_of(list_marks(now), is_starved)) send_with_roster(std::move(answer), from, false, now);
+    return;
+  }
 
   RemoteMachine& machine = state_.machine_at(from, now);
   const std::optional<Time> echo = time_of(heartbeat.echo, now);
@@ -175,10 +199,7 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
     return;
   if (purpose == Purpose::question) {
     machine.questioned_at.raise(arrived);
-    state_.watched_at.raise(now);
-    stay_awake(now);
-    run(now);
-    wake_neighbours(from, now);
+    begin_marking(from, now);
   }
   if (!is_stale || machine.questioned_at.get() <= arrived) send_with_roster(std::move(answer), from, false, now);
 }
@@ -263,6 +284,13 @@ void MachineLink::on_exit(const Address& peer, std::uint64_t incarnation) {
 
 // This endpoint's own part in the roster.
 
+void MachineLink::begin_marking(const Address& contact, Time now) {
+  state_.watched_at.raise(now);
+  stay_awake(now);
+  run(now);
+  wake_neighbours(contact, now);
+}
+
 void MachineLink::wake_neighbours(const Address& contact, Time now) {
   if (!state_.wake_turn.take_turn(interval() / 2, now)) return;
   wire::Heartbeat wake = compose(Purpose::wake, now);
@@ -292,6 +320,7 @@ void MachineLink::run(Time now) {
   behind_ = client_.has_been_behind();
   next_run_ = check_own_port(now);
   state_.roster.put(own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
+  if (options_.runnable_state) look_for_starved(now);
   if (const std::optional<Address>& contact = own_port_.contact()) remind(*contact, now);
   if (!reachable) return;
   if (RemoteMachine& machine = state_.machine_at(*reachable, now);
@@ -343,6 +372,34 @@ void MachineLink::remind(const Address& peer, Time now) {
   const Duration silence = now - machine.questioned_at.get();
   if (silence > 3 * interval() && silence < options_.timeout && machine.asked_at.take_turn(2 * interval(), now))
     ask(machine, peer, Purpose::reminder, false, now);
+}
+
+// Neighbours that wait for a core.
+
+LocalProcess* MachineLink::overdue_process(const Roster::Mark& mark, Time now) {
+  if (!options_.runnable_state || mark.state == Roster::State::asleep || now - mark.at <= interval()) return nullptr;
+  LocalProcess& process = state_.neighbour_at(mark.port, now);
+  // A port often seems blocked on a crowded core. But if it is, a short wait for a core must not put the error off.
+  return process.name != 0 && now - process.held_mark_at.get() > options_.timeout / 4 ? &process : nullptr;
+}
+
+void MachineLink::look_for_starved(Time now) {
+  LocalProcess& own = state_.neighbour_at(options_.own.port, now);
+  own.name = options_.process_name;
+  if (blocked_since() != kNever) own.held_mark_at.set(now);
+  if (!state_.starvation_turn.take_turn(interval() * 3 / 4, now)) return;
+  for (const Roster::Mark& mark : list_marks(now)) {
+    LocalProcess* process = overdue_process(mark, now);
+    if (process != nullptr && process->check.is_starved(options_.runnable_state(process->name), now))
+      process->starved_at.set(now);
+  }
+}
+
+std::optional<Time> MachineLink::starved_at(const Roster::Mark& mark, Time now) {
+  const LocalProcess* process = overdue_process(mark, now);
+  if (process == nullptr) return std::nullopt;
+  const Time then = process->starved_at.get();
+  return then > mark.at + interval() && now - then < options_.timeout / 2 ? std::optional(then) : std::nullopt;
 }
 
 }  // namespace sennit::link

@@ -56,7 +56,7 @@ std::optional<Heartbeat> verify_heartbeat(ConstBytes packet, const Address& to, 
   Heartbeat heartbeat;
   heartbeat.machine = reader.get<8>();
   const std::uint64_t purpose = reader.get<1>() >> kPurposeShift;
-  if (purpose > unsigned(Heartbeat::Purpose::wake)) return std::nullopt;
+  if (purpose > unsigned(Heartbeat::Purpose::inquiry)) return std::nullopt;
   heartbeat.purpose = Heartbeat::Purpose(purpose);
   heartbeat.from = reader.get_address();
   heartbeat.stamp = reader.get<Heartbeat::kStampBytes>();

@@ -21,7 +21,8 @@ struct Heartbeat {
     answer,    ///< To either of those.
     ping,      ///< The sender checks its own port.
     pong,
-    wake,  ///< To an idle neighbour: the process at `from` waits for our machine.
+    wake,     ///< To an idle neighbour: the process at `from` waits for our machine.
+    inquiry,  ///< A question that lists nobody, and is answered only if a process there is starved.
   };
 
   struct Process {

@@ -26,7 +26,10 @@ class Machines : public testing::Test, paths::Directory {
     Rank(Machines& world, MachineState& state, const Address& own, std::uint64_t incarnation)
         : world(world),
           own(own),
-          link(state, *this, {own, incarnation, kTimeout, 214, &world, world.phantom_machines}) {}
+          incarnation(incarnation),
+          link(state, *this,
+               {own, incarnation, kTimeout, 214, &world, world.phantom_machines, world.now, incarnation,
+                std::bind_front(&Machines::runnable_state, &world)}) {}
 
     void send(const Heartbeat& heartbeat, const Address& to, bool /*is_overdue*/, Time now) override {
       const bool is_local = to.ip == own.ip;
@@ -43,17 +46,29 @@ class Machines : public testing::Test, paths::Directory {
       for (auto& [peer, due] : watched) {
         if (now >= due) due = link.watch(peer, false, now);
       }
+      if (silent) link.inquire(*silent, now);
       link.run(now);
     }
 
     Machines& world;
     Address own;
+    std::uint64_t incarnation;
     MachineLink link;
     std::map<Address, Time> watched;
     std::deque<std::pair<Time, Heartbeat>> socket;
     Duration lag{};  ///< For how long packets lie in its socket.
     bool stopped = false, behind = false;
+    std::optional<Address> silent;        ///< A peer that this rank asks itself, in vain.
+    std::optional<double> share_of_core;  ///< Set while it has a runnable thread.
   };
+
+  std::optional<Runnable> runnable_state(std::uint64_t incarnation) const {
+    for (const auto& [own, rank] : ranks) {
+      if (rank.incarnation == incarnation && rank.share_of_core)
+        return Runnable{1, std::chrono::duration_cast<Duration>(now.time_since_epoch() * *rank.share_of_core)};
+    }
+    return std::nullopt;
+  }
 
   void add_machine(std::uint32_t host, std::uint32_t count, std::uint32_t first = 0) {
     MachineState& state = *states.emplace_back(MachineState::open({}));
@@ -136,6 +151,47 @@ TEST_F(Machines, StoppingAnyOneProcessMakesNoOtherLookDead) {
     EXPECT_TRUE(own.ip == address_of(0, 0).ip || age(rank_at(0, other), victim) >= 20s);
     victim.stopped = false;
   }
+}
+
+TEST_F(Machines, AProcessThatWaitsForACoreCountsAsAliveForTwoTimeouts) {
+  add_machine(0, 1), add_machine(1, 3);
+  watch_all(0, 1);
+  run_for(3s);
+  Rank &starved = rank_at(1, 0), &spinning = rank_at(1, 1);
+  starved.stopped = spinning.stopped = true;
+  starved.share_of_core = 0.01, spinning.share_of_core = 0.25;
+  EXPECT_LT(oldest(2 * kTimeout, rank_at(0, 0), starved), kHarmlessAge);
+  EXPECT_GE(age(rank_at(0, 0), spinning), 2 * kTimeout);
+  run_for(kTimeout);
+  EXPECT_GE(age(rank_at(0, 0), starved), kTimeout);
+}
+
+TEST_F(Machines, StarvationExcusesNeitherALaterPauseNorABlockedPort) {
+  add_machine(0, 2), add_machine(1, 3);
+  watch_all(0, 1);
+  run_for(3s);
+  Rank &paused = rank_at(1, 0), &blocked = rank_at(1, 1);
+  paused.share_of_core = blocked.share_of_core = 0.01;
+  paused.stopped = true;
+  run_for(5s);
+  paused.share_of_core.reset();
+  passes = [&](auto&, auto& to) { return to != blocked.own; };
+  run_for(kTimeout);
+  EXPECT_GE(age(rank_at(0, 0), paused), kTimeout);
+  EXPECT_GE(age(rank_at(0, 0), blocked), kTimeout);
+}
+
+TEST_F(Machines, AnInquiryIsAnsweredOnlyIfAProcessIsStarved) {
+  add_machine(0, 1), add_machine(1, 2);
+  Rank &asker = rank_at(0, 0), &silent = rank_at(1, 0);
+  silent.stopped = true;
+  asker.silent = silent.own;
+  run_for(5s);
+  EXPECT_EQ(age(asker, rank_at(1, 1)), kForever);
+  silent.share_of_core = 0.01;
+  run_for(3s);
+  EXPECT_LT(oldest(5s, asker, silent), kHarmlessAge);
+  EXPECT_TRUE(asker.link.report_on(silent.own, 0, now).value().behind);
 }
 
 TEST_F(Machines, TheOneRankOf192ThatStillRunsIsFoundThoughItWaitsForNobody) {

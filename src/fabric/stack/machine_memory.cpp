@@ -111,7 +111,7 @@ Segment find_or_make(std::uint64_t name, std::size_t size) {
 }  // namespace
 
 std::uint64_t MachineMemory::topic_of(const Secret& key, const Address& own_address, Duration peer_timeout) {
-  return key.derive("machine state 1", {bytes_of(own_address.ip), bytes_of(peer_timeout)});
+  return key.derive("machine state 2", {bytes_of(own_address.ip), bytes_of(peer_timeout)});
 }
 
 MachineMemory::MachineMemory(std::uint64_t topic, std::size_t words) : words_(words) {

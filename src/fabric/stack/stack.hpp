@@ -77,6 +77,7 @@ class Stack {
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);
   std::optional<std::uint64_t> words_left_at(const Address& address) const;
   Duration silence_of(PeerIndex peer);
+  Time last_local_proof_of(PeerIndex peer) const { return shm_ ? shm_->last_proof_of(peer) : Time{}; }
 
   /// `ok` while the transports run, and afterwards the reason why they stopped.
   Status health() const { return health_; }

@@ -21,13 +21,17 @@ std::uint64_t own_process_name() {
   return std::uint64_t{space.st_ino} << kIdBits | static_cast<std::uint32_t>(getpid());
 }
 
+pid_t process_id_of(std::uint64_t process_name) {
+  return process_name >> kIdBits == own_process_name() >> kIdBits ? static_cast<pid_t>(process_name) : 0;
+}
+
 FileDescriptor open_process(std::uint64_t process_name) {
-  if (process_name == 0 || process_name >> kIdBits != own_process_name() >> kIdBits) {
+  const pid_t id = process_id_of(process_name);
+  if (id == 0) {
     errno = EINVAL;
     return {};
   }
-  return FileDescriptor::not_inherited(
-      [&] { return static_cast<int>(syscall(SYS_pidfd_open, static_cast<pid_t>(process_name), 0)); });
+  return FileDescriptor::not_inherited([&] { return static_cast<int>(syscall(SYS_pidfd_open, id, 0)); });
 }
 
 bool has_ended(std::uint64_t process_name) {

@@ -1,6 +1,8 @@
 // Names a process in one word, so that another of its machine can ask the kernel whether it has ended.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 
 #include "base/file_descriptor.hpp"
@@ -9,6 +11,9 @@ namespace sennit::fabric {
 
 /// This process's id and the namespace in which that holds, or 0 if there is no /proc to tell.
 std::uint64_t own_process_name();
+
+/// The id of that process, or 0 if it is in another namespace.
+pid_t process_id_of(std::uint64_t process_name);
 
 /// A pidfd, which becomes readable once that process has ended. Empty if there is none to be had, with `errno` set.
 FileDescriptor open_process(std::uint64_t process_name);

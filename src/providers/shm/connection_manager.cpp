@@ -61,6 +61,12 @@ void ConnectionManager::cancel(PeerIndex peer) {
   if (const auto attempt = wanted_.extract(peer); attempt && attempt.mapped() != nullptr) close(*attempt.mapped());
 }
 
+std::optional<Awaited> ConnectionManager::awaited(PeerIndex peer) const {
+  const auto attempt = wanted_.find(peer);
+  if (attempt == wanted_.end() || attempt->second == nullptr) return std::nullopt;
+  return Awaited{other_end(attempt->second->handshake.socket()).value_or(ucred{}).pid, attempt->second->since};
+}
+
 void ConnectionManager::end_offered(Ending ending) {
   for (Connection& connection : outgoing_) connection.handshake.result().end(ending);
 }

@@ -40,6 +40,8 @@ class ConnectionManager {
   /// Ends the sessions that we have offered, which their servers may have opened already.
   void end_offered(Ending ending);
   bool connecting(PeerIndex peer) const { return wanted_.contains(peer); }
+  /// Nothing unless a connection of ours to the peer is open.
+  std::optional<Awaited> awaited(PeerIndex peer) const;
   std::size_t pending() const { return wanted_.size(); }
   /// Whether a handshake message is expected soon.
   bool expects_message(Time now) const { return now < expecting_until_; }

@@ -101,6 +101,7 @@ Handshake::Step Handshake::answer(const Message& message, const std::vector<File
     return offer();
   }
   map_peer(files);
+  result_.process = other_end(socket_).value_or(ucred{}).pid;
   result_.doorbell_token = doorbell_token(self_.key, message.incarnation);
   if (self_.may_attach)
     result_.peer_memory = PeerMemory::attach(socket_, message.incarnation, message.incarnation_address);

@@ -23,6 +23,7 @@
 #include "providers/shm/peer_memory.hpp"
 #include "providers/shm/segment.hpp"
 #include "sennit/status.hpp"
+#include "sennit/time.hpp"
 
 namespace sennit::shm {
 
@@ -65,11 +66,18 @@ struct HandshakeResult {
   Incarnation incarnation{};
   std::uint64_t endpoint_incarnation = 0;
   bool draws_keys = false;
+  pid_t process = 0;  ///< The peer's id, or 0 if it is in another namespace.
   DoorbellToken doorbell_token{};
   /// The mappings of the session's own memory, of the peer's doorbell bitmap, and of the peer's bounce pool.
   Segment session_memory, bitmap, bounce_pool;
   std::optional<PeerMemory> peer_memory;
   std::size_t ours = 0, theirs = 0;
+};
+
+/// A peer that owes us an answer.
+struct Awaited {
+  pid_t process;  ///< As in `HandshakeResult`.
+  Time since;
 };
 
 class Handshake {

@@ -53,6 +53,7 @@ void Session::notify() {
 }
 
 bool Session::probe(Time now) {
+  if (answered_probe()) unanswered_since_ = now;
   probed_at_ = now;
   post_notice();
   probe_notice_ = notices_sent_;

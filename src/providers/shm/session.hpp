@@ -76,6 +76,10 @@ class Session {
   bool peer_has_crashed();
   /// When our last probe was sent, or nothing if the peer has not answered it yet.
   std::optional<Time> answered_probe() const;
+  /// Nothing unless a probe is unanswered.
+  std::optional<Awaited> awaited() const {
+    return answered_probe() ? std::nullopt : std::optional(Awaited{memory_.process, unanswered_since_});
+  }
 
   /// Why the session must end, or `ok`. Once it is set no record moves.
   Errc close_reason() const { return close_reason_; }
@@ -111,6 +115,7 @@ class Session {
   RecordReader reader_;
   RecordWriter writer_;
   Time probed_at_{};
+  Time unanswered_since_{};  ///< When the first probe was sent that followed the last answer.
   /// The value of our count of notices when the last probe was sent. The probe is answered once the peer echoes it.
   std::uint32_t probe_notice_ = 0;
 };

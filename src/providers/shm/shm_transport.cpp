@@ -6,6 +6,8 @@
 
 #include "base/clock.hpp"
 #include "base/replaced_incarnations.hpp"
+#include "base/starvation.hpp"
+#include "base/try_allocating.hpp"
 #include "providers/shm/connection_manager.hpp"
 #include "providers/shm/delivery_ack_hold.hpp"
 #include "providers/shm/poll_set.hpp"
@@ -129,7 +131,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   }
   Duration silence_of(PeerIndex peer, Time now) override {
     take_answer_to_probe(peer);
+    excuse_if_starved(peer, now);
     return liveness_.time_against(peer, now);
+  }
+  Time last_proof_of(PeerIndex peer) const override {
+    const Record* record = records_.find(peer);
+    return record != nullptr ? record->last_proof : Time{};
   }
   bool is_overdue_at(PeerIndex peer, Time now) override { return liveness_.is_overdue(peer, now); }
   Acquaintance acquaintance_at(PeerIndex peer) const override {
@@ -200,6 +207,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
  private:
   struct Record {
     std::unique_ptr<PolledSession> session;
+    std::unique_ptr<StarvationCheck> starvation;  ///< Made when the kernel is first asked about the peer.
+    Time last_proof{};
     Incarnation last_incarnation{};
     std::uint64_t last_endpoint_incarnation = 0;
     Time next_proof{};
@@ -385,7 +394,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   // A frame proves only that the peer ran after our last look, which is long ago if we have been paused since.
   [[gnu::noinline]] void note_liveness(Record& record, Time now) {
-    liveness_.alive_at(record.session->peer(), last_look_);
+    take_proof(record.session->peer(), last_look_);
     record.next_proof = now + kProofGap;
     record.session->set_high_fan_in(high_fan_in_);
   }
@@ -500,6 +509,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   void run_timers(Time now) {
     connections_.retry_due(now);
     if (connections_.expects_message(now)) next_listen_ = now;
+    for (const PeerIndex peer : probed_) take_answer_to_probe(peer);
+    probed_.clear();
     liveness_.run(now, *this);
     std::erase_if(retired_, [](const auto& session) { return !session->holds_blocks(); });
     if (now >= next_sweep_) sweep(now);
@@ -555,17 +566,21 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
                    : connections_.connecting(peer);
   }
 
-  // No keepalive is lost here, so none needs a quick retry.
+  // No keepalive is lost here, so none needs a quick retry. All of a machine's keepalives leave at the same ticks of
+  // its clock, so that one wake-up sends all of an endpoint's, and answers many.
   Liveness::Asked ask(PeerIndex peer, const Liveness::Standing& /*standing*/, Time now) override {
     probe(peer, now);
-    return {.sent = true, .again = now + liveness_.interval()};
+    if (liveness_.silence(peer, now) > peer_timeout_ / 4) excuse_if_starved(peer, now);
+    const Duration gap = liveness_.interval() * 9 / 8;  // One that left a little late is due again by then.
+    const Time tick = now + gap - now.time_since_epoch() % gap;
+    return {.sent = true, .again = tick, .at_latest = tick};
   }
 
   // An answer wakes nobody, and lies in the session's memory until we look.
   void take_answer_to_probe(PeerIndex peer) {
     const Record* record = records_.find(peer);
     if (record == nullptr || !record->session) return;
-    if (const std::optional<Time> answered = record->session->answered_probe()) liveness_.alive_at(peer, *answered);
+    if (const std::optional<Time> answered = record->session->answered_probe()) take_proof(peer, *answered);
   }
 
   void probe(PeerIndex peer, Time now) {
@@ -573,7 +588,24 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (!record.session) return;
     poll_set_.activate(*record.session);  // In case the peer's flag was wiped.
     take_answer_to_probe(peer);
+    probed_.push_back(peer);
     if (!record.session->probe(now)) end_with_dead_peer(*record.session);
+  }
+
+  void take_proof(PeerIndex peer, Time then) {
+    records_[peer].last_proof = std::max(records_[peer].last_proof, then);
+    liveness_.alive_at(peer, then);
+  }
+
+  void excuse_if_starved(PeerIndex peer, Time now) {
+    if (!liveness_.watching(peer)) return;
+    Record& record = records_[peer];
+    const std::optional<Awaited> awaited = record.session ? record.session->awaited() : connections_.awaited(peer);
+    if (!awaited || now - awaited->since > kTimeoutsOfStarvation * peer_timeout_) return;
+    const Time last_look = record.starvation ? record.starvation->looked_at() : Time{};
+    if (now - std::max(awaited->since, last_look) < liveness_.interval() / 8) return;
+    if (!record.starvation && !try_allocating([&] { record.starvation = std::make_unique<StarvationCheck>(); })) return;
+    if (record.starvation->is_starved(runnable_state(awaited->process), now)) take_proof(peer, now);
   }
 
   void give_up(PeerIndex peer, Time) override { end_session(peer, Errc::peer_unreachable); }
@@ -606,6 +638,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   Time deferred_until_ = kNever;
   bool deferral_over_ = false;
   std::vector<PeerIndex> unswept_;
+  std::vector<PeerIndex> probed_;  ///< When the timers last ran.
   PollSet poll_set_;
   std::size_t open_sessions_ = 0;
   Time last_look_{};  ///< When the rings were last polled, before the present poll.

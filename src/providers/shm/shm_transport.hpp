@@ -28,6 +28,9 @@ class LocalTransport : public Transport {
   /// Finds out who listens at the peer's address at this moment. It makes a few system calls, which never block even if
   /// the peer is paused.
   virtual Presence locate(PeerIndex peer) = 0;
+  /// The latest time at which the peer is known to have answered, or to have been waiting for a core. Unlike its
+  /// silence, this does not count from the start of a watch.
+  virtual Time last_proof_of(PeerIndex peer) const = 0;
   /// Makes the transport's peers see silence, and not a close, when it is destroyed next.
   virtual void leave_epoch() = 0;
   /// Makes them see a crash, and not a close, unless `leave_epoch` was called.

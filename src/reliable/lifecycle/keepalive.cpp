@@ -60,6 +60,7 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
     needs_link |= !asked.sent;
   }
   if (needs_link) asked.at_latest = link_.watch(address, standing.urgent, now);
+  if (!needs_link && liveness_.silence(peer, now) > liveness_.deadline() / 4) link_.inquire(address, now);
   return asked;
 }
 

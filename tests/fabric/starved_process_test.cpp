@@ -1,0 +1,107 @@
+// A process that is silent only because it waits for a core is not given up.
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/starvation.hpp"
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/queue_state.hpp"
+#include "support/memory.hpp"
+#include "support/node.hpp"
+#include "support/process.hpp"
+#include "support/skip.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeout = 4s;
+
+void spin_until_set(const Mapping& flag) {
+  while (std::atomic_ref(flag.bytes()[0]).load() == std::byte{0}) continue;
+}
+
+/// These concern the process's first thread alone.
+void pin(const Process& process, int core) {
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  EXPECT_EQ(sched_setaffinity(process.id(), sizeof cores, &cores), 0);
+}
+void set_policy(const Process& process, int policy) {
+  const sched_param priority{};
+  EXPECT_EQ(sched_setscheduler(process.id(), policy, &priority), 0);
+}
+
+TEST(StarvedProcess, TheKernelShowsNoRunnableThreadOfOneThatSleepsOrIsPausedOrDead) {
+  const Mapping never(1);
+  Process process([&](const Channel& test) {
+    test.get();
+    spin_until_set(never);
+  });
+  const auto becomes = [&](bool runnable) {
+    for (const Time end = now() + kPatience; now() < end; std::this_thread::sleep_for(1ms)) {
+      if (runnable_state(process.id()).has_value() == runnable) return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(becomes(false));
+  process.channel().put();
+  EXPECT_TRUE(becomes(true));
+  process.pause();
+  EXPECT_FALSE(runnable_state(process.id()));
+  process.resume();
+  EXPECT_TRUE(becomes(true));
+  const pid_t id = process.id();
+  process.kill();
+  EXPECT_FALSE(runnable_state(id));
+}
+
+// Its first thread loses its core while it holds the domain's lock, so the progress thread cannot answer either.
+TEST(StarvedProcess, IsWaitedForBeyondTheTimeoutOverSharedMemoryAndDatagrams) {
+  SENNIT_SKIP_WITHOUT(geteuid() == 0, "root, to give a thread its priority back");
+  Settings settings = private_settings("shm,udp");
+  settings.peer_timeout = kTimeout;
+  const Mapping over(1);
+  Process victim([&](const Channel& test) {
+    Node node(settings);
+    test.put(node.endpoint.address());
+    const std::array waiters{node.peers.insert(test.get<Address>()), node.peers.insert(test.get<Address>())};
+    for (const Peer waiter : waiters) node.finish(node.endpoint.send(waiter, 1, {}));
+    {
+      const auto locked = fabric::Access::state(node.queue)->lock();
+      test.put();
+      spin_until_set(over);
+    }
+    for (const Peer waiter : waiters) EXPECT_EQ(node.outcome(node.endpoint.send(waiter, 2, {})), Errc::ok);
+  });
+  const auto address = victim.channel().get<Address>();
+  const auto wait_over = [&](const std::string& provider, const Channel& test) {
+    settings.providers = provider;
+    Node node(settings);
+    const Peer peer = node.peers.insert(address);
+    test.put(node.endpoint.address());
+    node.finish(node.endpoint.receive(kAnyPeer, 1, {}));
+    EXPECT_EQ(node.endpoint.route(peer), provider);
+    EXPECT_EQ(node.outcome(node.endpoint.receive(peer, 2, {})), Errc::ok) << provider;
+  };
+  Process near(std::bind_front(wait_over, "shm")), far(std::bind_front(wait_over, "udp"));
+  for (const Process* waiter : {&near, &far}) victim.channel().put(waiter->channel().get<Address>());
+  Process rival([&](const Channel&) { spin_until_set(over); });
+  victim.channel().get();
+
+  const int core = sched_getcpu();
+  pin(rival, core), pin(victim, core);
+  set_policy(victim, SCHED_IDLE);
+  std::this_thread::sleep_for(kTimeout * 3 / 2);
+  std::atomic_ref(over.bytes()[0]) = std::byte{1};
+  set_policy(victim, SCHED_OTHER);
+  for (Process* process : {&near, &far, &victim, &rival}) process->join();
+}
+
+}  // namespace
+}  // namespace sennit::test
