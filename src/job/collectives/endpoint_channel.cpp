@@ -91,6 +91,10 @@ Duration EndpointChannel::silence_of(const Address& peer) try {
   return Duration::zero();
 }
 
+Time EndpointChannel::last_local_proof_of(const Address& peer) {
+  return endpoint_ != nullptr ? fabric::Access::state(*endpoint_)->last_local_proof_of(peer) : Time{};
+}
+
 // `Settings::bundles` must not count, since ranks may differ in it. Ranks on `tcp` reach only others on `tcp`.
 bool EndpointChannel::can_bundle() const {
   return endpoint_ == nullptr || !fabric::Access::state(*endpoint_)->uses_tcp();

@@ -115,6 +115,8 @@ void Contacts::look_for_silence() {
   for (auto& [member, contact] : contacts_) {
     const Duration left = patience - grace - (contact.watching ? channel_.silence_of(member.monitor) : Duration());
     if (left > Duration::zero()) {
+      if (contact.watching && membership_.news().suspicions.suspected(member.slot))
+        membership_.contact_in_touch(member, channel_.last_local_proof_of(member.monitor), now_);
       contact.overdue_at = kNever;
       wait = std::min(wait, std::max(left, grace / 4));
       continue;

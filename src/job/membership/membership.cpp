@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kAttemptGap = std::chrono::milliseconds(100);
 // An overloaded job has a wave of false alarms at most once in so many peer timeouts. See journal/tables.md.
 constexpr int kTimeoutsOfPatience = 8;
+// A question that has stood for so long ends the epoch, even if nobody says that they miss the suspect.
+constexpr int kTimeoutsOfHearsay = 3;
 
 // The monitor's endpoint lives exactly as long as its process takes part.
 bool means_exit(Errc reason) {
@@ -400,6 +402,15 @@ void Membership::contact_overdue(const Member& contact) {
   if (standing_ == Standing::member && !finished() && view_->contains(contact)) suspect(contact, true);
 }
 
+void Membership::contact_in_touch(const Member& contact, Time proof, Time now) {
+  if (standing_ != Standing::member || finished() || !view_->contains(contact)) return;
+  if (!news_.revoked) missed_ -= SlotSet::of(contact.slot);
+  // It is given some time first, since every refutation is flooded, and the question may then be asked again.
+  const Duration own_turn = peer_timeout_ / 4;
+  const SlotSet waiting = silences_.missed_for(own_turn) & news_.suspicions.questions().suspected();
+  if (proof > now - own_turn && waiting.contains(contact.slot)) news_.suspicions.refute(contact.slot);
+}
+
 void Membership::contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words) {
   if (standing_ == Standing::member && last_words.value_or(0) != 0 && view_->contains(contact))
     follow_last_words(contact, *last_words);
@@ -526,11 +537,17 @@ void Membership::follow_suspicions() {
 }
 
 // Most members of a large job are watched by few others, who may be gone too. So anybody's finding is an accusation.
+// But a refutation may be held up on its way, so the first, which ends the epoch, is left to one who misses the
+// suspect.
 void Membership::judge_silences() {
   const SlotSet found = silences_.found();
   if (found.empty() || standing_ != Standing::member || finished()) return;
-  if (const Slot slot = missed_.lowest_in(found); slot != kNoSlot && !news_.revoked)
+  if (!news_.revoked) {
+    const Slot slot =
+        std::min(missed_.lowest_in(found), silences_.missed_for(kTimeoutsOfHearsay * peer_timeout_).lowest_in(found));
+    if (slot == kNoSlot) return;
     accusations_.push_back({*view_->find(slot), Errc::timed_out, false, true});
+  }
   news_.suspicions.confirm(found);
   follow_suspicions();
   silences_.vote(self_.slot);

@@ -85,6 +85,9 @@ class Membership {
   /// overloaded machines each would cause more.
   Duration patience() const { return peer_timeout_ / (now_ < patient_until_ ? 4 : 8); }
   void contact_overdue(const Member& contact);
+  /// Call when a suspect is watched, and not overdue. If it is on this machine, `proof` is when it was last known to be
+  /// alive. Its monitor may be waiting for a core or for the disk, so an older question is refuted for it.
+  void contact_in_touch(const Member& contact, Time proof, Time now);
   void contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words = {});
   /// The member on this machine that this candidate is to replace, if its last words are not yet known; or null.
   const Member* unheard_predecessor() const;
@@ -237,7 +240,7 @@ class Membership {
   /// Neighbours that the overlay has gone round because they are suspected. They stay linked until they refute or fail.
   /// At the end of the job, also those whom a neighbour that has exited should have told.
   std::set<Member> questioned_;
-  SlotSet missed_;  ///< The suspects that this member has missed itself.
+  SlotSet missed_;  ///< The suspects that this member misses itself.
   Time now_{}, next_repeat_{};
   Time without_quorum_since_ = kNever;  ///< Since when the members that are not suspected have been no quorum.
   Time patient_until_{};                ///< Until when the latest refutation lengthens the `patience`.

@@ -140,6 +140,35 @@ TEST(WriteOff, AnOverdueMemberThatRefutesCostsNoEpoch) {
   EXPECT_TRUE(job[1].news().suspicions.suspected().empty());
 }
 
+TEST(WriteOff, ANeighbourRefutesForAMemberOnlyWhileItHasFreshProof) {
+  SmallJob job(4);
+  job.paused = {3};
+  for (int turn = 0; turn < 15; ++turn) {
+    job[1].contact_overdue(job[3].self());
+    job[2].contact_in_touch(job[3].self(), Time{1h}, Time{1h + 1s});
+    job.pass(1s);
+  }
+  EXPECT_FALSE(job[0].revoked());
+  job[1].contact_overdue(job[3].self());
+  for (int turn = 0; turn < 10; ++turn) {
+    job[2].contact_in_touch(job[3].self(), Time{1h}, Time{1h + 3s});
+    job.pass(1s);
+  }
+  EXPECT_EQ(job.vacant_for(0), std::vector<Slot>{3});
+}
+
+TEST(WriteOff, ALateRefutationEndsNoEpochOnceTheWatcherIsInTouchAgain) {
+  SmallJob job(4);
+  job.paused = {3};
+  job[1].contact_overdue(job[3].self());
+  job.pass(1s);
+  job[1].contact_in_touch(job[3].self(), Time{}, Time{1h});
+  job.pass(20s);
+  EXPECT_FALSE(job[0].revoked());
+  job.pass(6s);
+  EXPECT_EQ(job.vacant_for(0), std::vector<Slot>{3});
+}
+
 TEST(WriteOff, AFalseAlarmMakesEveryMemberMorePatientForAWhile) {
   SmallJob job(4);
   const Duration usual = job[3].patience();
