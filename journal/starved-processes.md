@@ -1,0 +1,65 @@
+# Processes that wait for a core
+
+## The problem
+
+With 64 ranks on one slow core, [live ranks were given up](crowded-cores.md#what-is-left), nearly always in the first step of an epoch. Eight lab hosts of 64 ranks, all on one core and each in a scheduling group of its own, show the same
+with `sennit night --steps 2`, with and without `--survive`. We sampled every thread's state, processor time and wait channel, and logged each give-up, question and refutation. All figures are from a busy machine.
+
+**We guessed that timers overloaded the core. They were not the cause.** In the lab 64 waiting ranks take 10 to 14% of a core, and not the 32 to 48% that had been seen before. There were four causes, and each showed only when those before it were gone.
+
+## A runnable process can be silent for 15 s
+
+Rank 0's main thread was filling its buffers with one `mmap`, which takes 20 ms and holds the kernel's lock of the address space. It got 1.5 ms of the core a second. The progress thread waited for that lock in order to map a session,
+and held the domain's lock meanwhile. To its peers the process was paused.
+
+| option | |
+|---|---|
+| Fill the night's buffers in pieces. | That mends one program. Any lock will do the same, such as the allocator's. |
+| A thread that only makes marks. | It adds wake-ups, can be starved itself, and does nothing for shared memory. It was not built. |
+| A longer timeout. | It breaks P4. |
+| A neighbour asks the kernel. | It costs nothing while all answer. This was chosen. |
+
+Being runnable is not enough, since a process whose port is blocked may be polling. So one thread must have had no voluntary context switch between two looks, and the process under a sixteenth of a core. That share was chosen and not tuned:
+jobs with 32 ranks on a core had worked without any excuse. A thread in uninterruptible sleep does not count, because a frozen process looks the same.
+
+A small job does not use the machine link. Using it for every silent peer would have let late heartbeats put errors off there too. So such a job sends inquiries, which change nothing unless a process is starved.
+
+At first an endpoint whose port seemed blocked got no excuse. But on a crowded core ports often seem so for seconds, and rank 0 was given up just then in one run of two. It is now excused once it has not run for a quarter of the timeout.
+
+## All monitors queued for one folder
+
+On becoming a member, each monitor listed the folder of last words and tried to remove it, which cannot succeed while its own record is there. The folder's lock passes from one sleeper to the next, and each must first get the core.
+Monitors stood in that queue for up to 30 s, and refuted nothing. The lab's hosts share the folder, so that is eight times the queue of a real machine. A monitor now looks for a predecessor's record before it joins, and does no more if there is none.
+
+## A monitor that cannot refute
+
+The watch of a starved rank now held, but a question about it still stood for the whole timeout. So a neighbour refutes for it. The first version did that only for a starved process, and missed the monitor that waits for the disk
+while its progress thread answers. Any proof in shared memory that is newer than the question now serves.
+
+## A refutation that comes late
+
+Rank 403 refuted after 2.5 s, and another machine had not heard of it 8 s later. Any member at which a question had stood for the timeout ended the epoch, although it had never tried to reach the suspect.
+The first accusation is now left to a member that misses the suspect itself. After three timeouts anybody may make it, so that no vote waits for ever. Votes on a write-off are as they were.
+
+## Results
+
+With eight hosts on a core, the surviving night had a needless recovery in both of the runs before these changes that got far enough, and the plain night failed in one of two.
+Afterwards six surviving runs of nine had none. The other three shared the machine with the test suite, and were not traced.
+With four busy loops on that core too, rank 0 was silent for over 25 s, and was given up in two runs of two. That is the limit of the excuse.
+
+
+
+These are the times a second that each thread of a rank ran, among six hosts of 64 that wait for one sleeping rank under `survive`.
+
+| thread | before | after | the change |
+|---|---|---|---|
+| the monitor | 3.8, 4.1 | 1.7 | All probes in shared memory leave at the same ticks of the clock, so all proofs are of one age. |
+| its progress thread | 25, 26 | 12.6 | The same, and a monitor that wakes for a timer no longer takes the endpoint from it. |
+| the application's two | 8, 20 | 16 | None. |
+
+The first two fell from 7.1% of a core to 3.6% for 64 ranks. Their changes were not measured apart. Sessions over datagrams still have a timer each, since batching those would change who gets a rationed keepalive.
+
+## On real machines
+
+**The question, written before any machine was borrowed.** The lab's job has 512 ranks, so its keepalives are not rationed, its news crosses few machines, and it has no tunnel.
+Do the nights of 16,000 ranks now finish on machines of one core, with nobody given up? They failed only on 250 of those, so that is the smallest cluster for it.
