@@ -11,7 +11,7 @@ import tempfile
 import traceback
 from collections.abc import Iterator
 
-from check import judge_disks, judge_elastic, judge_jobs, judge_load, judge_mesh, judge_programs, plant
+from check import evidence, judge_disks, judge_elastic, judge_jobs, judge_load, judge_mesh, judge_programs, plant
 from check.verdict import Verdict
 from lab.hosts import Lab
 from trials import disks, elastic, jobs, loads, mesh, programs
@@ -56,8 +56,11 @@ def run_trial(name: str, seed: int, records: str, options: argparse.Namespace) -
     except Exception:
         traceback.print_exc()
         verdict.totals["trials that broke"] = 1
+    has_failed = +verdict.broken or verdict.totals["trials that broke"] or verdict.totals["plants missed"]
+    if has_failed:
+        print(f"The record of {name} --seed {seed}:", *evidence.lines(folder), sep="\n    ", flush=True)
     if not options.judge:
-        if options.keep and (+verdict.broken or verdict.totals["trials that broke"] or verdict.totals["plants missed"]):
+        if options.keep and has_failed:
             os.makedirs(options.keep, exist_ok=True)
             subprocess.run(["cp", "-r", "--sparse=always", folder, options.keep], check=False)
         shutil.rmtree(folder, ignore_errors=True)
