@@ -1,6 +1,7 @@
 #include "reliable/congestion/receiver_credit.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.hpp"
 
@@ -65,7 +66,11 @@ void GrantScheduler::update(Credit& credit) {
   if (credit.stalled) cwnd_.on_stall(credit.counted);
   const bool counts = uncount(credit);
   credit.counted = credit.stalled ? 0 : credit.expected();
-  if (counts) {
+  const bool resumes = std::exchange(credit.was_stalled, credit.stalled) && !credit.stalled;
+  if (resumes && credit.counted > cwnd_.window()) {
+    // A sender that trickles stalls again and again. Each time lets one grant through, which postpones the write-off.
+    credit.write_offs = write_offs_ - 1;
+  } else if (counts) {
     credit.write_offs = write_offs_;
     in_flight_ += credit.counted;
   }

@@ -9,7 +9,8 @@
 //
 // Invariant: no waiting sender is served while the bytes in flight fill the window. Bytes are in flight if they are
 // granted, within the reported backlog and not yet received. Two kinds do not count: those of a stalled sender, and
-// those that are written off because they have blocked every grant for a second, or for eight under overload.
+// those that are written off. All are once they have blocked every grant for a second, or for eight under overload. So
+// is a stalled sender's grant that exceeds the whole window when that sender goes on.
 #pragma once
 
 #include <cstdint>
@@ -44,6 +45,7 @@ struct Credit {
   bool active = false;  ///< Whether the sender has sent data or asked for a grant, and so gets a share of the window.
   /// Whether the sender has left its grant unused through several timeouts, so that it no longer counts as in flight.
   bool stalled = false;
+  bool was_stalled = false;  ///< What `stalled` was at the scheduler's last `update`.
   Distance distance = Distance::site;
   /// The window of a sender that has a congestion control of its own. See lossy_sender.hpp.
   std::uint32_t own_window = UINT32_MAX;

@@ -1,0 +1,36 @@
+#include "reliable/congestion/receiver_credit.hpp"
+
+#include <gtest/gtest.h>
+
+namespace sennit::reliable {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kPacket = 1000, kWindow = 60 * kPacket;
+constexpr wire::Offset kFar = 1 << 30;
+
+TEST(ReceiverCredit, ASenderThatTricklesAndKeepsStallingDoesNotHoldTheOthersUp) {
+  CongestionWindow cwnd(kPacket, kWindow);
+  GrantScheduler grants(cwnd, kPacket);
+  Credit slow{.demand = kFar, .ceiling = kFar}, sound = slow;
+  Time now{100s};
+  grants.update(slow);
+  ASSERT_EQ(grants.grant_next(now), &slow);
+  cwnd.on_congestion();
+
+  constexpr int kRoundTrips = 3000;
+  for (int round_trip = 0; round_trip < kRoundTrips; ++round_trip, now += 1ms) {
+    slow.stalled = round_trip % 300 == 10;
+    if (!slow.stalled) slow.arrived += 10;
+    grants.update(slow);
+    sound.arrived = sound.limit;
+    grants.update(sound);
+    while (grants.grant_next(now) != nullptr) {
+    }
+  }
+  EXPECT_GT(sound.arrived, kRoundTrips * cwnd.window() / 2);
+}
+
+}  // namespace
+}  // namespace sennit::reliable
