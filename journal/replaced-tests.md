@@ -245,7 +245,7 @@ A reviewer who did not write this found it as strict: the new span lies within t
 The plant "an event is missed" of `teams` once struck a newcomer's only event, which nothing can be compared with. It now changes one that another rank has had after the same event. The judge is the same. A reviewer who did not write this found it as strict: the plant must still be caught under promise 67, and counts as missed if it finds no such event.
 ## The way back to a commit
 
-These changes in `tests/bindings/torch` are unreviewed.
+A reviewer who did not write these changes in `tests/bindings/torch` found the last two stricter. The first **covers less:** it no longer tries a loader that is left open before the loop, and it accepts a draw whose result the loop goes on to use.
 
 | test | change |
 |---|---|
@@ -253,7 +253,10 @@ These changes in `tests/bindings/torch` are unreviewed.
 | The five cases of `survive_misses_hidden_state` | They accepted an exact run or a refusal, and were expected to fail. Four must now be exact, and `variable_of_train` must be refused. `attribute_in_string` also computes a name. |
 | `loops.py` | Its runs without a failure now have the checks of `survive`, none of which may refuse them. |
 
-## Ranks with notice that must stay (unreviewed)
+## Ranks with notice that must stay
 
 Leaving a waiting job one by one lost data, and is gone. `ARankWithNoticeLeavesAWaitingJobUnlessItHasALastCopy` became `RanksWithNoticeAwaitALateReplacementThatCanSaveTheJob`, and the test of who else holds a part went with its code.
 `sennit sim notices` demands an end of the wait only where the job may shrink or all have notice.
+A reviewer who did not write these found that they **demand less** of an endless wait, as its rule now does, and more of the job's data.
+
+The trial `notices` follows that rule too, and so **demands less** (unreviewed). Where the wait is endless, the first machine is now always back within 20 s, and the others must leave then. Its judge, its 45 s and its seeds with a finite wait are unchanged.
