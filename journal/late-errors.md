@@ -67,8 +67,15 @@ The same logs showed four more causes.
 |---|---|---|
 | Late answers slowed keepalives to one in 0.4 s, or stopped them for 1.4 s. But answers are late after every pause, and when the network has held a question. | Seeds 830077701, 830540630, 830562447 and 830938097. Between two pauses a peer was asked a few times, or not at all. Time without questions also made errors late. | They slow nothing once 1.25 s count against the peer. The machines' ration and the queues still do. |
 | A padded answer to a hello was a proof if the peer had been silent when that left. But the hello that rides on a session's packets is small even then. | Seed 830874176: a write into a black hole failed after 12.3 s. | The lowest bit of a hello's timestamp says whether it was padded. |
-| A process that reads seconds late took its own port for blocked, since its pongs lay unread. | In `starved_root_is_given_up` the root's mark stood still for up to 6.2 s. | No block begins while a process is behind. |
+| A process that reads seconds late took its own port for blocked, since its pongs lay unread. | In `starved_root_is_given_up` the root's mark stood still for up to 6.2 s. | While a process is behind, a block begins only once it has read no answer for 7.3 s. |
 | A peer that first said it was behind after 4.25 s had no excuse. That was meant only for a waiter whose port is blocked. | The same gather, with network seed 6. | It holds only for such a waiter. |
+
+With all that, the same load had no error later than 9.74 s. Of 2,500 runs of five `RationedKeepalives` cases on other seeds one is late, where 13 of 1,500 were. Its idle session had waited 3.1 s for a turn.
+The starved gather passes on network seeds 1 to 20. Before, one of the first 12 failed.
+
+A first version let no block begin at all while a process is behind, so that one which always is never had its port reported. With 2.4 s in place of 7.3, the starved gather failed on seed 6 again.
+It failed on 3 of 12 while the 7.3 s could begin before the first ping, and while pongs that were read over 8.5 s late did not count.
+An extra check at 1.25 s made heartbeats more punctual, and cost the idle hub of 7,999 waiters 3% more packets. It is now made only without the machine link: 3,514 to 3,559 a second in three seeds, against 3,512 to 3,563 before.
 
 Two first versions of the bound gave live peers up.
 

@@ -176,7 +176,7 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   RemoteMachine& machine = state_.machine_at(from, now);
   const std::optional<Time> echo = time_of(heartbeat.echo, now);
   if (purpose == Purpose::pong) {
-    if (!echo) return;
+    if (!echo) return own_port_.on_stale_pong();
     pace_.take_machines(from, heartbeat.machines, now);
     if (machine.ponged_at.raise(*echo)) {
       machine.ponged_port = from.port;
@@ -332,12 +332,12 @@ void MachineLink::run(Time now) {
 }
 
 Time MachineLink::check_own_port(Time now) {
-  // The pong may be among what a process that is behind has yet to read.
-  if (const std::optional<Address> awaited = own_port_.awaited(); awaited && (!behind_ || blocked_since() != kNever)) {
+  own_port_.note_echoes(now);
+  if (const std::optional<Address> awaited = own_port_.awaited()) {
     const RemoteMachine& machine = state_.machine_at(*awaited, now);
     const Time ponged_at = machine.ponged_port == awaited->port ? machine.ponged_at.get() : Time{};
     const auto report = report_on(*awaited, 0, now);
-    own_port_.judge(std::max(ponged_at, report && !report->behind ? report->alive_at : Time{}), now);
+    own_port_.judge(std::max(ponged_at, report && !report->behind ? report->alive_at : Time{}), behind_, now);
   }
   const bool is_blocked = blocked_since() != kNever, needs_echo = !own_port_.has_recent_echo(now);
   const std::optional<Address> partner = own_port_.partner(now), contact = own_port_.contact();

@@ -10,6 +10,7 @@ constexpr std::uint64_t kDraws = 16;
 
 void OwnPort::on_echo(const Address& peer, Time then) {
   if (!is_outside(peer)) return;
+  has_new_echo_ |= then > echoed_at_;
   echoed_at_ = std::max(echoed_at_, then);
   if (then > blocked_since_) blocked_since_ = kNever, overtaken_at_ = {};
   if (ping_ && then + kStampTick > ping_->since) ping_.reset();
@@ -48,12 +49,14 @@ void OwnPort::on_ping(const Address& to, Time now) {
 }
 
 // The longest harmless outage may follow, so a block is not dated back by more than leaves time for that.
-void OwnPort::judge(Time alive_at, Time now) {
+// A process that is behind waits instead, until there is just time left to tell its peers.
+void OwnPort::judge(Time alive_at, bool behind, Time now) {
+  const Time earliest = now - (behind ? 12 : 4) * interval_;
   if (ping_ && alive_at > ping_->since) overtaken_at_ = std::max(overtaken_at_, alive_at);
   if (overtaken_at_ <= echoed_at_ || now - overtaken_at_ > 7 * interval_) {
     blocked_since_ = kNever;
-  } else if (blocked_since_ == kNever) {
-    blocked_since_ = std::max(echoed_at_, now - 4 * interval_);
+  } else if (blocked_since_ == kNever && (!behind || echo_read_at_ <= earliest)) {
+    blocked_since_ = std::max(echoed_at_, earliest);
   }
 }
 

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/random.hpp"
 #include "link/machine_state.hpp"
@@ -40,8 +41,15 @@ class OwnPort {
   void on_ping(const Address& to, Time now);
   /// The process whose pong is awaited, if any.
   std::optional<Address> awaited() const { return ping_ ? std::optional(ping_->to) : std::nullopt; }
-  /// Call with the latest time at which that process is known to have run.
-  void judge(Time alive_at, Time now);
+  /// Call at each check, before `judge`.
+  void note_echoes(Time now) {
+    if (std::exchange(has_new_echo_, false) || !ping_) echo_read_at_ = now;
+  }
+  /// Call with a pong that is too old to prove anything.
+  void on_stale_pong() { has_new_echo_ = true; }
+  /// Call with the latest time at which that process is known to have run. If this one is `behind`, the pong may only
+  /// be unread, unless no answer at all has been read for most of the timeout.
+  void judge(Time alive_at, bool behind, Time now);
 
   /// Call when the checks end.
   void forget() { ping_.reset(), blocked_since_ = kNever; }
@@ -64,7 +72,9 @@ class OwnPort {
   const Duration interval_;
 
   Time echoed_at_{};
-  Time overtaken_at_{};  ///< When a process last ran that had left our ping unanswered.
+  bool has_new_echo_ = false;  ///< Whether a new answer has been read since the last check.
+  Time echo_read_at_{};        ///< The latest check that found so, or awaited no pong.
+  Time overtaken_at_{};        ///< When a process last ran that had left our ping unanswered.
   Time blocked_since_ = kNever;
   std::optional<Ping> ping_;
   std::optional<Address> contact_, partner_;

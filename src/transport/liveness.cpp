@@ -260,8 +260,9 @@ Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time
     open_question(peer, asked, now);
   }
   if (asked.sent || hearsay.limit == 0) hearsay.asked_at = ticks(now);
-  return std::min(
-      {jittered(std::max(asked.again, now), now), std::max(asked.at_latest, now), pressing ? kNever : presses_at});
+  // While the machine link is in use, its checks come often enough.
+  const Time at_latest = asked.at_latest != kNever || pressing ? asked.at_latest : presses_at;
+  return std::min(jittered(std::max(asked.again, now), now), std::max(at_latest, now));
 }
 
 Duration Liveness::held_by_pause(Time since, const Asked& asked) const {

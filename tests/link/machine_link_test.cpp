@@ -227,6 +227,16 @@ TEST_F(Machines, AProcessThatReadsEverythingSecondsLateDoesNotTakeItsPortForBloc
   EXPECT_LT(oldest(1min, rank_at(1, 0), rank_at(0, 0)), kHarmlessAge);
 }
 
+TEST_F(Machines, AProcessThatIsAlwaysBehindStillFindsItsPortBlocked) {
+  add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
+  watch_all(1, 0);
+  rank_at(0, 0).behind = true;
+  run_for(5s);
+  passes = [](auto& from, auto&) { return from != address_of(0, 0); };
+  run_for(10s);
+  EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), kTimeout);
+}
+
 TEST_F(Machines, ACutInOneDirectionEndsAllProofsAndBlocksNoPort) {
   add_machine(0, 4), add_machine(1, 4);
   watch_all(0, 1), watch_all(1, 0);

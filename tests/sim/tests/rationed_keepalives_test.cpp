@@ -173,5 +173,24 @@ TEST_P(RationedKeepalives, CutsOfUnderFiveSecondsFailNothing) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 6));
 INSTANTIATE_TEST_SUITE_P(OnceLate, RationedKeepalives, testing::Values(113, 180));
 
+// The scenario `idle_pair_of_ports_is_reported_late` expects this to fail.
+TEST(IdleSessions, DISABLED_PairsOfPortsThatAreCutAmongAThousandAreReportedWithinTenSeconds) {
+  constexpr Node kPerHost = 32;
+  Cluster cluster({.topology = {.nodes_per_host = kPerHost}, .settings = {.detours = false}}, 2 * kPerHost);
+  Node failed = 0;
+  for (Node node = 0; node < kPerHost; ++node) {
+    cluster[node].on_completion = [&](const Completion&, Node) { ++failed; };
+    cluster[node].start(cluster.now(), [&cluster, node, peer = kPerHost]() mutable {
+      while (peer < 2 * kPerHost && cluster[node].receive(peer, 1, {})) ++peer;
+      return peer == 2 * kPerHost;
+    });
+  }
+  cluster.run_for(15s);
+  for (Node node = 0; node < kPerHost; ++node)
+    cluster.world_of(0).network.network_faults().add_cut({node, kPerHost + node, cluster.now(), cluster.now() + 1h});
+  cluster.run_for(10s);
+  EXPECT_EQ(failed, kPerHost);
+}
+
 }  // namespace
 }  // namespace sennit::sim

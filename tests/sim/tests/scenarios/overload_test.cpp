@@ -104,6 +104,12 @@ static const sennit::test::Scenarios kTable{
       logged sennit sim faults --seed 7105556 || { control has + "VIOLATION of P4-bounded"; false; }
     )sh"},
 
+    // Simulated: two machines have 1,024 idle sessions, and 32 pairs of ports are cut.
+    {.name = "idle_pair_of_ports_is_reported_late",
+     .open =
+         "A cut of one pair of ports is reported after more than 10 s if its session is one of hundreds that are idle",
+     .script = "unit_test test_sim 'IdleSessions.*'"},
+
     // The case is among the simulator's own tests.
     {.name = "lossy_sender_slows_the_others", .script = "unit_test test_sim 'LossySender.Leaves*'"},
 };
