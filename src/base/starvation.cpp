@@ -2,7 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>  // With core.h alone, clang cannot link `format_to` against a libfmt that g++ has built.
 #include <unistd.h>
 
 #include <array>
