@@ -259,4 +259,4 @@ Leaving a waiting job one by one lost data, and is gone. `ARankWithNoticeLeavesA
 `sennit sim notices` demands an end of the wait only where the job may shrink or all have notice.
 A reviewer who did not write these found that they **demand less** of an endless wait, as its rule now does, and more of the job's data.
 
-The trial `notices` follows that rule too, and so **demands less** (unreviewed). Where the wait is endless, the first machine is now always back within 20 s, and the others must leave then. Its judge, its 45 s and its seeds with a finite wait are unchanged.
+The trial `notices` follows that rule too, and so **demands less**, as a reviewer who did not write it agrees. Where the wait is endless, the first machine is now always back within 20 s, and the others must leave then. Its judge, its 45 s and its seeds with a finite wait are unchanged.
