@@ -33,6 +33,8 @@ class Client {
   virtual bool overloaded(Time now) const = 0;
   /// How long a packet to or from the peer would now wait in the network's queues, as far as arrivals show it.
   virtual Duration queueing_delay(const Address& peer, Time now) const = 0;
+  /// By how much the latest round trips to all peers have exceeded the shortest. It stands still while none answers.
+  virtual Duration excess_round_trip() const = 0;
   /// The nonces of the open session with the peer, or nothing if there is none.
   virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
   /// Called when the peer has a new path that is known to work. What was sent on the old one may be lost.

@@ -44,6 +44,9 @@ std::optional<Address> relay_that_served(const Search& search, const Path& prese
   return search.relay_that_arrives != present.next_hop ? search.relay_that_arrives : std::nullopt;
 }
 
+/// Whether the search has a path to race or to probe.
+bool has_lead(const Search& search) { return search.candidate || search.moved; }
+
 /// The machine for which more than half of several searches are, if any. It is found by Boyer and Moore's majority
 /// vote.
 std::optional<Machine> most_sought(const std::unordered_map<Address, Search, AddressHash>& searches) {
@@ -88,11 +91,18 @@ bool PathSearch::is_quick(const Search& search) const {
          (search.hurried && (has_responded || search.guesses < kGuessesInTime || relays_seem_dead(search)));
 }
 
+// More than so many steps in a round trip would only wait in the queues that answers have lately met.
+Duration PathSearch::spacing(std::ptrdiff_t sharers) const {
+  return std::min(client_.excess_round_trip() * sharers / kGuessesAtOnce, options_.deadline / 32);
+}
+
 // Trials back off geometrically. Just before that outage would be too much, and again when it is about to end, many are
 // needed at once, because dead relays, broken flows and lost packets may each spoil most of them.
 Duration PathSearch::gap(const Search& search, Time now) const {
-  if (is_quick(search)) return kLeastPatience;
-  return std::min(std::max(now - search.since, search.first_patience), kLongestMachineSilence) / kTrialsPerSilence;
+  // Races and probes take no turns, as guesses do.
+  const Duration for_queues = has_lead(search) ? spacing(searches_with_lead_) : Duration::zero();
+  const Duration silence = std::min(std::max(now - search.since, search.first_patience), kLongestMachineSilence);
+  return std::max(is_quick(search) ? kLeastPatience : silence / kTrialsPerSilence, for_queues);
 }
 
 Time PathSearch::detours_from(const Address& peer, const Search& search, Time now) const {
@@ -208,6 +218,7 @@ void PathSearch::run(Time now) {
   // Reliability has stopped asking, so nothing waits for that peer.
   std::erase_if(searches, [&](const auto& each) { return now - each.second.probed_at > options_.deadline / 2; });
   most_sought_ = most_sought(searches);
+  searches_with_lead_ = std::ranges::count_if(searches, [](const auto& each) { return has_lead(each.second); });
   next_deadline_ = kNever;
   for (auto& [peer, search] : searches) {
     if (now >= search.due) take_step(peer, search, now);
@@ -292,7 +303,7 @@ bool PathSearch::may_guess(const Address& peer, Guess turn, std::uint64_t subjec
   const std::uint64_t half = ~static_cast<std::uint64_t>(machine_of(peer));
   return notes_.take_turn(turn, subject, gap, now) &&
          (!gets_half || notes_.take_turn(turn, half, 2 * wait, now, kGuessesAtOnce)) &&
-         notes_.take_turn(turn, kAllPeers, std::max(pace, wait), now, kGuessesAtOnce);
+         notes_.take_turn(turn, kAllPeers, std::max({pace, wait, spacing(1)}), now, kGuessesAtOnce);
 }
 
 bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {

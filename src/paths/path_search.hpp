@@ -9,7 +9,8 @@
 //   search hurries, while there is still time to find a path and then outlast a pause of the peer.
 // - Turns. The processes of a machine take turns in sending trials, and together send only a few unless those prove a
 //   path broken. Relays pass on only so many to one machine, however many look for it. Where packets wait in
-//   a queue, guesses are at least that wait apart, or they would crowd out the answers.
+//   a queue, guesses are at least that wait apart, or they would crowd out the answers. Nor do a process's
+//   searches together run more than a few races in the time that its answers have lately waited.
 // - Proof. A path is left only after another has answered several times in a row, each time with the present path
 //   challenged just before it. An overloaded peer answers both paths or neither.
 //
@@ -66,6 +67,8 @@ class PathSearch {
   bool relays_seem_dead(const Search& search) const;
   /// Whether the search takes its steps at the fastest pace.
   bool is_quick(const Search& search) const;
+  /// The least time between the steps of each of so many searches, where round trips have grown long.
+  Duration spacing(std::ptrdiff_t sharers) const;
   /// The time to leave between two trials of this search. It grows with the silence.
   Duration gap(const Search& search, Time now) const;
   /// When the search may begin to try detours.
@@ -103,7 +106,8 @@ class PathSearch {
   Statistics& statistics_;
   Random random_;
   Time next_deadline_ = kNever;
-  std::optional<Machine> most_sought_;  ///< The machine for which most of several searches were at the last `run`.
+  std::optional<Machine> most_sought_;     ///< The machine for which most of several searches were at the last `run`.
+  std::ptrdiff_t searches_with_lead_ = 0;  ///< How many then had a candidate, or had moved.
   std::uint32_t pings_ = 0;  ///< How many relays all searches have pinged, to learn whether they run. It wraps.
   std::uint32_t pongs_ = 0;  ///< How many of our pings have been answered. It wraps.
   Address last_ponged_;      ///< Who answered the latest of them.

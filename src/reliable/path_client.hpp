@@ -19,11 +19,13 @@ class PathClient final : public paths::Client {
  public:
   using OnReroute = std::function<void(PeerIndex, const PeerPath&)>;
 
-  PathClient(const Sessions& sessions, Liveness& liveness, ProbePacer& pacer, const ReadLag& read_lag,
-             PacketBuilder& packet_builder, ReadyList& ready_list, Tracer tracer, const OnReroute& on_reroute)
+  PathClient(const Sessions& sessions, Liveness& liveness, ProbePacer& pacer, const NetworkEstimates& network,
+             const ReadLag& read_lag, PacketBuilder& packet_builder, ReadyList& ready_list, Tracer tracer,
+             const OnReroute& on_reroute)
       : sessions_(sessions),
         liveness_(liveness),
         pacer_(pacer),
+        network_(network),
         read_lag_(read_lag),
         packet_builder_(packet_builder),
         ready_list_(ready_list),
@@ -37,6 +39,10 @@ class PathClient final : public paths::Client {
   bool keeps_waiting(const Address& peer, Time now) override;
   bool spares(const Address& peer, Time now) override;
   bool overloaded(Time now) const override { return pacer_.overloaded(now); }
+  Duration excess_round_trip() const override {
+    const Duration typical = network_.typical_rtt().if_measured();
+    return typical - std::min(typical, network_.min_rtt());
+  }
   Duration queueing_delay(const Address& peer, Time now) const override { return pacer_.queues().wait(peer.ip, now); }
   std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;
@@ -49,6 +55,7 @@ class PathClient final : public paths::Client {
   const Sessions& sessions_;
   Liveness& liveness_;
   ProbePacer& pacer_;
+  const NetworkEstimates& network_;
   const ReadLag& read_lag_;
   PacketBuilder& packet_builder_;
   ReadyList& ready_list_;

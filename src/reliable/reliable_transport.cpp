@@ -301,7 +301,7 @@ class ReliableTransport final : public Transport {
   ReadyList ready_list_;
   PagePool pages_{options_.settings.reorder_bytes};
 
-  PathClient path_client_{sessions_,       liveness_,   pacer_,  read_lag_,
+  PathClient path_client_{sessions_,       liveness_,   pacer_,  network_,           read_lag_,
                           packet_builder_, ready_list_, tracer_, options_.on_reroute};
   paths::Paths paths_{path_client_, statistics_, options_.job_key, path_options()};
   MtuCache mtu_cache_{provider_, paths_.notes(), packet_builder_.limits().packet_bytes};

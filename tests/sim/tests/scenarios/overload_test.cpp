@@ -66,16 +66,17 @@ static const sennit::test::Scenarios kTable{
       nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000
     )sh"},
 
-    // Simulated: four machines of eight ranks, with links of 5 or 3 Mbit/s. One pair of them is cut apart, and has two
-    // detours.
+    // Simulated: four machines of eight ranks, with links of 5 or 3 Mbit/s. A pair or two of them are cut apart,
+    // and have a detour.
     {.name = "crowded_detour_carries_sessions", .script = kFigure + R"sh(
-      each "nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.005 --cut-pairs 20 --network-seed" 1 2 3
+      each "nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.005 --cut-pairs 20 --network-seed" 1 2 3 6 12 20
+      nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.003 --cut-pairs 20
     )sh"},
     {.name = "crowded_detour_gives_up_live_peers",
      .open = "A cut between two machines with slow links and many busy sessions fails those, although a detour works",
      .script = kFigure + R"sh(
       control nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.003
-      nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.003 --cut-pairs 20
+      nothing_fails all-to-all --ranks 32 --size 4K --gbit 0.003 --cut-pairs 20 --network-seed 6
     )sh"},
 
     // Simulated: 7,999 processes wait in sends to a slow hub, and 79 of them are cut off. Each must get its error
