@@ -201,7 +201,7 @@ class ReliableTransport final : public Transport {
     if (ready_list_.small() + hellos_.unsent() > kPeersInSlice) link_client_.note_behind();
     pacer_.set_crowd({sessions_.live() + options_.phantom_peers, link_.pace().machines()});
     if (congestion_.take_overload()) pacer_.note_overload(now);
-    grants_.set_overloaded(pacer_.overloaded(now));
+    grants_.set_overloaded(pacer_.overloaded(now), network_.typical_rtt().pto());
     liveness_.run(now, keepalive_);
     link_.run(now);
     session_timers_.run(now);

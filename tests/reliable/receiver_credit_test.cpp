@@ -32,5 +32,21 @@ TEST(ReceiverCredit, ASenderThatTricklesAndKeepsStallingDoesNotHoldTheOthersUp) 
   EXPECT_GT(sound.arrived, kRoundTrips * cwnd.window() / 2);
 }
 
+TEST(ReceiverCredit, AnOverloadPostponesTheWriteOffOnlyIfRoundTripsAreLong) {
+  const auto is_granted_after_a_second = [](Duration round_trip) {
+    CongestionWindow cwnd(kPacket, kWindow);
+    GrantScheduler grants(cwnd, kPacket);
+    Credit slow{.demand = kFar, .ceiling = kFar}, sound = slow;
+    grants.set_overloaded(true, round_trip);
+    grants.update(slow);
+    EXPECT_EQ(grants.grant_next(Time{100s}), &slow);
+    grants.update(sound);
+    EXPECT_EQ(grants.grant_next(Time{100s}), nullptr);
+    return grants.grant_next(Time{101s}) == &sound;
+  };
+  EXPECT_TRUE(is_granted_after_a_second(100us));
+  EXPECT_FALSE(is_granted_after_a_second(100ms));
+}
+
 }  // namespace
 }  // namespace sennit::reliable

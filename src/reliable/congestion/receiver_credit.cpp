@@ -18,6 +18,8 @@ constexpr std::uint64_t kSharesInIncast = 8;
 constexpr std::uint64_t kLeastPacketsInShare = 8;
 // A sender that claims much and sends a trickle never counts as stalled. It may keep the others waiting this long.
 constexpr Duration kLongestStandstill = std::chrono::seconds(1);
+// A standstill of so many round trips is not the doing of any queue.
+constexpr int kRoundTripsInStandstill = 200;
 
 }  // namespace
 
@@ -88,6 +90,10 @@ void GrantScheduler::leave_queue() {
   if (first.credit->place == first.place) first.credit->place = 0;
   std::ranges::pop_heap(queue_, std::ranges::greater{}, &Waiter::place);
   queue_.pop_back();
+}
+
+void GrantScheduler::set_overloaded(bool overloaded, Duration round_trip) {
+  overloaded_ = overloaded && round_trip * kRoundTripsInStandstill > kLongestStandstill;
 }
 
 std::uint64_t GrantScheduler::free_window(Time now) {

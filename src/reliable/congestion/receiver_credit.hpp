@@ -72,8 +72,8 @@ class GrantScheduler {
   wire::Offset announce(Credit& credit) const;
   void forget(Credit& credit);
   /// Write-offs wait longer while the machine is overloaded: all senders are slow then, and more grants add to the
-  /// load.
-  void set_overloaded(bool overloaded) { overloaded_ = overloaded; }
+  /// load. Silent peers make it seem overloaded too, so that is not believed while the typical `round_trip` is short.
+  void set_overloaded(bool overloaded, Duration round_trip);
 
   /// Whether so many senders are queued for a grant that this counts as an incast.
   bool incast() const { return queue_.size() >= kIncastSenders; }
