@@ -39,6 +39,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [mpi-all-to-all.md](mpi-all-to-all.md): Open MPI's all-to-all in two stages, and up to what size that pays.
 - [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
 - [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
+- [standstills.md](standstills.md): why healthy peers stood still during and after the faults of others.
 - [fair-shares.md](fair-shares.md): sharing a deep or a shallow queue with TCP.
 - [pacing.md](pacing.md): one pacer of grants for each machine, small sockets, long paths, policers and lossy senders.
 - [plain-keys.md](plain-keys.md): why Python's plain data refuses keys with their own hash or comparison.

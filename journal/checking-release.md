@@ -32,7 +32,7 @@ A model that had written none of the code repeated the check on 64a06a84: 33 run
 A million simulator seeds from 830,000,000 on had six violations, and no lost data or wrong answer. Seed 830227640 looks like [the known late receive from any peer](bugs/unread_message_delays_error.md). In 830077701, 830540630 and 830562447 a peer was given up amid 15 to 30% loss and two pauses of under 5 s, 2 s apart. In 830938097 one was given up amid 30% loss, a one-way cut and a pause. In 830874176 a write waited for 12.3 s in a black hole that began with its target's pause. None is traced, and all but 830562447 fail on accb68d2 too.
 
 **The trial `storm` then failed once in CI,** on the same code and seed 1, which has 1% loss. 117 accesses between healthy peers stood still, those printed for 7 to 16 s. Their data all went to the machine that uses `direct`, so its shared pacer is the first suspect.
-The record was not kept, and the cause is not traced. Seven runs side by side did not show it, and nor did seven without the last four changes to congestion control, so nothing speaks for taking those back. It has no expected failure.
+The record was not kept, and the cause is not traced. Seven runs side by side did not show it, and nor did seven without the last four changes to congestion control, so nothing speaks for taking those back. [Two causes have since been found](standstills.md).
 
 Version 0.5 is not released, because P4 is still missed and `survive` can still give other weights.
 

@@ -260,3 +260,8 @@ Leaving a waiting job one by one lost data, and is gone. `ARankWithNoticeLeavesA
 A reviewer who did not write these found that they **demand less** of an endless wait, as its rule now does, and more of the job's data.
 
 The trial `notices` follows that rule too, and so **demands less**, as a reviewer who did not write it agrees. Where the wait is endless, the first machine is now always back within 20 s, and the others must leave then. Its judge, its 45 s and its seeds with a finite wait are unchanged.
+The trial `notices` follows that rule too, and so **demands less** (unreviewed). Where the wait is endless, the first machine is now always back within 20 s, and the others must leave then. Its judge, its 45 s and its seeds with a finite wait are unchanged.
+
+## A crowded detour (unreviewed)
+
+The run that `crowded_detour_gives_up_live_peers` expected to fail now passes, and has moved to `crowded_detour_carries_sessions`, which also has three seeds that used to fail. The expected failure is now seed 6 of the same run.

@@ -25,4 +25,15 @@ Real processes show it too: twelve endpoints on each of four machines fail at 8 
 
 The machine link and the pacer moved it again. No seed of four fails at 5 Mbit/s, but each has 188 to 262 failures at 3 Mbit/s. With 64 KiB and `--cut-pairs 40` at 20 Mbit/s, two seeds of four have 768 and 1,280.
 
-**Test.** The scenario `crowded_detour_gives_up_live_peers`, an expected failure at 3 Mbit/s. `crowded_detour_carries_sessions` holds 5.
+Of 37 seeds that have a detour, 7 still failed at 5 Mbit/s. A census showed a host that asked for 5,000 probes and 450 trials a second, on a link that carried 1,100 with a round trip of 0.6 s.
+Guesses were paced by the waits of recent arrivals, but a host that is cut off has none. Steps are now also spaced by the excess of the smoothed round trip, which stands still in a silence.
+
+| what is spaced | failures in those 37 seeds | |
+|---|---|---|
+| every step of every search | 0 | Searches for dead peers then starve the one for a live peer. |
+| races and probes | 1 | |
+| **those, and the machine's guesses** | 0 | One cut takes 5 s, and took 15. |
+
+At 3 Mbit/s most seeds now pass. Those fail that take about twice as long at 5.
+
+**Test.** The scenario `crowded_detour_gives_up_live_peers`, an expected failure on such a seed at 3 Mbit/s. `crowded_detour_carries_sessions` holds 5, and 3 on the first seed.
