@@ -30,15 +30,6 @@ std::size_t checked_depth(std::size_t depth) {
   throw Error(Errc::bad_setting, fmt::format("SENNIT_DIRECT_RING must be {} or more", Adapter::kSmallestRing));
 }
 
-/// Takes a lock that the device's thread also uses, and sets `wanted` meanwhile. The device would otherwise retake it
-/// again and again while the host is still waking.
-std::unique_lock<std::mutex> lock_first(std::mutex& lock, std::atomic<bool>& wanted) {
-  wanted = true;
-  std::unique_lock held(lock);
-  wanted = false;
-  return held;
-}
-
 }  // namespace
 
 Adapter::Adapter(const Settings& settings)
@@ -52,15 +43,25 @@ Adapter::~Adapter() {
   doorbell_.raise();
 }
 
+// The device would otherwise retake the lock again and again while the host is still waking. It sleeps at the gate,
+// since a yield can last seconds on a crowded core.
+std::unique_lock<std::mutex> Adapter::lock_keys_for_host() {
+  const std::lock_guard shut(gate_);
+  host_wants_keys_ = true;
+  std::unique_lock held(keys_lock_);
+  host_wants_keys_ = false;
+  return held;
+}
+
 std::optional<MemoryKey> Adapter::register_memory(ConstBytes range) {
   const Time done = now() + kRegistrationCost + kCostPerPage * (range.size() / kPageBytes);
   while (now() < done) continue;
-  const auto held = lock_first(keys_lock_, host_wants_keys_);
+  const auto held = lock_keys_for_host();
   return keys_.add(range);
 }
 
 void Adapter::deregister_memory(MemoryKey key) {
-  const auto held = lock_first(keys_lock_, host_wants_keys_);
+  const auto held = lock_keys_for_host();
   keys_.remove(key);
 }
 
@@ -88,7 +89,7 @@ void Adapter::run_device() {
 }
 
 bool Adapter::work() {
-  while (host_wants_keys_) std::this_thread::yield();
+  if (host_wants_keys_) gate_.lock(), gate_.unlock();
   const std::lock_guard held(keys_lock_);
   const bool sent = sends_.run();
   if (sent) interrupt_.raise();

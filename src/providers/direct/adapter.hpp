@@ -49,6 +49,7 @@ class Adapter {
   int interrupt_descriptor() const { return interrupt_.descriptor(); }
 
  private:
+  std::unique_lock<std::mutex> lock_keys_for_host();
   void run_device();
   bool work();
   bool spin_for_work();
@@ -61,6 +62,7 @@ class Adapter {
   ReceiveEngine receives_;
   SignalLine doorbell_, interrupt_;
   std::atomic<bool> host_wants_keys_ = false;
+  std::mutex gate_;  ///< Held by the host while `host_wants_keys_` is set.
   std::atomic<bool> stopping_ = false;
   /// The thread that plays the device. It is the last member, so that it is joined before the others are destroyed.
   std::jthread device_;
