@@ -29,16 +29,18 @@ It needed three fixes, refused loops whose draws vary, and [missed all that foll
 | Take back the seed of every loader. | It changes the numbers of correct programs. |
 | Give a resumed loader the generators of its epoch's start, so that `shuffle=True` is exact. | After a commit at an epoch's last batch, one program enters that epoch again and another the next. Both look alike when the loader starts. |
 | Intercept each draw. | torch's compiler and TorchScript know `torch.randn` by its identity, a mode turns off the transformer's fast path, and `from random import random` escapes. |
-| Compare amounts for what follows a commit too. | It refuses a correct loop that begins with `random.sample` and ends with a call of a logger. |
+| Compare amounts for all that follows a commit. | It refuses a correct loop that begins with `random.sample` and ends with a call of a logger. So amounts decide only on calls of unknown code. |
 | **Give each commit a route, take back what cannot matter, and blame only what is certain or named.** | Chosen. |
 | **Let survivors compare their second try at a step with their first.** | Chosen as the net below that. It cannot repair, since the lost rank's first try has gone with it. |
 
-The result is longer than what it replaces, and still reads the source. It is not complete, and [cannot be without refusing correct programs](bugs/survive_misses_unnamed_draw.md).
+The result is longer than what it replaces, and still reads the source. Without tracing, nothing shows where a `for` loop comes round, so [it can err either way](../docs/internals/training.md#what-is-not-seen) there.
+To commit or refuse the variables outside `State` that `train` reaches was rejected: meters, logs and the dice of a test of faults change in the same way.
 
-`every_place.py` puts 13 statements at each of 32 places in 12 loops, and fails at every step. Its oracle is a plain return to the last commit: a program that is exact under that must keep its numbers, and must not be refused. It showed these wrong guesses:
+`every_place.py` puts 15 statements at each of 32 places in 12 loops, and fails at every step. Its oracle is a plain return to the last commit: a program that is exact under that must keep its numbers, and must not be refused. It showed these wrong guesses:
 
 - To take back a loader's seed at every start of an epoch changed the numbers of correct programs. It is now taken back only while the loop's counters are as they were committed.
 - A change that both tries have made was thought harmless. A decay at the start of an epoch is made once by one, and twice by the other.
+- The second try was thought to see most failures. It saw none that a barrier or the broadcast of buffers reported, so the test now runs without it.
 - A commit before the line that counts the epoch leaves nothing out. It repeats the whole round.
 
 ## Commits of only some ranks

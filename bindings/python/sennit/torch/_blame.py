@@ -11,18 +11,12 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
-from torch.nn.modules.dropout import _DropoutNd
-from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from ._hook_variables import is_of_a_library
-from ._kinds import GENERATOR_CLASSES
 from ._source import LOOPS, Place, blocks_around, function_of, header_of, statements_between
 
 _HARMLESS = {"commit", "restore", "backward", "zero_grad", "train", "eval", "item", "print", "range", "len"}
-_DRAWS = "rand", "randn", "randint", "randperm", "rand_like", "randn_like", "normal", "bernoulli", "multinomial"
-_DRAWS_IN_PLACE = "normal_", "uniform_", "bernoulli_", "random_"
-_SETTERS = {"set_rng_state", "set_state", "setstate"}
-_UPDATES = "add_", "sub_", "mul_", "div_", "lerp_", "clamp_", "copy_", "load_state_dict", "update_parameters"
+_SIGHTINGS = {"set_rng_state", "set_state", "setstate", "no_grad"}
 
 
 def name_of(call: Any) -> str:
@@ -57,17 +51,21 @@ def suspects_between(start: Place, end: Place) -> dict[Place, Any]:
 
 
 def is_renewed_in_loop(statements: Iterable[Any], commit: Place) -> bool:
-    """Whether the loop around the commit does as one of these does, for a later round: under a condition, or last."""
+    """Whether the loop around the commit does as one of these does, and may use that in a later round."""
 
     def effects(nodes: Iterable[Any]) -> set[str]:
-        plain = [node for node in nodes if isinstance(node, (ast.Assign, ast.Expr))]
+        plain = [node for node in nodes if isinstance(node, (ast.Assign, ast.AugAssign, ast.Expr))]
         names = (each for node in plain for each in ast.walk(node) if isinstance(each, ast.Name))
         return {each.id for each in names if isinstance(each.ctx, ast.Store)} | set(map(ast.dump, plain))
 
+    prepared = effects(statements)
     for loop in (each.node for each in blocks_around(commit) if each.is_loop):
-        later = loop.body[-1], *(each for each in ast.walk(loop) if isinstance(each, (ast.If, ast.ExceptHandler)))
-        if effects(each for node in later if type(node) not in LOOPS for each in ast.walk(node)) & effects(statements):
-            return True
+        read: set[str] = set()
+        for node in (each for each in loop.body if type(each) not in LOOPS):
+            read |= {each.id for each in ast.walk(node) if type(each) is ast.Name and type(each.ctx) is ast.Load}
+            renewed = effects(ast.walk(node)) & prepared
+            if renewed & read if isinstance(node, ast.Assign) else renewed:
+                return True
     return False
 
 
@@ -84,9 +82,9 @@ def names_in(frame: types.FrameType) -> dict[str, Any]:
     return names
 
 
-def _value_of(node: Any, names: dict[str, Any]) -> Any:
+def value_of(node: Any, names: dict[str, Any]) -> Any:
     if isinstance(node, ast.Attribute):
-        owner = _value_of(node.value, names)
+        owner = value_of(node.value, names)
         modules = owner._modules if isinstance(owner, torch.nn.Module) else {}
         return inspect.getattr_static(owner, node.attr, modules.get(node.attr))
     return names.get(node.id) if isinstance(node, ast.Name) else None
@@ -101,59 +99,31 @@ def _names_of(function: Any, arguments: list[Any]) -> dict[str, Any]:
     return names | dict(zip(code.co_varnames[: code.co_argcount], arguments))
 
 
-def _called_by(part: Any, names: dict[str, Any]) -> tuple[types.CodeType, dict[str, Any]] | None:
+def called_by(part: Any, names: dict[str, Any]) -> tuple[types.CodeType, dict[str, Any]] | None:
     """The program's own function or suspended generator that this part of a statement runs, with its variables."""
-    if inspect.isgenerator(value := _value_of(part, names)) and value.gi_frame:
+    if inspect.isgenerator(value := value_of(part, names)) and value.gi_frame:
         return value.gi_code, names_in(value.gi_frame)
-    if not isinstance(part, ast.Call) or (callee := _value_of(part.func, names)) is None:
+    if not isinstance(part, ast.Call) or (callee := value_of(part.func, names)) is None:
         return None
-    owner, arguments = _value_of(getattr(part.func, "value", None), names), [_value_of(e, names) for e in part.args]
+    owner, arguments = value_of(getattr(part.func, "value", None), names), [value_of(e, names) for e in part.args]
     if isinstance(callee, functools.partial):
         callee, arguments = callee.func, [*callee.args, *arguments]
     if inspect.ismethod(callee):
         owner, callee = callee.__self__, callee.__func__
     elif not inspect.isroutine(callee):
         owner, callee = callee, inspect.getattr_static(type(callee), "__call__", None)
-    if not (inspect.isroutine(callee) and inspect.isfunction(callee := inspect.unwrap(callee))) or is_of_a_library(
-        callee
-    ):
+    callee = inspect.unwrap(callee) if inspect.isroutine(callee) else None
+    if not inspect.isfunction(callee) or is_of_a_library(callee):
         return None
     return callee.__code__, _names_of(callee, [owner] * (callee.__code__.co_varnames[:1] == ("self",)) + arguments)
 
 
 def parts_run_by(statement: Any, names: dict[str, Any], seen: set[int]) -> Iterator[tuple[Any, dict[str, Any]]]:
     """Its own, and those of the program's functions that it calls, each with the variables there. `seen` are the
-    checksums of functions that are not to be read. Nor is one that puts a generator back."""
+    checksums of functions that are not to be read. Nor is one in which `train` would have been seen."""
     for part in header_of(statement):
         yield part, names
-        if (called := _called_by(part, names)) and (function := function_of(called[0])).checksum not in seen:
+        if (called := called_by(part, names)) and (function := function_of(called[0])).checksum not in seen:
             seen.add(function.checksum)
-            for each in () if _SETTERS & {*called[0].co_names} else _unforked(function.statements.values()):
+            for each in () if _SIGHTINGS & {*called[0].co_names} else _unforked(function.statements.values()):
                 yield from parts_run_by(each, called[1], seen)
-
-
-def plainly_changes(part: Any, names: dict[str, Any], target: Any, knows_modes: bool) -> bool:
-    """Whether this part of a statement names a change of the target, or for a tensor, of any. It `knows_modes` if
-    modules were then in the modes in which they are now."""
-    if isinstance(part, ast.AugAssign) and isinstance(target, (torch.Tensor, torch.optim.Optimizer)):
-        return ast.unparse(part.target).endswith(".data" if isinstance(target, torch.Tensor) else "['lr']")
-    if not isinstance(part, ast.Call):
-        return False
-    name, callee = name_of(part), _value_of(part.func, names)
-    owners = (
-        _value_of(getattr(part.func, "value", None), names),
-        inspect.isroutine(callee) and getattr(callee, "__self__", False),
-    )
-    is_its_method = any(each is target for each in owners)
-    if isinstance(target, torch.Tensor):
-        return name in _UPDATES
-    if not isinstance(target, GENERATOR_CLASSES):
-        return is_its_method and name == "step" and (not part.args or isinstance(target, ReduceLROnPlateau))
-    if any(callee is getattr(torch, each) for each in _DRAWS) or name in _DRAWS_IN_PLACE:
-        given = (_value_of(each.value, names) for each in part.keywords if each.arg in ("generator", None))
-        return next(given, torch.default_generator) is target
-    if isinstance(owners[0], torch.distributions.Distribution):
-        return name.endswith("sample") and target is torch.default_generator
-    if isinstance(callee, torch.nn.Module) and knows_modes and target is torch.default_generator:
-        return any(isinstance(each, _DropoutNd) and each.training and each.p for each in callee.modules())
-    return is_its_method and "seed" not in name and "state" not in name

@@ -81,8 +81,7 @@ class Commits:
             self.way_back.resume(restored, restored.part >= 0, is_same_job)
         if restored.version != _FIRST_VERSION:
             self._resumed, self._uncommitted_steps = restored, None
-            if is_same_job:  # Otherwise `train` may mean to change a model.
-                self.way_back.reload = functools.partial(self._reload_models, restored)
+            self.way_back.reload = functools.partial(self._reload_models, restored)
         return True
 
     def save(self, wait: bool = True) -> None:
@@ -90,6 +89,7 @@ class Commits:
         together = self._inventories.values()
         documents = {name: each.pack(storages, wrappers, together) for name, each in self._inventories.items()}
         documents |= {"hooks": self._hooks.record(), **self.way_back.record()}
+        self.way_back.watched.follow(self._inventories["state"].successors)
         self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         (self._checkpoint.save if wait else self._checkpoint.begin_save)(**documents, **storages.buffers())
 
@@ -97,14 +97,14 @@ class Commits:
         self._resumed, self._may_restore = None, False
         self.way_back.prepare_commit()
         self._lost_state.check()
-        self.vote(commits=True)
+        self.vote(commits=True, wait=wait)
         with self._resizing.if_due() if self._resizing else contextlib.nullcontext(False) as resizes:
             self.save(wait or resizes)
         self._uncommitted_steps = None
 
-    def vote(self, commits: bool) -> None:
+    def vote(self, commits: bool, wait: bool = True) -> None:
         if self._roll_call:
-            self._roll_call.answer(commits, self.way_back.judge.refusal)
+            self._roll_call.answer(commits, wait, self.way_back.judge.refusal)
         elif self.way_back.judge.refusal:
             raise RuntimeError(self.way_back.judge.refusal)
 

@@ -10,7 +10,8 @@ import torch
 
 from ._kinds import GENERATOR
 
-_TORCH_SEED = slice(0, 8)  # Bytes of the state of torch's generator.
+_TWISTER_WORDS = 624
+_TORCH_SEED, _TORCH_POSITION = slice(0, 8), slice(16, 24)  # Bytes of the state of torch's generator.
 
 
 def global_generators() -> tuple[Any, ...]:
@@ -32,3 +33,17 @@ def differ(one: Any, other: Any) -> bool:
 def has_new_seed(before: Any, after: Any) -> bool:
     """Only torch's generators remember their seeds."""
     return after[0] == "torch" and differ(before[1][_TORCH_SEED], after[1][_TORCH_SEED])
+
+
+def amount_between(before: Any, after: Any) -> object:
+    """How far a generator has moved between two unequal states. What cannot be told equals nothing else."""
+
+    def position(family: str, state: Any) -> int:
+        if family == "torch":
+            return int(state[_TORCH_POSITION].view(np.int64)[0])
+        return int(state[1][-1] if family == "python" else state["state"]["pos"])
+
+    try:
+        return (position(*after) - position(*before)) % _TWISTER_WORDS or _TWISTER_WORDS
+    except KeyError:
+        return object()

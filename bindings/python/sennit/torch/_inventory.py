@@ -39,6 +39,7 @@ class Inventory:
         self.root, self._beside = root, beside
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
+        self.successors: dict[str, Any] = {}  # Likewise, what had taken their places at the last `pack`.
         found = [each for each in self._walk(None) if _is_original(each)]
         self._paths = {id(each.value): each.path for each in found}
         for each in found:
@@ -57,6 +58,8 @@ class Inventory:
         found = self._walk(extra)
         _require_schedulers(found, [each for other in others for each in other._originals.values()])
         paths = self._paths_for(found)
+        later = (each.value for each in found if id(each.value) in paths and id(each.value) not in self._paths)
+        self.successors = {paths[id(each)]: each for each in later}
         listed = [each for each in found if self._is_listed(each, paths)]
         entries = tuple(self._entry_of(each, paths, storages) for each in listed)
         apart = {id(each.value): number for number, each in enumerate(listed)}

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import ast
+import functools
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from ._blame import names_in, parts_run_by, plainly_changes, suspects_between
+from ._blame import names_in, parts_run_by, suspects_between
+from ._effects import may_change, plainly_changes
 from ._route import Reads, Route
 from ._source import Place, describe, place_of, statements_between
 from ._trail import Change, Watched
@@ -36,56 +38,80 @@ other weights than a run without one. {REMEDY_AFTER}"""
 
 
 class Judge:
-    """A statement is blamed only if no harmless one can have made the change, or if it plainly makes one."""
+    """A statement is blamed if no harmless one can have made the change, or if it plainly makes one. One that calls
+    unknown code stays in doubt."""
 
     def __init__(self, watched: Watched, state: dict[str, Any], frames: Callable[[], list[types.FrameType]]) -> None:
         self._watched, self._state, self._frames = watched, state, frames
-        self._plain: dict[tuple[Change, Place], bool] = {}  # What `plainly_changes` has said.
+        self._found: dict[tuple[str, Change], set[Place]] = {}
+        self._doubts: dict[tuple[str, Place], str] = {}  # By a generator, and the place before which it has moved.
         self._left_out: dict[Route, set[str]] = {}
         self.restored_at: Place = ()  # Where `state.restore()` has undone all that came before.
         self.spoilt: dict[str, str] = {}  # The generators that a failure would move, and the refusal if training draws.
         self.refusal: str | None = None
 
     def refuse(self, refusal: str | None) -> None:
-        self.refusal = self.refusal or refusal
+        self.refusal = self.refusal or refusal or None
 
     def note_repeat(self, path: str, place: Place) -> None:
         self.spoilt[path] = _REPEATED.format(self._watched.name_of(path), f"before {describe(place)}")
         self.refuse(None if path in self._watched.generators else self.spoilt[path])
 
+    def refuse_left_out(self, what: str, place: Place) -> None:
+        self.refuse(_LEFT_OUT.format(what, f"at {describe(place)}"))
+
     def judge(self, change: Change, reads: Reads, route: Route, last: Route) -> None:
         """The change lies between the commits of these two routes."""
         if not route.commit and change.path in self._watched.generators and (change.is_seed or not change.start):
             return self.note_repeat(change.path, change.end)  # Without source, this may lie before the loop.
-        suspects, faults = suspects_between(change.start, change.end), {}
-        for place in suspects:
+        suspects, faults = suspects_between(change.start, change.end), self._faults(change, reads, route, last)
+        is_plain = functools.partial(plainly_changes, knows_modes=change.start == last.commit == route.commit)
+        plain = self._those_that("plainly", is_plain, change) if faults else set()
+        blamed = plain & faults.keys() or (set(faults) if len(faults) == len(suspects) else set())
+        # An outer loop's statements are on the way only if it has come round too, which is not known.
+        sure = {each for each in faults if change.start < change.end or last.commit < each < last.round_end}
+        possible = self._those_that("possibly", may_change, change) if sure and not blamed else set()
+        place = min(blamed or possible & sure, default=())
+        refusal = (
+            faults[place].format(self._watched.name_of(change.path), f"at or after {describe(place)}") if place else ""
+        )
+        is_repeated = faults.get(place) is _REPEATED
+        if change.path not in self._watched.generators:
+            if not (plain | possible) - faults.keys() and (plain or not is_repeated):  # A rate may well be set again.
+                self.refuse(refusal)
+        elif blamed:
+            self.spoilt[change.path] = self._doubts[change.path, change.end] = refusal
+            # The program may keep what it draws before a loop, and it seeds after a commit for the next step.
+            self.refuse(refusal if is_repeated != change.is_seed or plain - faults.keys() else None)
+        elif refusal:
+            self._doubts[change.path, change.end] = refusal.replace("changes", "seems to change", 1)
+        elif not change.is_seed:
+            self.refuse(self.spoilt.get(change.path))
+
+    def settle_doubts(self, amounts: dict[tuple[str, Place], set[object]]) -> None:
+        """A suspect is cleared if as much is drawn without it. If something is drawn either way, the step draws."""
+        for (path, place), refusal in self._doubts.items():
+            if len(drawn := amounts.get((path, place), ())) > 1:
+                self.spoilt[path] = refusal
+                self.refuse(refusal if all(drawn) else None)
+
+    def _faults(self, change: Change, reads: Reads, route: Route, last: Route) -> dict[Place, str]:
+        faults = {}
+        for place in suspects_between(change.start, change.end):
+            is_loaders = change.is_in_fetch and place[: len(route.rejoins)] == route.rejoins
             enters_loop = change.start < place == change.end == route.rejoins
-            if place < route.rejoins or enters_loop or (place < route.drops and not change.is_in_fetch):
+            if place < route.rejoins or enters_loop or (place < route.drops and not is_loaders):
                 is_undone = place <= self.restored_at and change.end[: len(place)] != place
+                is_undone |= place < route.entrance and reads.sees(route) and self._is_reloaded(change)
                 if not (is_undone or reads.may_pass_by(place, route, self._state)):
                     faults[place] = _REPEATED
             elif change.is_early and last.leaves_out(place) and (place < last.round_end or not reads.is_guarded(place)):
                 faults[place] = _LEFT_OUT
-        knows_modes = change.start == last.commit == route.commit
-        plain = [each for each in suspects if faults and self._is_plain(change, each, suspects[each], knows_modes)]
-        blamed = [each for each in plain if each in faults] or (list(faults) if len(faults) == len(suspects) else [])
-        if change.path not in self._watched.generators and set(plain) - faults.keys():
-            return
-        is_draw = change.path in self._watched.generators and not change.is_seed
-        if blamed:
-            where = f"{'at' if plain or len(blamed) == 1 else 'at or after'} {describe(place := min(blamed))}"
-            refusal, is_repeated = (
-                faults[place].format(self._watched.name_of(change.path), where),
-                faults[place] is _REPEATED,
-            )
-            if change.path in self._watched.generators:
-                self.spoilt[change.path] = refusal
-                # The program may keep what it draws before a loop, and it seeds after a commit for the next step.
-                self.refuse(refusal if is_repeated == is_draw else None)
-            elif plain or not is_repeated:  # To set a learning rate again does no harm.
-                self.refuse(refusal)
-        if is_draw and (not faults or set(plain) - faults.keys()):
-            self.refuse(self.spoilt.get(change.path))
+        return faults
+
+    def _is_reloaded(self, change: Change) -> bool:
+        """Not a new optimizer, which the program may also know by another name."""
+        return change.path not in self._watched.generators and change.start != change.end
 
     def attributes_left_out(self, route: Route) -> set[str]:
         """Those that the statements name which this commit's route leaves out."""
@@ -97,11 +123,16 @@ class Judge:
             self._left_out[route] = {each.attr for each in parts if isinstance(each, ast.Attribute)}
         return self._left_out[route]
 
-    def _is_plain(self, change: Change, place: Place, statement: Any, knows_modes: bool) -> bool:
-        if (change, place) not in self._plain:
-            parts, target = self._parts(place, statement, change.start + change.end), self._watched.at(change.path)
-            self._plain[change, place] = any(plainly_changes(*each, target, knows_modes) for each in parts)
-        return self._plain[change, place]
+    def _those_that(self, how: str, changes: Callable[..., bool], change: Change) -> set[Place]:
+        if (how, change) not in self._found:
+            suspects, target = suspects_between(change.start, change.end).items(), self._watched.at(change.path)
+            parts = (
+                (place, each)
+                for place, node in suspects
+                for each in self._parts(place, node, change.start + change.end)
+            )
+            self._found[how, change] = {place for place, each in parts if changes(*each, target)}
+        return self._found[how, change]
 
     def _parts(self, place: Place, statement: Any, known: Place) -> Iterator[tuple[Any, dict[str, Any]]]:
         here, depth = place_of(frames := self._frames()), len(place) - 1

@@ -65,7 +65,7 @@ class Preparations:
 
     def settle(self, route: Route) -> None:
         """Takes the changes off the trail that do no harm to a call that goes on from this commit."""
-        is_seen = route.entrance in self._trail.reads.values or route.entrance == route.commit
+        is_seen = self._trail.reads.sees(route)
         for change in [each for each in self._trail.changes if is_seen and each.start < route.entrance >= each.end]:
             is_kept = not is_renewed_in_loop(suspects_between(change.start, change.end).values(), route.commit)
             if self._arrivals and (path := change.path) in self._watched.generators and is_kept:

@@ -19,30 +19,39 @@ condition that differs between ranks, such as `if rank == 0` or a clock's time""
 class RollCall:
     def __init__(self, joined: JoinedJob):
         self._joined = joined
-        self.has_refused = False
+        self.refusal: str | None = None  # It stands even if the program catches it.
 
-    def answer(self, commits: bool, refusal: str | None) -> None:
+    def answer(self, commits: bool, wait: bool, refusal: str | None) -> None:
         """Every rank calls this before each commit, and when `train` has returned. All of them raise any one's
         `refusal`, since they would outlive that rank and go on."""
-        job = self._joined.job
-        ranks = np.array([job.rank if each else -1 for each in (commits, not commits, refusal)], np.int64)
+        self.refusal = self.refusal or self._vote(commits, wait, refusal)
+        if self.refusal:
+            raise RuntimeError(self.refusal)
+
+    def _vote(self, commits: bool, wait: bool, refusal: str | None) -> str | None:
+        job, votes = self._joined.job, (commits, not commits, wait, not wait, refusal)
+        ranks = np.array([job.rank if each else -1 for each in votes], np.int64)
         request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS
         while True:
             try:
-                committing, returned, refusing = request.wait(seconds)
+                committing, returned, waiting, hurrying, refusing = request.wait(seconds)
                 break
             except TimedOut:
                 seconds = min(2 * seconds, _LONGEST_GAP_SECONDS)
             # If any rank of a group has gone on, then so has the one after some rank that waits here.
-            for group in list(self._joined.groups) if commits else ():
+            for group in list(self._joined.groups):
                 if (ahead := group._channel.next_rank_if_ahead()) is not None:
-                    what = f"rank {job.rank} commits where rank {ahead} has gone on to its next collective"
-                    raise RuntimeError(_UNEVEN.format(what))
+                    own = "commits" if commits else "has left `train`"
+                    return _UNEVEN.format(
+                        f"rank {job.rank} {own} where rank {ahead} has gone on to its next collective"
+                    )
         if refusing >= 0:
-            self.has_refused = True
             with contextlib.suppress(PeerFailed):
                 refusal = broadcast_value(job, refusal, int(refusing))
                 job.world.barrier()
-            raise RuntimeError(refusal or f"rank {refusing} could not go on from this commit after a failure")
+            return refusal or f"rank {refusing} could not go on from this commit after a failure"
         if min(committing, returned) >= 0:
-            raise RuntimeError(_UNEVEN.format(f"rank {committing} commits where rank {returned} has left `train`"))
+            return _UNEVEN.format(f"rank {committing} commits where rank {returned} has left `train`")
+        if min(waiting, hurrying) >= 0:
+            return _UNEVEN.format(f"rank {hurrying} gives `wait=False` where rank {waiting} does not")
+        return None

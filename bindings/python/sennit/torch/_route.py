@@ -50,8 +50,8 @@ def route_to(commit: Place, training: Place, reads: Reads, moved: Container[str]
     entrance = loops[-1].header if loops else commit
     shared = [each for each in blocks if each.has(training)] if training < commit else []
     loop = next((each for each in shared if each.is_loop), None)
-    if loop is None or _assigns(commit, end := shared[0].end, counters):  # So this round is repeated.
-        return Route(entrance, commit, commit, commit, commit)
+    if loop is None or _assigns(commit, end := shared[0].end, counters | reads.counters_of(training)):
+        return Route(entrance, commit, commit, commit, commit)  # This round is repeated.
     is_in_step = len(counters) == 1 or blocks[0] == loop  # Otherwise they may be set only for each commit.
     if counters and all(each in moved for each in counters) and is_in_step and shared[0] == loop:
         outer_end = end if _assigns(commit, loops[-1].end, counters) else loops[-1].end
@@ -64,6 +64,15 @@ def _assigns(start: Place, end: Place, attributes: frozenset[str]) -> bool:
     nodes = (node for place, node in statements_between(start, end).items() if start < place < end)
     parts = (each for node in nodes for each in header_of(node) if isinstance(each, ast.Attribute))
     return any(each.attr in attributes and isinstance(each.ctx, ast.Store) for each in parts)
+
+
+def uncounted_by(route: Route) -> str | None:
+    """The attribute, if the commit follows the training in a round of `for state.epoch in range(state.epoch, n)`."""
+    for block in (each for each in blocks_around(route.commit) if each.header == route.rejoins != route.commit):
+        match block.node:
+            case ast.For(target=ast.Attribute(attr=name), iter=ast.Call(args=[ast.Attribute(attr=first), _])):
+                return name if name == first and not _assigns(block.header, route.commit, frozenset([name])) else None
+    return None
 
 
 def _drops(loop: Block, training: Place, reads: Reads) -> Place:
@@ -110,6 +119,10 @@ class Reads:
     def copy(self) -> Reads:
         (other := copy.copy(self)).values = dict(self.values)
         return other
+
+    def sees(self, route: Route) -> bool:
+        """Whether `train` is seen just at its entrance."""
+        return route.entrance in self.values or route.entrance == route.commit
 
     def counters_of(self, commit: Place) -> frozenset[str]:
         """The integers that steer the loops around that place."""

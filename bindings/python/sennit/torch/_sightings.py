@@ -44,7 +44,12 @@ class Sightings:
             (DataLoader, "__iter__", self._way_back.start_loader),
             (_BaseDataLoaderIter, "__next__", self._way_back.fetch),
             (torch.Tensor, "backward", self._backward),
-            (torch.optim.Optimizer, "zero_grad", self._pass),
+            (
+                torch.optim.Optimizer,
+                "zero_grad",
+                clear := functools.partial(self._pass, then=self._way_back.note_clearing),
+            ),
+            (torch.nn.Module, "zero_grad", clear),
             (torch.nn.Module, "train", self._pass),
             (torch.no_grad, "__exit__", self._pass),
             (torch.distributed, "barrier", self._way_back.wait),

@@ -62,7 +62,7 @@ class State:
     def __setattr__(self, name: str, value: Any) -> None:
         if name != "_commits" and self._commits is not None:
             if not is_compiling():
-                self._commits.way_back.note_use(name)
+                self._commits.way_back.note_use(name, value)
             if name == "step" and value != super().__getattribute__("step"):
                 self._commits.count_step()
         object.__setattr__(self, name, value)

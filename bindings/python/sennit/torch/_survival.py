@@ -127,7 +127,7 @@ def survive(
             # An error that has passed through a future or through autograd has lost its type.
             recovers = isinstance(error, PeerFailed) or (isinstance(error, Exception) and joined.has_lost_a_rank())
             joined.revoke()  # To the others, any way of leaving is a failure that they outlive.
-            if not recovers or roll_call.has_refused:
+            if not recovers or roll_call.refusal:
                 raise
         finally:
             state._commits = None

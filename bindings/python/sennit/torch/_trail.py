@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from ._generators import differ, global_generators, has_new_seed
+from ._generators import amount_between, differ, global_generators, has_new_seed
 from ._inventory import Inventory
 from ._kinds import DENSE, GENERATOR, GENERATOR_CLASSES, SCHEDULER
 from ._route import Reads
@@ -16,6 +16,7 @@ from ._source import Place
 _SCHEDULERS = SCHEDULER, torch.optim.lr_scheduler.ReduceLROnPlateau
 _WITH_MODES = torch.nn.modules.dropout._DropoutNd, torch.nn.modules.batchnorm._BatchNorm
 SET_MODES, SET_GRADIENTS = {"train", "eval", "training"}, {"zero_grad", "grad", "requires_grad", "requires_grad_"}
+SET_RATES = "param_groups"
 _SAMPLES = 64  # Of each tensor's elements. Reading them all would cost as much as a commit's copy.
 
 
@@ -46,6 +47,10 @@ class Watched:
         self._optimizers |= inventory.originals(torch.optim.Optimizer)
         self._modules |= inventory.originals(*_WITH_MODES)
 
+    def follow(self, successors: dict[str, Any]) -> None:
+        for objects in self.schedulers, self._optimizers:
+            objects.update((path, each) for path, each in successors.items() if path in objects)
+
     def states(self) -> dict[str, Any]:
         """What is cheap enough to read wherever `train` is seen."""
         states = {path: GENERATOR.read(each) for path, each in self.generators.items()}
@@ -65,15 +70,19 @@ class Watched:
             marks |= {f"{path}.grad": sample_of(each.grad), f"{path}.requires_grad": repr(each.requires_grad)}
         return marks
 
-    def keep_settings(self, left_out: Container[str]) -> Callable[[], None]:
-        """Returns what puts modes and gradients back as they are now. Preparations may stand in for what follows the
-        commit, so that leaves those alone for which the code there names an attribute."""
+    def keep_settings(self, left_out: Container[str], with_rates: bool) -> Callable[[], None]:
+        """Returns what puts modes, gradients and rates back as they are now. Preparations may stand in for what
+        follows the commit, so that leaves those alone for which the code there names an attribute."""
         sets_modes, sets_gradients = (any(name in left_out for name in each) for each in (SET_MODES, SET_GRADIENTS))
         modes = [(each, each.training) for each in self._modules.values() if not sets_modes]
         plain = (each for each in self.tensors.values() if type(each.data) is torch.Tensor and not sets_gradients)
         kept = [(each, each.requires_grad, None if each.grad is None else each.grad.clone()) for each in plain]
+        groups = (group for each in self._optimizers.values() for group in each.param_groups if with_rates)
+        rates = [(each, each["lr"]) for each in groups if "lr" in each and SET_RATES not in left_out]
 
         def put_back() -> None:
+            for group, rate in rates:
+                group["lr"] = rate
             for module, mode in modes:
                 module.training = mode
             for tensor, learns, gradient in kept:
@@ -88,8 +97,9 @@ class Watched:
     def at(self, path: str) -> Any:
         return {**self.generators, **self.schedulers, **self.tensors, **self._optimizers}[path]
 
-    def path_of(self, generator: Any) -> str:
-        return next(path for path, each in self.generators.items() if each is generator)
+    def path_of(self, value: Any) -> str:
+        """That of a generator or an optimizer, or else nothing."""
+        return next((path for path, each in (self.generators | self._optimizers).items() if each is value), "")
 
     def name_of(self, path: str) -> str:
         owners = dict(zip(map(self.path_of, global_generators()), ("torch's", "Python's", "NumPy's")))
@@ -115,6 +125,9 @@ class Trail:
         self.committed: dict[str, Any] = {}  # As they were at the last commit.
         self.reads = Reads()
         self.changes: dict[Change, Reads] = {}  # Each with what had been read by then.
+        self.amounts: dict[
+            tuple[str, Place], set[object]
+        ] = {}  # Up to two that each generator has given before a place.
         self.has_trained = self.is_fetching = False
         self.has_loaders_seed = False  # Whether a loader has drawn one from torch's global generator.
         self._saved: dict[
@@ -132,6 +145,9 @@ class Trail:
         for path in sorted(changed):
             if (is_seed := has_new_seed(before[path], self.states[path])) or not self.is_seeded(path):
                 self.add(path, self.place, place, is_seed)
+        for path in self._watched.generators.keys() & before.keys() if place != self.place else ():
+            if len(amounts := self.amounts.setdefault((path, place), set())) < 2:
+                amounts.add(amount_between(before[path], self.states[path]) if path in changed else 0)
         self.place = place
         return changed
 

@@ -19,17 +19,22 @@ from ._kinds import LEAVES
 from ._lost_state import random_sampler_of
 from ._own_samplers import OwnSamplers
 from ._preparations import Preparations
-from ._route import Route, route_to
+from ._route import Route, route_to, uncounted_by
 from ._second_try import SecondTry, Tries
 from ._sightings import Sightings
 from ._skipped_batches import SkippedBatches
 from ._source import Place
-from ._trail import SET_GRADIENTS, SET_MODES, Trail, Watched
+from ._trail import SET_GRADIENTS, SET_MODES, SET_RATES, Trail, Watched
 
 _NOT_RESTORED = """the `train` that made the last commit used a random generator before its loop, and this one cannot \
 go on from there without this line just before its own:
 
     state.restore()"""
+
+_UNCOUNTED = """at this commit, `state.{0}` is still that of the round that has just trained, which a failure would \
+repeat. Give the loop a variable of its own, and add this line before the commit:
+
+    state.{0} = {0} + 1"""
 
 
 class _Progress(NamedTuple):
@@ -62,12 +67,13 @@ class WayBack:
         self._marked_at: Place = ()
         self._counted_at: Place = ()  # Where a counter has first changed since the commit, so all calls come there.
         self._is_outside = False  # Whether a resumed call has yet to come to the route's entrance.
-        self._is_own = True  # Whether the commit is this rank's.
+        self._is_own = self._is_same_job = True  # Whether the commit is this rank's, and of a job of this size.
         self.reload: Callable[[], None] | None = None  # Takes models back to the commit, until `train` is there.
         self._put_settings_back: Callable[[], None] | None = None  # Likewise.
         # For each iterator of a loader: where it was made, and the generators that the loader was given.
         self._loaders: weakref.WeakKeyDictionary[Any, tuple[Place, Any]] = weakref.WeakKeyDictionary()
         self._committed_counters: dict[str, int] = {}
+        self._clearings: set[Place] = set()  # Where this call has cleared gradients.
         self._waited_at: set[Place] = set()  # The places of the waits for other ranks since the commit.
 
     def record(self) -> dict[str, bytearray]:
@@ -81,7 +87,7 @@ class WayBack:
         _, before_restore, spoilt, positions = _values.loads(commit["way back"])
         progress, route, before_loop = _values.loads(commit["route"]) if "route" in commit else ((), (), {})
         self._progress, self.route = _Progress(*progress), Route(*route)
-        self._is_outside, self._is_own = bool(self.route.commit), is_own
+        self._is_outside, self._is_own, self._is_same_job = bool(self.route.commit), is_own, is_same_job
         self._second_try.first = self._tries.go_back(self._progress.commits)
         self._second_try.lasting_hooks = self._progress.lasting_hooks if is_own and is_same_job else ()
         self.judge.spoilt = spoilt if is_same_job else {}  # The program may have been mended since.
@@ -106,12 +112,17 @@ class WayBack:
         self._begin()
         self.skipped.forget_draws()
 
-    def note_use(self, name: str) -> None:
+    def note_use(self, name: str, new: Any = None) -> None:
         """Call before an attribute of `State` is read or set."""
         if self.sightings.is_in_train():
             self.trail.reads.add(place := self.sightings.here(), name, value := self._state.get(name))
             if place != self.trail.place and (not self.trail.has_trained or type(value) in LEAVES):
                 self._come_to(place)
+            if isinstance(new, torch.optim.Optimizer) and new is not value and (path := self.watched.path_of(value)):
+                self.trail.add(path, place, place)
+
+    def note_clearing(self) -> None:
+        self._clearings.add(self.trail.place)
 
     def note(self, again: bool = True) -> None:
         if (place := self.sightings.here()) != self.trail.place or again:
@@ -126,6 +137,7 @@ class WayBack:
             return
         self._progress = self._progress._replace(training=self.trail.place, has_backward=loss is not None)
         if not self.trail.has_trained or self._second_try.is_due(self._counters()):
+            self._compare_marks(self.trail.place)
             self._try_step(loss=loss)
         self.trail.has_trained, self._marks = True, {}
         self.trail.reads.has_trained = True
@@ -200,10 +212,15 @@ class WayBack:
         for change, reads in trail.changes.items():
             if not (change.is_seed and change.end < self.route.rejoins == self.route.commit):  # It leads here again.
                 self.judge.judge(change, reads, self.route, last)
+        if self._clearings and all(
+            last.commit < each < min(last.round_end, last.outer_end) for each in self._clearings
+        ):
+            self.judge.refuse_left_out("the gradients", min(self._clearings))
+        self.judge.settle_doubts(trail.amounts)
         trail.begin()
         self._committed_counters, self._waited_at = self._counters(), set()
         self.reload = self.reload if trail.place < self.route.rejoins else None
-        has_more = self._progress.leaves_out_code or self.route.entrance < self.route.rejoins
+        has_more = self._progress.leaves_out_code or self.route.entrance < self.route.rejoins or self.route.drops
         self._marks = self.watched.marks() if has_more else {}
         self._marked_at, self._counted_at = trail.place, ()
         if trail.place >= self.route.rejoins:
@@ -231,22 +248,33 @@ class WayBack:
             progress = progress._replace(opening=place)
         training = () if place == progress.opening and not progress.has_backward else progress.training
         self.route = route_to(place, training, reads, progress.moved)
+        if name := uncounted_by(self.route):
+            self.judge.refuse(_UNCOUNTED.format(name))
         self._progress = progress._replace(
             counters=tuple(sorted(reads.counters_of(place))),
             lasting_hooks=() if may_remove_hooks(place) else tuple(self._second_try.hooks()),
             leaves_out_code=any(map(self.route.leaves_out, suspects_between(place, self.route.outer_end))),
-            left_out=tuple(sorted(self.judge.attributes_left_out(self.route) & (SET_MODES | SET_GRADIENTS))),
+            left_out=tuple(
+                sorted(self.judge.attributes_left_out(self.route) & (SET_MODES | SET_GRADIENTS | {SET_RATES}))
+            ),
         )
 
     def _begin(self) -> None:
         self.trail.begin()
+        self._marks, self._marked_at = self.watched.marks(), self.trail.place
         self._second_try.committed = self.watched.all_marks() if self.route.commit or self._second_try.first else {}
         self._committed_counters = self._counters()
         if self.reload and self._is_outside and self.route.rejoins != self.route.commit:
-            self._put_settings_back = self.watched.keep_settings(self._progress.left_out)
+            self._put_settings_back = self.watched.keep_settings(self._progress.left_out, self._is_same_job)
 
     def _counters(self) -> dict[str, Any]:
         return {name: each for name in ("step", *self._progress.counters) if type(each := self._state.get(name)) is int}
+
+    def _compare_marks(self, place: Place) -> None:
+        before, self._marks = self._marks, self._marks and self.watched.marks()
+        for path, _ in sorted(before.items() - self._marks.items()):
+            self.trail.add(path, self._marked_at, place)
+        self._marked_at = place
 
     def _come_to(self, place: Place) -> None:
         if self._is_outside and place and place[0][0] != self.route.commit[0][0]:  # `train` has been edited.
@@ -259,10 +287,7 @@ class WayBack:
         if self._marks and (
             (leaves_round and self._progress.leaves_out_code) or self._marked_at != place == route.rejoins
         ):
-            before, self._marks = self._marks, self.watched.marks()
-            for path, _ in sorted(before.items() - self._marks.items()):
-                self.trail.add(path, self._marked_at, place)
-            self._marked_at = place
+            self._compare_marks(place)
         changed = self.trail.come_to(place)
         self._preparations.note_arrival()
         if self._is_outside and place >= route.entrance and not self._preparations.awaits_restore:
@@ -275,7 +300,7 @@ class WayBack:
             and not self._is_outside
         ):
             self._second_try.changed_early = changed = self._second_try.changed_marks()
-            if place == route.rejoins and self.reload and self._counters() == self._committed_counters:
+            if place == route.rejoins and self._is_same_job and self._counters() == self._committed_counters:
                 self._refuse_repeats(changed)
             self.reload = self._put_settings_back = None
 

@@ -28,7 +28,6 @@ from sennit.torch._generators import global_generators, global_states
 from sennit.torch._hooks import Hooks
 from sennit.torch._inventory import Inventory
 from sennit.torch._kinds import GENERATOR
-from sennit.torch._second_try import Tries
 from sennit.torch._wrappers import Wrappers
 
 STEPS = 6  # In three epochs.
@@ -175,6 +174,8 @@ STATEMENTS = (
     "log(np.random.rand())",
     "torch.manual_seed(7)",
     "sample_aside()",
+    "torch.utils.data.random_split(range(2), [1, 1])",
+    "hidden[0]()",
     "state.schedule.step()",
     "decay(state)",
 )
@@ -201,7 +202,7 @@ def del_counters(state: State) -> None:
         vars(state).pop(name, None)
 
 
-def log(_: Any) -> None:
+def log(*_: Any) -> None:
     pass
 
 
@@ -262,12 +263,12 @@ def run_plainly(train: Any, steps: Any = ()) -> Any:
 
 
 def run(train: Any, steps: Any = ()) -> Any:
-    """The weights, or `None` for a refusal."""
+    """The weights, or `None` for a refusal. No call knows of an earlier one's try at a step, as in a replacement."""
     failing[:], state = steps, first_state()
-    hooks, tries = Hooks(inventory := Inventory(vars(state), False, global_generators())), Tries()
+    hooks = Hooks(inventory := Inventory(vars(state), False, global_generators()))
     with contextlib.closing(sennit.Checkpoint(job, copies=0)) as checkpoint:
         while True:
-            commits = state._commits = Commits(checkpoint, inventory, Wrappers(), False, hooks=hooks, tries=tries)
+            commits = state._commits = Commits(checkpoint, inventory, Wrappers(), False, hooks=hooks)
             if not commits.go_back():
                 commits.save()
             try:
@@ -303,6 +304,7 @@ def programs_of(loop: str) -> Any:
         yield at, statement, runpy.run_path(str(file), globals() | {"islice": itertools.islice})["train"]
 
 
+hidden = [random.random]
 failing: list[int] = []  # The steps that have yet to fail.
 verdicts: collections.Counter[str] = collections.Counter()
 warnings.simplefilter("ignore")

@@ -63,16 +63,9 @@ static const Scenarios kTable{
      .script = "$python $here/hidden_state.py $1"},
     {.name = "survive_misses_hidden_state",
      .cases = {"draw_after_commit", "draw_between_loops", "draw_when_resumed", "variable_of_train",
-               "attribute_in_string"},
+               "attribute_in_string", "others"},
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py OnceUnseen.test_$1"},
-    {.name = "survive_misses_unnamed_draw",
-     .open = "A library's draw after a commit is left out with no error, unless a survivor has begun the next step",
-     .script = R"sh(
-      logged $python $here/hidden_state.py Unseen
-      control has 1 '^(OK|FAILED \(failures=1\))$'
-      has 1 '^OK$'
-    )sh"},
     {.name = "a_change_at_any_place_of_a_loop_is_exact_or_refused",
      .cases = {"while+for+from_variable", "seldom+commit_first+two_loops", "between_epochs+within_epochs+plain_loader",
                "dropping+only_steps+phases"},
@@ -87,6 +80,10 @@ static const Scenarios kTable{
     {.name = "uneven_commits_are_an_error", .cases = {"collective", "returned"}, .script = R"sh(
       ! OMP_NUM_THREADS=1 logged job 60 -n 3 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must call `state.commit\(\)`.* rank 1 commits where rank 2 has'
+    )sh"},
+    {.name = "uneven_endings_and_waits_are_an_error", .cases = {"more", "hurries"}, .script = R"sh(
+      ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
+      has + 'RuntimeError: all ranks must .*(rank 0 has left .train. where rank 1|rank 1 gives .wait=False)'
     )sh"},
     {.name = "what_cannot_be_exact_is_refused_without_a_fault",
      .versions = {kDebian, kLatestTorch},

@@ -11,6 +11,7 @@ import sys
 import unittest
 from collections.abc import Callable, Iterator
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import torch
@@ -461,19 +462,6 @@ class OwnSamplers(Trials):
         self.expect_exact(within_epochs(loader))
 
 
-def with_an_unnamed_draw(state: State) -> None:
-    for _ in range(state.step, STEPS):
-        step(state, noise())
-        state.commit()
-        torch.utils.data.random_split(range(2), [1, 1])
-
-
-class Unseen(Trials):
-    def test_a_draw_that_no_source_names_is_noticed_without_a_first_try(self) -> None:
-        with contextlib.suppress(RuntimeError):
-            self.assertEqual(outcome(with_an_unnamed_draw, id, (4,), True), outcome(with_an_unnamed_draw, id))
-
-
 class SecondTries(Trials):
     def outcome_after_failure(self, train: Code) -> Any:
         outcome(train, id)
@@ -490,9 +478,15 @@ class SecondTries(Trials):
         self.assertRaisesRegex(RuntimeError, "removes the hooks", self.outcome_after_failure, train)
         self.assertRaisesRegex(RuntimeError, "removes the hooks", outcome, train, id, (4,), is_replaced=True)
 
-    def test_so_is_a_draw_that_no_source_names(self) -> None:
-        with self.assertRaisesRegex(RuntimeError, "torch's global generator as before"):
-            self.outcome_after_failure(with_an_unnamed_draw)
+    def test_so_is_a_step_that_would_be_made_twice(self) -> None:
+        def train(state: State) -> None:
+            for number in range(state.batch, STEPS):
+                state.step = state.batch = number
+                step(state)
+                state.batch = number
+                state.commit()
+
+        self.assertRaisesRegex(RuntimeError, "as before the failure", self.outcome_after_failure, train)
 
     def test_a_stream_of_data_is_not(self) -> None:
         def train(state: State) -> None:
@@ -560,6 +554,39 @@ class OnceUnseen(Trials):
 
         self.expect_refused(r"    state.scale = 1.0", train)
         self.expect_exact(from_the_state)
+
+    def test_others(self) -> None:
+        def prefetching(state: State) -> None:
+            inputs = noise()
+            while state.step < STEPS:
+                step(state, inputs)
+                inputs = noise()
+                state.commit()
+
+        def clearing_late(state: State, clears_first: bool = False) -> None:
+            state.optimizer.zero_grad() if clears_first else None
+            while state.step < STEPS:
+                with mock.patch.object(state.optimizer, "zero_grad"):
+                    step(state)
+                state.commit()
+                state.optimizer.zero_grad()
+
+        def renewing(state: State, is_guarded: bool = False) -> None:
+            if state.step == 0 if is_guarded else True:
+                state.optimizer = torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
+            loop(state)
+
+        def not_counting(state: State) -> None:
+            for state.epoch in range(state.epoch, STEPS):  # noqa: B020
+                step(state)
+                state.commit()
+
+        self.expect_refused("on its way to a commit", prefetching)
+        self.expect_refused("the gradients after a commit", clearing_late)
+        self.expect_refused("`state.optimizer` on its way", renewing)
+        self.expect_refused(r"    state.epoch = epoch \+ 1", not_counting)
+        self.expect_exact(functools.partial(clearing_late, clears_first=True))
+        self.expect_exact(functools.partial(renewing, is_guarded=True))
 
     def test_attribute_in_string(self) -> None:
         def register(state: State) -> None:

@@ -1,4 +1,7 @@
-"""Only rank 1 commits. Meanwhile the others wait for it in a `collective`, or have `returned`."""
+"""Only rank 1 commits. Meanwhile the others wait for it in a `collective`, or have `returned`.
+
+Or it alone has `more` collectives, or `hurries` where all commit.
+"""
 
 import sys
 
@@ -10,8 +13,10 @@ import sennit.torch
 
 def train(state: sennit.torch.State) -> None:
     state.commit()
-    if dist.get_rank() == 1:
-        state.commit()
+    if sys.argv[1] == "hurries":
+        state.commit(wait=dist.get_rank() != 1)
+    elif dist.get_rank() == 1:
+        dist.barrier() if sys.argv[1] == "more" else state.commit()
     if sys.argv[1] == "collective":
         dist.all_reduce(torch.ones(1))
 
