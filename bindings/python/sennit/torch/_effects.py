@@ -34,12 +34,6 @@ def plainly_changes(part: Any, names: dict[str, Any], target: Any, knows_modes: 
     modules were then in the modes in which they are now."""
     if isinstance(part, ast.AugAssign) and isinstance(target, (torch.Tensor, torch.optim.Optimizer)):
         return ast.unparse(part.target).endswith(".data" if isinstance(target, torch.Tensor) else "['lr']")
-    if (
-        isinstance(part, ast.Attribute)
-        and isinstance(part.ctx, ast.Store)
-        and isinstance(target, torch.optim.Optimizer)
-    ):
-        return isinstance(new := value_of(part, names), torch.optim.Optimizer) and bool(target.state or new.state)
     if not isinstance(part, ast.Call):
         return False
     name, callee = name_of(part), value_of(part.func, names)

@@ -8,10 +8,12 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import torch
+
 from ._blame import names_in, parts_run_by, suspects_between
 from ._effects import may_change, plainly_changes
 from ._route import Reads, Route
-from ._source import Place, describe, place_of, statements_between
+from ._source import Place, blocks_around, describe, place_of, statements_between
 from ._trail import Change, Watched
 
 REMEDY_BEFORE = """Add this line after the preparations of `train`, just before its loop:
@@ -76,7 +78,10 @@ class Judge:
             faults[place].format(self._watched.name_of(change.path), f"at or after {describe(place)}") if place else ""
         )
         is_repeated = faults.get(place) is _REPEATED
-        if change.path not in self._watched.generators:
+        if change.start == change.end and isinstance(self._watched.at(change.path), torch.optim.Optimizer):
+            optimizers = (each for each in self._state.values() if isinstance(each, torch.optim.Optimizer))
+            self.refuse(refusal if any(each.state for each in optimizers) else None)  # One has been replaced.
+        elif change.path not in self._watched.generators:
             if not (plain | possible) - faults.keys() and (plain or not is_repeated):  # A rate may well be set again.
                 self.refuse(refusal)
         elif blamed:
@@ -112,6 +117,22 @@ class Judge:
     def _is_reloaded(self, change: Change) -> bool:
         """Not a new optimizer, which the program may also know by another name."""
         return change.path not in self._watched.generators and change.start != change.end
+
+    def will_leave_loop(self, route: Route) -> bool:
+        """Whether a test such as `if state.step >= steps: break` follows this commit, and holds."""
+        for place, node in statements_between(route.commit, route.round_end).items():
+            if not (route.leaves_out(place) and isinstance(node, ast.If) and len(place) == len(route.entrance)):
+                continue
+            parts, last = list(ast.walk(node.test)), type(node.body[-1])
+            is_pure = not any(isinstance(each, (ast.Call, ast.NamedExpr, ast.Subscript)) for each in parts)
+            if last is ast.Return or (last is ast.Break and route.rejoins == route.entrance):
+                if is_pure and any(getattr(each, "attr", None) in self._state for each in parts):
+                    with contextlib.suppress(Exception):  # It may name a variable that has yet to be set.
+                        if eval(
+                            compile(ast.Expression(node.test), "", "eval"), names_in(self._frames()[len(place) - 1])
+                        ):
+                            return blocks_around(place)[0].has(route.commit)
+        return False
 
     def attributes_left_out(self, route: Route) -> set[str]:
         """Those that the statements name which this commit's route leaves out."""

@@ -36,6 +36,11 @@ repeat. Give the loop a variable of its own, and add this line before the commit
 
     state.{0} = {0} + 1"""
 
+_ONE_MORE = """the loop was to end after the last commit, but has gone on from there with one more round. Test for its \
+end before it trains, and not after the commit:
+
+    while state.step < steps:"""
+
 
 class _Progress(NamedTuple):
     """What commits hold, so that every call of `train` comes to the same routes."""
@@ -47,6 +52,7 @@ class _Progress(NamedTuple):
     moved: tuple[str, ...] = ()  # The integers of `State` that have changed between that training and the commit.
     counters: tuple[str, ...] = ()  # The attributes of `State` that steer the loops around the last commit.
     lasting_hooks: tuple[str, ...] = ()  # As in `SecondTry`.
+    is_last: bool = False  # Whether the loop was about to be left.
     leaves_out_code: bool = False  # Whether its route leaves out more than harmless calls.
     left_out: tuple[str, ...] = ()  # As for `keep_settings`.
 
@@ -80,13 +86,13 @@ class WayBack:
         first, positions = self._preparations.before_restore, self.skipped.positions()
         return {
             "way back": _values.dumps((False, first, self.judge.spoilt, positions)),
-            "route": _values.dumps((tuple(self._progress), tuple(self.route), self._preparations.before_loop)),
+            "route": _values.dumps((self._progress._asdict(), self.route._asdict(), self._preparations.before_loop)),
         }
 
     def resume(self, commit: Any, is_own: bool, is_same_job: bool) -> None:
         _, before_restore, spoilt, positions = _values.loads(commit["way back"])
-        progress, route, before_loop = _values.loads(commit["route"]) if "route" in commit else ((), (), {})
-        self._progress, self.route = _Progress(*progress), Route(*route)
+        progress, route, before_loop = _values.loads(commit["route"]) if "route" in commit else ({}, {}, {})
+        self._progress, self.route = _Progress(**progress), Route(**route)
         self._is_outside, self._is_own, self._is_same_job = bool(self.route.commit), is_own, is_same_job
         self._second_try.first = self._tries.go_back(self._progress.commits)
         self._second_try.lasting_hooks = self._progress.lasting_hooks if is_own and is_same_job else ()
@@ -135,6 +141,8 @@ class WayBack:
         self.note()
         if self._is_outside:  # It is a warm-up.
             return
+        if self._progress.is_last and not self.trail.reads.has_trained and self.trail.place < self.route.commit:
+            self.judge.refuse(_ONE_MORE if self._is_same_job else None)
         self._progress = self._progress._replace(training=self.trail.place, has_backward=loss is not None)
         if not self.trail.has_trained or self._second_try.is_due(self._counters()):
             self._compare_marks(self.trail.place)
@@ -188,9 +196,10 @@ class WayBack:
             raise
 
     def undoes_seed_of(self, iterator: Any) -> bool:
-        """An iterator that is made before the loop has no position in `State`, and so is left to the stricter rule."""
+        """One that has no position in `State` is left to the stricter rule."""
         place = self._loaders[iterator][0] if iterator in self._loaders else ()
-        return place >= self.route.entrance and self.route.may_differ_at(place)
+        has_position = bool(self.route.drops) or self.route.rejoins in self.trail.reads.values
+        return has_position and place >= self.route.entrance and self.route.may_differ_at(place)
 
     def prepare_commit(self) -> None:
         """Finds the route to this commit, and judges all changes since the last one."""
@@ -250,7 +259,10 @@ class WayBack:
         self.route = route_to(place, training, reads, progress.moved)
         if name := uncounted_by(self.route):
             self.judge.refuse(_UNCOUNTED.format(name))
+        with self.sightings.pausing():
+            is_last = self.judge.will_leave_loop(self.route)
         self._progress = progress._replace(
+            is_last=is_last,
             counters=tuple(sorted(reads.counters_of(place))),
             lasting_hooks=() if may_remove_hooks(place) else tuple(self._second_try.hooks()),
             leaves_out_code=any(map(self.route.leaves_out, suspects_between(place, self.route.outer_end))),

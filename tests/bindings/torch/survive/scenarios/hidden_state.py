@@ -488,6 +488,19 @@ class SecondTries(Trials):
 
         self.assertRaisesRegex(RuntimeError, "as before the failure", self.outcome_after_failure, train)
 
+    def test_so_is_one_after_the_last(self) -> None:
+        def train(state: State) -> None:
+            while True:
+                step(state)
+                state.commit()
+                if state.step >= STEPS:
+                    break
+            if next(failures):
+                raise Failure
+
+        self.assertEqual(outcome(train, id, (4,), is_replaced=True), outcome(train, id))
+        self.assertRaisesRegex(RuntimeError, "one more round", outcome, train, id, (STEPS,), is_replaced=True)
+
     def test_a_stream_of_data_is_not(self) -> None:
         def train(state: State) -> None:
             state.calls = getattr(state, "calls", 0) + 1
