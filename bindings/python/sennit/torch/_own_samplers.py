@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from ._blame import name_of
 from ._generators import differ, global_generators, global_states, has_new_seed
@@ -24,9 +24,9 @@ from ._wrappers import replaced
 _KNOWN_PACKAGES = "torch", "builtins", "numpy"
 _SEEDERS = {"seed", "manual_seed", "setstate", "set_state"}
 
-_GLOBAL = """this commit lies within an epoch of a DataLoader whose sampler has drawn from a global generator. After a \
-failure it would draw again, which changes the order of the samples or later random numbers. Let it draw from a \
-generator of its own, and seed that before each epoch:
+_GLOBAL = """this commit lies within an epoch of a DataLoader whose data set or sampler has drawn from a global \
+generator. After a failure it would draw again, which changes the order of the samples or later random numbers. Let it \
+draw from a generator of its own, and seed that before each epoch:
 
     sampler.generator = numpy.random.default_rng([state.epoch, dist.get_rank()])"""
 
@@ -96,6 +96,8 @@ class _Epoch:
             (path, place): each for part in parts for path, each in _generators_in(part, type(part).__name__, seen)
         }
         self.sampler = _Sampler(loader)
+        self.drawn_first: set[Any] = set()  # The global generators from which its first batch has drawn.
+        self.has_drawn_order = False
         self.unseeded: list[Any] = []  # The generators that it has found as an earlier epoch had left them.
         self.carried: dict[str, Any] = {}  # Those of them from which it has drawn, by their paths.
 
@@ -123,8 +125,17 @@ class OwnSamplers:
             self._epochs.setdefault(iterator := iterate(loader), epoch)  # Persistent workers keep their first iterator.
         return iterator
 
-    def fetching(self, iterator: Any) -> contextlib.AbstractContextManager[None]:
-        return self._noting(self._epochs[iterator]) if iterator in self._epochs else contextlib.nullcontext()
+    @contextlib.contextmanager
+    def fetching(self, iterator: Any) -> Iterator[None]:
+        """What an iterable data set draws for its first batch, and not for its second, is taken to be its order."""
+        epoch, number = self._epochs.get(iterator), iterator._num_yielded
+        before = global_states() if number < 2 and isinstance(iterator._dataset, IterableDataset) else ()
+        with self._noting(epoch) if epoch else contextlib.nullcontext():
+            yield
+        if epoch and before:
+            drawn = {each for each, state in zip(global_generators(), before) if differ(state, GENERATOR.read(each))}
+            epoch.has_drawn_order = bool(epoch.drawn_first - drawn)
+            epoch.drawn_first = {each for each in drawn if not self._trail.is_seeded(self._watched.path_of(each))}
 
     def note_training(self) -> None:
         self._trained.update(self._epochs.values())
@@ -132,6 +143,8 @@ class OwnSamplers:
     def refusal_of_commit(self) -> str | None:
         begun, trained, self._trained, self._seeded = set(self._epochs.values()), self._trained, set(), []
         for epoch in begun:
+            if epoch.has_drawn_order:
+                return _GLOBAL
             for generator, left in epoch.sampler.left.items():
                 is_seeded = epoch.sampler.is_checked or self._trail.is_seeded(self._watched.path_of(generator))
                 if not is_seeded or differ(left, GENERATOR.read(generator)):

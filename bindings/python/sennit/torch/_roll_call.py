@@ -41,6 +41,7 @@ class RollCall:
             # If any rank of a group has gone on, then so has the one after some rank that waits here.
             for group in list(self._joined.groups):
                 if (ahead := group._channel.next_rank_if_ahead()) is not None:
+                    self._joined.revoke()  # A later vote of the others must not meet this one.
                     own = "commits" if commits else "has left `train`"
                     return _UNEVEN.format(
                         f"rank {job.rank} {own} where rank {ahead} has gone on to its next collective"

@@ -26,8 +26,8 @@ every call of `train`, before the loop, and let it ask `State` whether to act:
 
     model.register_forward_hook(lambda *arguments: hook(*arguments) if state.step >= first_step else None)"""
 
-_OTHER_LOSS = """the step after the last commit has another loss than before the failure. Unless its input is meant to \
-differ, it depends on a variable that `State` does not hold, and that has therefore not been taken back"""
+_OTHER_LOSS = """the step after the last commit has another loss or rate than before the failure. Unless that is \
+meant, it depends on a variable that `State` does not hold, and that has therefore not been taken back"""
 
 
 class _Try(NamedTuple):
@@ -124,5 +124,6 @@ class SecondTry:
             judge.refuse(_OTHER_HOOKS.format(first.hooks, second.hooks))
         if has_other_loss and self.has_drawn:
             judge.refuse(_OTHER_STEP.format("what it has drawn on its way there"))
-        if has_other_loss and not judge.refusal:
+        has_other_rate = any(first.marks.get(path) != second.marks[path] for path in self._watched.optimizers)
+        if (has_other_loss or (has_other_rate and not first.place)) and not judge.refusal:
             warnings.warn(_OTHER_LOSS, RuntimeWarning, stacklevel=1)

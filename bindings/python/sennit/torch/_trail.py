@@ -35,7 +35,7 @@ class Watched:
         self.generators: dict[str, Any] = {}
         self.schedulers: dict[str, Any] = {}
         self.tensors: dict[str, torch.Tensor] = {}  # No running means, since DistributedDataParallel broadcasts those.
-        self._optimizers: dict[str, torch.optim.Optimizer] = {}
+        self.optimizers: dict[str, torch.optim.Optimizer] = {}
         self._modules: dict[str, torch.nn.Module] = {}
         self.add(state)
 
@@ -44,11 +44,11 @@ class Watched:
         self.generators |= inventory.originals(*GENERATOR_CLASSES)
         self.schedulers |= inventory.originals(*_SCHEDULERS)
         self.tensors |= inventory.originals(torch.nn.Parameter) | counts
-        self._optimizers |= inventory.originals(torch.optim.Optimizer)
+        self.optimizers |= inventory.originals(torch.optim.Optimizer)
         self._modules |= inventory.originals(*_WITH_MODES)
 
     def follow(self, successors: dict[str, Any]) -> None:
-        for objects in self.schedulers, self._optimizers:
+        for objects in self.schedulers, self.optimizers:
             objects.update((path, each) for path, each in successors.items() if path in objects)
 
     def states(self) -> dict[str, Any]:
@@ -58,7 +58,7 @@ class Watched:
 
     def marks(self) -> dict[str, str]:
         """Stands for the weights and the learning rates."""
-        marks = {path: repr([each.get("lr") for each in own.param_groups]) for path, own in self._optimizers.items()}
+        marks = {path: repr([each.get("lr") for each in own.param_groups]) for path, own in self.optimizers.items()}
         marks |= {path: repr(getattr(each, "last_epoch", 0)) for path, each in self.schedulers.items()}
         return marks | {path: sample_of(each) for path, each in self.tensors.items()}
 
@@ -66,7 +66,7 @@ class Watched:
         """With what a program may set both before its loop and after a commit. Gradients count only under a single
         optimizer, since those of one model are stale while another trains."""
         marks = self.marks() | {f"{path}.training": repr(each.training) for path, each in self._modules.items()}
-        for path, each in self.tensors.items() if len(self._optimizers) == 1 else ():
+        for path, each in self.tensors.items() if len(self.optimizers) == 1 else ():
             marks |= {f"{path}.grad": sample_of(each.grad), f"{path}.requires_grad": repr(each.requires_grad)}
         return marks
 
@@ -77,7 +77,7 @@ class Watched:
         modes = [(each, each.training) for each in self._modules.values() if not sets_modes]
         plain = (each for each in self.tensors.values() if type(each.data) is torch.Tensor and not sets_gradients)
         kept = [(each, each.requires_grad, None if each.grad is None else each.grad.clone()) for each in plain]
-        groups = (group for each in self._optimizers.values() for group in each.param_groups if with_rates)
+        groups = (group for each in self.optimizers.values() for group in each.param_groups if with_rates)
         rates = [(each, each["lr"]) for each in groups if "lr" in each and SET_RATES not in left_out]
 
         def put_back() -> None:
@@ -95,11 +95,11 @@ class Watched:
         return path in self.tensors or path in self.schedulers
 
     def at(self, path: str) -> Any:
-        return {**self.generators, **self.schedulers, **self.tensors, **self._optimizers}[path]
+        return {**self.generators, **self.schedulers, **self.tensors, **self.optimizers}[path]
 
     def path_of(self, value: Any) -> str:
         """That of a generator or an optimizer, or else nothing."""
-        return next((path for path, each in (self.generators | self._optimizers).items() if each is value), "")
+        return next((path for path, each in (self.generators | self.optimizers).items() if each is value), "")
 
     def name_of(self, path: str) -> str:
         owners = dict(zip(map(self.path_of, global_generators()), ("torch's", "Python's", "NumPy's")))

@@ -435,6 +435,10 @@ class OwnSamplers(Trials):
             loader = DataLoader(range(99), sampler=Shuffling(order), generator=torch.Generator())
             self.expect_refused("sampler has drawn", within_epochs(lambda _, loader=loader: loader))
 
+    def test_so_is_a_data_set_that_draws_its_order(self) -> None:
+        data = type("Shards", (Shuffling, torch.utils.data.IterableDataset), {})(lambda: np.random.permutation(3))
+        self.expect_refused("data set or sampler has drawn", within_epochs(lambda _: DataLoader(data)))
+
     def test_so_is_one_whose_generator_goes_on_from_epoch_to_epoch(self) -> None:
         for workers in 0, 1:
             loader = DataLoader(range(99), sampler=Shuffling(), num_workers=workers)
