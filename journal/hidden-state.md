@@ -51,5 +51,8 @@ A timeout could not tell this from a rank that validates for an hour. The counte
 
 `random_kills_leave_every_bit` was exact through 100 kills on PyTorch 1.13 and on today's. A commit of a tiny model on two ranks took 2.01, 2.06 and 2.37 ms, in turns with 1.94, 2.05 and 1.75 ms before these changes, on a busy machine.
 
+The routes and the second try cost a fixed time for each commit, and some for each parameter. On one rank of a busy machine, a step and commit of one tiny layer took 3.7, 4.9 and 5.2 ms of processor time, in turns with 2.5, 2.4 and 3.3 ms without them.
+With 30 such layers, it took 35, 38 and 38 ms against 29, 30 and 33 ms.
+
 Both cases of `survive_killed_by_exiting_rank` once ran out of their 25 s on today's PyTorch, beside five trials of the recorded check on the same four cores. They had got 17 and 18 s of processor time.
 Their program needs 16 to 20 s of it before these changes, and 17 to 20 s after, so starvation is the likely cause.

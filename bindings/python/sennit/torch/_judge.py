@@ -132,7 +132,7 @@ class Judge:
                         if eval(
                             compile(ast.Expression(node.test), "", "eval"), names_in(self._frames()[len(place) - 1])
                         ):
-                            return blocks_around(place)[0].has(route.commit)
+                            return all(each.node is node or each.has(route.commit) for each in blocks_around(place))
         return False
 
     def attributes_left_out(self, route: Route) -> set[str]:

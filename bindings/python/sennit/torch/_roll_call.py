@@ -15,6 +15,11 @@ _FIRST_LOOK_SECONDS, _LONGEST_GAP_SECONDS = 0.5, 8.0
 _UNEVEN = """all ranks must call `state.commit()` at the same point of the training, but {}. Move the call out of any \
 condition that differs between ranks, such as `if rank == 0` or a clock's time"""
 
+_UNRECEIVED = """a message was sent before this commit and is received only after it, so a failure would lose it. Move \
+the receiver's commit to after its `recv`:
+
+    state.commit()"""
+
 
 class RollCall:
     def __init__(self, joined: JoinedJob):
@@ -29,12 +34,13 @@ class RollCall:
             raise RuntimeError(self.refusal)
 
     def _vote(self, commits: bool, wait: bool, refusal: str | None) -> str | None:
-        job, votes = self._joined.job, (commits, not commits, wait, not wait, refusal)
+        sends = sum(group._channel.sends_ahead for group in list(self._joined.groups)) if commits else 0
+        job, votes = self._joined.job, (commits, not commits, wait, not wait, refusal, sends > 0)
         ranks = np.array([job.rank if each else -1 for each in votes], np.int64)
         request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS
         while True:
             try:
-                committing, returned, waiting, hurrying, refusing = request.wait(seconds)
+                committing, returned, waiting, hurrying, refusing, sending = request.wait(seconds)
                 break
             except TimedOut:
                 seconds = min(2 * seconds, _LONGEST_GAP_SECONDS)
@@ -55,4 +61,4 @@ class RollCall:
             return _UNEVEN.format(f"rank {committing} commits where rank {returned} has left `train`")
         if min(waiting, hurrying) >= 0:
             return _UNEVEN.format(f"rank {hurrying} gives `wait=False` where rank {waiting} does not")
-        return None
+        return _UNRECEIVED if sending >= 0 and job.world.all_reduce(sends) > 0 else None

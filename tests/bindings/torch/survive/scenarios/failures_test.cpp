@@ -85,6 +85,10 @@ static const Scenarios kTable{
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must .*(rank 0 has left .train. where rank 1|rank 1 gives .wait=False)'
     )sh"},
+    {.name = "a_message_across_a_commit_is_refused", .script = R"sh(
+      ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py sends || fail "it ran"
+      has + 'RuntimeError: a message was sent before this commit'
+    )sh"},
     {.name = "what_cannot_be_exact_is_refused_without_a_fault",
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,

@@ -1,6 +1,6 @@
 """Only rank 1 commits. Meanwhile the others wait for it in a `collective`, or have `returned`.
 
-Or it alone has `more` collectives, or `hurries` where all commit.
+Or it alone has `more` collectives, `hurries` where all commit, or `sends` across a commit.
 """
 
 import sys
@@ -12,6 +12,8 @@ import sennit.torch
 
 
 def train(state: sennit.torch.State) -> None:
+    if sys.argv[1] == "sends" and dist.get_rank() == 1:
+        dist.isend(torch.ones(1), 0)
     state.commit()
     if sys.argv[1] == "hurries":
         state.commit(wait=dist.get_rank() != 1)
