@@ -249,7 +249,7 @@ A reviewer who did not write these changes in `tests/bindings/torch` found the l
 
 | test | change |
 |---|---|
-| `test_a_draw_or_a_seed_before_it_is_refused` | It is now two tests with the same programs. Those whose loop reads `State` in its header, and those that only start a loader, must be exact. The others must still be refused. That loader now runs to its end. |
+| `test_a_draw_or_a_seed_before_it_is_refused` | It is now two tests with the same programs. Those whose loop reads `State` in its header, and those that only start a loader, must be exact. The others must still be refused. |
 | The five cases of `survive_misses_hidden_state` | They accepted an exact run or a refusal, and were expected to fail. Four must now be exact, and `variable_of_train` must be refused. `attribute_in_string` also computes a name. |
 | `uneven_commits.py` | It has three more cases. The older two run as before. |
 | `loops.py` | Its runs without a failure now have the checks of `survive`, none of which may refuse them. |

@@ -375,7 +375,7 @@ class Calls:
         request = channel.job.send(
             peer, channel.tag_for(tag), data.array.view("u1"), immediate=describe(data.tensors[0])
         )
-        channel.sends_ahead += 1
+        channel.count_sends(1)
         return Operation(channel, f"send to rank {peer}", request)
 
     @_message
@@ -390,7 +390,7 @@ class Calls:
 
     def _receive(self, kind: type[Receive], name: str, tensors: Any, peer: int, tag: int) -> Operation:
         channel, out = self._channel, Flat(_one(tensors), read=False)
-        channel.sends_ahead -= 1
+        channel.count_sends(-1)
         return kind(
             channel, name, channel.job.receive(peer, channel.tag_for(tag), out.array.view("u1"), keep_posted=True), out
         )

@@ -27,6 +27,8 @@ STORE_TAGS = range(_UNMATCHED_TAG + 1, 1 << 32)
 # How long a rank that has timed out waits to hear how far the others have come.
 _INQUIRY_SECONDS = 1.0
 
+# How many more sends than receives this rank has started in the groups of this epoch.
+sends_ahead: weakref.WeakKeyDictionary[Job, int] = weakref.WeakKeyDictionary()
 _closed_ranks: weakref.WeakKeyDictionary[Job, set[int | str]] = weakref.WeakKeyDictionary()
 
 
@@ -50,13 +52,15 @@ class Channel:
         self.has_lost_a_rank = False  # Whether an operation has failed with `PeerFailed`.
         self.has_given_up = False  # Whether a collective could not start here, which has failed the others'.
         self.unfinished: dict[int, Operation] = {}  # The collectives that have not ended, by their numbers.
-        self.sends_ahead = 0  # How many more sends than receives this rank has started.
         self._label, self._finishers = label, finishers
         self._watches: dict[int, Request[Completion]] = {}
         self._watching = threading.Lock()
         # How many collectives this rank has started. The others can read that even while its program is stuck.
         self._calls = np.zeros(1, np.int64)
         self._region = job.register(self._calls, writable=False, key=label)
+
+    def count_sends(self, number: int) -> None:
+        sends_ahead[self.job] = sends_ahead.get(self.job, 0) + number
 
     def tag_for(self, tag: int) -> int:
         if not 0 <= tag < _UNMATCHED_TAG:

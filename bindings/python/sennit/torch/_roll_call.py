@@ -7,6 +7,7 @@ import contextlib
 import numpy as np
 
 from ..errors import PeerFailed, TimedOut
+from ._channel import sends_ahead
 from ._first_state import broadcast_value
 from ._joining import JoinedJob
 
@@ -34,7 +35,7 @@ class RollCall:
             raise RuntimeError(self.refusal)
 
     def _vote(self, commits: bool, wait: bool, refusal: str | None) -> str | None:
-        sends = sum(group._channel.sends_ahead for group in list(self._joined.groups)) if commits else 0
+        sends = sends_ahead.get(self._joined.job, 0) if commits else 0
         job, votes = self._joined.job, (commits, not commits, wait, not wait, refusal, sends > 0)
         ranks = np.array([job.rank if each else -1 for each in votes], np.int64)
         request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS

@@ -32,10 +32,11 @@ def _functions_in(file: str) -> list[Any]:
 
 
 def header_of(node: Any) -> Iterator[Any]:
-    """All parts of a statement but the statements within it."""
+    """All parts of a statement but functions, and statements on later lines."""
     yield node
     for each in ast.iter_child_nodes(node):
-        yield from () if isinstance(each, (ast.stmt, ast.Lambda)) else header_of(each)
+        is_apart = isinstance(each, ast.stmt) and each.lineno != getattr(node, "lineno", 0)
+        yield from () if is_apart or isinstance(each, _FUNCTIONS) or isinstance(node, _FUNCTIONS) else header_of(each)
 
 
 class Function:
@@ -57,8 +58,10 @@ class Function:
 
     def _read(self, body: list[Any]) -> None:
         for node in body:
-            self.statements[node.lineno - self.first] = node
-            self.starts |= dict.fromkeys(range(node.lineno, node.end_lineno + 1), node.lineno - self.first)
+            earlier = self.statements.setdefault(line := node.lineno - self.first, node)
+            if node not in header_of(earlier):  # Statements that share a line count as one.
+                self.statements[line] = ast.With([], [earlier, node], lineno=node.lineno)
+            self.starts |= dict.fromkeys(range(node.lineno, node.end_lineno + 1), line)
             if isinstance(node, (*_FUNCTIONS, ast.ClassDef, ast.expr)):
                 continue
             if isinstance(node, ast.If) and isinstance(node.body[-1], (ast.Return, ast.Continue, ast.Break)):

@@ -17,6 +17,7 @@ from ..checkpoint import Checkpoint
 from ..errors import Error, PeerFailed
 from ..job import join
 from . import _joining
+from ._channel import sends_ahead
 from ._commits import Commits
 from ._first_state import FirstState
 from ._generators import global_generators
@@ -132,6 +133,7 @@ def survive(
         finally:
             state._commits = None
         joined.close_groups()
+        sends_ahead.pop(job, None)
         if dist.is_initialized():
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.

@@ -311,10 +311,14 @@ def validate() -> None:
     list(DataLoader(range(2)))
 
 
+def peek() -> None:
+    next(iter(DataLoader([0])))
+
+
 class WaysBack(Trials):
     loops = counted, counted_from_a_variable, with_a_progress_bar, committing_first, by_epochs
     preparations = (
-        *(lambda: torch.rand(1), random.random, np.random.rand, validate),
+        *(lambda: torch.rand(1), random.random, np.random.rand, peek),
         *(lambda: torch.manual_seed(0), lambda: random.seed(1), lambda: np.random.seed(1)),
     )
 
@@ -331,7 +335,7 @@ class WaysBack(Trials):
 
     def test_or_refused_where_the_loops_start_is_not_seen(self) -> None:
         for each, prepare in itertools.product((counted_from_a_variable, with_a_progress_bar), self.preparations):
-            if prepare is validate:
+            if prepare is peek:
                 self.expect_exact(functools.partial(each, prepare=prepare))
             else:
                 self.expect_refused(r"    state.restore\(\)", functools.partial(each, prepare=prepare))
