@@ -266,3 +266,7 @@ The trial `notices` follows that rule too, and so **demands less** (unreviewed).
 ## A crowded detour (unreviewed)
 
 The run that `crowded_detour_gives_up_live_peers` expected to fail now passes, and has moved to `crowded_detour_carries_sessions`, which also has three seeds that used to fail. The expected failure is now seed 6 of the same run.
+
+## A second notice (unreviewed)
+
+`second_notice_outwaits_replacements` is no longer expected to fail, and has the same wait and limit. Its script with an endless wait is the new expected failure `second_notice_outlasts_endless_wait`.

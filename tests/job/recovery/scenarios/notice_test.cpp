@@ -1,11 +1,7 @@
 // Ranks that are told to leave.
 #include "scenario/scenario.hpp"
 
-static const sennit::test::Scenarios kTable{
-    {.name = "second_notice_outwaits_replacements",
-     .seconds = 10,
-     .open = "A rank that gets notice while `recover` waits for replacements never leaves",
-     .script = R"sh(
+constexpr const char* kSecondNotice = R"sh(
       lab 2 clean
       trial() {
         log=$tmp/log-$1
@@ -22,6 +18,14 @@ static const sennit::test::Scenarios kTable{
         wait
       }
       control trial 0 40
-      trial 600 5
-    )sh"},
+      trial "$@"
+    )sh";
+
+static const sennit::test::Scenarios kTable{
+    {.name = "second_notice_outwaits_replacements", .cases = {"600 5"}, .seconds = 10, .script = kSecondNotice},
+    {.name = "second_notice_outlasts_endless_wait",
+     .cases = {"-1 12"},
+     .seconds = 17,
+     .open = "A rank that gets notice while `recover` waits without end never leaves, unless the state is on disk",
+     .script = kSecondNotice},
 };
