@@ -12,6 +12,7 @@ The limit then needed about 18 clean intervals in a row to double and go. At 1% 
 
 - After the first trial the limit is now doubled at once, and goes unless the loss returns. A false verdict thus lasts about four intervals.
 - A short interval must exceed light loss by two standard deviations. By itself, that still left a false verdict 21 intervals.
+- No trial begins while less gets through than the pacer's least rate. Without that, a fault that went on confirmed a false verdict in one run, which cost 3.3 s. At higher rates that can still happen, and costs less.
 
 A real policer drops 4 to 9% in four runs, where it had dropped 3 to 13%. The simulated figures of [pacing.md](pacing.md) are the same to the digit.
 A process that was paused within `advance` could also set the shared clock back. That was found by reading, and has no test.
@@ -31,8 +32,9 @@ The traces also showed that silent peers often make a machine count as overloade
 | `storm`, seed 1, on crowded cores | runs | the median of the longest standstills, s | the worst three |
 |---|---|---|---|
 | before | 22 | 0.8 | 2.5, 3.3, 5.2 |
-| with the policer mended | 28 | 0.6 | 1.5, 1.6, 3.5 |
-| with both mended | 21 | 0.7 | 1.2, 1.5, 1.5 |
+| with the first two changes to the policer | 28 | 0.6 | 1.5, 1.6, 3.5 |
+| and the write-off | 45 | 0.7 | 1.6, 1.6, 3.3 |
+| and the third change to the policer | 20 | 0.8 | 1.4, 1.6, 1.9 |
 
 The load differed from row to row. A seed that loses a tenth of all *bursts* had 3.7 s. Such loss cannot be told from an overflow, so its windows stay small.
 
@@ -43,7 +45,7 @@ Every change of timing drew these tests' lots anew.
 | test | seeds that failed | cause |
 |---|---|---|
 | `crowded_detour_carries_sessions` | 7 of the 37 that have a detour, and now none | [Searches flooded the link](bugs/crowded_detour_gives_up_live_peers.md). |
-| `all-to-all --ranks 64 --per-host 8 --size 100K --tunnel-us 400` | 5 of 8, and **not mended** | Sessions that began in the full queue took it for part of the path, and learnt its drops as 24% of random loss. The queue then stayed full for a minute. |
+| `all-to-all --ranks 64 --per-host 8 --size 100K --tunnel-us 400` | 5 of 8, and now none of 32 | Sessions that began in the full queue took it for part of the path, and learnt its drops as 24% of random loss. The queue then stayed full for a minute. |
 
 These were tried for the second. The switches of the first rows are in f734f605.
 
@@ -53,7 +55,7 @@ These were tried for the second. The switches of the first rows are in f734f605.
 | Round trips without data count towards the machine's minimum. | 2 of 24 | 71 to 103 |
 | And nothing is learnt while the mean wait exceeds 5 ms. | 1 of 24 | 62 to 120 |
 | The first, and heavy loss is forgotten while most runs wait that long. | 0 of 32 | 61 to 67 |
-| The same, once that has lasted 100 ms (4f675bee) | 0 of 32 | 62 to 71 |
+| **The same, once that has lasted 100 ms** | 0 of 32 | 62 to 71 |
 
-Without the 100 ms, one sender that lost its core amid a burst wiped the estimate, and the trial `lossy` stood still for 6.5 s.
-The last row is not kept only because seed 2000000000128, which a test runs, then meets [an open bug](bugs/heavy_loss_gives_up_live_peers.md). With the loss forced to 40 and 47%, that bug struck 12 of 6,000 runs with the change, and 9 without.
+At 550 µs a packet, one seed of eight still fails. Without the 100 ms, one sender that lost its core amid a burst wiped the estimate, and the trial `lossy` stood still for 6.5 s.
+In 4f675bee, which has the last row, seed 2000000000128 of a test seems to meet [an open bug](bugs/heavy_loss_gives_up_live_peers.md). It now passes, but nothing was done to mend it. With the loss forced to 40 and 47%, that bug struck 12 of 6,000 runs with the change, and 9 without.
