@@ -53,13 +53,43 @@ These are the times a second that each thread of a rank ran, among six hosts of 
 
 | thread | before | after | the change |
 |---|---|---|---|
-| the monitor | 3.8, 4.1 | 1.7 | All probes in shared memory leave at the same ticks of the clock, so all proofs are of one age. |
-| its progress thread | 25, 26 | 12.6 | The same, and a monitor that wakes for a timer no longer takes the endpoint from it. |
-| the application's two | 8, 20 | 16 | None. |
+| the monitor | 4.0, 3.9 | 2.5, 2.4 | All probes in shared memory leave at the same ticks of the clock, so all proofs are of one age. |
+| its progress thread | 26, 24 | 16, 16 | The same, and a monitor that wakes for a timer no longer takes the endpoint from it. |
+| the application's two | 19, 16 | 16, 17 | None. |
 
-The first two fell from 7.1% of a core to 3.6% for 64 ranks. Their changes were not measured apart. Sessions over datagrams still have a timer each, since batching those would change who gets a rationed keepalive.
+The builds took turns. 64 ranks took 13.6 and 11.7% of a core before, and 10.3 and 10.6% after. Their changes were not measured apart. Sessions over datagrams still have a timer each, since batching those would change who gets a rationed keepalive.
+
+## What a fault costs
+
+These are of `6aee6c81`, on four lab hosts with two ranks each and the surviving night's traffic, or four for the pauses. The times count from the fault. Each fault cost only its own ranks their place.
+
+| fault | runs | rank 0 learns of it, s | the job goes on, s |
+|---|---|---|---|
+| A rank is killed. | 7 | 0.01 to 0.02 | 0.03 to 0.13 |
+| A rank is paused. | 7 | 7.9 to 8.0 | It is written off after 9.0 to 9.1. |
+| A machine is cut off. | 2 | 8.1, 8.2 | 9.3, where the aim is 9 |
+| The same after another rank's pause of 2.5 s | 1 | 8.0 | 10.2 |
+| A machine is cut off, with a timeout of 1 s. | 3 | 0.9 | 1.1 to 1.2 |
+
+With that timeout, ten minutes of the night had no false alarm. The second that a false alarm adds stays. Taking it off the write-off would weaken a promise, and asking sooner would bring back [the floods of questions](tables.md#the-time-until-a-write-off).
 
 ## On real machines
 
 **The question, written before any machine was borrowed.** The lab's job has 512 ranks, so its keepalives are not rationed, its news crosses few machines, and it has no tunnel.
 Do the nights of 16,000 ranks now finish on machines of one core, with nobody given up? They failed only on 250 of those, so that is the smallest cluster for it.
+
+**The surviving night does not.** The builds are `6aee6c81` and about `3a21cc2f`, with extra logging. The second has an emulated adapter that sleeps where it used to yield, since five of the first seven ranks that we traced used `direct`. That showed no gain.
+
+| run | outcome |
+|---|---|
+| surviving, once with each build | Each had four needless recoveries, and was still in step 0 after 130 s. None came of a standing question. |
+| surviving, without `direct` | The ranks of one machine heard nothing from several others for 10 s, and were written off. That machine lost a sixth of its core to other guests. |
+| plain, two steps, in turn with `7a1e1d60` | All four finished. They took 18.6 and 19.3 s, **against 16.2 and 14.1 s before.** |
+
+The slowdown was not traced, and liveness and pacing had changed too. Six lab hosts on three cores took 3.1, 3.3 and 3.2 s for four steps, against 3.1, 2.6 and 3.1. On one core, two steps took 6.6 and 5.6 s against 4.8 and 6.0.
+
+About 25 sessions failed in each of the first two runs, and one is enough to end an epoch. Those that we looked at were of three kinds.
+
+- **A process runs, but finds its own port blocked for 7 s or more.** Its mark then stands still. Why it gets no answers is not known. Its adapter's thread may be starved alone, and a partner that is behind drops old pings.
+- **A process is silent for 17 s while its main thread keeps sleeping briefly.** That may be a virtual machine's page faults. No thread is seen to stay runnable, so it is not excused.
+- **All of a machine's heartbeats are 9 s old.** Presumably its tunnel, which shares the core, is starved.
