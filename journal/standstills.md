@@ -14,7 +14,8 @@ The limit then needed about 18 clean intervals in a row to double and go. At 1% 
 - A short interval must exceed light loss by two standard deviations. By itself, that still left a false verdict 21 intervals.
 - No trial begins while less gets through than the pacer's least rate. Without that, a fault that went on confirmed a false verdict in one run, which cost 3.3 s. At higher rates that can still happen, and costs less.
 
-A real policer drops 4 to 9% in four runs, where it had dropped 3 to 13%. The simulated figures of [pacing.md](pacing.md) are the same to the digit.
+A real policer drops 4 to 9% in six runs and 16% in a seventh, where it had dropped 3 to 13% in three. With all the changes on this page, the dense, trunk and stock cases of [pacing.md](pacing.md) are the same to the digit.
+The night of 1,024 takes 38.8 ms and drops 2.4% on one seed, against 38.4 and 1.7.
 A process that was paused within `advance` could also set the shared clock back. That was found by reading, and has no test.
 
 ## A sender that trickled held the whole window
