@@ -622,5 +622,32 @@ class OnceUnseen(Trials):
         self.expect_exact(loop, register)
 
 
+class Unseen(Trials):
+    """The programs of journal/bugs/survive_misses_plain_changes.md."""
+
+    def expect_exact_or_refused(self, train: Code) -> None:
+        def prepare(state: State) -> None:
+            state.scale = 1.0
+
+        with contextlib.suppress(RuntimeError):
+            self.assertEqual(outcome(train, prepare), outcome(train, prepare, (4,)))
+
+    def test_left_out(self) -> None:
+        def train(state: State) -> None:
+            while state.step < STEPS:
+                step(state, noise() * state.scale)
+                state.commit()
+                state.scale *= 0.9
+
+        self.expect_exact_or_refused(train)
+
+    def test_repeated(self) -> None:
+        def batches(state: State) -> list[float]:
+            state.scale *= 0.9
+            return [state.scale] * BATCHES
+
+        self.expect_exact_or_refused(within_epochs(batches))
+
+
 with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
     unittest.main()
