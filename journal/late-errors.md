@@ -67,7 +67,7 @@ The same logs showed four more causes.
 |---|---|---|
 | Late answers slowed keepalives to one in 0.4 s, or stopped them for 1.4 s. But answers are late after every pause, and when the network has held a question. | Seeds 830077701, 830540630, 830562447 and 830938097. Between two pauses a peer was asked a few times, or not at all. Time without questions also made errors late. | They slow nothing once 1.25 s count against the peer. The machines' ration and the queues still do. |
 | A padded answer to a hello was a proof if the peer had been silent when that left. But the hello that rides on a session's packets is small even then. | Seed 830874176: a write into a black hole failed after 12.3 s. | The lowest bit of a hello's timestamp says whether it was padded. |
-| A process that reads seconds late took its own port for blocked, since its pongs lay unread. | In `starved_root_is_given_up` the root's mark stood still for up to 6.2 s. | While a process is behind, a block begins only once it has read no answer for 7.3 s. |
+| A process that reads seconds late took its own port for blocked, since its pongs lay unread. | In `starved_root_is_given_up` the root's mark stood still for up to 6.2 s. | While a process reads late, a block begins only once it has read no answer for its lag and 2.4 s more, up to 7.3 s. |
 | A peer that first said it was behind after 4.25 s had no excuse. That was meant only for a waiter whose port is blocked. | The same gather, with network seed 6. | It holds only for such a waiter. |
 
 With all that, the same load had no error later than 9.74 s. Of 2,500 runs of five `RationedKeepalives` cases on other seeds one is late, where 13 of 1,500 were. Its idle session had waited 3.1 s for a turn.
@@ -75,6 +75,7 @@ The starved gather passes on network seeds 1 to 20. Before, one of the first 12 
 
 A first version let no block begin at all while a process is behind, so that one which always is never had its port reported. With 2.4 s in place of 7.3, the starved gather failed on seed 6 again.
 It failed on 3 of 12 while the 7.3 s could begin before the first ping, and while pongs that were read over 8.5 s late did not count.
+7.3 s for any process that is behind left P4 no margin, although one can be behind with its sending alone.
 An extra check at 1.25 s made heartbeats more punctual, and cost the idle hub of 7,999 waiters 3% more packets. It is now made only without the machine link: 3,514 to 3,559 a second in three seeds, against 3,512 to 3,563 before.
 
 Two first versions of the bound gave live peers up.
@@ -83,3 +84,15 @@ Two first versions of the bound gave live peers up.
 - It trusted a word that had been 4.3 s on its way, in `crowded_detour_carries_sessions`. A word that is over 2.5 s old when it comes now shows an overload by itself.
 
 Making the probes of a path search pay into the budget, or wait for the queues, changed nothing for [crowded detours](bugs/crowded_detour_gives_up_live_peers.md) in 20 seeds at 3 Mbit/s, and was not kept.
+
+The load of 1,000 faults then had no violation, and no error later than 9.3 s where the waiter ran throughout.
+
+## What remains
+
+**A hub's blocked port is reported late on saturated cores.** `sennit chaos trials --seed 940025 blocked_hub` shows it beside a sweep of seeds. Three blocks of 12 s, with the versions side by side, had 501 late operations before these fixes and 276 after.
+Those that were printed are the hub's own, and most had no error until the block ended. It is not traced, and has no expected failure. The first suspect is that the hub is behind with its own probes, which excuses all its peers, and does not find its port blocked.
+
+**Three of 150,000 fresh seeds are not traced.** In 1840301478 and 1840303827 a peer is given up less than 5 s into a longer cut. In 840308070 a send is unfinished after 60 s. The last two fail without these fixes too.
+
+**Two outages 2 s apart can still fail a session,** as in one more of those seeds. In 850009454 the peer is excused as it wakes, and so is not asked for 1.6 s, although its machine's word is 5 s old.
+Sparing no peer that has spent half of its deadline should mend that, and has not been tried.

@@ -337,7 +337,8 @@ Time MachineLink::check_own_port(Time now) {
     const RemoteMachine& machine = state_.machine_at(*awaited, now);
     const Time ponged_at = machine.ponged_port == awaited->port ? machine.ponged_at.get() : Time{};
     const auto report = report_on(*awaited, 0, now);
-    own_port_.judge(std::max(ponged_at, report && !report->behind ? report->alive_at : Time{}), behind_, now);
+    own_port_.judge(std::max(ponged_at, report && !report->behind ? report->alive_at : Time{}),
+                    behind_ ? client_.read_lag(now) : Duration::zero(), now);
   }
   const bool is_blocked = blocked_since() != kNever, needs_echo = !own_port_.has_recent_echo(now);
   const std::optional<Address> partner = own_port_.partner(now), contact = own_port_.contact();

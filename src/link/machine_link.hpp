@@ -43,6 +43,8 @@ class MachineLink {
     virtual void send(const wire::Heartbeat& heartbeat, const Address& to, bool is_overdue, Time now) = 0;
     /// Whether, since the last call, this endpoint has left packets unread or unanswered for want of time.
     virtual bool has_been_behind() = 0;
+    /// For how long packets have lately lain unread, or zero if this endpoint keeps up with its reading.
+    virtual Duration read_lag(Time now) const = 0;
   };
 
   /// What a peer's machine has said of it.

@@ -49,13 +49,13 @@ void OwnPort::on_ping(const Address& to, Time now) {
 }
 
 // The longest harmless outage may follow, so a block is not dated back by more than leaves time for that.
-// A process that is behind waits instead, until there is just time left to tell its peers.
-void OwnPort::judge(Time alive_at, bool behind, Time now) {
-  const Time earliest = now - (behind ? 12 : 4) * interval_;
+// A process that reads late waits instead, at most until there is just time left to tell its peers.
+void OwnPort::judge(Time alive_at, Duration read_lag, Time now) {
+  const Time earliest = now - 4 * interval_ - std::min(read_lag, 8 * interval_);
   if (ping_ && alive_at > ping_->since) overtaken_at_ = std::max(overtaken_at_, alive_at);
   if (overtaken_at_ <= echoed_at_ || now - overtaken_at_ > 7 * interval_) {
     blocked_since_ = kNever;
-  } else if (blocked_since_ == kNever && (!behind || echo_read_at_ <= earliest)) {
+  } else if (blocked_since_ == kNever && (read_lag == Duration::zero() || echo_read_at_ <= earliest)) {
     blocked_since_ = std::max(echoed_at_, earliest);
   }
 }

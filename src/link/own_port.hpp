@@ -47,9 +47,9 @@ class OwnPort {
   }
   /// Call with a pong that is too old to prove anything.
   void on_stale_pong() { has_new_echo_ = true; }
-  /// Call with the latest time at which that process is known to have run. If this one is `behind`, the pong may only
-  /// be unread, unless no answer at all has been read for most of the timeout.
-  void judge(Time alive_at, bool behind, Time now);
+  /// Call with the latest time at which that process is known to have run. With a `read_lag` the pong may only be
+  /// unread, unless no answer at all has been read for well over that long.
+  void judge(Time alive_at, Duration read_lag, Time now);
 
   /// Call when the checks end.
   void forget() { ping_.reset(), blocked_since_ = kNever; }

@@ -5,6 +5,7 @@
 
 #include "link/machine_link.hpp"
 #include "paths/paths.hpp"
+#include "reliable/congestion/read_lag.hpp"
 #include "reliable/loss/probe_pacer.hpp"
 #include "reliable/options.hpp"
 #include "reliable/send/packet_builder.hpp"
@@ -15,13 +16,15 @@ namespace sennit::reliable {
 class LinkClient final : public link::MachineLink::Client {
  public:
   LinkClient(const Options& options, const DatagramProvider& provider, PacketBuilder& packet_builder,
-             paths::Paths& paths, const ProbePacer& pacer, const NetworkEstimates& network, Statistics& statistics)
+             paths::Paths& paths, const ProbePacer& pacer, const NetworkEstimates& network, const ReadLag& read_lag,
+             Statistics& statistics)
       : options_(options),
         provider_(provider),
         packet_builder_(packet_builder),
         paths_(paths),
         pacer_(pacer),
         network_(network),
+        read_lag_(read_lag),
         statistics_(statistics) {}
 
   link::MachineLink::Options link_options() const;
@@ -39,6 +42,7 @@ class LinkClient final : public link::MachineLink::Client {
 
   void send(const wire::Heartbeat& heartbeat, const Address& to, bool is_overdue, Time now) override;
   bool has_been_behind() override;
+  Duration read_lag(Time now) const override { return read_lag_.at(now); }
   Duration min_round_trip() const override { return network_.min_rtt(); }
   std::size_t job_size() const override { return pacer_.job_size(); }
 
@@ -57,6 +61,7 @@ class LinkClient final : public link::MachineLink::Client {
   paths::Paths& paths_;
   const ProbePacer& pacer_;
   const NetworkEstimates& network_;
+  const ReadLag& read_lag_;
   Statistics& statistics_;
 
   std::list<Unsent> unsent_;

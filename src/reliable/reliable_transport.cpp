@@ -316,7 +316,7 @@ class ReliableTransport final : public Transport {
                                   mtu_cache_,
                                   options_.most_waiters,
                                   options_.fixed_policy ? &*options_.fixed_policy : nullptr};
-  LinkClient link_client_{options_, provider_, packet_builder_, paths_, pacer_, network_, statistics_};
+  LinkClient link_client_{options_, provider_, packet_builder_, paths_, pacer_, network_, read_lag_, statistics_};
   link::MachineLink link_{*machine_, link_client_, link_client_.link_options()};
   ProofOfLife proof_of_life_{liveness_, paths_, link_, pacer_};
   Carrier carrier_{options_, sessions_, machine_->roster, packet_builder_, statistics_};

@@ -20,6 +20,7 @@ struct Client final : link::MachineLink::Client {
     stamp = heartbeat.stamp;
   }
   bool has_been_behind() override { return false; }
+  Duration read_lag(Time) const override { return std::chrono::seconds(1); }
   Duration min_round_trip() const override { return std::chrono::microseconds(50); }
   std::size_t job_size() const override { return 2; }
 

@@ -37,6 +37,7 @@ class Machines : public testing::Test, paths::Directory {
       if (is_local || world.passes(own, to)) world.ranks.at(to).socket.emplace_back(now + world.delay, heartbeat);
     }
     bool has_been_behind() override { return behind; }
+    Duration read_lag(Time) const override { return lag; }
     Duration min_round_trip() const override { return 2 * kStep; }
     std::size_t job_size() const override { return world.ranks.size(); }
 
@@ -235,6 +236,16 @@ TEST_F(Machines, AProcessThatIsAlwaysBehindStillFindsItsPortBlocked) {
   passes = [](auto& from, auto&) { return from != address_of(0, 0); };
   run_for(10s);
   EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), kTimeout);
+}
+
+TEST_F(Machines, AProcessThatIsBehindButReadsPromptlyFindsItsPortBlockedWithTimeToSpare) {
+  add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
+  watch_all(1, 0);
+  rank_at(0, 0).behind = true, rank_at(0, 0).lag = 200ms;
+  run_for(5s);
+  passes = [](auto& from, auto&) { return from != address_of(0, 0); };
+  run_for(6s);
+  EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), 4500ms);
 }
 
 TEST_F(Machines, ACutInOneDirectionEndsAllProofsAndBlocksNoPort) {

@@ -105,6 +105,16 @@ static const sennit::test::Scenarios kTable{
       logged sennit sim faults --seed 7105556 || { control has + "VIOLATION of P4-bounded"; false; }
     )sh"},
 
+    // Simulated: a pause of 4.9 s, and 2 s later a cut of 4.1 s. A change of timing may make this seed another run.
+    {.name = "second_outage_fails_spared_peer",
+     .open = "A peer that is excused as it wakes is not asked, so that its pause adds up with an outage 2 s later",
+     .script = "logged sennit sim faults --seed 850009454"},
+
+    {.name = "untraced_seeds_break_promises",
+     .cases = {"1840301478", "1840303827", "840308070"},
+     .open = "A peer is given up less than 5 s into a longer cut, or a send over a very lossy link takes over 60 s",
+     .script = "logged sennit sim faults --seed $1"},
+
     // Simulated: two machines have 1,024 idle sessions, and 32 pairs of ports are cut.
     {.name = "idle_pair_of_ports_is_reported_late",
      .open =
