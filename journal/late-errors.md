@@ -90,7 +90,9 @@ The load of 1,000 faults then had no violation, and no error later than 9.3 s wh
 ## What remains
 
 **A hub's blocked port is reported late on saturated cores.** `sennit chaos trials --seed 940025 blocked_hub` shows it beside a sweep of seeds. Three blocks of 12 s, with the versions side by side, had 501 late operations before these fixes and 276 after.
-Those that were printed are the hub's own, and most had no error until the block ended. It is not traced, and has no expected failure. The first suspect is that the hub is behind with its own probes, which excuses all its peers, and does not find its port blocked.
+Most of those that were printed had no error until the block ended. It has no expected failure.
+In one logged block of large packets, the hub never found its port blocked. For 6 s it changed partners without learning that any had run. Then it had fresh echoes again, and was often behind.
+`ProofOfLife::answered` reports an echo to the machine link even if the answer was small, which is the first suspect.
 
 **Three of 150,000 fresh seeds are not traced.** In 1840301478 and 1840303827 a peer is given up less than 5 s into a longer cut. In 840308070 a send is unfinished after 60 s. The last two fail without these fixes too.
 
