@@ -26,8 +26,8 @@ A model that had written none of the code repeated the check on 64a06a84: 33 run
 | trial | violation |
 |---|---|
 | `workers`, 688984613 | **P4, 32 times.** On saturated cores, three sessions with a blocked port failed only as the cut healed, after up to 11.1 s. |
-| `teams`, 688984611 | The lab gave notice to a new replacement without listing it. That is the lab's fault, and is not fixed. |
-| `lane_workers`, 688984615 | A paused worker died of SIGHUP. The shell that had started the trial exited during that pause, which may have orphaned its process group. That is not confirmed. |
+| `teams`, 688984611 | The lab gave notice to a new replacement without listing it. That was the lab's fault, and is fixed. |
+| `lane_workers`, 688984615 | A paused worker died of SIGHUP. The shell that had started the trial exited during that pause, and such an exit shows it at will. Each worker now has its own process group, and outlives that. |
 
 A million simulator seeds from 830,000,000 on had six violations, and no lost data or wrong answer. Seed 830227640 looks like [the known late receive from any peer](bugs/unread_message_delays_error.md). In 830077701, 830540630 and 830562447 a peer was given up amid 15 to 30% loss and two pauses of under 5 s, 2 s apart. In 830938097 one was given up amid 30% loss, a one-way cut and a pause. In 830874176 a write waited for 12.3 s in a black hole that began with its target's pause. None is traced, and all but 830562447 fail on accb68d2 too.
 

@@ -245,7 +245,8 @@ A reviewer who did not write this found it as strict: the new span lies within t
 The plant "an event is missed" of `teams` once struck a newcomer's only event, which nothing can be compared with. It now changes one that another rank has had after the same event. The judge is the same. A reviewer who did not write this found it as strict: the plant must still be caught under promise 67, and counts as missed if it finds no such event.
 ## The way back to a commit
 
-A reviewer who did not write these changes in `tests/bindings/torch` found the last two stricter. The first **covers less:** it no longer tries a loader that is left open before the loop, and it accepts a draw whose result the loop goes on to use.
+A reviewer who did not write these changes in `tests/bindings/torch` found them as strict or stricter. The first had lost the loader that is left open before the loop, and accepted a draw whose result the loop goes on to use. Both are tried again.
+The expected failure `survive_misses_unnamed_draw` has gone with its bug. `every_place.py` tries a library's draws.
 
 | test | change |
 |---|---|
@@ -261,12 +262,12 @@ Leaving a waiting job one by one lost data, and is gone. `ARankWithNoticeLeavesA
 A reviewer who did not write these found that they **demand less** of an endless wait, as its rule now does, and more of the job's data.
 
 The trial `notices` follows that rule too, and so **demands less**, as a reviewer who did not write it agrees. Where the wait is endless, the first machine is now always back within 20 s, and the others must leave then. Its judge, its 45 s and its seeds with a finite wait are unchanged.
-The trial `notices` follows that rule too, and so **demands less** (unreviewed). Where the wait is endless, the first machine is now always back within 20 s, and the others must leave then. Its judge, its 45 s and its seeds with a finite wait are unchanged.
 
-## A crowded detour (unreviewed)
+## A crowded detour
 
 The run that `crowded_detour_gives_up_live_peers` expected to fail now passes, and has moved to `crowded_detour_carries_sessions`, which also has three seeds that used to fail. The expected failure is now seed 6 of the same run.
+A reviewer who did not write this found that every old run remains, and must now pass.
 
-## A second notice (unreviewed)
+## A second notice
 
-`second_notice_outwaits_replacements` is no longer expected to fail, and has the same wait and limit. Its script with an endless wait is the new expected failure `second_notice_outlasts_endless_wait`.
+`second_notice_outwaits_replacements` is no longer expected to fail, and has the same wait and limit. Its script with an endless wait is the new expected failure `second_notice_outlasts_endless_wait`. A reviewer who did not write this found it stricter.

@@ -1,0 +1,48 @@
+# Checking `survive`, notice and the farm
+
+A language model that wrote none of the library tried these with real processes, on four cores of a busy machine. All labels are its own.
+
+## Loops under `survive`
+
+It wrote 146 training loops as users write them, half of them with a common mistake on purpose. So the counts say what can happen, and not how often. Each ran on two ranks, calmly and with three or four plans of kills, and its final weights and result were compared.
+67 were written for after the fix, and 21 of those only once it was in.
+
+| outcome | 7a1e1d60, 79 loops | 3e3179f3 | 541613c7 |
+|---|---|---|---|
+| exact | 36 | 74 | 77 |
+| rightly refused without a fault | 8 | 21 | 26 |
+| rightly refused, but only after a kill | 0 | 9 | 7 |
+| wrongly refused | 0 | 1 | 0 |
+| **different with no error** | 35 | 41 | 36 |
+| of those, with all state in `State` | | 9 | [6](bugs/survive_misses_plain_changes.md) |
+
+The first column is of PyTorch 1.13. In the second, 125 loops also ran on 2.13. In the third, the 21 and five others ran on both, and the rest on one. Only a `GradScaler`, which 1.13 lacks on the CPU, made a lasting difference between them.
+The other 30 loops that differ keep a variable or their position outside `State`, which the guide now rules out, and were not run again. Among them are an average of the weights, a scaler, a count for early stopping, and a list that is shuffled in place. About two thirds of them got the warning of another loss, and no exact loop did.
+
+The first fix turned two refusals into silent differences, and one exact loop into an error. A test had been eased just there. Each new batch of loops found a new kind of silent difference, so a further one may too.
+
+Sixteen loops with uneven commits gave no wrong answer, but four hung. Those are now errors.
+
+## Notice during a wait
+
+The new trial `notices` lost a checkpoint in two of its first three runs with an endless wait. Half of a launcher's ranks had left, and the rest held last copies, so no replacement could complete the job. Such leaving was a few minutes old, and was deleted.
+
+## Folders from backups
+
+48 jobs of Python ranks in eight series kept two named checkpoints on four folders. A folder was put back from a backup 131 times: between jobs, under a restarting machine, all at once, or copied over the newer files. No restore was older than promised, mixed or refused.
+
+## The farm and power cuts
+
+| commit | `bench/run farm --faults 200` | image | time that running teams lost |
+|---|---|---|---|
+| 7a1e1d60 | seed 90817 | exact | 0.48% |
+| 4d586909 | seed 55103, with up to eight trials on the same cores | exact | **9.9%** |
+| 5d03b6e0 | the same seed, beside work of low priority | exact | 0.95% |
+
+That figure leaves out a team's own recoveries, and so also its wait for another team's silent member. `power_cuts.py` passed 200 of 200 on 7a1e1d60, and again on 5d03b6e0.
+
+## The recorded check
+
+From 7a1e1d60 to 4500b1c1, 81 trials had 2,044 faults and 15.3 million operations. 180 planted errors were caught, and one was missed, by the plant's own fault. Five trials had violations: the two of `notices`, and three of `blocked_hub`.
+
+**Those three broke P4.** They are one seed, 407817092, on saturated cores, where a hub's blocked port went unreported for up to the whole 12 s of its fault. That was so on 4d586909, 84f8cb19 and 4500b1c1, while four other seeds passed. [It is still open](late-errors.md).
