@@ -371,12 +371,15 @@ TEST(CollectivesUnderFaults, ANoticeThatIsLostWithItsCarriersStillEndsEveryCall)
   constexpr Node kRanks = 12;
   for (Node aborter = 0; aborter < kRanks; ++aborter) {
     Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
-    SimulatedJob job(cluster, {{.kind = Collective::Kind::all_reduce, .bytes = 4 << 20}});
+    // A rank that has been sent all that it needs may still complete the sum. It must then fail in the barrier.
+    SimulatedJob job(cluster,
+                     {{.kind = Collective::Kind::all_reduce, .bytes = 4 << 20}, {.kind = Collective::Kind::barrier}});
     for (const Node carrier : job.neighbours_of(aborter)) job[carrier].notices_to_lose = 1;
     for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now());
     ASSERT_TRUE(cluster.run_until(1s, [&] { return job.is_past_exchange(); }));
     job[aborter].aborts = true;
     EXPECT_TRUE(job.fails_by(cluster.now() + 10s, {})) << "rank " << aborter;
+    EXPECT_FALSE(job.any(&Participant::wrong)) << "rank " << aborter;
   }
 }
 
