@@ -46,3 +46,8 @@ That figure leaves out a team's own recoveries, and so also its wait for another
 From 7a1e1d60 to 4500b1c1, 81 trials had 2,044 faults and 15.3 million operations. 180 planted errors were caught, and one was missed, by the plant's own fault. Five trials had violations: the two of `notices`, and three of `blocked_hub`.
 
 **Those three broke P4.** They are one seed, 407817092, on saturated cores, where a hub's blocked port went unreported for up to the whole 12 s of its fault. That was so on 4d586909, 84f8cb19 and 4500b1c1, while four other seeds passed. [It is still open](late-errors.md).
+
+A load of 1,000 faults on f37e4867, with seed 699505476 and the options of [the last](checking-release.md#the-runs), had 8.1 million operations, and no lost data or wrong answer. **It broke P4 five times,** at a waiter that had been paused. The two printed episodes are not traced to the code:
+
+- A peer's port was cut during the waiter's pause of 5.2 s. A receive failed only as the cut healed, after 11.2 s, when the waiter had been running for 7.8 s.
+- A send to a rank that was not running met two pauses of 12 s, 3.6 s apart. After the first it listened for 6.5 s in all, where 5.5 s are documented.

@@ -271,9 +271,9 @@ A reviewer who did not write this found that every old run remains, and must now
 ## A second notice
 
 `second_notice_outwaits_replacements` is no longer expected to fail, and has the same wait and limit. Its script with an endless wait is the new expected failure `second_notice_outlasts_endless_wait`. A reviewer who did not write this found it stricter.
-`second_notice_outwaits_replacements` is no longer expected to fail, and has the same wait and limit. Its script with an endless wait is the new expected failure `second_notice_outlasts_endless_wait`.
 
-## An abort after the last send (unreviewed)
+## An abort after the last send
 
 `CollectivesUnderFaults.ANoticeThatIsLostWithItsCarriersStillEndsEveryCall` demanded that every rank's sum fails. After a change of congestion control, the abort of one of its twelve cases came when six ranks needed nothing more, and they completed the sum with every byte right.
 Aborting in the very next turn did not prevent that. A barrier now follows the sum, so every rank must still fail within the same 10 s, and a completed sum must be right. A rank whose sum fails never starts the barrier, so the other eleven cases run as before.
+A reviewer who did not write this found the same faults and limit. It **accepts one more history,** a right sum on some ranks, and now also checks its bytes.
