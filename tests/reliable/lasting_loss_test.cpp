@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "base/random.hpp"
 #include "reliable/congestion/congestion_control.hpp"
 
@@ -39,6 +41,28 @@ TEST(LastingLoss, JitterOnOverloadedCoresDoesNotHoldTheWindowAtItsLeast) { EXPEC
 TEST(LastingLoss, AFullQueueAtAHigherRateDoes) { EXPECT_LT(mean_window(1ms, 300us), 10); }
 
 TEST(LastingLoss, ALongQueueDoesAtAnyRate) { EXPECT_LT(mean_window(25ms, 20ms), 10); }
+
+/// The least and the last estimate of random loss in the second of two seconds in which a quarter is lost. Each
+/// millisecond brings a run, whose wait is given by its number.
+std::pair<double, double> estimates(const std::function<Duration(int)>& wait_of) {
+  CongestionControl control(kPacket, 1 << 20);
+  bool suspects_overflow = false;
+  double least = 1;
+  for (int run = 0; run < 2000; ++run) {
+    control.on_arrival({.packets = 3, .leading = 3, .missing = 1, .longest_gap = 1, .queueing_delay = wait_of(run)},
+                       false, suspects_overflow, Time{1s} + run * 1ms);
+    if (run >= 1000) least = std::min(least, control.random_loss());
+  }
+  return {least, control.random_loss()};
+}
+
+TEST(HeavyRandomLoss, IsNotLearntFromTheFewSendersThatHaveNeverSeenAFullQueueEmpty) {
+  EXPECT_LT(estimates([](int run) { return run % 4 == 0 ? 0ms : 40ms; }).second, 0.03);
+}
+
+TEST(HeavyRandomLoss, IsNotForgottenWhenASenderLosesItsCoreAmidABurst) {
+  EXPECT_GT(estimates([](int run) { return run % 200 < 150 ? 0ms : 40ms; }).first, 0.2);
+}
 
 }  // namespace
 }  // namespace sennit::reliable

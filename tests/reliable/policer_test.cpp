@@ -83,6 +83,10 @@ TEST_F(PolicedPath, IsNotWhatRandomLossIsTakenFor) {
   EXPECT_GT(send(10'000, [](double) { return 0.25; }).goodput, 0.74 * kFullRate);
 }
 
+TEST_F(PolicedPath, IsNotWhatTheTrickleThroughAnOutageIsTakenFor) {
+  for (int i = 0; i < 10'000; ++i) ASSERT_FALSE(send_packet(1e5, 0.5)) << i;
+}
+
 TEST_F(PolicedPath, LightRandomLossDoesNotKeepALimitWhoseTrialPassedByChance) {
   constexpr double kRate = 4e6;
   constexpr int kEpisodes = 200, kPacketsInInterval = 128;

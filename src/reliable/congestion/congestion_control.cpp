@@ -11,6 +11,10 @@ constexpr Duration kQueueDelay = std::chrono::microseconds(50);
 constexpr Duration kLongQueue = std::chrono::milliseconds(50);
 // A queue that overflows cannot grow, so with loss a far shorter one shows overload.
 constexpr Duration kLongFullQueue = kLongQueue / 10;
+constexpr int kJittersInRtt = 4;  // On a long path, so small a part of the round trip need be no queue of ours.
+constexpr double kRunsRemembered = 16;
+// A sender that loses its core makes a whole burst late. As in CoDel (RFC 8289), a queue stands if it lasts this long.
+constexpr Duration kStandingTime = std::chrono::milliseconds(100);
 
 /// The packets that a run has probably lost beyond those that are `missing`. Lone and small packets seldom meet a
 /// queue, so heavy random loss would seem lighter than it is if their losses were counted short.
@@ -22,12 +26,22 @@ double hidden_losses(const CongestionSample& sample, double random_loss) {
 
 }  // namespace
 
-bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow, Time now) {
+void CongestionControl::doubt_random_loss(const CongestionSample& sample, Time now) {
   if (baseline_ - sample.min_rtt > kQueueDelay / 2) {
     // What seemed to be an empty queue was not, so its losses need not have been random.
     baseline_ = sample.min_rtt;
     classifier_ = {};
   }
+  if (!sample.queueing_delay || sample.local) return;
+  // Sessions that began in a long queue take it for part of their path, and its drops for chance. The others see it.
+  const bool waited_long = *sample.queueing_delay > std::max(kLongFullQueue, sample.path_rtt / kJittersInRtt);
+  share_of_long_waits_ += ((waited_long ? 1 : 0) - share_of_long_waits_) / kRunsRemembered;
+  long_waits_since_ = share_of_long_waits_ > 0.5 ? std::min(long_waits_since_, now) : kNever;
+  if (long_waits_since_ <= now - kStandingTime && classifier_.heavy_loss()) classifier_ = {};
+}
+
+bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow, Time now) {
+  doubt_random_loss(sample, now);
   const bool draining = probe_rtt_.draining(classifier_.heavy_loss(), sample.min_rtt, now);
   // The loss has outlasted a drain, so it is random. It ended slow start only because that was not yet known.
   if (cwnd_.draining() && !draining && classifier_.heavy_loss() && !std::exchange(loss_proved_random_, true))

@@ -44,12 +44,17 @@ class CongestionControl {
   double random_loss() const { return classifier_.random_loss(); }
 
  private:
+  /// Forgets the estimate of random loss if the sample shows that it may have been learnt in a full queue.
+  void doubt_random_loss(const CongestionSample& sample, Time now);
+
   CongestionWindow cwnd_;
   LossClassifier classifier_;
   LastingLoss lasting_loss_;
   ProbeRtt probe_rtt_;
   /// The minimum RTT when `classifier_` was last reset. It is reset again when a much shorter RTT is seen.
   Duration baseline_ = kForever;
+  double share_of_long_waits_ = 0;  ///< The share of recent runs from other machines that waited in a long queue.
+  Time long_waits_since_ = kNever;  ///< Since when that has been over a half, or `kNever` if it is not.
   /// Whether the latest packets whose queueing delay was known had waited at a bottleneck.
   bool queue_stands_ = false;
   bool loss_proved_random_ = false;

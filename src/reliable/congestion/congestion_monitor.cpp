@@ -15,11 +15,12 @@ Duration share_min_rtt(link::RemoteMachine& remote, Duration rtt, Time now) {
 }  // namespace
 
 void CongestionMonitor::measure_delay(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent,
-                                      Time arrived, bool incast, Time now) {
+                                      Time arrived, const GrantScheduler& grants, Time now) {
   QueueingDelay& queueing_delay = active.session->queueing_delay;
   const auto rtt = active.out.take_sample();
-  if (rtt && incast) queueing_delay.presume_min_rtt(network_.min_rtt());
-  if (rtt && !sample.local && sample.new_bytes != 0)
+  if (rtt && grants.incast()) queueing_delay.presume_min_rtt(network_.min_rtt());
+  // While any data is awaited, samples without data count too. They may be all that ever finds the queues empty.
+  if (rtt && !sample.local && (sample.new_bytes != 0 || grants.in_flight() != 0))
     queueing_delay.presume_min_rtt(share_min_rtt(machine_.machine_at(*active.address, now), *rtt, now));
   const Duration delay = queueing_delay.measure(sent, arrived, rtt);
   if (queueing_delay.has_rtt() && !sample.local && active.in.age_behind_newest(sent) == Duration::zero())
@@ -61,7 +62,7 @@ double CongestionMonitor::set_aside_own_losses(ReceiveState& stream, CongestionS
 
 void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived,
                                 const GrantScheduler& grants, Time now) {
-  measure_delay(active, sample, sent, arrived, grants.incast(), now);
+  measure_delay(active, sample, sent, arrived, grants, now);
   active.in.credit.distance = distance_of(sample);
   sample.more_to_come =
       std::max(active.in.credit.demand, active.in.reassembly.highest()) > active.in.reassembly.total();

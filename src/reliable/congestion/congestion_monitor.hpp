@@ -33,8 +33,8 @@ class CongestionMonitor {
                const GrantScheduler& grants, Time now);
 
  private:
-  void measure_delay(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived, bool incast,
-                     Time now);
+  void measure_delay(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived,
+                     const GrantScheduler& grants, Time now);
   /// Judges the losses of a sender whose path loses far more than the others', and takes them out of the `sample`.
   /// Returns the random loss of that path, or 0 for any other sender.
   double set_aside_own_losses(ReceiveState& stream, CongestionSample& sample, Time now);

@@ -59,10 +59,11 @@ bool Policer::end_interval(const Interval& interval) {
   const auto [sent, lost, goodput] = interval;
   const double limit = state_.limit.get(), loss = lost / sent;
   if (limit == 0) {
-    state_.lossy_intervals.set(loss > kHeavyLoss ? state_.lossy_intervals.get() + 1 : 0);
+    // The pacer cannot try a lower rate than its least. Such a trickle is what an outage lets through.
+    const bool is_suspect = loss > kHeavyLoss && goodput >= GrantPacer::kLeastRate;
+    state_.lossy_intervals.set(is_suspect ? state_.lossy_intervals.get() + 1 : 0);
     if (state_.lossy_intervals.get() < kIntervalsBeforeTrial << (2 * state_.failed_trials.get())) return false;
-    // No lower rate can be tried, so it is the least rate that must be doubled.
-    state_.suspected_rate.set(std::max(goodput, GrantPacer::kLeastRate));
+    state_.suspected_rate.set(goodput);
     state_.confirmed.set(false);
   } else if (const std::uint32_t left = state_.trial_left.get(); left != 0) {
     state_.trial_left.set(left - 1);
