@@ -42,6 +42,7 @@ struct PolicerState {
   Relaxed<double> suspected_rate;          ///< The goodput before the trial, in bytes a second.
   Relaxed<std::uint32_t> trial_left;       ///< The intervals until the trial is judged, or 0 outside one.
   Relaxed<bool> passed_trial;              ///< Whether the last trial ended the loss.
+  Relaxed<bool> confirmed;                 ///< Whether the loss has since returned when the limit rose.
   Relaxed<std::uint32_t> lossy_intervals;  ///< How many there have been in a row, without a limit.
   Relaxed<std::uint32_t> failed_trials;    ///< How many there have been in a row.
 };

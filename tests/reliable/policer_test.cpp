@@ -4,6 +4,8 @@
 
 #include <functional>
 
+#include "base/random.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -37,10 +39,22 @@ class PolicedPath : public testing::Test {
     }
     return {lost / runs / 100, (100.0 * runs - lost) * 1000 / Seconds(now_ - start).count()};
   }
+  /// Sends one packet of 1,000 bytes at this `rate`, whatever the limit. Returns whether a trial has begun.
+  bool send_packet(double rate, double loss) {
+    now_ += std::chrono::ceil<Duration>(Seconds(1000 / rate));
+    const std::size_t arrived = random_.chance(loss) ? 0 : 1;
+    return Policer(state_).on_arrival({.new_bytes = arrived * 1000,
+                                       .leading = arrived,
+                                       .missing = 1 - arrived,
+                                       .queueing_delay = 0us,
+                                       .more_to_come = true},
+                                      false, now_);
+  }
   static double police(double rate) { return std::max(1 - kPolicedRate / rate, 0.0); }
 
   link::PolicerState state_{};
   Time now_{1s};
+  Random random_{1};
 };
 
 TEST_F(PolicedPath, IsSentAboutItsRate) {
@@ -67,6 +81,22 @@ TEST_F(PolicedPath, KeepsItsLimitThroughOneFailedTrialButNotTwo) {
 
 TEST_F(PolicedPath, IsNotWhatRandomLossIsTakenFor) {
   EXPECT_GT(send(10'000, [](double) { return 0.25; }).goodput, 0.74 * kFullRate);
+}
+
+TEST_F(PolicedPath, IsNotWhatTheTrickleThroughAnOutageIsTakenFor) {
+  for (int i = 0; i < 10'000; ++i) ASSERT_FALSE(send_packet(1e5, 0.5)) << i;
+}
+
+TEST_F(PolicedPath, LightRandomLossDoesNotKeepALimitWhoseTrialPassedByChance) {
+  constexpr double kRate = 4e6;
+  constexpr int kEpisodes = 200, kPacketsInInterval = 128;
+  int limited_packets = 0;
+  for (int episode = 0; episode < kEpisodes; ++episode) {
+    while (state_.limit.get() == 0) send_packet(kRate, 0.3);
+    for (; state_.limit.get() != 0; ++limited_packets) send_packet(kRate, 0.01);
+  }
+  // Two intervals for the trial, and two at twice the rate.
+  EXPECT_LT(limited_packets / kEpisodes, 5 * kPacketsInInterval);
 }
 
 }  // namespace

@@ -55,8 +55,9 @@ void advance(GrantClock& clock, double most_saved, Time now) {
   const Time last = clock.advanced_at.get();
   const double bytes = std::min(bytes_in(clock, now - last), kMostWindow);
   const std::int64_t step = bytes >= 1 && clock.advanced_at.replace(last, now) ? std::llround(bytes) : 0;
-  const std::int64_t most = clock.drawn.get() + std::llround(most_saved);
-  clock.served.update([&](std::int64_t served) { return std::min(served + step, most); });
+  // `drawn` is read anew in each try, or a process that was paused here would take back all that others drew meanwhile.
+  const std::int64_t lead = std::llround(most_saved);
+  clock.served.update([&](std::int64_t served) { return std::min(served + step, clock.drawn.get() + lead); });
 }
 
 }  // namespace

@@ -1,5 +1,9 @@
 #include "reliable/congestion/policer.hpp"
 
+#include <cmath>
+
+#include "reliable/congestion/grant_pacer.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -10,8 +14,14 @@ constexpr Duration kLongInterval = std::chrono::milliseconds(20);
 constexpr Duration kLongestGap = std::chrono::milliseconds(10);
 constexpr int kRoundTripsInInterval = 4;
 constexpr double kHeavyLoss = 0.08, kLightLoss = kHeavyLoss / 4;
-constexpr double kTrialRate = 7.0 / 8, kLimitGrowth = 33.0 / 32;
+constexpr double kTrialRate = 7.0 / 8, kLimitGrowth = 33.0 / 32, kHighestLimit = 2;
 constexpr std::uint32_t kIntervalsBeforeTrial = 4, kMostFailedTrials = 5;
+
+/// A short interval often has more than light loss by chance, so it must have two standard deviations more.
+bool has_loss_returned(double lost, double sent) {
+  const double expected = kLightLoss * sent;
+  return lost > std::min(expected + 2 * std::sqrt(expected), std::max(expected, kLightLoss * kPacketsInInterval));
+}
 
 }  // namespace
 
@@ -33,10 +43,11 @@ bool Policer::on_arrival(const CongestionSample& sample, bool met_queue, Time ar
   if (arrived - began <= kRoundTripsInInterval * sample.path_rtt || !state_.began_at.replace(began, arrived))
     return false;
 
-  const double loss = static_cast<double>(state_.lost.take()) / static_cast<double>(state_.sent.take() + 1);
   // Goodput is measured over all the lossy intervals in a row, since repairs come in later ones than their gaps.
   const std::chrono::duration<double> busy = std::max(state_.busy.get(), Duration(1));
-  const bool began_trial = end_interval(loss, static_cast<double>(state_.bytes.get()) / busy.count());
+  const bool began_trial = end_interval({.sent = static_cast<double>(state_.sent.take() + 1),
+                                         .lost = static_cast<double>(state_.lost.take()),
+                                         .goodput = static_cast<double>(state_.bytes.get()) / busy.count()});
   if (state_.lossy_intervals.get() <= 1) {
     state_.busy.set({});
     state_.bytes.set(0);
@@ -44,12 +55,16 @@ bool Policer::on_arrival(const CongestionSample& sample, bool met_queue, Time ar
   return began_trial;
 }
 
-bool Policer::end_interval(double loss, double goodput) {
-  const double limit = state_.limit.get();
+bool Policer::end_interval(const Interval& interval) {
+  const auto [sent, lost, goodput] = interval;
+  const double limit = state_.limit.get(), loss = lost / sent;
   if (limit == 0) {
-    state_.lossy_intervals.set(loss > kHeavyLoss ? state_.lossy_intervals.get() + 1 : 0);
+    // The pacer cannot try a lower rate than its least. Such a trickle is what an outage lets through.
+    const bool is_suspect = loss > kHeavyLoss && goodput >= GrantPacer::kLeastRate;
+    state_.lossy_intervals.set(is_suspect ? state_.lossy_intervals.get() + 1 : 0);
     if (state_.lossy_intervals.get() < kIntervalsBeforeTrial << (2 * state_.failed_trials.get())) return false;
     state_.suspected_rate.set(goodput);
+    state_.confirmed.set(false);
   } else if (const std::uint32_t left = state_.trial_left.get(); left != 0) {
     state_.trial_left.set(left - 1);
     if (left > 1) return false;
@@ -61,13 +76,16 @@ bool Policer::end_interval(double loss, double goodput) {
       return true;
     }
     state_.failed_trials.set(failed ? std::min(state_.failed_trials.get() + 1, kMostFailedTrials) : 0);
-    if (failed) state_.limit.set(0);
+    if (failed || !state_.confirmed.get()) state_.limit.set(failed ? 0 : kHighestLimit * state_.suspected_rate.get());
     return false;
-  } else if (loss <= kLightLoss) {
-    // The further the limit is past the suspected rate, the likelier it is that the loss ended by chance.
+  } else if (!has_loss_returned(lost, sent)) {
+    // The further the limit is past the suspected rate, the likelier it is that there is no policer any more.
     const double suspected = state_.suspected_rate.get();
-    state_.limit.set(limit > 2 * suspected ? 0 : std::max(limit * kLimitGrowth, limit + (limit - suspected) / 4));
+    const double higher = std::max(limit * kLimitGrowth, limit + (limit - suspected) / 4);
+    state_.limit.set(limit > kHighestLimit * suspected ? 0 : higher);
     return false;
+  } else {
+    state_.confirmed.set(true);
   }
   begin_trial();
   return true;

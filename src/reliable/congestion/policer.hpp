@@ -5,6 +5,9 @@
 // through. If the loss ends, the limit stays, and rises until loss returns and starts the next trial. If not, the limit
 // goes, and the next trial waits four times as long, so that a path that really is lossy pays for only a few. A limit
 // that has passed a trial goes only when two fail in a row.
+//
+// A fault that happens to end during a trial passes it too. So after the first trial the limit is doubled at once, and
+// goes unless that brings the loss back.
 #pragma once
 
 #include "link/grant_clock.hpp"
@@ -20,7 +23,12 @@ class Policer {
   bool on_arrival(const CongestionSample& sample, bool met_queue, Time arrived);
 
  private:
-  bool end_interval(double loss, double goodput);
+  struct Interval {
+    double sent, lost;  ///< First transmissions.
+    double goodput;     ///< In bytes a second.
+  };
+
+  bool end_interval(const Interval& interval);
   void begin_trial();
 
   link::PolicerState& state_;
