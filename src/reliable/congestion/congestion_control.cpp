@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include <cstdlib>
+#include <cstring>
+#define X(c) ([]{static const bool v = getenv("X") && strchr(getenv("X"), c); return v;}())
 namespace sennit::reliable {
 namespace {
 
@@ -35,8 +38,11 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   cwnd_.set_draining(draining);
 
   const Duration waited = sample.queueing_delay.value_or(Duration::zero());
+  if (sample.queueing_delay && !sample.local) mean_wait_ += (std::min(waited, X('c') ? 2 * kLongFullQueue : kForever) - mean_wait_) / 16;
+  if (sample.queueing_delay && !sample.local) share_ += ((waited > std::max(kLongFullQueue, sample.path_rtt / (X('4') ? 4 : 1)) ? 1 : 0) - share_) / 16;
+  if (X('r') && share_ > 0.5 && classifier_.heavy_loss()) classifier_ = {};
   const bool is_reduced = static_cast<double>(cwnd_.window()) < kInitialWindow;
-  const bool is_jitter = lasting_loss_.observe(sample, is_reduced, now) && waited <= kLongFullQueue;
+  const bool is_jitter = lasting_loss_.observe(sample, is_reduced, now) && waited <= kLongFullQueue && !X('j');
   const bool met_queue = waited > sample.noticeable_delay() && !is_jitter;
   // Granted bytes count as in flight while their sender waits for its core, so the window must cover that wait too. A
   // queue that is short beside it shows no bottleneck.
@@ -50,7 +56,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   saw_overload_ |= waited > (sample.missing != 0 ? kLongFullQueue : kLongQueue);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
   const bool may_have_met_queue =
-      met_queue || (sample.met_common_queue && !is_jitter) || (incast && !sample.queueing_delay);
+      X('n') || (X('g') && share_ > 0.5) || (X('u') && !sample.queueing_delay) || (X('e') && mean_wait_ > kLongFullQueue) || met_queue || (sample.met_common_queue && !is_jitter) || (incast && !sample.queueing_delay);
   auto missing = static_cast<double>(sample.missing);
   if (classifier_.heavy_loss()) missing += hidden_losses(sample, random_loss());
   suspects_overflow |= classifier_.observe(sample.leading, missing, sample.longest_gap, may_have_met_queue, incast);

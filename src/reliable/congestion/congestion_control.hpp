@@ -33,6 +33,7 @@ class CongestionControl {
 
   /// Call when the losses so far have turned out to be one sender's. The window returns to slow start.
   void forget_losses();
+ void refresh() { classifier_ = {}; }
 
   /// Whether a packet since the last call has shown that this machine is sent far more than it can take.
   bool take_overload() { return std::exchange(saw_overload_, false); }
@@ -52,6 +53,7 @@ class CongestionControl {
   Duration baseline_ = kForever;
   /// Whether the latest packets whose queueing delay was known had waited at a bottleneck.
   bool queue_stands_ = false;
+Duration mean_wait_{}; double share_ = 0;
   bool loss_proved_random_ = false;
   bool saw_congestion_ = false;
   bool misjudged_loss_ = false;

@@ -1,5 +1,8 @@
 #include "reliable/congestion/congestion_monitor.hpp"
 
+#include <cstdlib>
+#include <cstring>
+#define X(c) ([]{static const bool v = getenv("X") && strchr(getenv("X"), c); return v;}())
 namespace sennit::reliable {
 namespace {
 
@@ -17,10 +20,12 @@ Duration share_min_rtt(link::RemoteMachine& remote, Duration rtt, Time now) {
 void CongestionMonitor::measure_delay(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent,
                                       Time arrived, bool incast, Time now) {
   QueueingDelay& queueing_delay = active.session->queueing_delay;
+  const Duration min_before = queueing_delay.min_rtt();
   const auto rtt = active.out.take_sample();
   if (rtt && incast) queueing_delay.presume_min_rtt(network_.min_rtt());
-  if (rtt && !sample.local && sample.new_bytes != 0)
+  if (rtt && !sample.local && (sample.new_bytes != 0 || X('a')))
     queueing_delay.presume_min_rtt(share_min_rtt(machine_.machine_at(*active.address, now), *rtt, now));
+  if (X('o') && rtt) queueing_delay.presume_min_rtt(std::chrono::milliseconds(2));
   const Duration delay = queueing_delay.measure(sent, arrived, rtt);
   if (queueing_delay.has_rtt() && !sample.local && active.in.age_behind_newest(sent) == Duration::zero())
     queues_.saw(active.address->ip, std::max(delay, sample.burst_delay), now);
@@ -31,6 +36,7 @@ void CongestionMonitor::measure_delay(ActiveSession& active, CongestionSample& s
   } else if (queueing_delay.has_rtt()) {
     sample.queueing_delay = std::max(delay - read_lag_.at(now) / kQueuesInLag, Duration::zero());
   }
+  if (X('f') && min_before - queueing_delay.min_rtt() > std::chrono::milliseconds(5)) control_.refresh();
   sample.lag = network_.wait_for_cores();
   sample.min_rtt = network_.min_rtt();
   sample.path_rtt = queueing_delay.min_rtt();
