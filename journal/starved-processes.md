@@ -47,8 +47,6 @@ With eight hosts on a core, the surviving night had a needless recovery in both 
 Afterwards six surviving runs of nine had none. The other three shared the machine with the test suite, and were not traced.
 With four busy loops on that core too, rank 0 was silent for over 25 s, and was given up in two runs of two. That is the limit of the excuse.
 
-
-
 These are the times a second that each thread of a rank ran, among six hosts of 64 that wait for one sleeping rank under `survive`.
 
 | thread | before | after | the change |
@@ -87,6 +85,16 @@ Do the nights of 16,000 ranks now finish on machines of one core, with nobody gi
 | plain, two steps, in turn with `7a1e1d60` | All four finished. They took 18.6 and 19.3 s, **against 16.2 and 14.1 s before.** |
 
 The slowdown was not traced, and liveness and pacing had changed too. Six lab hosts on three cores took 3.1, 3.3 and 3.2 s for four steps, against 3.1, 2.6 and 3.1. On one core, two steps took 6.6 and 5.6 s against 4.8 and 6.0.
+
+A quiet machine then ran f5ab4a99 and 7a1e1d60 in turn, in three series. These are each series' medians of the night, in seconds.
+
+| | runs in a series | f5ab4a99 | 7a1e1d60 |
+|---|---|---|---|
+| `clean`, 4 x 2 | 5 | 0.709, 0.703, 0.730 | 0.695, 0.684, 0.698 |
+| `lossy`, 4 x 2 | 5 | 1.84, 1.73, 1.95 | 1.93, 1.85, 2.00 |
+| `clean`, 6 x 64 on three cores, four steps | 2 | 2.66, 3.43, 2.87 | 2.50, 2.57, 3.11 |
+
+So the clean night is 2 to 5% slower and the lossy one 3 to 7% faster, although the ranges overlap in every series. The crowded runs are too noisy to settle the question.
 
 About 25 sessions failed in each of the first two runs, and one is enough to end an epoch. Those that we looked at were of three kinds.
 
