@@ -87,14 +87,39 @@ Making the probes of a path search pay into the budget, or wait for the queues, 
 
 The load of 1,000 faults then had no violation, and no error later than 9.3 s where the waiter ran throughout.
 
+## Two more seeds
+
+Four of 150,000 fresh seeds still failed. Two are fixed, each by one change alone, and [two remain](#what-remains).
+
+| cause | evidence | now |
+|---|---|---|
+| A peer says that it is behind as it wakes, and was then spared keepalives however old its machine's word was. | In 850009454 it was not asked for 1.6 of the 2 s between a pause and a cut, although that word was 5 s old. | No peer is spared once half of its deadline has passed. |
+| One lost ping makes a port seem blocked, as of up to 2.4 s earlier. The next pong ended that, but the mark stayed old until the next check. | In 1840301478 the last heartbeat before a cut carried that mark, so the word was 3.7 s old when the cut began. | The answer that ends a block renews the mark. A heartbeat that leaves during the block still takes the word back. |
+
 ## What remains
 
 **A hub's blocked port is reported late on saturated cores.** `sennit chaos trials --seed 940025 blocked_hub` shows it beside a sweep of seeds. Three blocks of 12 s, with the versions side by side, had 501 late operations before these fixes and 276 after.
-Most of those that were printed had no error until the block ended. It has no expected failure.
+Most of those that were printed had no error until the block ended.
 In one logged block of large packets, the hub never found its port blocked. For 6 s it changed partners without learning that any had run. Then it had fresh echoes again, and was often behind.
-`ProofOfLife::answered` reports an echo to the machine link even if the answer was small, which is the first suspect.
+Two causes that fit this have been staged without load. Neither has been shown to be the cause in the real trials.
 
-**Three of 150,000 fresh seeds are not traced.** In 1840301478 and 1840303827 a peer is given up less than 5 s into a longer cut. In 840308070 a send is unfinished after 60 s. The last two fail without these fixes too.
+- **Small answers pass for proof that the port works** (`small_answers_hide_narrowed_port`). `ProofOfLife::answered` reports every echo to the machine link, and a session of small messages is never in doubt.
+  If such a hub is also behind, none of its waiters reports it in 10 s, in 5 of 5 seeds. Without either condition all do. This cannot explain a block of all sizes.
+  Reporting only padded answers mends all five, and failed no simulated test and none of 8,000 seeds with hubs. It is not in, because it has not run on crowded real cores.
+  Every busy process would then depend on its pings, and one whose port has seemed blocked is not excused as starved for 2.1 s.
+- **A process that is behind answers no ping that is over 0.6 s old** (`slow_partners_hide_blocked_port`). If all who could be pinged read a second late, nobody is known to have run, and the hub's word is only 6.7 s old after 10 s of a block.
+  Answering those pings mends that test. But the rule lets a process that is far behind catch up, and nothing else was run without it.
 
-**Two outages 2 s apart can still fail a session,** as in one more of those seeds. In 850009454 the peer is excused as it wakes, and so is not asked for 1.6 s, although its machine's word is 5 s old.
-Sparing no peer that has spent half of its deadline should mend that, and has not been tried.
+**Loss that has yet to be measured adds to an outage** (`unmeasured_loss_adds_to_outage`). In 1840303827 the job has 4,000 machines, so a heartbeat is retried only every 0.6 s until answers have shown loss.
+At 30% each way, all six tries in 4.7 s failed, and a cut followed. The waiter's session got no turn for a keepalive. A neighbour exchanged data with the peer meanwhile, but only heartbeats are shared. Faster retries would cost every large job packets in each outage.
+
+**A lossy send without reordering crawls** (`lossy_send_without_reordering_crawls`). In 840308070 nothing is stuck: the longest gap between two data packets is 0.16 s, and the send succeeds at 65.7 s if the run goes on.
+The sender's packets have 512 bytes, 30% are lost each way, and the receiver keeps none out of order. So a round trip gains only a few, and about 2 MB are queued.
+
+**Seed 1871000071 is not traced** (`untraced_seed_breaks_promise`). Amid heavy loss, a waiter that was paused for 4.6 s gives its peer up 7.4 s into a longer pause of that.
+It was the only violation in 30,000 more fresh seeds, and its run is the same without the last two fixes.
+
+**The starved gather fails on one network seed in eight** (`starved_gather_fails_on_some_seeds`). Seeds 1 to 20, on which the rules above were tried, hid that. Of seeds 26 to 105, ten fail before the last two fixes and ten after, with about 2,000 failures each. Only two seeds are in both sets. It is not traced.
+
+**[A cut during the waiter's pause](checking-survive.md#the-recorded-check) is not reproduced.** The guess was that the waiter wakes behind, so that its pause counts as an overload.
+Staged in `RationedKeepalives` with the recorded times, an overflowed socket puts the error off by up to 1.3 s, but none of 80 runs had it later than 8.3 s after the cut.

@@ -130,7 +130,7 @@ std::optional<Time> MachineLink::time_of(std::uint64_t stamp, Time now) const {
 void MachineLink::send_with_roster(wire::Heartbeat heartbeat, const Address& to, bool is_overdue, Time now) {
   std::vector<Roster::Mark> marks = list_marks(now);
   std::erase_if(marks, [&](const Roster::Mark& mark) { return mark.port == options_.own.port; });
-  marks.insert(marks.begin(), own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
+  marks.insert(marks.begin(), own_mark(waking_state(), now));
   const milliseconds unit(heartbeat.age_unit_ms);
   for (Roster::Mark& mark : marks) {
     const std::optional<Time> starved = starved_at(mark, now);
@@ -182,7 +182,7 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
       machine.ponged_port = from.port;
       pace_.measure_queue(machine, arrived - *echo - milliseconds(heartbeat.held_ms));
     }
-    return own_port_.on_echo(from, *echo);
+    return take_echo(from, *echo);
   }
 
   own_port_.on_contact(from);
@@ -205,7 +205,7 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
 }
 
 void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo) {
-  own_port_.on_echo(answer.from, echo);
+  take_echo(answer.from, echo);
   if (unanswered_ && unanswered_->to.ip == answer.from.ip) unanswered_.reset();
   if (echo > machine.echoed_at.get()) Pace::measure_loss(machine, echo);
 }
@@ -268,7 +268,7 @@ std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, s
 
 void MachineLink::on_echo(const Address& peer, Time then) {
   own_port_.on_contact(peer);
-  own_port_.on_echo(peer, then);
+  take_echo(peer, then);
   if (!unanswered_ || then <= unanswered_->at || unanswered_->to.ip != peer.ip) return;
   unanswered_.reset();
   ask_again_ = peer;
@@ -319,7 +319,7 @@ void MachineLink::run(Time now) {
   }
   behind_ = client_.has_been_behind();
   next_run_ = check_own_port(now);
-  state_.roster.put(own_mark(behind_ ? Roster::State::behind : Roster::State::awake, now));
+  state_.roster.put(own_mark(waking_state(), now));
   if (options_.runnable_state) look_for_starved(now);
   if (const std::optional<Address>& contact = own_port_.contact()) remind(*contact, now);
   if (!reachable) return;
@@ -329,6 +329,13 @@ void MachineLink::run(Time now) {
     machine.asker = options_.own.port;
     ask(machine, *reachable, Purpose::question, false, now);
   }
+}
+
+// A heartbeat that left before the next check would otherwise still carry the old mark, and take our word back.
+void MachineLink::take_echo(const Address& peer, Time then) {
+  const bool was_blocked = blocked_since() != kNever;
+  own_port_.on_echo(peer, then);
+  if (was_blocked && blocked_since() == kNever) state_.roster.put(own_mark(waking_state(), then));
 }
 
 Time MachineLink::check_own_port(Time now) {

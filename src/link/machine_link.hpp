@@ -118,6 +118,9 @@ class MachineLink {
   /// Makes sure that this endpoint makes marks and checks its port.
   void stay_awake(Time now);
   Roster::Mark own_mark(Roster::State state, Time now) const;
+  Roster::State waking_state() const { return behind_ ? Roster::State::behind : Roster::State::awake; }
+  /// Call when `peer` has answered a packet that left this port at `then`.
+  void take_echo(const Address& peer, Time then);
   /// Returns when to call it again.
   Time check_own_port(Time now);
   void remind(const Address& peer, Time now);

@@ -220,6 +220,22 @@ TEST_F(Machines, ABlockedPortIsFoundOnBothSidesAndItsNeighboursAreNotBlamed) {
   }
 }
 
+// A heartbeat that still told of the block would take the word for the process back by seconds.
+TEST_F(Machines, TheAnswerThatEndsABlockRenewsTheMarkAtOnce) {
+  add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
+  watch_all(1, 0);
+  run_for(5s);
+  passes = [](auto& from, auto&) { return from != address_of(0, 0); };
+  run_for(3s);
+  const auto is_blocked = [&] { return rank_at(0, 0).link.blocked_towards(address_of(1, 0)) != kNever; };
+  ASSERT_TRUE(is_blocked());
+  passes = [](auto&, auto&) { return true; };
+  for (const Time end = now + 2s; is_blocked() && now < end;) run_for(kStep);
+  const std::vector<Roster::Mark> marks = states.front()->roster.list(kTimeout, now);
+  ASSERT_EQ(marks.size(), 4U);
+  for (const Roster::Mark& mark : marks) EXPECT_LT(now - mark.at, 1s) << mark.port;
+}
+
 TEST_F(Machines, AProcessThatReadsEverythingSecondsLateDoesNotTakeItsPortForBlocked) {
   add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
   watch_all(1, 0);
@@ -246,6 +262,19 @@ TEST_F(Machines, AProcessThatIsBehindButReadsPromptlyFindsItsPortBlockedWithTime
   passes = [](auto& from, auto&) { return from != address_of(0, 0); };
   run_for(6s);
   EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), 4500ms);
+}
+
+// The scenario `slow_partners_hide_blocked_port` expects this to fail.
+TEST_F(Machines, DISABLED_ABlockedPortIsFoundAlthoughAllWhoCouldBePingedAreBehind) {
+  add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
+  watch_all(1, 0);
+  for (auto& [own, rank] : ranks) {
+    if (own.ip != address_of(0, 0).ip) rank.behind = true, rank.lag = 1s;
+  }
+  run_for(5s);
+  passes = [](auto& from, auto&) { return from != address_of(0, 0); };
+  run_for(10s);
+  EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), kTimeout);
 }
 
 TEST_F(Machines, ACutInOneDirectionEndsAllProofsAndBlocksNoPort) {

@@ -42,8 +42,9 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
                         .longest_gap = interval,
                         .again = due(peer, standing, now)};
   bool needs_link = is_behind || (report && standing.in_doubt);
-  // However long that lasts, only the peer can say whether it still holds the session.
-  if (is_behind && !standing.urgent && liveness_.silence(peer, now) < kTimeoutsOfRespite * liveness_.deadline()) {
+  // A peer that is behind is spared, unless its proof is too old to outlast an outage. And however long that lasts,
+  // only the peer can say whether it still holds the session.
+  if (is_behind && !standing.half_spent && liveness_.silence(peer, now) < kTimeoutsOfRespite * liveness_.deadline()) {
     asked.again = now + interval;
   } else if (asked.again > now) {
     asked.sent = since_probe < interval / 4;  // The session's own timers are asking.

@@ -80,6 +80,12 @@ TEST(Faults, PausesAmidLossOrABlackHoleBreakNoPromise) {
     expect_clean({.first_seed = seed});
 }
 
+// The peer was not asked between the two, since it said that it was behind: journal/late-errors.md.
+TEST(Faults, ACutSoonAfterAPauseFailsNothing) { expect_clean({.first_seed = 850009454}); }
+
+// The last heartbeat told of a block that had already ended: journal/late-errors.md.
+TEST(Faults, ALostPingJustBeforeACutDoesNotBringTheErrorForward) { expect_clean({.first_seed = 1840301478}); }
+
 TEST(Faults, ALaterPauseOfItsOwnDoesNotMakeAFailureNeedless) {
   for (const std::uint64_t seed : {1052006702, 52237413}) expect_clean({.first_seed = seed});
 }

@@ -173,6 +173,33 @@ TEST_P(RationedKeepalives, CutsOfUnderFiveSecondsFailNothing) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RationedKeepalives, testing::Range<std::uint64_t>(1, 6));
 INSTANTIATE_TEST_SUITE_P(OnceLate, RationedKeepalives, testing::Values(113, 180));
 
+/// The victim is always behind, so that only its own finding can show that its port is narrowed.
+class NarrowedHub : public RationedKeepalives {
+ protected:
+  /// Returns how many processes of the waiter's host report it in time.
+  std::size_t narrow(bool with_small_messages) {
+    constexpr Node kThird = 2 * kPerHost;
+    wait_for_each_other();
+    for (int step = -30; step < 100; ++step) {
+      if (step == 0) add_cut(Cut::kAnyone, kVictim, 1h, 300);
+      overflow_socket_of(kVictim);
+      if (with_small_messages)
+        cluster_[kVictim].start(cluster_.now(), [this] { return cluster_[kVictim].send(kThird, 2, {}); });
+      cluster_.run_for(100ms);
+    }
+    std::size_t reports = 0;
+    for (Node node = 0; !is_absent(node); ++node) reports += failed_at_.count({node, kVictim});
+    return reports;
+  }
+};
+
+TEST_P(NarrowedHub, IsReportedWithinTenSeconds) { EXPECT_EQ(narrow(false), kPerHost / 2); }
+
+// The scenario `small_answers_hide_narrowed_port` expects this to fail.
+TEST_P(NarrowedHub, DISABLED_SmallMessagesDoNotPutThatOff) { EXPECT_EQ(narrow(true), kPerHost / 2); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NarrowedHub, testing::Values(1));
+
 // The scenario `idle_pair_of_ports_is_reported_late` expects this to fail.
 TEST(IdleSessions, DISABLED_PairsOfPortsThatAreCutAmongAThousandAreReportedWithinTenSeconds) {
   constexpr Node kPerHost = 32;

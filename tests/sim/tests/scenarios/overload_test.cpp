@@ -105,15 +105,28 @@ static const sennit::test::Scenarios kTable{
       logged sennit sim faults --seed 7105556 || { control has + "VIOLATION of P4-bounded"; false; }
     )sh"},
 
-    // Simulated: a pause of 4.9 s, and 2 s later a cut of 4.1 s. A change of timing may make this seed another run.
-    {.name = "second_outage_fails_spared_peer",
-     .open = "A peer that is excused as it wakes is not asked, so that its pause adds up with an outage 2 s later",
-     .script = "logged sennit sim faults --seed 850009454"},
-
-    {.name = "untraced_seeds_break_promises",
-     .cases = {"1840301478", "1840303827", "840308070"},
-     .open = "A peer is given up less than 5 s into a longer cut, or a send over a very lossy link takes over 60 s",
-     .script = "logged sennit sim faults --seed $1"},
+    // journal/late-errors.md describes the next six. A change of timing may make a seed another run.
+    {.name = "unmeasured_loss_adds_to_outage",
+     .open = "In a large job, heartbeats are retried too seldom for heavy loss that has yet to be measured",
+     .script = "logged sennit sim faults --seed 1840303827"},
+    {.name = "lossy_send_without_reordering_crawls",
+     .open = "A send takes over 60 s at 30% loss, if packets have 512 bytes and the receiver keeps none out of order",
+     .script = "logged sennit sim faults --seed 840308070"},
+    {.name = "untraced_seed_breaks_promise",
+     .open = "Amid heavy loss, a waiter that was paused gives a paused peer up too early",
+     .script = "logged sennit sim faults --seed 1871000071"},
+    {.name = "small_answers_hide_narrowed_port",
+     .open = "A hub that is behind, and exchanges small messages, does not find that its port drops large packets",
+     .script = "unit_test test_sim '*NarrowedHub.*SmallMessages*'"},
+    {.name = "slow_partners_hide_blocked_port",
+     .open = "A blocked port is found late if all who could be pinged read their packets a second late",
+     .script = "unit_test test_link '*AllWhoCouldBePingedAreBehind'"},
+    {.name = "starved_gather_fails_on_some_seeds",
+     .open = "A gather to a root that takes 6 ms to send a packet fails in one of eight runs",
+     .script = kFigure + R"sh(
+      nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000 \
+        --network-seed 34
+    )sh"},
 
     // Simulated: two machines have 1,024 idle sessions, and 32 pairs of ports are cut.
     {.name = "idle_pair_of_ports_is_reported_late",
