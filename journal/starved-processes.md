@@ -96,6 +96,8 @@ A quiet machine then ran f5ab4a99 and 7a1e1d60 in turn, in three series. These a
 
 So the clean night is 2 to 5% slower and the lossy one 3 to 7% faster, although the ranges overlap in every series. The crowded runs are too noisy to settle the question.
 
+Against 06e6643e, in three series of three runs in turn, the night of dbdc0d29 at 4 x 2 had 1.28, 1.04 and 1.04 times the speed on `clean`. It had 0.98 to 1.03 on `wire`, 0.99 to 1.14 on `lossy`, and 1.00 to 1.01 on `shallow`.
+
 About 25 sessions failed in each of the first two runs, and one is enough to end an epoch. Those that we looked at were of three kinds.
 
 - **A process runs, but finds its own port blocked for 7 s or more.** Its mark then stands still. Why it gets no answers is not known. Its adapter's thread may be starved alone, and a partner that is behind drops old pings.
