@@ -51,3 +51,37 @@ A load of 1,000 faults on f37e4867, with seed 699505476 and the options of [the 
 
 - A peer's port was cut during the waiter's pause of 5.2 s. A receive failed only as the cut healed, after 11.2 s, when the waiter had been running for 7.8 s.
 - A send to a rank that was not running met two pauses of 12 s, 3.6 s apart. After the first it listened for 6.5 s in all, where 5.5 s are documented.
+
+## After the last fixes
+
+These ran on dbdc0d29, with fresh random seeds, side by side on 20 overloaded cores. None of the runs in the table was repeated.
+
+| run | seeds | result |
+|---|---|---|
+| the same load of 1,000 faults | 635138918 | It had no violation in 8.1 million operations. The longest time to an error was 9.7 s where the waiter ran throughout, and otherwise 13.2 s. |
+| `storm`, `workers`, `replace`, `teams`, `own_disks`, `plain`, `bundles`, `torch`, `mpi` and `notices` | 635138919 to 635138921 | All 30 passed. |
+| `bindings` | the same three | **All three failed,** with one violation each. See below. |
+| the farm with 200 faults | 740425 | The image was exact, and running teams lost 1.70% of their time. |
+| `power_cuts.py 100`, twice | 927179 and 927180 | All 200 passed. |
+
+The 33 trials had 995 faults and 11.4 million operations, and caught all 141 planted errors. `./run` worked in a clean clone. `blocked_hub` was not run.
+
+Of 24 new loops under `survive`, 13 were correct and 11 had a mistake on purpose. On PyTorch 1.13, the 13 and one more were exact, four got an error, and [six differed with no error](bugs/survive_misses_plain_changes.md).
+
+### A close during a cancelled receive
+
+Seeds 635138919 and 635138920 each reported `P1-delivered` for one message of about 60 bytes. Both records show the same steps:
+
+1. The sender is paused or cut off, and the Python worker then posts a receive under `asyncio.wait_for`.
+2. The worker begins to close its endpoint while that receive is pending.
+3. The sender comes back during the close, and its send succeeds within 0.1 s. The receive fails.
+
+Two Python processes show that outcome in three runs of three. One sends 1 MB over `udp` and stops itself. The other receives under `wait_for` in a loop, and calls `close`, during which the sender is woken.
+Every byte is then in the buffer, so P1 holds to the letter. But the receive raises `closed`, and the program never gets the message. The cancelled receive must hand it back, and `put_back` refuses on a closing endpoint.
+Without the timeout, or under `asyncio.shield`, the receive succeeds. 06e6643e loses the message too. **This is open, and has no test of its own yet.**
+
+### A large write under heavy loss
+
+Seed 635138921 reported `progress`, since no access to one peer succeeded for 10.5 s. A new worker lost 30% of its packets each way for its first 13 s, and began with a send of 17 MB and a write of 19 MB to that peer.
+Its later accesses waited behind the write, while 701 small sends passed. The write and those just behind it succeeded within 20 ms of the loss's end.
+Transfers of 14 and 17 MB to another machine took 2 s under the same loss. Why this session was slower is not traced.

@@ -278,7 +278,8 @@ A reviewer who did not write this found that every old run remains, and must now
 Aborting in the very next turn did not prevent that. A barrier now follows the sum, so every rank must still fail within the same 10 s, and a completed sum must be right. A rank whose sum fails never starts the barrier, so the other eleven cases run as before.
 A reviewer who did not write this found the same faults and limit. It **accepts one more history,** a right sum on some ranks, and now also checks its bytes.
 
-## Four seeds of the simulator (unreviewed)
+## Four seeds of the simulator
 
 Seeds 850009454 and 1840301478 are no longer expected to fail. They are `Faults.ACutSoonAfterAPauseFailsNothing` and `Faults.ALostPingJustBeforeACutDoesNotBringTheErrorForward`.
 The other two cases of `untraced_seeds_break_promises` keep their commands, as `unmeasured_loss_adds_to_outage` and `lossy_send_without_reordering_crawls`.
+A reviewer who did not write this found it stricter. All four runs remain, with the same checks. The first two failed on an earlier build, and pass on dbdc0d29.
