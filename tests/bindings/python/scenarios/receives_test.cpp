@@ -2,6 +2,15 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
+    {.name = "python_close_drops_landing_message",
+     .open = "A close drops the message of a cancelled receive, although its send succeeds",
+     .script = R"sh(
+      export SENNIT_PROVIDERS=udp
+      control is "$(py 30 close_drops_landing_message.py patient | sort | xargs)" 'received sent'
+      control py 30 close_drops_landing_message.py impatient >$log
+      is "$(grep -c ^sent $log)" "$(grep -c ^received $log)"
+    )sh"},
+
     // A task gives up a receive that has matched, while a later one with a counter has the next message. The first must
     // still come first.
     {.name = "python_counted_receive_passes_older", .script = "py 50 counted_receive_passes_older.py"},
