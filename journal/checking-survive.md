@@ -78,7 +78,7 @@ Seeds 635138919 and 635138920 each reported `P1-delivered` for one message of ab
 
 Two Python processes show that outcome in three runs of three. One sends 1 MB over `udp` and stops itself. The other receives under `wait_for` in a loop, and calls `close`, during which the sender is woken.
 Every byte is then in the buffer, so P1 holds to the letter. But the receive raises `closed`, and the program never gets the message. The cancelled receive must hand it back, and `put_back` refuses on a closing endpoint.
-Without the timeout, or under `asyncio.shield`, the receive succeeds. 06e6643e loses the message too. **[This is open](bugs/python_close_drops_landing_message.md).**
+Without the timeout, or under `asyncio.shield`, the receive succeeds. 06e6643e loses the message too. [It has since been fixed](bugs/python_close_drops_landing_message.md).
 
 ### A large write under heavy loss
 

@@ -116,12 +116,12 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 400, 384 are fixed, 15 are open, and one is a rule of the interface.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 401, 385 are fixed, 15 are open, and one is a rule of the interface.
 
 | bug | state |
 |---|---|
 | [survive_misses_hidden_state](survive_misses_hidden_state.md) | fixed |
-| [python_close_drops_landing_message](python_close_drops_landing_message.md) | **open** |
+| [python_close_drops_landing_message](python_close_drops_landing_message.md) | fixed |
 | [survive_misses_plain_changes](survive_misses_plain_changes.md) | **open** |
 | [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | fixed |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |

@@ -1,11 +1,12 @@
 # What happened
 
-**This bug is open.** A Python receive had matched, `asyncio.wait_for` cancelled it, and the program closed its endpoint. The message landed during the close, and its send succeeded, but the next receive raised `closed`.
+A Python receive had matched, `asyncio.wait_for` cancelled it, and the program closed its endpoint. The message landed during the close, and its send succeeded, but the next receive raised `closed`.
 [The recorded check found it](../checking-survive.md#a-close-during-a-cancelled-receive), and 06e6643e has it too.
 
 **Cause.** A cancelled receive hands its message back with `put_back`, which a closing endpoint refuses.
 
-**A possible fix.** It has two parts, and neither has been tried. A close would cut off the messages that are landing for cancelled receives, so that their sends fail. A message that is already whole would stay for a receive on the closed endpoint.
-To abort in place of closing would do the first, but would lose the program's own last sends.
+**Fix.** The binding already kept a copy of each message that had gone back. A receive that a closed endpoint refuses now matches those copies. That also covers a message that went back before the close.
+Only the open endpoint knows a message's incarnation, so no copy is given out that predates a `restarted` or `refresh` of its sender.
+To abort in place of closing would have failed the send, but would have lost the program's own last sends.
 
-**Test.** The scenario `python_close_drops_landing_message`, which is expected to fail.
+**Test.** The scenarios `python_close_drops_landing_message` and `python_returned_messages_outlast_closing`.

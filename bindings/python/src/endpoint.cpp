@@ -58,6 +58,7 @@ void restarted(EndpointHandle& self, int number, const std::string& at, std::uin
   renumber(self, peer, [&] { return GilReleased(), self.peers().restarted(peer, successor); });
   self.receives.note_discarded(
       [&](const Completion& message) { return message.peer == peer && message.address != successor.address; });
+  self.receives.note_restart(peer);
 }
 
 using IdentityParts = std::optional<std::pair<std::string, std::uint64_t>>;

@@ -178,6 +178,7 @@ std::vector<int> refresh(EndpointHandle& self) {
     self.receives.note_discarded([&](const Completion& message) {
       return message.peer == Peer(rank) && message.address != self.peers().address_of(message.peer);
     });
+    self.receives.note_restart(Peer(rank));
   }
   check_signals();  // As in `recover`.
   const std::set<int> ranks = std::exchange(self.unreported_restarts, {});

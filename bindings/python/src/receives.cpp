@@ -180,9 +180,40 @@ Status Receives::post(Receive& receive) {
   receive.stage = Stage::posted;
   if (!status.ok()) {
     owner_.requests.forget(receive);
+    if (status == Errc::closed && match_after_closing(receive)) return {};
     leave(receive);
   }
   return status;
+}
+
+/// A closed endpoint has no messages. But the send of one that went back has succeeded, so its copy takes its place.
+bool Receives::match_after_closing(Receive& receive) {
+  if (receive.kind != Kind::plain) return false;
+  for (const auto& each : uncut_) {
+    Completion message = each.second.first;
+    const Pattern exact{message.peer, message.tag};
+    if (!receive.pattern.overlaps(exact) || before_restart_.contains(message.claim)) continue;
+    if (receive.pattern.source != kAnyPeer && owner_.peers().address_of(receive.pattern.source) != message.address)
+      continue;
+    bool is_taken = false;
+    for (const auto& [order, other] : unseen_) {
+      if (other == &receive || !other->pattern.overlaps(exact)) continue;
+      // The library may have given it to that one, whose completion is on the way.
+      if (other->stage == Stage::posted || other->stage == Stage::landing) return false;
+      is_taken = is_taken || (has_something_to_return(*other) && other->completion.value().claim == message.claim);
+    }
+    if (is_taken) continue;
+    const ConstBytes bytes = each.second.second;
+    if (bytes.size() > receive.room.size()) message.status = Errc::truncated;
+    message.size = std::min(bytes.size(), receive.room.size());
+    std::copy_n(bytes.data(), message.size, receive.room.data());
+    receive.completion = message;
+    if (Counter* counter = counter_from(receive.counter)) message.status.ok() ? counter->add(1) : counter->add(0, 1);
+    receive.ended(owner_);
+    owner_.requests.wake(&receive);
+    return true;
+  }
+  return false;
 }
 
 bool Receives::unpost(Receive& receive) {
@@ -440,7 +471,10 @@ void Receives::offer(Receive& receive, Completion completion) {
 void Receives::accept(Receive& receive) {
   if (!std::exchange(receive.offered, false)) return;
   ++shown_;
-  if (!receive.is_peek()) uncut_.erase(receive.result.value().claim);
+  if (!receive.is_peek()) {
+    uncut_.erase(receive.result.value().claim);
+    before_restart_.erase(receive.result.value().claim);
+  }
   if (receive.counted_by != nullptr) receive.counted_by->count(receive.result.value().status);
   if (!receive.returning) leave(receive);
 }
@@ -659,7 +693,7 @@ bool Receives::put_back(Receive& receive) {
   const Status status = owner_.endpoint().put_back(received, bytes, receive.pattern.ignore);
   // No message may vanish in silence. This is what the library does when a pass runs out of memory.
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
-  if (!status.ok()) {
+  if (!status.ok() && (status != Errc::closed || has_lost_message(receive))) {
     uncut_.erase(received.claim);
     return false;
   }
@@ -669,6 +703,22 @@ bool Receives::put_back(Receive& receive) {
 
 void Receives::note_discarded(const std::function<bool(const Completion&)>& is_discarded) {
   std::erase_if(uncut_, [&](const auto& each) { return is_discarded(each.second.first); });
+}
+
+void Receives::note_restart(Peer peer) {
+  const auto note = [&](const Completion& message) {
+    if (message.peer == peer || message.peer == kUnlistedPeer) before_restart_.insert(message.claim);
+  };
+  owner_.requests.record_now();
+  for (const auto& each : uncut_) note(each.second.first);
+  for (const auto& [order, receive] : unseen_) {
+    if (has_something_to_return(*receive)) note(receive->completion.value());
+  }
+}
+
+void Receives::end_epoch() {
+  uncut_.clear();
+  before_restart_.clear();
 }
 
 /// Keeps a failure that the receive will not show for the next poll, unless the peer has come back since.

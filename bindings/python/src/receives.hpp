@@ -19,6 +19,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "polled_peers.hpp"
 
@@ -114,6 +115,9 @@ class Receives {
   void count_dropped();
   /// Call when the program has had the library discard messages, some of which may have gone back.
   void note_discarded(const std::function<bool(const Completion&)>& is_discarded);
+  /// Call when the program has said that the peer has restarted, after `note_discarded`.
+  void note_restart(Peer peer);
+  void end_epoch();
   /// Whether this is of a message that an earlier receive has had and given back.
   bool has_gone_back(const Completion& message) const { return uncut_.contains(message.claim); }
   /// Gives it the result `canceled`, and returns true, unless it has matched.
@@ -131,6 +135,7 @@ class Receives {
   using Stage = Receive::Stage;
 
   Status post(Receive& receive);
+  bool match_after_closing(Receive& receive);
   bool unpost(Receive& receive);
   void remove_from_unseen(const Receive& receive);
   void leave(Receive& receive);
@@ -176,6 +181,8 @@ class Receives {
   /// Copies of the messages that have gone back, by their places, until they are shown or discarded. A receive that
   /// cuts one short may be given up in turn, and must then give back all of it.
   std::map<Claim, std::pair<Completion, std::vector<std::byte>>> uncut_;
+  /// The places of messages that may be of a replaced incarnation. Only an open endpoint can tell.
+  std::set<Claim> before_restart_;
   /// The unseen receives that land in the program's own buffers, by where those start. None overlaps another.
   std::map<const std::byte*, Receive*> occupants_;
 };

@@ -144,7 +144,7 @@ void Requests::release_garbage() {
 void Requests::end_epoch() {
   while (!taking_ && !take(Duration::zero())) continue;
   owner_.polled_peers.forget_all();
-  owner_.receives.note_discarded([](const Completion&) { return true; });
+  owner_.receives.end_epoch();
   writes_.clear();
   ++epoch_;
   wake_all();

@@ -2,14 +2,13 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "python_close_drops_landing_message",
-     .open = "A close drops the message of a cancelled receive, although its send succeeds",
-     .script = R"sh(
+    {.name = "python_close_drops_landing_message", .script = R"sh(
       export SENNIT_PROVIDERS=udp
       control is "$(py 30 close_drops_landing_message.py patient | sort | xargs)" 'received sent'
       control py 30 close_drops_landing_message.py impatient >$log
       is "$(grep -c ^sent $log)" "$(grep -c ^received $log)"
     )sh"},
+    {.name = "python_returned_messages_outlast_closing", .script = "py 60 returned_messages_outlast_closing.py"},
 
     // A task gives up a receive that has matched, while a later one with a counter has the next message. The first must
     // still come first.
