@@ -46,7 +46,7 @@ bool ProofOfLife::answered(const ActiveSession& active, Time then, bool padded, 
     pacer_.answered(active.peer, then, now);
     link_.pace().measure_keepalive(*active.address, now - then, now);
   }
-  link_.on_echo(*active.address, then);
+  if (padded) link_.on_echo(*active.address, then);
   return liveness_.answered(active.peer, then, now, streams);
 }
 
