@@ -270,3 +270,7 @@ The run that `crowded_detour_gives_up_live_peers` expected to fail now passes, a
 ## A second notice (unreviewed)
 
 `second_notice_outwaits_replacements` is no longer expected to fail, and has the same wait and limit. Its script with an endless wait is the new expected failure `second_notice_outlasts_endless_wait`.
+
+## Changes of plain values (unreviewed)
+
+The two cases of `survive_misses_plain_changes` accepted an exact run or any `RuntimeError`, and were expected to fail. The same two programs must now be refused without a fault, by an error that names the value. They run with six new tests as one scenario, on both versions of PyTorch.
