@@ -62,10 +62,11 @@ class PlainChanges:
     def changed(self, used: Container[str]) -> list[Value]:
         return [each.value for each in self._findings if _matters(each.value, used)]
 
-    def refuse_all_before(self, end: Place, used: Container[str]) -> None:
+    def refuse_all_before(self, end: Place, entrance: Place, used: Container[str]) -> None:
         """For a resumed call, which must come there with the values of the commit."""
         for value, _, _, suspects, _, per_call in self._findings:
-            if _matters(value, used) and max(suspects) < end and not per_call >= suspects.keys():
+            matters = _matters(value, used) or max(suspects) > entrance
+            if matters and max(suspects) < end and not per_call >= suspects.keys():
                 self._refuse(REPEATED, value, min(suspects.keys() - per_call))
 
     def judge(self, route: Route, last: Route, used: Container[str]) -> None:
@@ -78,7 +79,8 @@ class PlainChanges:
                 if fault is LEFT_OUT:
                     is_wrong = (is_sure or bool(writes)) and (place < last.round_end or not has_own_position)
                 else:
-                    is_wrong = is_sure and _matters(value, used) and place not in conditional | per_call
+                    matters = _matters(value, used) or place > route.entrance
+                    is_wrong = is_sure and matters and place not in conditional | per_call
                     is_wrong &= Write.BUILDS in writes or (Write.RESETS in writes and value.has_moved_on())
                     is_wrong &= (
                         all(each == writes for each in suspects.values()) and len(writes) == 1
@@ -110,6 +112,7 @@ class PlainChanges:
             suspects = suspects or {place: set() for place in suspects_between(start, end)}
         conditional = {place for place in suspects if any(isinstance(each, _CONDITIONS) for each, _ in run[place])}
         per_call = {place for place in suspects if any(name_of(each) in CLOCKS for each, _ in run[place])}
+        per_call -= {place for place, writes in suspects.items() if Write.BUILDS in writes}
         per_call |= {place for place in suspects if is_within(place, "commit")}
         change = Change(value.path, start, end, is_seed=False, is_early=True, is_in_fetch=False)
         return _Finding(value, change, Reads(), suspects, conditional, per_call)

@@ -374,7 +374,8 @@ class WayBack:
         """A resumed call is back in the commit's round, unless all counters have moved on. Nothing may have changed."""
         is_back = self.route.rejoins == self.route.commit or set(self._progress.counters) - set(self._progress.moved)
         if not self.trail.has_trained:
-            self._plain.refuse_all_before(self.route.rejoins if is_back else self.route.entrance, self._progress.used)
+            end = self.route.rejoins if is_back else self.route.entrance
+            self._plain.refuse_all_before(end, self.route.entrance, self._progress.used)
         if is_back and self.trail.place == self.route.rejoins:
             states, committed = self.trail.states, self.trail.committed
             drawn = (path for path in self.watched.generators if differ(states[path], committed[path]))

@@ -15,7 +15,7 @@ from ._source import function_of
 
 CLOCKS = {"time", "time_ns", "monotonic", "perf_counter", "now"}
 QUERIES = CLOCKS | {"len", "min", "max", "abs", "sum", "all", "any", "int", "float", "bool", "round", "item", "mean"}
-QUERIES |= {"isfinite", "isnan", "isinf", "exists", "is_set", "get_rank", "get_world_size"}
+QUERIES |= {"isfinite", "isnan", "isinf", "exists", "is_set", "get", "get_rank", "get_world_size"}
 _GROWS = re.compile(r"(append|extend|pop)(left)?|insert|remove|rotate|(add|sub|mul|div|lerp)_")
 _SETS = re.compile(r"update|add|discard|setdefault|[a-z]\w*_")
 _REPORTS = re.compile(r"print|format|state_dict|save|log.*|add_.*|debug|info|warning")
