@@ -282,3 +282,8 @@ A reviewer who did not write this found the same faults and limit. It **accepts 
 
 Seeds 850009454 and 1840301478 are no longer expected to fail. They are `Faults.ACutSoonAfterAPauseFailsNothing` and `Faults.ALostPingJustBeforeACutDoesNotBringTheErrorForward`.
 The other two cases of `untraced_seeds_break_promises` keep their commands, as `unmeasured_loss_adds_to_outage` and `lossy_send_without_reordering_crawls`.
+`second_notice_outwaits_replacements` is no longer expected to fail, and has the same wait and limit. Its script with an endless wait is the new expected failure `second_notice_outlasts_endless_wait`.
+
+## Changes of plain values (unreviewed)
+
+The two cases of `survive_misses_plain_changes` accepted an exact run or any `RuntimeError`, and were expected to fail. The same two programs must now be refused without a fault, by an error that names the value. They run with six new tests as one scenario, on both versions of PyTorch.

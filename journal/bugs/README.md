@@ -121,7 +121,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | bug | state |
 |---|---|
 | [survive_misses_hidden_state](survive_misses_hidden_state.md) | fixed |
-| [survive_misses_plain_changes](survive_misses_plain_changes.md) | **open** |
+| [survive_misses_plain_changes](survive_misses_plain_changes.md) | fixed |
 | [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | fixed |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |

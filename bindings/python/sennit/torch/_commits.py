@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 from collections import ChainMap
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 import torch
@@ -135,10 +135,10 @@ class Commits:
             if self._uncommitted_steps > 1:
                 raise RuntimeError(_NEVER_COMMITTED)
 
-    def _reload_models(self, restored: Restored) -> None:
-        """Leaves the rest of `State` as it is, such as a count of the calls of `train`."""
+    def _reload_models(self, restored: Restored, others: Container[str]) -> None:
+        """Leaves the rest of `State` but these `others` as it is, such as a count of the calls of `train`."""
         state, holders = self._inventories["state"], (torch.nn.Module, torch.nn.Parameter, torch.optim.Optimizer)
-        parts = ({name: each} for name, each in state.root.items())
+        parts = ({name: each} for name, each in state.root.items() if name not in others)
         rest = dict(ChainMap(*(each for each in parts if not Inventory(each, state.allow_pickle).originals(*holders))))
         packed = (kept := Inventory(rest, state.allow_pickle)).pack(storages := StorageWriter())
         buffers = {name: bytes(each) for name, each in storages.buffers().items()}

@@ -19,6 +19,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from ._blame import called_by, name_of, value_of
 from ._generators import global_generators
 from ._kinds import GENERATOR_CLASSES
+from ._writes import Write, write_by
 
 _DRAWS = "rand", "randn", "randint", "randperm", "rand_like", "randn_like", "normal", "bernoulli", "multinomial"
 _DRAWS_IN_PLACE = "normal_", "uniform_", "bernoulli_", "random_"
@@ -35,7 +36,7 @@ def plainly_changes(part: Any, names: dict[str, Any], target: Any, knows_modes: 
     if isinstance(part, ast.AugAssign) and isinstance(target, (torch.Tensor, torch.optim.Optimizer)):
         return ast.unparse(part.target).endswith(".data" if isinstance(target, torch.Tensor) else "['lr']")
     if not isinstance(part, ast.Call):
-        return False
+        return isinstance(target, torch.optim.Optimizer) and write_by(part, names, "lr") is Write.BUILDS
     name, callee = name_of(part), value_of(part.func, names)
     owners = (
         value_of(getattr(part.func, "value", None), names),

@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 import ast
-import contextlib
 import functools
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -14,7 +13,7 @@ import torch
 from ._blame import names_in, parts_run_by, suspects_between
 from ._effects import may_change, plainly_changes
 from ._route import Reads, Route
-from ._source import Place, blocks_around, describe, place_of, statements_between
+from ._source import Place, describe, place_of, statements_between
 from ._trail import Change, Watched
 
 REMEDY_BEFORE = """Add this line after the preparations of `train`, just before its loop:
@@ -33,10 +32,10 @@ REMEDY_AFTER = """Move this line to the end of the loop's round, after any valid
 
     state.commit()"""
 
-_REPEATED = f"""`train` changes {{}} on its way to a commit, {{}}. After a failure it would do so again, and end with \
+REPEATED = f"""`train` changes {{}} on its way to a commit, {{}}. After a failure it would do so again, and end with \
 other weights than a run without one. {REMEDY_BEFORE}"""
 
-_LEFT_OUT = f"""`train` changes {{}} after a commit, {{}}. After a failure it would leave that out, and end with \
+LEFT_OUT = f"""`train` changes {{}} after a commit, {{}}. After a failure it would leave that out, and end with \
 other weights than a run without one. {REMEDY_AFTER}"""
 
 
@@ -57,17 +56,18 @@ class Judge:
         self.refusal = self.refusal or refusal or None
 
     def note_repeat(self, path: str, place: Place) -> None:
-        self.spoilt[path] = _REPEATED.format(self._watched.name_of(path), f"before {describe(place)}")
+        self.spoilt[path] = REPEATED.format(self._watched.name_of(path), f"before {describe(place)}")
         self.refuse(None if path in self._watched.generators else self.spoilt[path])
 
     def refuse_left_out(self, what: str, place: Place) -> None:
-        self.refuse(_LEFT_OUT.format(what, f"at {describe(place)}"))
+        self.refuse(LEFT_OUT.format(what, f"at {describe(place)}"))
 
     def judge(self, change: Change, reads: Reads, route: Route, last: Route) -> None:
         """The change lies between the commits of these two routes."""
         if not route.commit and change.path in self._watched.generators and (change.is_seed or not change.start):
             return self.note_repeat(change.path, change.end)  # Without source, this may lie before the loop.
-        suspects, faults = suspects_between(change.start, change.end), self._faults(change, reads, route, last)
+        suspects = suspects_between(change.start, change.end)
+        faults = self.faults(suspects, change, reads, route, last)
         is_plain = functools.partial(plainly_changes, knows_modes=change.start == last.commit == route.commit)
         plain = self._those_that("plainly", is_plain, change) if faults else set()
         blamed = plain & faults.keys() or (set(faults) if len(faults) == len(suspects) else set())
@@ -78,7 +78,7 @@ class Judge:
         refusal = (
             faults[place].format(self._watched.name_of(change.path), f"at or after {describe(place)}") if place else ""
         )
-        is_repeated = faults.get(place) is _REPEATED
+        is_repeated = faults.get(place) is REPEATED
         if change.start == change.end and isinstance(self._watched.at(change.path), torch.optim.Optimizer):
             optimizers = (each for each in self._state.values() if isinstance(each, torch.optim.Optimizer))
             self.refuse(refusal if any(each.state for each in optimizers) else None)  # One has been replaced.
@@ -101,47 +101,32 @@ class Judge:
                 self.spoilt[path] = refusal
                 self.refuse(refusal if all(drawn) else None)
 
-    def _faults(self, change: Change, reads: Reads, route: Route, last: Route) -> dict[Place, str]:
+    def faults(
+        self, suspects: Iterable[Place], change: Change, reads: Reads, route: Route, last: Route
+    ) -> dict[Place, str]:
+        """Those of the suspects that a resumed call would repeat or leave out."""
         faults = {}
-        for place in suspects_between(change.start, change.end):
+        for place in suspects:
             is_loaders = change.is_in_fetch and place[: len(route.rejoins)] == route.rejoins
             enters_loop = change.start < place == change.end == route.rejoins
             if place < route.rejoins or enters_loop or (place < route.drops and not is_loaders):
                 is_undone = place <= self.restored_at and change.end[: len(place)] != place
                 is_undone |= place < route.entrance and reads.sees(route) and self._is_reloaded(change)
                 if not (is_undone or reads.may_pass_by(place, route, self._state)):
-                    faults[place] = _REPEATED
+                    faults[place] = REPEATED
             elif change.is_early and last.leaves_out(place) and (place < last.round_end or not reads.is_guarded(place)):
-                faults[place] = _LEFT_OUT
+                faults[place] = LEFT_OUT
         return faults
 
     def _is_reloaded(self, change: Change) -> bool:
         """Not a new optimizer, which the program may also know by another name."""
         return change.path not in self._watched.generators and change.start != change.end
 
-    def will_leave_loop(self, route: Route) -> bool:
-        """Whether a test such as `if state.step >= steps: break` follows this commit, and holds."""
-        for place, node in statements_between(route.commit, route.round_end).items():
-            if not (route.leaves_out(place) and isinstance(node, ast.If) and len(place) == len(route.entrance)):
-                continue
-            parts, last = list(ast.walk(node.test)), type(node.body[-1])
-            is_pure = not any(isinstance(each, (ast.Call, ast.NamedExpr, ast.Subscript)) for each in parts)
-            if last is ast.Return or (last is ast.Break and route.rejoins == route.entrance):
-                if is_pure and any(getattr(each, "attr", None) in self._state for each in parts):
-                    with contextlib.suppress(Exception):  # It may name a variable that has yet to be set.
-                        if eval(
-                            compile(ast.Expression(node.test), "", "eval"), names_in(self._frames()[len(place) - 1])
-                        ):
-                            return all(each.node is node or each.has(route.commit) for each in blocks_around(place))
-        return False
-
     def attributes_left_out(self, route: Route) -> set[str]:
         """Those that the statements name which this commit's route leaves out."""
         if route not in self._left_out:
             rest = statements_between(route.commit, route.outer_end).items()
-            parts = (
-                each for place, node in rest if route.leaves_out(place) for each, _ in self._parts(place, node, ())
-            )
+            parts = (each for place, node in rest if route.leaves_out(place) for each, _ in self.parts(place, node, ()))
             self._left_out[route] = {each.attr for each in parts if isinstance(each, ast.Attribute)}
         return self._left_out[route]
 
@@ -149,15 +134,13 @@ class Judge:
         if (how, change) not in self._found:
             suspects, target = suspects_between(change.start, change.end).items(), self._watched.at(change.path)
             parts = (
-                (place, each)
-                for place, node in suspects
-                for each in self._parts(place, node, change.start + change.end)
+                (place, each) for place, node in suspects for each in self.parts(place, node, change.start + change.end)
             )
             self._found[how, change] = {place for place, each in parts if changes(*each, target)}
         return self._found[how, change]
 
-    def _parts(self, place: Place, statement: Any, known: Place) -> Iterator[tuple[Any, dict[str, Any]]]:
+    def parts(self, place: Place, statement: Any, known: Place) -> Iterator[tuple[Any, dict[str, Any]]]:
         here, depth = place_of(frames := self._frames()), len(place) - 1
         is_running = here[:depth] == place[:depth] and len(here) > depth and here[depth][0] == place[depth][0]
-        names = names_in(frames[depth]) if is_running else frames[-1].f_globals
+        names = names_in(frames[depth]) if is_running else frames[-1].f_globals if frames else {}
         return parts_run_by(statement, names, {checksum for checksum, _ in known})

@@ -48,6 +48,7 @@ class Tries:
     def __init__(self) -> None:
         self._tries: dict[int, _Try] = {}  # By the number of their commit. A failure may lead back to the last but one.
         self._membership: Any = None
+        self.refusal: str | None = None  # Of what an earlier call has changed after its last commit.
         self.loaders: dict[Any, tuple[Any, Any]] = {}  # The generators within loaders, and how those have left them.
 
     def begin_call(self, membership: Any) -> None:

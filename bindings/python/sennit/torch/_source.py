@@ -100,6 +100,10 @@ def has_source(place: Place) -> bool:
     return any(_functions[checksum].node for checksum, _ in place)
 
 
+def is_within(place: Place, function: str) -> bool:
+    return any(getattr(_functions[checksum].node, "name", None) == function for checksum, _ in place)
+
+
 def may_assign(code: types.CodeType, name: str) -> bool:
     """Whether the function declares this variable `global` or `nonlocal`, as far as is known."""
     if (node := function_of(code).node) is None:

@@ -10,6 +10,7 @@ import torch
 from ._generators import amount_between, differ, global_generators, has_new_seed
 from ._inventory import Inventory
 from ._kinds import DENSE, GENERATOR, GENERATOR_CLASSES, SCHEDULER
+from ._plain_values import PlainValues
 from ._route import Reads
 from ._source import Place
 
@@ -37,6 +38,7 @@ class Watched:
         self.tensors: dict[str, torch.Tensor] = {}  # No running means, since DistributedDataParallel broadcasts those.
         self.optimizers: dict[str, torch.optim.Optimizer] = {}
         self._modules: dict[str, torch.nn.Module] = {}
+        self.plain = PlainValues(state.root, self.optimizers)
         self.add(state)
 
     def add(self, inventory: Inventory) -> None:
@@ -46,6 +48,7 @@ class Watched:
         self.tensors |= inventory.originals(torch.nn.Parameter) | counts
         self.optimizers |= inventory.originals(torch.optim.Optimizer)
         self._modules |= inventory.originals(*_WITH_MODES)
+        self.plain.add(inventory)
 
     def follow(self, successors: dict[str, Any]) -> None:
         for objects in self.schedulers, self.optimizers:

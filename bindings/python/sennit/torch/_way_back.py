@@ -5,25 +5,28 @@ from __future__ import annotations
 
 import contextlib
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import Any, NamedTuple
 
 import torch
 
 from .. import _values
 from ._blame import may_remove_hooks, suspects_between
+from ._exits import exits_of
 from ._generators import differ
 from ._inventory import Inventory
-from ._judge import Judge
+from ._judge import REMEDY_AFTER, Judge
 from ._kinds import LEAVES
 from ._lost_state import random_sampler_of
 from ._own_samplers import OwnSamplers
+from ._plain_changes import PlainChanges
+from ._plain_values import STATE
 from ._preparations import Preparations
 from ._route import Route, route_to, uncounted_by
 from ._second_try import SecondTry, Tries
 from ._sightings import Sightings
 from ._skipped_batches import SkippedBatches
-from ._source import Place
+from ._source import Place, describe
 from ._trail import SET_GRADIENTS, SET_MODES, SET_RATES, Trail, Watched
 
 _NOT_RESTORED = """the `train` that made the last commit used a random generator before its loop, and this one cannot \
@@ -36,10 +39,13 @@ repeat. Give the loop a variable of its own, and add this line before the commit
 
     state.{0} = {0} + 1"""
 
-_ONE_MORE = """the loop was to end after the last commit, but has gone on from there with one more round. Test for its \
-end before it trains, and not after the commit:
+_ONE_MORE = """the loop was to end after the last commit{}, but has gone on from there with one more round. Test for \
+its end before it trains, and not after the commit:
 
     while state.step < steps:"""
+
+_LATE_EXIT = f"""`train` decides only after a commit whether to leave its loop, at {{}}. After a failure it would \
+leave that out, and train on. {REMEDY_AFTER}"""
 
 
 class _Progress(NamedTuple):
@@ -55,6 +61,9 @@ class _Progress(NamedTuple):
     is_last: bool = False  # Whether the loop was about to be left.
     leaves_out_code: bool = False  # Whether its route leaves out more than harmless calls.
     left_out: tuple[str, ...] = ()  # As for `keep_settings`.
+    exit: str = ""  # Where the loop was about to be left.
+    outer_counters: tuple[str, ...] = ()  # Those of the loops that were to go on then.
+    used: tuple[str, ...] = ()  # The attributes of `State` that more than the preparations of `train` have used.
 
 
 class WayBack:
@@ -66,6 +75,8 @@ class WayBack:
         self.trail, self.judge = Trail(self.watched), Judge(self.watched, state.root, self.sightings.frames)
         self._preparations = Preparations(self.watched, self.trail, self.judge)
         self._second_try = SecondTry(tries, self.watched, self.trail, self.judge, hooks)
+        self._plain = PlainChanges(self.watched.plain, self.trail, self.judge, self.sightings)
+        self.judge.refuse(tries.refusal)
         self._samplers = OwnSamplers(self.watched, self.trail, tries.loaders)
         self._progress, self.route = _Progress(), Route()
         self._integers: dict[str, int] = {}  # Those of `State` at the last training.
@@ -74,7 +85,8 @@ class WayBack:
         self._counted_at: Place = ()  # Where a counter has first changed since the commit, so all calls come there.
         self._is_outside = False  # Whether a resumed call has yet to come to the route's entrance.
         self._is_own = self._is_same_job = True  # Whether the commit is this rank's, and of a job of this size.
-        self.reload: Callable[[], None] | None = None  # Takes models back to the commit, until `train` is there.
+        # Takes models and the named attributes back to the commit, until `train` is there.
+        self.reload: Callable[[Container[str]], None] | None = None
         self._put_settings_back: Callable[[], None] | None = None  # Likewise.
         # For each iterator of a loader: where it was made, and the generators that the loader was given.
         self._loaders: weakref.WeakKeyDictionary[Any, tuple[Place, Any]] = weakref.WeakKeyDictionary()
@@ -106,7 +118,12 @@ class WayBack:
         self._begin()
         self._preparations.begin()
         with self.sightings.watching():
-            yield
+            try:
+                yield
+            finally:  # No commit will judge the last changes, which matter only if there is another call.
+                refusal, self.judge.refusal = self.judge.refusal, None
+                self._plain.judge(Route(), self._route_until(self._progress.training), ())
+                self._tries.refusal, self.judge.refusal = self._tries.refusal or self.judge.refusal, refusal
 
     @contextlib.contextmanager
     def restoring(self) -> Iterator[None]:
@@ -132,6 +149,8 @@ class WayBack:
 
     def note(self, again: bool = True) -> None:
         if (place := self.sightings.here()) != self.trail.place or again:
+            if self.route.leaves_out(place) and place not in self._plain.places and not self._is_outside:
+                self._plain.compare(place, self.route)
             self._come_to(place)
 
     def note_training(self, loss: torch.Tensor | None) -> None:
@@ -142,12 +161,14 @@ class WayBack:
         if self._is_outside:  # It is a warm-up.
             return
         if self._progress.is_last and not self.trail.reads.has_trained and self.trail.place < self.route.commit:
-            self.judge.refuse(_ONE_MORE if self._is_same_job else None)
+            stays = all(self._state.get(e) == self._committed_counters.get(e) for e in self._progress.outer_counters)
+            self.judge.refuse(_ONE_MORE.format(self._progress.exit) if self._is_same_job and stays else None)
         self._progress = self._progress._replace(training=self.trail.place, has_backward=loss is not None)
         if not self.trail.has_trained or self._second_try.is_due(self._counters()):
             self._compare_marks(self.trail.place)
             self._try_step(loss=loss)
-        self.trail.has_trained, self._marks = True, {}
+        self._plain.compare(self.trail.place, self.route)
+        self.trail.has_trained, self._marks, self._plain.places = True, {}, []
         self.trail.reads.has_trained = True
         self._samplers.note_training()
         self._integers = {name: each for name, each in self._state.items() if type(each) is int}
@@ -208,9 +229,10 @@ class WayBack:
         self.note()
         if self._preparations.awaits_restore:
             raise RuntimeError(_NOT_RESTORED)
-        trail, last = self.trail, self.route
-        if goes_on := [each for each in (self._counted_at, self._progress.training) if last.leaves_out(each)]:
-            last = last._replace(outer_end=last.round_end if min(goes_on) >= last.round_end else ())
+        trail, training = self.trail, self._progress.training
+        last = self._route_until(self._counted_at, training)
+        last_for_values = self._route_until(self._counted_at and max(self._counted_at, last.round_end), training)
+        self._plain.compare(trail.place, self.route)
         trail.reads.commits.add(trail.place)
         if self._is_outside:
             self._end_preparations(set())
@@ -226,14 +248,30 @@ class WayBack:
         ):
             self.judge.refuse_left_out("the gradients", min(self._clearings))
         self.judge.settle_doubts(trail.amounts)
+        self._judge_values(last_for_values)
         trail.begin()
         self._committed_counters, self._waited_at = self._counters(), set()
         self.reload = self.reload if trail.place < self.route.rejoins else None
         has_more = self._progress.leaves_out_code or self.route.entrance < self.route.rejoins or self.route.drops
         self._marks = self.watched.marks() if has_more else {}
+        self._plain.begin(bool(has_more or self.judge.attributes_left_out(self.route)))
         self._marked_at, self._counted_at = trail.place, ()
         if trail.place >= self.route.rejoins:
             self.skipped.expect([])
+
+    def _route_until(self, *places: Place) -> Route:
+        """The last commit's, given that all calls come to these places."""
+        if goes_on := [each for each in places if self.route.leaves_out(each)]:
+            return self.route._replace(outer_end=self.route.round_end if min(goes_on) >= self.route.round_end else ())
+        return self.route
+
+    def _judge_values(self, last: Route) -> None:
+        first = min(self.route.entrance, last.entrance or self.route.entrance)
+        used = {name for place, names in self.trail.reads.values.items() if place >= first for name in names}
+        self._progress = self._progress._replace(used=tuple(sorted(used.union(self._progress.used))))
+        self._plain.judge(self.route, last, self._progress.used)
+        for each in exits_of(last):
+            self.judge.refuse(_LATE_EXIT.format(describe(each.place)) if each.tests is None else None)
 
     def _may_be_unmatched(self) -> bool:
         """Whether only one of a resumed and an unbroken call may come here, and with the commit's random numbers."""
@@ -259,11 +297,16 @@ class WayBack:
         self.route = route_to(place, training, reads, progress.moved)
         if name := uncounted_by(self.route):
             self.judge.refuse(_UNCOUNTED.format(name))
+        counters = tuple(sorted(reads.counters_of(place)))
+        outer = tuple(each for each in counters if each not in progress.moved)
+        exits = (each for each in exits_of(self.route) if each.ends_all or outer)
         with self.sightings.pausing():
-            is_last = self.judge.will_leave_loop(self.route)
+            due = next((each for each in exits if each.is_due(self.sightings.frames())), None)
         self._progress = progress._replace(
-            is_last=is_last,
-            counters=tuple(sorted(reads.counters_of(place))),
+            is_last=due is not None,
+            exit=f", at {describe(due.place)}" if due else "",
+            outer_counters=outer if due and not due.ends_all else (),
+            counters=counters,
             lasting_hooks=() if may_remove_hooks(place) else tuple(self._second_try.hooks()),
             leaves_out_code=any(map(self.route.leaves_out, suspects_between(place, self.route.outer_end))),
             left_out=tuple(
@@ -273,6 +316,7 @@ class WayBack:
 
     def _begin(self) -> None:
         self.trail.begin()
+        self._plain.begin()
         self._marks, self._marked_at = self.watched.marks(), self.trail.place
         self._second_try.committed = self.watched.all_marks() if self.route.commit or self._second_try.first else {}
         self._committed_counters = self._counters()
@@ -300,6 +344,7 @@ class WayBack:
             (leaves_round and self._progress.leaves_out_code) or self._marked_at != place == route.rejoins
         ):
             self._compare_marks(place)
+        self._compare_values(place)
         changed = self.trail.come_to(place)
         self._preparations.note_arrival()
         if self._is_outside and place >= route.entrance and not self._preparations.awaits_restore:
@@ -312,13 +357,25 @@ class WayBack:
             and not self._is_outside
         ):
             self._second_try.changed_early = changed = self._second_try.changed_marks()
-            if place == route.rejoins and self._is_same_job and self._counters() == self._committed_counters:
+            if self._is_same_job and self._counters() == self._committed_counters:
                 self._refuse_repeats(changed)
             self.reload = self._put_settings_back = None
 
+    def _compare_values(self, place: Place) -> None:
+        """Where `train` passes from one stretch of the route to another."""
+        if (places := self._plain.places) and (route := self.route).commit and (last := places[-1]) != place:
+            leaves = (last == route.commit or route.leaves_out(last)) and not route.leaves_out(place)
+            if leaves or place == route.rejoins or last < route.entrance <= place or last < route.rejoins <= place:
+                self._plain.compare(place, route)
+                if route.is_in_step(place):
+                    places.clear()
+
     def _refuse_repeats(self, changed: set[str]) -> None:
         """A resumed call is back in the commit's round, unless all counters have moved on. Nothing may have changed."""
-        if self.route.rejoins == self.route.commit or set(self._progress.counters) - set(self._progress.moved):
+        is_back = self.route.rejoins == self.route.commit or set(self._progress.counters) - set(self._progress.moved)
+        if not self.trail.has_trained:
+            self._plain.refuse_all_before(self.route.rejoins if is_back else self.route.entrance, self._progress.used)
+        if is_back and self.trail.place == self.route.rejoins:
             states, committed = self.trail.states, self.trail.committed
             drawn = (path for path in self.watched.generators if differ(states[path], committed[path]))
             for path in *drawn, *filter(self.watched.is_trained, sorted(changed)):
@@ -328,9 +385,11 @@ class WayBack:
         """Takes back what they have changed, unless the program has gone to another step by itself."""
         if self._is_own and self._committed_counters == self._counters():
             if self.reload and self.trail.place <= self.route.entrance:
-                if any(map(self.watched.is_trained, self._second_try.changed_marks())):
+                values = self._plain.changed(self._progress.used) if self._is_same_job else []
+                if values or any(map(self.watched.is_trained, self._second_try.changed_marks())):
                     with self.sightings.pausing():
-                        self.reload()
+                        self.reload({each.name for each in values if each.home == STATE})
+                    self._plain.begin()
                     self.trail.forget(self.watched.schedulers)
                 elif self._put_settings_back:
                     self._put_settings_back()

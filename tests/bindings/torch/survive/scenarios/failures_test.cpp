@@ -67,13 +67,9 @@ static const Scenarios kTable{
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py OnceUnseen.test_$1"},
     {.name = "survive_misses_plain_changes",
-     .cases = {"left_out", "repeated"},
-     .open = "A failure leaves out or repeats a change of a plain value in the state, with no error",
-     .script = R"sh(
-      logged $python $here/hidden_state.py Unseen.test_$1
-      control has 1 '^(OK|FAILED \(failures=1\))$'
-      has 1 '^OK$'
-    )sh"},
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 15,
+     .script = "$python $here/hidden_state.py PlainChanges"},
     {.name = "a_change_at_any_place_of_a_loop_is_exact_or_refused",
      .cases = {"while+for+from_variable", "seldom+commit_first+two_loops", "between_epochs+within_epochs+plain_loader",
                "dropping+only_steps+phases"},

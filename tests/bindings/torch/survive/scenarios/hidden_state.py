@@ -4,6 +4,7 @@ without a fault, or else end as a run in one piece does, in a survivor and in a 
 import contextlib
 import dataclasses
 import functools
+import heapq
 import itertools
 import logging
 import random
@@ -622,15 +623,73 @@ class OnceUnseen(Trials):
         self.expect_exact(loop, register)
 
 
-class Unseen(Trials):
+class Counting(nn.Module):
+    calls = 0
+
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        self.calls += 1
+        return inputs
+
+
+class Noting(nn.Module):
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        self.rows, self.inputs = len(inputs), inputs
+        return inputs / self.rows
+
+
+def add_values(state: State) -> None:
+    state.scale, state.history, state.table, state.mean = 1.0, [], {"sums": [0]}, torch.ones(())
+    state.counting, state.noting, state.model.gain = Counting(), Noting(), 1.0
+    state.model.register_buffer("offset", torch.zeros(()))
+
+
+def scaled(state: State) -> torch.Tensor:
+    """It depends on all of those."""
+    counts = len(state.history) + state.table["sums"][0] + state.counting.calls
+    return noise() * state.scale * state.mean * state.model.gain + state.model.offset + counts
+
+
+def decay(state: State) -> None:
+    state.scale *= 0.9
+
+
+def decay_to_a_floor(state: State) -> None:
+    state.scale = max(0.1, state.scale * 0.9)
+
+
+def count_in_a_table(state: State) -> None:
+    state.table["sums"][0] += 1
+
+
+def raise_weight_decay(state: State) -> None:
+    for group in state.optimizer.param_groups:
+        group["weight_decay"] += 0.1
+
+
+def raise_gain(state: State) -> None:
+    state.model.gain *= 1.1
+
+
+def with_epochs(state: State, first: Code = id, after_commit: Code = id, last: Code = id) -> None:
+    while state.epoch < EPOCHS:
+        first(state)
+        for _ in range(state.batch, BATCHES):
+            step(state, scaled(state))
+            state.commit()
+            after_commit(state)
+        last(state)
+        state.epoch, state.batch = state.epoch + 1, 0
+
+
+class PlainChanges(Trials):
     """The programs of journal/bugs/survive_misses_plain_changes.md."""
 
-    def expect_exact_or_refused(self, train: Code) -> None:
-        def prepare(state: State) -> None:
-            state.scale = 1.0
-
-        with contextlib.suppress(RuntimeError):
-            self.assertEqual(outcome(train, prepare), outcome(train, prepare, (4,)))
+    changes = (
+        *(decay, decay_to_a_floor, count_in_a_table, raise_weight_decay, raise_gain),
+        lambda state: state.history.append(0),
+        lambda state: state.mean.mul_(0.9),
+        lambda state: state.model.offset.add_(1),
+    )
 
     def test_left_out(self) -> None:
         def train(state: State) -> None:
@@ -639,14 +698,76 @@ class Unseen(Trials):
                 state.commit()
                 state.scale *= 0.9
 
-        self.expect_exact_or_refused(train)
+        line = train.__code__.co_firstlineno + 4
+        self.expect_refused(f"`state.scale` after a commit, at or after line {line} .* Move this", train, add_values)
+        unnamed = (
+            lambda state: heapq.heappush(state.history, 0),
+            lambda state: state.counting(torch.ones(1)),
+        )
+        for change in *self.changes, *unnamed:
+            self.expect_refused("after a commit", functools.partial(with_epochs, after_commit=change), add_values)
+
+    def test_also_if_a_failure_comes_before_the_next_commit(self) -> None:
+        train = functools.partial(with_epochs, after_commit=lambda state: state.step == 2 and decay(state))
+        self.assertRaisesRegex(RuntimeError, "`state.scale` after a commit", outcome, train, add_values, (2,))
 
     def test_repeated(self) -> None:
         def batches(state: State) -> list[float]:
             state.scale *= 0.9
             return [state.scale] * BATCHES
 
-        self.expect_exact_or_refused(within_epochs(batches))
+        self.expect_refused("`state.scale` on its way", within_epochs(batches), add_values)
+        for change in self.changes:
+            self.expect_refused("on its way to a commit", functools.partial(with_epochs, first=change), add_values)
+
+    def test_or_else_once_it_has_been(self) -> None:
+        train = functools.partial(with_epochs, first=lambda state: state.epoch == 1 and decay(state))
+        outcome(train, add_values)
+        self.assertRaisesRegex(RuntimeError, "`state.scale` on its way", outcome, train, add_values, (4,), True)
+
+    def test_elsewhere_it_is_exact(self) -> None:
+        def train(state: State, change: Code) -> None:
+            change(state)
+            with_epochs(state, first=lambda _: state.batch == 0 and change(state), last=change)
+
+        for change in self.changes:
+            self.expect_exact(functools.partial(train, change=change), add_values)
+
+    def test_so_is_what_gives_the_same_again(self) -> None:
+        def derive(state: State) -> None:
+            state.scale = state.model.gain = state.optimizer.param_groups[0]["weight_decay"] = 0.5**state.epoch
+            state.scale *= 2
+
+        def probe(state: State) -> None:
+            state.noting(torch.ones(state.step))
+
+        self.expect_exact(functools.partial(with_epochs, first=derive, after_commit=probe), add_values)
+
+    def test_an_end_that_is_decided_after_the_commit_is_refused(self) -> None:
+        def train(state: State) -> None:
+            while state.step < STEPS:
+                step(state)
+                state.commit()
+                loss = 1 / state.step
+                if loss < 0.3:
+                    break
+
+        self.expect_refused(f"whether to leave its loop, at line {train.__code__.co_firstlineno + 6} ", train)
+
+    def test_one_that_is_known_by_then_only_if_the_loop_goes_on(self) -> None:
+        def train(state: State, batches: int) -> None:
+            while state.epoch < EPOCHS:
+                for batch in range(state.batch, BATCHES):
+                    step(state)
+                    state.commit()
+                    if batch + 1 == batches:
+                        break
+                state.epoch, state.batch = state.epoch + 1, 0
+
+        self.expect_exact(functools.partial(train, batches=BATCHES))
+        early = functools.partial(train, batches=2)
+        self.assertEqual(outcome(early, id, (1,)), outcome(early, id))
+        self.assertRaisesRegex(RuntimeError, "at line .* one more round", outcome, early, id, (2,), True)
 
 
 with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
