@@ -15,5 +15,6 @@ The test of a `break` after the commit is made at the commit, whatever variables
 | Refuse every `break` after a commit. | It refuses loops whose test never holds, such as one for a loss that has diverged. |
 
 **What remains** is [a change that is never seen](../../docs/internals/training.md#what-is-not-seen), since a failure precedes the only time that it is made, or since the samples miss it. That holds for weights too.
+Of 24 later loops, four still ended otherwise with no error, where six had before. All four repeat a change at the start of an epoch, of a kind that the same page lists. Three correct loops are now refused.
 
 **Test.** The scenario `survive_misses_plain_changes`.
