@@ -125,3 +125,5 @@ It was the only violation in 30,000 more fresh seeds, and its run is the same wi
 Staged in `RationedKeepalives` with the recorded times, an overflowed socket puts the error off by up to 1.3 s, but none of 80 runs had it later than 8.3 s after the cut.
 
 4333a5d8 lets only padded answers prove a port. It mends the five staged seeds, but was not taken: busy processes would then depend on their pings, and that has not been tried on crowded cores.
+
+A million fresh seeds from 870,000,000 on had no violation on dbdc0d29.

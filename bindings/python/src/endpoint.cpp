@@ -55,10 +55,11 @@ void renumber(EndpointHandle& self, Peer peer, Change change) {
 void restarted(EndpointHandle& self, int number, const std::string& at, std::uint64_t incarnation) {
   const Peer peer{static_cast<std::uint32_t>(number)};
   const Identity successor(address_from(at), incarnation);
+  const std::optional<Address> former = (InUse(self), self.peers().address_of(peer));
   renumber(self, peer, [&] { return GilReleased(), self.peers().restarted(peer, successor); });
   self.receives.note_discarded(
       [&](const Completion& message) { return message.peer == peer && message.address != successor.address; });
-  self.receives.note_restart(peer);
+  self.receives.note_restart(peer, former);
 }
 
 using IdentityParts = std::optional<std::pair<std::string, std::uint64_t>>;

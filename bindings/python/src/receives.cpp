@@ -188,18 +188,23 @@ Status Receives::post(Receive& receive) {
 
 /// A closed endpoint has no messages. But the send of one that went back has succeeded, so its copy takes its place.
 bool Receives::match_after_closing(Receive& receive) {
-  if (receive.kind != Kind::plain) return false;
+  if (receive.is_peek()) return false;
   for (const auto& each : uncut_) {
     Completion message = each.second.first;
+    message.peer = owner_.peers().find(message.address).value_or(kUnlistedPeer);  // Numbers may have changed hands.
     const Pattern exact{message.peer, message.tag};
-    if (!receive.pattern.overlaps(exact) || before_restart_.contains(message.claim)) continue;
-    if (receive.pattern.source != kAnyPeer && owner_.peers().address_of(receive.pattern.source) != message.address)
-      continue;
+    const Peer source = receive.pattern.source;
+    const bool matches = receive.kind == Kind::of_claimed
+                             ? receive.claimed.value().claim == message.claim
+                             : receive.pattern.overlaps(exact) && (source == kAnyPeer || source == message.peer) &&
+                                   !claimed_.contains(message.claim);
+    if (!matches || before_restart_.contains(message.claim)) continue;
     bool is_taken = false;
     for (const auto& [order, other] : unseen_) {
-      if (other == &receive || !other->pattern.overlaps(exact)) continue;
+      if (other == &receive) continue;
       // The library may have given it to that one, whose completion is on the way.
-      if (other->stage == Stage::posted || other->stage == Stage::landing) return false;
+      const bool is_pending = other->stage == Stage::posted || other->stage == Stage::landing;
+      if (is_pending && other->pattern.overlaps(exact)) return false;
       is_taken = is_taken || (has_something_to_return(*other) && other->completion.value().claim == message.claim);
     }
     if (is_taken) continue;
@@ -474,6 +479,9 @@ void Receives::accept(Receive& receive) {
   if (!receive.is_peek()) {
     uncut_.erase(receive.result.value().claim);
     before_restart_.erase(receive.result.value().claim);
+    claimed_.erase(receive.result.value().claim);
+  } else if (receive.kind == Kind::claiming_peek && has_gone_back(receive.result.value())) {
+    claimed_.insert(receive.result.value().claim);
   }
   if (receive.counted_by != nullptr) receive.counted_by->count(receive.result.value().status);
   if (!receive.returning) leave(receive);
@@ -693,7 +701,9 @@ bool Receives::put_back(Receive& receive) {
   const Status status = owner_.endpoint().put_back(received, bytes, receive.pattern.ignore);
   // No message may vanish in silence. This is what the library does when a pass runs out of memory.
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
-  if (!status.ok() && (status != Errc::closed || has_lost_message(receive))) {
+  claimed_.erase(received.claim);
+  const bool copy_serves = !has_lost_message(receive) && !before_restart_.contains(received.claim);
+  if (!status.ok() && (status != Errc::closed || !copy_serves)) {
     uncut_.erase(received.claim);
     return false;
   }
@@ -705,9 +715,10 @@ void Receives::note_discarded(const std::function<bool(const Completion&)>& is_d
   std::erase_if(uncut_, [&](const auto& each) { return is_discarded(each.second.first); });
 }
 
-void Receives::note_restart(Peer peer) {
+void Receives::note_restart(Peer peer, std::optional<Address> former) {
   const auto note = [&](const Completion& message) {
-    if (message.peer == peer || message.peer == kUnlistedPeer) before_restart_.insert(message.claim);
+    const std::optional<Peer> sender = owner_.peers().find(message.address);
+    if (sender ? sender == peer : !former || former == message.address) before_restart_.insert(message.claim);
   };
   owner_.requests.record_now();
   for (const auto& each : uncut_) note(each.second.first);
@@ -719,6 +730,7 @@ void Receives::note_restart(Peer peer) {
 void Receives::end_epoch() {
   uncut_.clear();
   before_restart_.clear();
+  claimed_.clear();
 }
 
 /// Keeps a failure that the receive will not show for the next poll, unless the peer has come back since.

@@ -116,7 +116,8 @@ class Receives {
   /// Call when the program has had the library discard messages, some of which may have gone back.
   void note_discarded(const std::function<bool(const Completion&)>& is_discarded);
   /// Call when the program has said that the peer has restarted, after `note_discarded`.
-  void note_restart(Peer peer);
+  /// Without its `former` address, any unlisted sender may have been that peer.
+  void note_restart(Peer peer, std::optional<Address> former = {});
   void end_epoch();
   /// Whether this is of a message that an earlier receive has had and given back.
   bool has_gone_back(const Completion& message) const { return uncut_.contains(message.claim); }
@@ -183,6 +184,7 @@ class Receives {
   std::map<Claim, std::pair<Completion, std::vector<std::byte>>> uncut_;
   /// The places of messages that may be of a replaced incarnation. Only an open endpoint can tell.
   std::set<Claim> before_restart_;
+  std::set<Claim> claimed_;  ///< Those in `uncut_` that a peek has reserved.
   /// The unseen receives that land in the program's own buffers, by where those start. None overlaps another.
   std::map<const std::byte*, Receive*> occupants_;
 };

@@ -6,7 +6,7 @@ static const sennit::test::Scenarios kTable{
       export SENNIT_PROVIDERS=udp
       control is "$(py 30 close_drops_landing_message.py patient | sort | xargs)" 'received sent'
       control py 30 close_drops_landing_message.py impatient >$log
-      is "$(grep -c ^sent $log)" "$(grep -c ^received $log)"
+      is "$(sort $log | xargs)" 'received sent'
     )sh"},
     {.name = "python_returned_messages_outlast_closing", .script = "py 60 returned_messages_outlast_closing.py"},
 

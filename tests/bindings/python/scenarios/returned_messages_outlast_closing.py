@@ -52,3 +52,25 @@ successor = sennit.Endpoint(address)
 receiver.peers.restarted(source, successor.identity)
 receiver.close()
 assert take(receiver, source, 1) is sennit.Closed
+
+# A sender's new number is the one that counts, and a message that a receive holds goes to no other.
+sender, receiver, source = deliver(closes_first=False)
+receiver.peers.replace(source, "127.0.0.1:9")
+number = receiver.peers.insert(str(sender.address))
+request = receiver.receive(number, 1, held := bytearray(5))
+receiver.close()
+assert take(receiver, source, 1) is sennit.Closed
+assert take(receiver, sennit.ANY_PEER, 1) == b"second"
+assert (request.wait(5).peer, held) == (number, b"first")
+sender.close()
+receiver.peers.restarted(number, sennit.Endpoint("127.0.0.1:0").identity)
+assert take(receiver, sennit.ANY_PEER, 1) is sennit.Closed
+
+# A claim still reserves its message, and another peer's restart drops none.
+sender, receiver, source = deliver(closes_first=False)
+claim = receiver.peek(source, 1, claim=True).wait(5)
+receiver.peers.restarted(receiver.peers.insert("127.0.0.1:9"), sennit.Endpoint("127.0.0.1:0").identity)
+receiver.close()
+assert take(receiver, source, 1) == b"second"
+receiver.receive_claimed(claim, held := bytearray(5)).wait(5)
+assert held == b"first"
