@@ -283,3 +283,8 @@ A reviewer who did not write this found the same faults and limit. It **accepts 
 Seeds 850009454 and 1840301478 are no longer expected to fail. They are `Faults.ACutSoonAfterAPauseFailsNothing` and `Faults.ALostPingJustBeforeACutDoesNotBringTheErrorForward`.
 The other two cases of `untraced_seeds_break_promises` keep their commands, as `unmeasured_loss_adds_to_outage` and `lossy_send_without_reordering_crawls`.
 A reviewer who did not write this found it stricter. All four runs remain, with the same checks. The first two failed on an earlier build, and pass on dbdc0d29.
+
+## Tracebacks that mix
+
+`what_one_rank_would_leave_out_is_refused_by_all` failed once although both ranks had raised its error, because one's traceback was written into the middle of the other's line.
+In it and in the three scenarios of `uneven_commits.py`, `PYTHONUNBUFFERED` is now unset, so that Python writes each line at once. The programs, limits, patterns and counts are the same.

@@ -81,19 +81,23 @@ static const Scenarios kTable{
      .seconds = 25,
      .script = "$python $here/every_place.py $tmp ${1//+/ }"},
     {.name = "what_one_rank_would_leave_out_is_refused_by_all", .cores = 2, .script = R"sh(
+      unset PYTHONUNBUFFERED  # The ranks must write whole lines.
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --keep-going -- $python $here/ordinary.py shuffled "$(mktemp -d)" ||
         fail "it ran"
       has 2 "RuntimeError: .train. changes torch's global generator after a commit"
     )sh"},
     {.name = "uneven_commits_are_an_error", .cases = {"collective", "returned"}, .script = R"sh(
+      unset PYTHONUNBUFFERED  # The ranks must write whole lines.
       ! OMP_NUM_THREADS=1 logged job 60 -n 3 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must call `state.commit\(\)`.* rank 1 commits where rank 2 has'
     )sh"},
     {.name = "uneven_endings_and_waits_are_an_error", .cases = {"more", "hurries"}, .script = R"sh(
+      unset PYTHONUNBUFFERED  # The ranks must write whole lines.
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must .*(rank 0 has left .train. where rank 1|rank 1 gives .wait=False)'
     )sh"},
     {.name = "a_message_across_a_commit_is_refused", .script = R"sh(
+      unset PYTHONUNBUFFERED  # The ranks must write whole lines.
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py sends || fail "it ran"
       has + 'RuntimeError: a message was sent before this commit'
     )sh"},
