@@ -126,7 +126,10 @@ struct Job::State : JobState {
   ~State() {
     if (!survival || !world) return;
     if (std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
-    if (survival->has_finished()) return;
+    if (survival->has_finished()) {
+      record.note_finish();
+      return;
+    }
     // The others revoke the epoch when the monitor closes. Nothing would tell us so, and they answer nothing more.
     survival.reset();
     endpoint.end_epoch();
@@ -388,6 +391,7 @@ void Job::State::take_back(const Address& old_address) {
 Job Job::join(const JoinOptions& options) {
   const Uncancelable uncancelable;
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
+  if (!options.manual) refuse_unknown_launcher(process_environment);
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   require_name(launch);
@@ -486,6 +490,7 @@ Recovery Job::recover(const RecoveryOptions& options) {
 void Job::finish(const std::function<void()>& on_wait) {
   const Uncancelable uncancelable;
   state_->surviving().finish(on_wait);
+  state_->record.note_finish();
 }
 std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->restarts.load(); }
 

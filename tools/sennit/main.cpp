@@ -24,6 +24,19 @@ std::string explain_failure(const CLI::App* app, const CLI::Error& error) {
   return fmt::format("{}: '{}' is not a subcommand; {}\n", parent->get_name(), typed, hint);
 }
 
+/// CLI11 takes a number with a leading zero for octal, and scripts pad numbers, as in a host's name.
+void read_numbers_as_decimal(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
+    option->transform([](std::string text) {
+      while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
+      return text;
+    });
+  }
+  for (CLI::App* command : app.get_subcommands([](CLI::App*) { return true; })) read_numbers_as_decimal(*command);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -32,6 +45,7 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", fmt::format("{} (wire version {})", SENNIT_VERSION, sennit::kWireVersion));
   sennit::tool::given_words = {argv, argv + argc};
   sennit::tool::Command::add_all(app);
+  read_numbers_as_decimal(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

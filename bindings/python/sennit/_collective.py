@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _core
+from ._arrays import whole_records
 from ._core import Op
 from ._loop import seconds
 from .errors import Error, error_for
@@ -60,13 +61,19 @@ def _bytes_of(array: NDArray[Any] | None) -> Any:
     return array.reshape(-1).view(np.uint8)
 
 
+def _identity_of(array: NDArray[Any]) -> int:
+    """A hash of the shape without its dimensions of 1. It is 0 for a flat array, as in the other languages."""
+    lengths = [length for length in array.shape if length != 1]
+    return zlib.crc32(str(lengths).encode()) | 1 if len(lengths) > 1 and array.size else 0
+
+
 def _element_of(dtype: np.dtype[Any], identity: int) -> tuple[int, int, int]:
     """The type, size and identity of an `ElementType`. Raw bytes have no identity, and so match a struct of C or
     C++."""
     if dtype in _TYPES:
         return _TYPES[dtype], dtype.itemsize, identity
     is_raw = dtype.kind == "V" and dtype.names is None
-    return _OPAQUE, dtype.itemsize, 0 if is_raw else zlib.crc32(str(dtype).encode()) | 1
+    return _OPAQUE, dtype.itemsize, identity if is_raw else zlib.crc32(str(dtype).encode(), identity) | 1
 
 
 def _number_of(op: Op | str) -> int:
@@ -93,9 +100,9 @@ class CollectiveRequest(Request[T]):
         root: int = 0,
         counts: Sequence[int] = (),
         receive_counts: Sequence[int] = (),
-        identity: int = 0,
+        identity: int | None = None,
     ):
-        """`identity` is a further number that the ranks must agree on, for arrays of numbers."""
+        """`identity` is a further number that the ranks must agree on. By default a reduction has one for its shape."""
         self._tasks = {}
         self._group, self._out = group, out
         self._code: str | None = None
@@ -103,11 +110,14 @@ class CollectiveRequest(Request[T]):
         dtype = next((array.dtype for array in (data, out) if array is not None), np.dtype("u1"))
         if out is not None and out.dtype != dtype:
             raise TypeError(f"the input is {dtype}, and the output {out.dtype}")
+        if identity is None:
+            reduces = kind in ("reduce", "all_reduce", "reduce_scatter")
+            identity = _identity_of(data) if reduces and data is not None else 0
         core_op: Any = _number_of(op) if isinstance(op, (str, Op)) else self._on_memory(op, dtype, self._raised)
         self._call = group.start(
             _KINDS.index(kind),
             _bytes_of(data),
-            _bytes_of(out),
+            _bytes_of(whole_records(out)),
             _element_of(dtype, identity),
             core_op,
             commutative,

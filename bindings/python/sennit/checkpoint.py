@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from . import _core, _values
+from ._arrays import whole_records
 from ._guard import guarded, mark_as_known
 from .errors import Closed, InvalidArgument, error_for
 from .job import Job
@@ -126,7 +127,7 @@ class Checkpoint:
         which must be C-contiguous and of the saved dtype and shape.
         Every rank raises `DataLost` if too much has failed."""
         with _refused_on_all_ranks(self._core.restore):
-            arrays = [buffer for name, value in into.items() for buffer in _buffers_of(name, value)]
+            arrays = [buffer for name, value in into.items() for buffer in _buffers_of(name, whole_records(value))]
             if any(memoryview(memory).readonly for _, memory in arrays):
                 raise InvalidArgument("a checkpoint cannot be restored into read-only memory")
         restored = Restored()

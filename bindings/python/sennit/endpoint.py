@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _core
+from ._arrays import typed, unmasked, whole_records
 from ._core import Completion, Op, PeerEvent
 from ._loop import change_of, seconds, task_number
 from .counter import Counter, core_of
@@ -33,7 +34,7 @@ def setting_texts(settings: dict[str, object]) -> dict[str, str]:
 
 def _as_type(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """Refuses to cut off a fraction, an imaginary part or an integer's upper bits. Either sign will do."""
-    given, bits = np.asarray(value), 8 * dtype.itemsize
+    given, bits = np.asarray(unmasked(value)), 8 * dtype.itemsize
     if given.dtype.kind in "iu" and dtype.kind in "iu" and given.size:
         fits = -(1 << bits - 1) <= int(given.min()) and int(given.max()) < 1 << bits
     else:
@@ -54,9 +55,11 @@ def _place(
     remote: RemoteAddress | RemoteArray, local: Buffer
 ) -> tuple[tuple[int, int], tuple[int, list[tuple[int, int]]] | None]:
     """The address and the strides, as `_core` takes them."""
+    whole_records(local)
     if not isinstance(remote, RemoteArray):
         return (remote.key, remote.offset), None
-    if isinstance(local, np.ndarray) and (
+    local = typed(local)
+    if local is not None and (
         local.dtype != remote.dtype or local.shape not in (remote.shape, (math.prod(remote.shape),))
     ):
         raise error_for(
@@ -138,7 +141,7 @@ class Endpoint:
         dropping the request withdraws it too, but a dropped one with a `counter` goes on.
         """
         core = self._core.receive(
-            self._number(source), tag, ignore, buffer, core_of(counter), keep_posted, task_number()
+            self._number(source), tag, ignore, whole_records(buffer), core_of(counter), keep_posted, task_number()
         )
         return Receive(self._core, core)
 
@@ -148,7 +151,7 @@ class Endpoint:
         return Receive(self._core, self._core.peek(self._number(source), tag, ignore, claim, task_number()))
 
     def receive_claimed(self, claimed: Completion, buffer: Buffer) -> Request[Completion]:
-        return Receive(self._core, self._core.receive_claimed(claimed, buffer))
+        return Receive(self._core, self._core.receive_claimed(claimed, whole_records(buffer)))
 
     def discard(self, claimed: Completion) -> Request[Completion]:
         """Drops a claimed message. Its send succeeds."""
@@ -231,7 +234,7 @@ class Endpoint:
         """A write of any size that combines its values with the target's, whose dtype must be the same. One that fails
         has been applied to some leading elements. `once` is a uint64 of that peer's, at first 0, which counts the
         elements that are done: accumulates that name it together update each at most once, so you may repeat them."""
-        data = np.asarray(data)
+        data = np.asarray(unmasked(data))
         place, strides = _place(remote, data)
         how = op, _element_type(data.dtype), None if once is None else (once.key, once.offset)
         core = self._core.write(self._number(to), place, strides, data, how, immediate, core_of(counter), fence)
@@ -254,7 +257,7 @@ class Endpoint:
         fence: bool = False,
     ) -> Request[Any]:
         """On a NumPy scalar or up to 4 KiB of array, whose dtype must be the target's. Gives the old values."""
-        operand = np.asarray(operand, order="C")
+        operand = np.asarray(unmasked(operand), order="C")
         element = _element_type(operand.dtype)
         compared = b"" if compare is None else np.full_like(operand, _as_type(compare, operand.dtype))
         fetched = np.empty_like(operand) if fetch else None

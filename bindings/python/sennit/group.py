@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _core
+from ._arrays import view_of
 from ._collective import BytesRequest, CollectiveRequest, Operation
 from ._guard import guarded
 from .errors import Error, PeerFailed, error_for
@@ -59,26 +60,8 @@ def _blocking(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[
     return guarded(run)
 
 
-def _view(data: Any) -> NDArray[Any] | None:
-    """The array over the memory of a buffer. Anything else, such as a number or a list, is a value and has none."""
-    if isinstance(data, np.ndarray):
-        if np.ma.is_masked(data):
-            raise error_for(
-                "invalid_argument", "a collective would use the masked elements too: give `array.filled(value)`"
-            )
-        return np.asarray(data)
-    if isinstance(data, np.generic) and not isinstance(data, bytes):
-        return None
-    try:
-        memory = memoryview(data)
-    except TypeError:
-        _core.refuse_device_array(data)
-        return None
-    return np.asarray(memory)
-
-
 def _array(data: ArrayLike) -> NDArray[Any]:
-    view = _view(data)
+    view = view_of(data)
     array = np.asarray(data if view is None else view, order="C")
     if view is None and (array.dtype.kind == "S" or (isinstance(data, str) and data.endswith("\0"))):
         raise error_for(
@@ -106,7 +89,8 @@ class Group:
     its left operand comes from lower ranks. The result keeps the dtype, as with `np.add`: small integers wrap around,
     and the sum of booleans is their "or".
 
-    As in MPI, ranks compare the type and the number of their elements, which lie in C's order, and not their shapes.
+    Ranks compare the type and the number of their elements, which lie in C's order. In a reduction they also compare
+    their shapes, apart from dimensions of 1.
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
     Ctrl-C in a blocking call, or a call that cannot start, aborts the group or, if the job survives failures, revokes
     the epoch.
@@ -160,7 +144,7 @@ class Group:
         a list or `bytes`, stays as it is, and the result is the root's."""
         if isinstance(data, bytes):
             return BytesRequest(self._core, "broadcast", None, _array(data).copy(), root=root)
-        out = _view(data)
+        out = view_of(data)
         if out is None or not out.flags.writeable:
             holds_memory = out is not None or (hasattr(data, "__array__") and not isinstance(data, np.generic))
             if holds_memory and self.rank != root:

@@ -13,7 +13,7 @@ from . import _core, _values
 from ._guard import guarded
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
-from .errors import Closed, Error, InvalidArgument, PeerFailed, WrittenOff
+from .errors import Closed, Error, InvalidArgument
 from .group import Group
 
 T = TypeVar("T")
@@ -44,7 +44,7 @@ def join(
 ) -> Job:
     """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
     With `survive`, the job can go on when ranks fail: see `Job.recover`. End such a job with `finish`, or use
-    `with`.
+    `with`, whose end raises what `finish` does. Only a `finish` within the recovering loop outlives such a failure.
 
     With `first_size` the job starts with so many of the launcher's ranks, and the others wait here as spares. One that
     is never needed raises `SystemExit(0)`. With `team_size` it is made of teams that fail alone, and the `Job` stands
@@ -120,10 +120,12 @@ class Job(Endpoint):
             self._core.close_groups()
 
     def __exit__(self, exception: object, *_: object) -> None:
-        if self._survives and exception is None:
-            with contextlib.suppress(PeerFailed, WrittenOff, Closed):  # The last, in a forked child.
-                self.finish()
-        self.close()
+        try:
+            if self._survives and exception is None:
+                with contextlib.suppress(Closed):  # A forked child is no rank.
+                    self.finish()
+        finally:
+            self.close()
 
     @property
     def rank(self) -> int:

@@ -130,6 +130,20 @@ Launch read_launch(const Environment& environment) {
   return launch;
 }
 
+void refuse_unknown_launcher(const Environment& environment) {
+  const auto has = [&](const char* name) { return !environment(name).empty(); };
+  if (has(kRankVariable) || (has("RANK") && has("WORLD_SIZE")) || has("PMIX_NAMESPACE")) return;
+  // srun sets PMI's variables too. But under an MPI's own launcher, the tasks of Slurm's step are its daemons.
+  if (has("SLURM_STEP_NUM_TASKS") && !has("MPI_LOCALNRANKS") && !has("OMPI_COMM_WORLD_SIZE")) return;
+  for (const char* size : {"PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE", "MPI_LOCALNRANKS"}) {
+    if (!has(size) || number_in(environment, size) <= 1) continue;
+    throw Error(Errc::unsupported,
+                fmt::format("this process is one of several ({}={}), but its launcher does not speak PMIx: start the "
+                            "job with `sennit run`, or set RANK, WORLD_SIZE, MASTER_ADDR and {}",
+                            size, environment(size), kNameVariable));
+  }
+}
+
 membership::Shape read_shape(const Environment& environment, std::uint32_t size, int first_size, int team_size) {
   const Environment trimmed = [&](const char* name) { return trimmed_name(environment(name)); };
   const bool is_from_variable = first_size == 0 && !trimmed(kFirstSizeVariable).empty();

@@ -64,6 +64,8 @@ using Environment = std::function<std::string(const char* name)>;
 /// Reads the rank, size and root from a launcher's variables, or gives a job of one if there are none. Throws `Error`
 /// if they contradict each other.
 Launch read_launch(const Environment& environment);
+/// Throws `Error` if a launcher that `read_launch` cannot follow has started this process as one of several.
+void refuse_unknown_launcher(const Environment& environment);
 std::string process_environment(const char* name);
 /// How a job of this size begins, by the program's options and, where those are 0, by the environment. Throws `Error`.
 membership::Shape read_shape(const Environment& environment, std::uint32_t size, int first_size, int team_size);

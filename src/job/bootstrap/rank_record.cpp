@@ -17,12 +17,13 @@ namespace {
 constexpr int kFirstFreeDescriptor = 3;  // The launcher may have been started without a standard error.
 
 struct Page {
+  std::uint64_t has_finished = 0;  ///< Only `note_finish` writes it.
   std::uint64_t incarnation = 0;
   std::uint32_t knows_names = 0, names = 0;  ///< Of the checkpoints. The names' hashes follow the referral.
   Address root;
   Ip own_ip{};
   std::uint16_t size = 0;
-  std::array<std::byte, 4043> referral{};
+  std::array<std::byte, 4035> referral{};
   std::uint8_t was_admitted = 1;
 };
 static_assert(sizeof(Page) == 4096);
@@ -100,7 +101,8 @@ std::optional<RankRecord::Contents> RankRecord::read() const {
 void RankRecord::write(const Contents& contents) {
   const Message referral = encode(contents.referral);
   const ConstBytes hashes = std::as_bytes(std::span(contents.checkpoints.hashes));
-  Page page{contents.incarnation,
+  Page page{0,
+            contents.incarnation,
             contents.checkpoints.is_known,
             static_cast<std::uint32_t>(contents.checkpoints.hashes.size()),
             contents.root,
@@ -108,17 +110,25 @@ void RankRecord::write(const Contents& contents) {
             static_cast<std::uint16_t>(referral.size())};
   if (!file_ || referral.size() + hashes.size() > page.referral.size()) return;
   std::ranges::copy(hashes, std::ranges::copy(referral, page.referral.begin()).out);
-  if (pwrite(file_.get(), &page, sizeof page, offset_) < 0) return;  // A restart then asks the contact points.
+  constexpr off_t kFirst = offsetof(Page, incarnation);
+  const ConstBytes bytes = std::as_bytes(std::span(&page, 1)).subspan(kFirst);
+  // If this fails, a restart asks the contact points.
+  if (pwrite(file_.get(), bytes.data(), bytes.size(), offset_ + kFirst) < 0) return;
 }
 
-void RankRecord::note_admission() {
+void RankRecord::note_admission() { set_flag(kAdmissionOffset); }
+bool RankRecord::was_admitted() const { return has_flag(kAdmissionOffset); }
+void RankRecord::note_finish() { set_flag(offsetof(Page, has_finished)); }
+bool RankRecord::has_finished() const { return has_flag(offsetof(Page, has_finished)); }
+
+void RankRecord::set_flag(off_t at) {
   const std::uint8_t yes = 1;
-  if (pwrite(file_.get(), &yes, 1, offset_ + kAdmissionOffset) < 0) return;  // A restart then waits for its timeout.
+  if (pwrite(file_.get(), &yes, 1, offset_ + at) < 0) return;  // Other launchers keep no records.
 }
 
-bool RankRecord::was_admitted() const {
+bool RankRecord::has_flag(off_t at) const {
   std::uint8_t flag = 0;
-  return pread(file_.get(), &flag, 1, offset_ + kAdmissionOffset) == 1 && flag != 0;
+  return pread(file_.get(), &flag, 1, offset_ + at) == 1 && flag != 0;
 }
 
 }  // namespace sennit::bootstrap

@@ -38,8 +38,14 @@ class RankRecord {
   /// Notes that the bootstrap server has admitted this rank, which may be long before its job starts.
   void note_admission();
   bool was_admitted() const;
+  /// Notes that the rank's job has finished, so that no restart could repeat what the process does from here on.
+  void note_finish();
+  bool has_finished() const;
 
  private:
+  void set_flag(off_t at);
+  bool has_flag(off_t at) const;
+
   FileDescriptor file_;
   off_t offset_ = 0;
 };

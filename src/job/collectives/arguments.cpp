@@ -48,17 +48,15 @@ class Checker {
     return Blocks::uneven(group_size_, [&](std::size_t rank) { return counts[rank] * element.size_bytes; });
   }
 
-  /// Checks the messages of an exchange, and returns those that are not empty.
+  /// Checks the messages of an exchange, and returns a copy of their list.
   template <class Message>
   std::vector<Message> messages(std::span<const Message> listed, int Message::* peer, Rank self) const {
-    std::vector<Message> kept;
     for (const Message& message : listed) {
       const auto other = static_cast<Rank>(message.*peer);
       require(other < group_size_ && other != self, "{} is not another rank of the group", message.*peer);
       if (is_device_memory(message.bytes)) Status(Errc::device_memory).check();
-      if (!message.bytes.empty()) kept.push_back(message);
     }
-    return kept;
+    return {listed.begin(), listed.end()};
   }
 
   /// Throws unless the arrays are apart, or `part` is just where it would be copied to or from in `whole`.
@@ -73,7 +71,8 @@ class Checker {
   void require_no_overlap(std::span<const Outgoing> sends, std::span<const Incoming> receives) const {
     std::vector<std::tuple<std::uintptr_t, std::size_t, bool>> messages;
     const auto add = [&](ConstBytes bytes, bool is_receive) {
-      messages.emplace_back(reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size(), is_receive);
+      if (!bytes.empty())
+        messages.emplace_back(reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size(), is_receive);
     };
     for (const Outgoing& message : sends) add(message.bytes, false);
     for (const Incoming& message : receives) add(message.bytes, true);

@@ -186,7 +186,9 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
     if (!options.notice.empty()) set(bootstrap::kNoticeVariable, options.notice);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
     if (options.pin) spec.cpu = cpus[(rank - first) % cpus.size()];
-    supervisor.start(rank, std::move(spec));
+    supervisor.start(rank, std::move(spec), [&records, index = rank - first] {
+      return !bootstrap::RankRecord(bootstrap::RankRecord::location(records, index)).has_finished();
+    });
   }
 }
 

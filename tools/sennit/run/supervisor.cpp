@@ -40,7 +40,9 @@ Supervisor::Supervisor(const FailurePolicy& policy) : policy_(policy) {
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
 }
 
-void Supervisor::start(int rank, ProcessSpec spec) { launch({rank, std::move(spec)}); }
+void Supervisor::start(int rank, ProcessSpec spec, std::function<bool()> may_restart) {
+  launch({rank, std::move(spec), std::move(may_restart)});
+}
 
 void Supervisor::launch(Running running) {
   ProcessSpec spec = running.spec;
@@ -92,7 +94,8 @@ void Supervisor::linger(Duration time) {
 bool Supervisor::restart_or_end(Running running, int wait_status) {
   saw_failure_ |= wait_status != 0;
   if (wait_status == 0 || stopping_) return false;
-  const bool restart = (status_ == 0 || policy_.keep_going) && !has_notice_ && running.restarts++ < policy_.restarts;
+  const bool restart = (status_ == 0 || policy_.keep_going) && !has_notice_ && running.may_restart() &&
+                       running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.
   if (status_ == 0 || policy_.keep_going || WIFSIGNALED(wait_status)) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));

@@ -33,7 +33,8 @@ class Supervisor {
   /// Make it before starting any thread, which would take the signals instead.
   explicit Supervisor(const FailurePolicy& policy);
 
-  void start(int rank, ProcessSpec spec);
+  /// A rank that fails is restarted only while `may_restart` says that it has a job to return to.
+  void start(int rank, ProcessSpec spec, std::function<bool()> may_restart);
   /// The exit status for the job: that of the first failure, or 0. It calls `on_exit` when processes have exited, and
   /// `on_end` for each rank that is not restarted.
   int wait(const std::function<void()>& on_exit, const OnEnd& on_end);
@@ -46,6 +47,7 @@ class Supervisor {
   struct Running {
     int rank;
     ProcessSpec spec;
+    std::function<bool()> may_restart;
     int restarts = 0;
   };
 
