@@ -45,7 +45,8 @@ void damage_a_file(Input& input) {
   const ConstBytes other = input.bytes(SIZE_MAX);
   stored.insert(at, other.begin(), other.end());
   try {
-    require(std::ranges::equal(read_part(disk, "/", id, 0).value().bytes(), copy), "a part reads as it was written");
+    require(std::ranges::equal(StoredPart(disk, "/", id, 0).read().value().bytes(), copy),
+            "a part reads as it was written");
     require(stored == before, "damage is noticed");
   } catch (const std::system_error& error) {
     require(error.code() == std::errc::bad_message && stored != before, "only damage is refused");

@@ -1,6 +1,7 @@
 // `sennit checkpoint list|verify FOLDER...`: shows what jobs have stored on disk. Neither changes a file.
 #include <fmt/core.h>
 
+#include <numeric>
 #include <set>
 
 #include "command.hpp"
@@ -34,8 +35,9 @@ void add(Stored& stored, FileSystem& files, const Path& folder) {
 std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vector<std::string>& folders) {
   std::map<std::string, Stored> all;
   std::set<Path> seen;
-  const auto consider = [&](const Path& folder, const std::string& team = "") {
-    const std::string name = folder.filename();
+  const auto consider = [&](const Path& folder) {
+    const std::string name = folder.filename(), above = folder.parent_path().filename();
+    const std::string team = team_of_folder(above) ? above + "/" : "";
     if (name.starts_with(folder_name_of("")) && is_directory(folder) && seen.insert(canonical(folder)).second)
       add(all[team + name], files, folder);
   };
@@ -44,8 +46,8 @@ std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vec
     consider(folder);
     for (const std::string& name : files.list(folder)) {
       consider(folder / name);
-      if (!name.starts_with("team-") || !is_directory(folder / name)) continue;
-      for (const std::string& inner : files.list(folder / name)) consider(folder / name / inner, name + "/");
+      if (!team_of_folder(name) || !is_directory(folder / name)) continue;
+      for (const std::string& inner : files.list(folder / name)) consider(folder / name / inner);
     }
   }
   std::erase_if(all, [](const auto& each) { return each.second.is_committed.empty(); });
@@ -61,7 +63,8 @@ void list(FileSystem& files, const Stored& stored) {
         const Path version = folder / Entry{id, kind}.name();
         for (const std::string& name : files.list(version)) {
           ++count;
-          bytes += files.size(version / name).value_or(0);
+          std::error_code removed;
+          if (const std::uintmax_t size = file_size(version / name, removed); !removed) bytes += size;
         }
       }
     }
@@ -70,35 +73,60 @@ void list(FileSystem& files, const Stored& stored) {
   }
 }
 
+/// Adds what it finds of this version to the report, and returns whether each part has an intact copy.
+bool read_version(FileSystem& files, std::span<const Path> folders, const WriteId& id, std::string& report) {
+  std::vector<Part> parts(id.parts);
+  std::iota(parts.begin(), parts.end(), 0);
+  std::vector<std::size_t> copies(id.parts);
+  std::set<Part> unreadable;
+  for_each_stored(files, folders, id, parts, [&](const Path& folder, Part part, const StoredPart& stored) {
+    try {
+      copies[part] += stored.read().has_value();
+    } catch (const std::system_error& error) {
+      const bool is_damaged = error.code() == std::errc::bad_message;
+      if (!is_damaged) unreadable.insert(part);
+      report += fmt::format("  part {} in {}: {}\n", part, folder.string(),
+                            is_damaged ? "torn, corrupt or of another version" : error.code().message());
+    }
+  });
+  std::erase_if(parts, [&](Part part) { return copies[part] != 0; });
+  if (parts.empty()) {
+    report += fmt::format("  version {}: each of its {} parts is intact, in at least {} of the folders\n", id.version,
+                          id.parts, std::ranges::min(copies));
+  } else if (std::ranges::any_of(parts, [&](Part part) { return unreadable.contains(part); })) {
+    report += fmt::format("  version {}: cannot read what {} saved, though it may be intact\n", id.version,
+                          ranks_in_words(parts));
+  } else {
+    report += fmt::format(
+        "  version {}: no intact copy of what {} saved; if it is on the machines' own disks, name all of them\n",
+        id.version, ranks_in_words(parts));
+  }
+  return parts.empty();
+}
+
+WriteId latest_in(FileSystem& files, std::span<const Path> folders) {
+  WriteId latest;
+  for (const Path& folder : folders) latest = std::max(latest, Listing(files, folder).latest_committed());
+  return latest;
+}
+
 /// Returns whether a job with these disks would restore the latest version.
 bool verify(FileSystem& files, const Stored& stored) {
-  const auto latest = std::ranges::find_if(stored.is_committed, [](const auto& each) { return each.second; });
-  if (latest == stored.is_committed.end()) return fmt::print("  no version is committed\n"), false;
-  const WriteId& id = latest->first;
-  std::vector<Part> lost;
-  std::size_t fewest_copies = SIZE_MAX;
-  for (Part part = 0; part < id.parts; ++part) {
-    std::size_t copies = 0;
+  while (const WriteId id = latest_in(files, stored.folders)) {
+    std::string report;
+    bool is_sound = read_version(files, stored.folders, id, report);
+    // A running job removes a version once it has committed the next.
+    if (!is_sound && latest_in(files, stored.folders) > id) continue;
     for (const Path& folder : stored.folders) {
-      try {
-        copies += read_part(files, folder, id, part).has_value();
-      } catch (const std::system_error& error) {
-        const bool is_damaged = error.code() == std::errc::bad_message;
-        fmt::print("  part {} in {}: {}\n", part, folder.string(),
-                   is_damaged ? "torn, corrupt or of another version" : error.code().message());
+      if (const std::uint64_t other = Listing(files, folder).version_forked_from(id)) {
+        report += fmt::format("  version {} in {}: the later job did not go on from it, so remove one of the two\n",
+                              other, folder.string());
+        is_sound = false;
       }
     }
-    if (copies == 0) lost.push_back(part);
-    fewest_copies = std::min(fewest_copies, copies);
+    return fmt::print("{}", report), is_sound;
   }
-  if (lost.empty()) {
-    fmt::print("  version {}: each of its {} parts is intact, in at least {} of the folders\n", id.version, id.parts,
-               fewest_copies);
-  } else {
-    fmt::print("  version {}: no intact copy of what {} saved; if it is on the machines' own disks, name all of them\n",
-               id.version, ranks_in_words(lost));
-  }
-  return lost.empty();
+  return fmt::print("  no version is committed\n"), false;
 }
 
 void add_action(CLI::App& parent, const char* name, const char* summary, bool verifies) {

@@ -32,8 +32,9 @@ Placement placement_of(Job& job, int copies) {
   return {addresses, copies, job.leaving()};
 }
 
-/// The checkpoint's own folder. It is absolute, since the program may change its directory.
-Path folder_of(const CheckpointOptions& options, int team) {
+/// The folder that the user has named. It is absolute, since the program may change its directory.
+Path named_folder(const CheckpointOptions& options) {
+  if (options.folder.empty()) return {};
   std::string typed(trimmed(options.folder));
   if (typed.empty() || typed.find('\0') != std::string::npos)
     throw Error(Errc::invalid_argument, "a checkpoint's folder must be a path, or empty for none");
@@ -44,14 +45,18 @@ Path folder_of(const CheckpointOptions& options, int team) {
   std::error_code error;
   const Path folder = std::filesystem::absolute(typed, error);
   if (error) throw Error(Errc::system, fmt::format("cannot find the folder {}: {}", typed, error.message()));
-  return (team == 0 ? folder : folder / fmt::format("team-{}", team)) / folder_name_of(options.name);
+  return folder;
 }
+
+/// Writers that were given up, and may still be in a call to a stalled disk. Only the checkpoint's end waits for them.
+using AbandonedWriters = std::vector<std::unique_ptr<BackgroundWriter>>;
 
 /// All that a checkpoint holds for one epoch, and that goes with it.
 class Epoch {
  public:
-  Epoch(Job& job, const std::vector<Slot>& dropped, int copies, const OnWait& on_wait)
+  Epoch(Job& job, const std::vector<Slot>& dropped, int copies, AbandonedWriters& abandoned, const OnWait& on_wait)
       : seat(job.epoch(), job.rank(), placement_of(job, copies), job.size() + dropped.size(), dropped),
+        abandoned_(abandoned),
         group_(collectives::Runtime::duplicate(job.world(), on_wait)) {}
   Epoch(const Epoch&) = delete;
   // A rank that leaves `main` destroys its checkpoint before its job.
@@ -87,7 +92,7 @@ class Epoch {
     if (writer) writer->abandon();
     requests_.clear();
     save.reset();
-    writer.reset();
+    if (writer) abandoned_.push_back(std::move(writer));
   }
 
   /// Returns `wait(*writer)`, which no other rank may take for done if it throws.
@@ -124,6 +129,7 @@ class Epoch {
     requests_.clear();
   }
 
+  AbandonedWriters& abandoned_;
   Group group_;
   std::vector<Request> requests_;
 };
@@ -134,16 +140,19 @@ struct Checkpoint::State {
   State(Job& its_job, const CheckpointOptions& options)
       : job(its_job),
         copies(options.copies),
-        store(its_job.ledger(), options.name, options.folder.empty() ? 0 : options.disk_every) {
-    if (!options.folder.empty()) folder.emplace(folder_of(options, job.team()));
+        store(its_job.ledger(), options.name, options.folder.empty() ? 0 : options.disk_every),
+        named(named_folder(options)) {
+    if (named.empty()) return;
+    folder.emplace((job.team() == 0 ? named : named / folder_name_of_team(job.team())) / folder_name_of(options.name));
   }
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
   Epoch& enter(const OnWait& on_wait) {
     end_save(on_wait);
     readable.clear();
+    std::erase_if(abandoned, [](const auto& writer) { return writer->has_ended(); });
     if (epoch && epoch->seat.placement.leaving() != job.leaving()) epoch.reset();
-    if (!epoch) epoch.emplace(job, job.dropped_ranks(), copies, on_wait);
+    if (!epoch) epoch.emplace(job, job.dropped_ranks(), copies, abandoned, on_wait);
     return *epoch;
   }
 
@@ -160,21 +169,45 @@ struct Checkpoint::State {
     throw_error(refusal->code(), refusal->what(), {});
   }
 
-  Site site() { return {files, *folder, epoch->seat, epoch->starter()}; }
+  Site site() {
+    note_writes();
+    return {files, *folder, epoch->seat, epoch->starter()};
+  }
 
-  /// Takes the folder over, unless the job has it already, and starts the epoch's writer.
-  void start_writer(const NamedBuffers& buffers, const OnWait& on_wait) {
-    if (!folder || epoch->writer) return;
+  void note_writes() {
+    const std::scoped_lock lock(report_mutex);
+    if (!progress) return;
+    folder->writes = progress->writes;
+    folder->durable = progress->durable;
+    progress.reset();
+  }
+
+  /// Any thread may call it.
+  void report(const Folder& state, const std::optional<Error>& error, const std::optional<Log>& log) {
+    const std::scoped_lock lock(report_mutex);
+    if (error && !write_failure && log) log->write(LogLevel::warn, "{}", error->what());
+    write_failure = error;
+    progress = {state.writes, state.durable};
+  }
+
+  /// Takes the folder over, unless the job has it already, and starts the epoch's writer. If a bad disk prevents that,
+  /// it returns the error, and the next call tries again.
+  std::optional<Error> start_writer(const NamedBuffers& buffers, const OnWait& on_wait) {
+    if (!folder || epoch->writer) return std::nullopt;
     Takeover takeover(site(), store, buffers, read_clock(CLOCK_REALTIME).count());
     epoch->run(takeover, on_wait);
+    const std::optional<Log> log = job.rank() == 0 ? std::optional(Log(job.settings())) : std::nullopt;
+    if (takeover.spares_memory()) {
+      report(*folder, takeover.refusal(), log);
+      return takeover.refusal();
+    }
     throw_if_refused(takeover.refusal(), takeover.opening());
-    const auto report = [this, log = Log(job.settings()), logs = job.rank() == 0](const std::optional<Error>& error) {
-      const std::scoped_lock lock(write_failure_mutex);
-      if (error && !write_failure && logs) log.write(LogLevel::warn, "{}", error->what());
-      write_failure = error;
-    };
     try {
-      epoch->writer = std::make_unique<BackgroundWriter>(*folder, epoch->seat, epoch->another_group(on_wait), report);
+      abandoned.reserve(abandoned.size() + 1);  // Giving up must not need memory.
+      epoch->writer = std::make_unique<BackgroundWriter>(
+          named, *folder, epoch->seat, epoch->another_group(on_wait),
+          [this, log](const Folder& state, const std::optional<Error>& error) { report(state, error, log); });
+      return std::nullopt;
     } catch (...) {
       epoch->give_up();
       throw;
@@ -184,6 +217,13 @@ struct Checkpoint::State {
   void offer() {
     epoch->await_writer([this](BackgroundWriter& writer) { writer.offer(store.committed()); });
     epoch->is_offered = true;
+  }
+
+  /// Offers the restored version if the end of an epoch has cut off a write that was due.
+  void resume_write(const OnWait& on_wait) {
+    const std::uint64_t every = store.disk_every();
+    if (epoch->writer || folder->job == 0 || store.committed().number / every <= folder->durable / every) return;
+    if (!start_writer({}, on_wait)) offer();
   }
 
   /// Runs a `Restore` or a `TwoLevelRestore`.
@@ -230,7 +270,7 @@ struct Checkpoint::State {
     epoch->save.reset();
     epoch->is_whole = true;
     epoch->is_offered = false;
-    if (folder && store.committed().number % store.disk_every() == 0) offer();
+    if (epoch->writer && store.committed().number % store.disk_every() == 0) offer();
     return store.committed().number;
   }
 
@@ -268,10 +308,17 @@ struct Checkpoint::State {
   const int copies;
   bool skips_alike = false;
   Store store;
-  KernelFileSystem files;
+  const Path named;
+  KernelFileSystem files{named};
   std::optional<Folder> folder;
-  std::mutex write_failure_mutex;
+  std::uint64_t flushed_base = 0;  ///< The version of an earlier job that `flush` has returned, or 0.
+  struct Progress {
+    std::uint64_t writes, durable;
+  };
+  std::mutex report_mutex;             ///< Guards the next two.
+  std::optional<Progress> progress;    ///< What the writer has reported, until `folder` has taken it in.
   std::optional<Error> write_failure;  ///< Why the last write to disk has failed, if it has.
+  AbandonedWriters abandoned;
   /// The state for the present epoch. It is destroyed before the store, into which its collectives may be writing.
   std::optional<Epoch> epoch;
   std::optional<std::uint32_t> gave_up_in;  ///< The epoch of the last `give_up`.
@@ -330,11 +377,16 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
     Restore restore(state_->store, epoch.seat, epoch.starter(), buffers);
     return state_->restore(restore, restore, on_wait);
   }
-  if (epoch.writer) epoch.await_writer([&](BackgroundWriter& writer) { writer.await_rest(on_wait); });
   TwoLevelRestore restore(state_->site(), state_->store, buffers);
+  epoch.run(restore, on_wait, [&] { return restore.needs_disk(); });
+  if (restore.needs_disk() && epoch.writer) {
+    epoch.await_writer([&](BackgroundWriter& writer) { writer.await_rest(on_wait); });
+    state_->note_writes();
+  }
   Restored restored = state_->restore(restore, restore.opening(), on_wait);
   for (const std::string& warning : restore.warnings())
     Log(state_->job.settings()).write(LogLevel::warn, "{}", warning);
+  if (!restored.from_disk) state_->resume_write(on_wait);
   return restored;
 } catch (const std::bad_alloc&) {
   state_->give_up();
@@ -350,7 +402,12 @@ std::uint64_t Checkpoint::flush(const OnWait& on_wait) try {
     throw Error(Errc::invalid_argument,
                 "there is nothing to flush before a save or a restore has returned in this epoch");
   if (state_->store.committed().number == 0) return 0;
-  state_->start_writer({}, on_wait);
+  if (state_->folder->job == 0 && state_->store.committed().number == state_->folder->base_version) {
+    // It has come from the disk, and writing it again would take the folder from a job that may still be saving.
+    state_->store.note_flushed();
+    return state_->flushed_base = state_->folder->base_version;
+  }
+  if (const std::optional<Error> failure = state_->start_writer({}, on_wait)) throw Error(*failure);
   const auto await = [&](BackgroundWriter& writer) { return writer.await_last_offer(on_wait); };
   if (!epoch->is_offered || epoch->await_writer(await)) {
     state_->offer();
@@ -365,9 +422,9 @@ std::uint64_t Checkpoint::flush(const OnWait& on_wait) try {
 
 std::uint64_t Checkpoint::durable() const {
   state_->require_folder();
-  const std::scoped_lock lock(state_->write_failure_mutex);
+  const std::scoped_lock lock(state_->report_mutex);
   if (state_->write_failure) throw Error(*state_->write_failure);
-  return state_->folder->durable;
+  return std::max(state_->progress ? state_->progress->durable : state_->folder->durable, state_->flushed_base);
 }
 
 void Checkpoint::skip_alike(bool skips) {

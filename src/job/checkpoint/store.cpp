@@ -17,6 +17,8 @@ std::uint64_t word_of(const Version& version) { return version.number << kPartsB
 void Version::fill_holes(Part part) const {
   const auto found = holes.find(part);
   if (found == holes.end()) return;
+  const std::scoped_lock lock(filled->mutex);
+  if (!filled->parts.insert(part).second) return;
   for (const auto& [offset, from] : found->second)
     std::memcpy(&copies.at(part).bytes()[offset], &copies.at(own_part).bytes()[from.offset], from.size_bytes);
 }
@@ -68,7 +70,7 @@ void Store::follow(const Vote& result) {
 Version& Store::new_candidate(std::uint32_t parts) {
   SENNIT_ASSERT(parts != 0 && parts < 1U << kPartsBits);
   claim_->set_saved(true);  // Now, since another rank may commit the version before this one does.
-  return candidate_ = {.number = committed_.number + 1, .parts = parts};
+  return candidate_ = {.number = committed_.number + 1, .parts = parts, .filled = std::make_shared<Filled>()};
 }
 
 void Store::commit() {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "job/checkpoint/copy.hpp"
 #include "job/checkpoint/ledger.hpp"
@@ -18,6 +19,12 @@ struct Hole {
   Extent in_own_copy;
 };
 
+/// The parts of a version whose holes have been filled. A restore and a write to disk may come to that at once.
+struct Filled {
+  std::mutex mutex;
+  std::set<Part> parts;
+};
+
 struct Version {
   /// Completes the copy of this part, if it has holes. Call it before looking at that.
   void fill_holes(Part part) const;
@@ -27,6 +34,7 @@ struct Version {
   std::map<Part, Copy> copies{};
   Part own_part = 0;  ///< The part from which holes are filled.
   std::map<Part, std::vector<Hole>> holes{};
+  std::shared_ptr<Filled> filled{};  ///< Null only if there are no holes.
 };
 
 /// What a rank says at the start of a save or restore. The ranks' votes are combined by taking the largest of each

@@ -166,6 +166,104 @@ TEST(OnDisk, TheCommandKeepsTheCheckpointsOfTeamsApart) {
   expect_count(result, "version 1: each", 1);
 }
 
+TEST(OnDisk, TheCommandKeepsTeamsApartHoweverTheirFoldersAreNamed) {
+  const ShellResult result = run(R"(job 0 a save; job 0 a/team-1 save; rm a/checkpoint/*/part-0
+    ! sennit checkpoint verify a/* || echo wrong; sennit checkpoint list a/checkpoint a/team-1/checkpoint)");
+  expect_count(result, "latest", 2);
+}
+
+TEST(OnDisk, AStaleDiskDoesNotStandInForAnUnreadableOne) {
+  const ShellResult result = run(R"(job 01 m@ save,flush; job 12 m@ restore,save,flush >/dev/null
+    mv m1 kept; touch m1; job 01 m@ restore; job 012 m@ restore,save,flush)");
+  expect_count(result, "restore has failed with system", 2);
+  expect_count(result, "restored 2 from disk", 3);
+  expect_count(result, "save has failed", 0);
+  expect_count(result, "flush has failed with system", 3);
+}
+
+TEST(OnDisk, APartThatCannotBeOpenedIsNeitherLostNorReplaced) {
+  const ShellResult result = run(R"(job 01 a save,save,flush; part=$(echo a/*/*/part-1)
+    mv $part kept; ln -s part-1 $part; job 01 a restore,save; ! sennit checkpoint verify a || echo wrong
+    rm -f $part; mv kept $part; job 01 a restore)");
+  expect_count(result, "restore has failed with system", 2);
+  expect_count(result, "save has failed", 2);
+  expect_count(result, "though it may be intact", 1);
+  expect_count(result, "restored 2 from disk", 2);
+}
+
+TEST(OnDisk, AJobThatHadNoneOfTheDisksDoesNotOutrankTheirVersion) {
+  const ShellResult result = run(R"(job 01 m@ save,save,save,flush; job 23 m@ save,flush
+    job 0123 m@ restore,save; ! sennit checkpoint verify m? || echo wrong; rm -r m2 m3; job 0123 m@ restore)");
+  expect_count(result, "two histories", 8);
+  expect_count(result, "restored 3 from disk", 4);
+}
+
+TEST(OnDisk, ADamagedFileHidesNoIntactOneInAMergedFolder) {
+  const ShellResult result = run(R"(job 01 a save,flush; id=$(echo a/*/version-*-1); cp -r $id $id.written
+    truncate -s 9 $id/part-0 $id.written/part-1; sennit checkpoint verify a; job 01 a restore)");
+  expect_count(result, "restored 1 from disk", 2);
+}
+
+TEST(OnDisk, MergedDisksWithAnOldBackupOverThemGiveTheLatestVersion) {
+  const ShellResult result = run(R"(job 012 m@ save,flush; cp -al m0 backup; job 012 m@ restore,save,flush
+    mkdir a; for each in m? backup; do cp -r $each/* a; done; job 01 a restore,save,flush)");
+  expect_count(result, "restored 2 from disk", 2);
+  expect_count(result, "durable 3", 2);
+}
+
+TEST(OnDisk, AFlushWithoutASaveChangesNoFile) {
+  const ShellResult result = run("job 01 a save; cp -r a b; job 0 a restore,flush,ask; diff -r a b");
+  expect_count(result, "durable 1", 2);
+}
+
+TEST(OnDisk, ADiskThatIsFullFromTheStartRefusesNoSave) {
+  SENNIT_SKIP_WITHOUT(can_mount(), "root, to mount a disk of its own");
+  const ShellResult result = run(R"(mkdir m1; export -f job; unshare --mount bash -ec '
+    mount -t tmpfs -o nr_inodes=1 none m1; echo mount -o remount,nr_inodes=99 m1 >mend
+    job 01 m@ "save,ask,save,flush,!sh mend,flush"')");
+  expect_count(result, "save has failed", 0);
+  expect_count(result, "ask has failed with system", 2);
+  expect_count(result, "flush has failed with system", 2);
+  expect_count(result, "durable 2", 2);
+}
+
+TEST(OnDisk, AnInterruptedCommitDoesNotKeepADiskFull) {
+  SENNIT_SKIP_WITHOUT(can_mount(), "root, to mount a disk of its own");
+  const ShellResult result = run(R"(export WORDS=50000; job 01 old save; cp -r old new; job 01 new restore,save
+    mkdir a; export -f job; unshare --mount bash -ec '
+    mount -t tmpfs -o size=2M none a; cp -r old/* a; id=$(cd new; echo */version-*-1); cp -r new/$id a/$id.written
+    job 01 a restore,save,flush')");
+  expect_count(result, "durable 2", 2);
+}
+
+TEST(OnDisk, APartThatWasOpenedOutlivesItsRemoval) {
+  const checkpoint::Path folder = fmt::format("{}/opened-{}", testing::TempDir(), ::getpid());
+  run(fmt::format("job 01 {} save", folder.string()));
+  const std::vector<checkpoint::Path> folders{folder / "checkpoint"};
+  checkpoint::KernelFileSystem files(folder);
+  const std::vector<checkpoint::Part> parts{0, 1};
+  int intact = 0;
+  for_each_stored(files, folders, checkpoint::Listing(files, folders[0]).latest_committed(), parts,
+                  [&](const auto&, auto, const checkpoint::StoredPart& stored) {
+                    files.remove(folder);
+                    intact += stored.read().has_value();
+                  });
+  EXPECT_EQ(intact, 2);
+}
+
+TEST(OnDisk, ACheckpointIsPrivateAndOnlyTheNamedFolderMayBeALink) {
+  const ShellResult result = run(R"(umask 0; mkdir a b other; ln -s a link; job 0 link/ save,flush
+    [[ -z $(find a -mindepth 1 -perm /077) ]]; ln -s ../other b/checkpoint; job 0 b/ restore,save; rmdir other)");
+  expect_count(result, "durable 1", 1);
+  expect_count(result, "is a link or belongs to another user", 2);
+}
+
+TEST(OnDisk, AnotherUsersFolderIsRefused) {
+  SENNIT_SKIP_WITHOUT(::geteuid() == 0, "root, to give a folder away");
+  const ShellResult result = run("mkdir -p a/checkpoint; chown 60002 a/checkpoint; job 0 a restore,save; rmdir a/*");
+  expect_count(result, "is a link or belongs to another user", 2);
+}
+
 TEST(OnDisk, NoNameOfACheckpointLeavesItsFolder) {
   EXPECT_EQ(checkpoint::folder_name_of("../Mesh %"), "checkpoint-..%2f%4desh%20%25");
 }

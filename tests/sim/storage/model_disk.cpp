@@ -73,16 +73,25 @@ std::vector<std::string> ModelDisk::list(const Path& folder) {
   return names;
 }
 
-std::optional<std::uint64_t> ModelDisk::size(const Path& path) {
-  const std::shared_ptr<Node> file = find(path);
-  return file ? std::optional(file->data.size()) : std::nullopt;
-}
+class ModelDisk::File final : public checkpoint::OpenFile {
+ public:
+  File(ModelDisk& disk, std::shared_ptr<Node> node) : disk_(disk), node_(std::move(node)) {}
 
-void ModelDisk::read(const Path& path, std::uint64_t offset, Bytes into) {
-  before_each();
-  const std::shared_ptr<Node> file = node_at(path);
-  if (offset + into.size() > file->data.size()) throw std::system_error(std::make_error_code(std::errc::io_error));
-  std::ranges::copy(std::span(file->data).subspan(offset, into.size()), into.begin());
+  std::uint64_t size_bytes() override { return node_->data.size(); }
+  void read(std::uint64_t offset, Bytes into) override {
+    disk_.before_each();
+    if (offset + into.size() > size_bytes()) throw std::system_error(std::make_error_code(std::errc::io_error));
+    std::ranges::copy(std::span(node_->data).subspan(offset, into.size()), into.begin());
+  }
+
+ private:
+  ModelDisk& disk_;
+  std::shared_ptr<Node> node_;
+};
+
+std::unique_ptr<checkpoint::OpenFile> ModelDisk::open(const Path& path) {
+  std::shared_ptr<Node> node = find(path);
+  return node ? std::make_unique<File>(*this, std::move(node)) : nullptr;
 }
 
 std::uint64_t ModelDisk::identity(const Path& folder) {

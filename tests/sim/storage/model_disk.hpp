@@ -23,8 +23,7 @@ class ModelDisk final : public checkpoint::FileSystem {
   void rename(const Path& from, const Path& to) override;
   void remove(const Path& path) override;
   std::vector<std::string> list(const Path& folder) override;
-  std::optional<std::uint64_t> size(const Path& path) override;
-  void read(const Path& path, std::uint64_t offset, Bytes into) override;
+  std::unique_ptr<checkpoint::OpenFile> open(const Path& path) override;
   std::uint64_t identity(const Path& folder) override;
 
   /// Returns how many changes were lost.
@@ -37,6 +36,7 @@ class ModelDisk final : public checkpoint::FileSystem {
   std::function<void()> before_each = [] {};
 
  private:
+  class File;
   struct Node;
   using Names = std::map<std::string, std::shared_ptr<Node>>;
   /// Takes the name `from` away and gives the node the name `to`, in one step. Either may be empty.

@@ -14,10 +14,17 @@ void BackgroundWriter::change(Change change) {
   changed_.notify_all();
 }
 
-BackgroundWriter::BackgroundWriter(Folder& folder, const Seat& seat, Group group, Report report)
-    : folder_(folder), seat_(seat), group_(std::move(group)), report_(std::move(report)) {
+BackgroundWriter::BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report)
+    : named_(std::move(named)),
+      folder_(std::move(folder)),
+      seat_(std::move(seat)),
+      group_(std::move(group)),
+      report_(std::move(report)) {
   try {
-    thread_ = start_library_thread("sennit-disk", [this] { run(); });
+    thread_ = start_library_thread("sennit-disk", [this] {
+      run();
+      has_ended_ = true;
+    });
   } catch (...) {
     group_.abort();
     throw;
@@ -29,7 +36,7 @@ BackgroundWriter::~BackgroundWriter() {
 }
 
 void BackgroundWriter::offer(const Version& version) {
-  Version shared{version.number, version.parts, {}, version.own_part, version.holes};
+  Version shared{version.number, version.parts, {}, version.own_part, version.holes, version.filled};
   for (const auto& [part, copy] : version.copies) shared.copies[part] = copy.share();
   change([&] {
     if (!is_choosing_) offers_.erase(offers_.upper_bound(taken_), offers_.end());
@@ -103,14 +110,14 @@ std::uint64_t BackgroundWriter::choose() {
 }
 
 void BackgroundWriter::write(std::uint64_t number, const Version& version) {
-  KernelFileSystem files(abandoned_.get_token());
+  KernelFileSystem files(named_, abandoned_.get_token());
   Write write({files, folder_, seat_, [this](const Collective& collective) { group_.run(collective); }}, version,
               std::launch::async | std::launch::deferred);
   do {
     write.advance();
   } while (!write.done() && !write.is_durable());
-  report_(write.refusal());
   change([&] {
+    if (!abandoned_.stop_requested()) report_(folder_, write.refusal());
     refusal_ = write.refusal();
     decided_ = number;
   });

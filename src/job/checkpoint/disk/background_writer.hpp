@@ -4,6 +4,7 @@
 // any of them has, and write that. So a save never waits for the disk, and the last offer is always written.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -15,24 +16,27 @@ namespace sennit::checkpoint {
 
 class BackgroundWriter {
  public:
-  /// Is called on the thread as each write is decided, with its failure if it has one.
-  using Report = std::function<void(const std::optional<Error>&)>;
+  /// Is called on the thread as each write is decided, with the writer's copy of the folder and the failure, if any. It
+  /// is not called after `abandon`.
+  using Report = std::function<void(const Folder&, const std::optional<Error>&)>;
 
-  BackgroundWriter(Folder& folder, const Seat& seat, Group group, Report report);
-  /// Waits until the last offer is written, unless `abandon` was called.
+  /// `named` is as in `KernelFileSystem`.
+  BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report);
+  /// Waits until the last offer is written, or after `abandon` until the thread's call to the disk has returned.
   ~BackgroundWriter();
 
   /// Shares the version's memory until it is written or passed over.
   void offer(const Version& version);
   /// Waits until the last offer is durable, or returns why it is not. Throws if the group has failed.
   std::optional<Error> await_last_offer(const OnWait& on_wait);
-  /// Waits until the thread has also removed older versions, so that it leaves the `Folder` alone.
+  /// Waits until the thread has also removed older versions.
   void await_rest(const OnWait& on_wait);
   /// Lets go of the versions that have been written, so that the store can use their memory again. The thread does not
   /// do that itself, since `Copy` counts on one thread doing all sharing.
   void release_written();
   /// Fails the group on every rank, and makes the thread end soon.
   void abandon();
+  bool has_ended() const { return has_ended_; }
 
  private:
   void run();
@@ -44,8 +48,9 @@ class BackgroundWriter {
   template <class Change>
   void change(Change change);
 
-  Folder& folder_;
-  const Seat& seat_;
+  const Path named_;
+  Folder folder_;
+  const Seat seat_;
   Group group_;
   const Report report_;
   std::stop_source abandoned_;
@@ -60,6 +65,7 @@ class BackgroundWriter {
   bool is_closing_ = false;
   std::optional<Error> refusal_;  ///< That of the write which was decided last.
   std::exception_ptr breakdown_;  ///< What has ended the thread.
+  std::atomic<bool> has_ended_ = false;
   std::jthread thread_;
 };
 

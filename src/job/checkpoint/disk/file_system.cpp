@@ -1,41 +1,96 @@
 #include "job/checkpoint/disk/file_system.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "base/file_descriptor.hpp"
+#include <algorithm>
+#include <numeric>
+
 #include "base/random.hpp"
 
 namespace sennit::checkpoint {
 namespace {
 
-namespace fs = std::filesystem;
-
 // Direct writes must begin and end at multiples of the device's block, in memory and in the file.
 constexpr std::size_t kBlockBytes = 4096;
-// A recovery waits for at most one such write.
+// An abandoned writer ends after at most one such write.
 constexpr std::size_t kMostBytesPerWrite = 64 << 20;
 
 [[noreturn]] void fail(const Path& path, int code = errno) {
   throw std::system_error(code, std::generic_category(), path.string());
 }
 
-FileDescriptor open_or_fail(const Path& path, int flags) {
-  FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC));
-  if (!file) fail(path);
+FileDescriptor open_in(int folder, const Path& name, int flags) {
+  FileDescriptor file(::openat(folder, name.c_str(), flags | O_CLOEXEC));
+  if (!file) fail(name);
   return file;
 }
 
+struct stat status_of(const FileDescriptor& file) {
+  struct stat status{};
+  if (::fstat(file.get(), &status) != 0) fail({});
+  return status;
+}
+
+/// Returns `call()`, or an empty result if what that looks for does not exist.
+template <class Call>
+auto unless_missing(Call call) -> decltype(call()) try {
+  return call();
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory) throw;
+  return decltype(call())();
+}
+
+class KernelFile final : public OpenFile {
+ public:
+  explicit KernelFile(FileDescriptor file) : file_(std::move(file)) {}
+
+  std::uint64_t size_bytes() override { return status_of(file_).st_size; }
+  void read(std::uint64_t offset, Bytes into) override {
+    while (!into.empty()) {
+      const ssize_t count = ::pread(file_.get(), into.data(), into.size(), static_cast<off_t>(offset));
+      if (count < 0 && errno == EINTR) continue;
+      if (count <= 0) fail({}, count == 0 ? ENODATA : errno);
+      into = into.subspan(count);
+      offset += count;
+    }
+  }
+
+ private:
+  FileDescriptor file_;
+};
+
 }  // namespace
 
+Path KernelFileSystem::below_named(const Path& path) const {
+  const auto [unmatched, rest] = std::mismatch(named_.begin(), named_.end(), path.begin(), path.end());
+  if (named_.empty() || (unmatched != named_.end() && !unmatched->empty())) return {};
+  return std::accumulate(rest, path.end(), Path(), std::divides());
+}
+
+FileDescriptor KernelFileSystem::enter(const Path& folder) const {
+  const Path below = below_named(folder);
+  FileDescriptor reached = open_in(AT_FDCWD, below.empty() ? folder : named_, O_PATH | O_DIRECTORY);
+  for (const Path& name : below) {
+    reached = open_in(reached.get(), name, O_PATH | O_NOFOLLOW);
+    const struct stat status = status_of(reached);
+    if (S_ISLNK(status.st_mode) || (status.st_uid != ::geteuid() && status.st_uid != 0)) fail(folder, kForeign);
+  }
+  return reached;
+}
+
 bool KernelFileSystem::make_folder(const Path& path) {
-  if (::mkdir(path.c_str(), 0777) == 0) return true;
+  const FileDescriptor parent = enter(path.parent_path());
+  if (::mkdirat(parent.get(), path.filename().c_str(), below_named(path).empty() ? 0777 : 0700) == 0) return true;
   if (errno != EEXIST) fail(path);
   return false;
 }
 
 bool KernelFileSystem::make_file(const Path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  const FileDescriptor parent = enter(path.parent_path());
+  const FileDescriptor file(
+      ::openat(parent.get(), path.filename().c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file && errno != EEXIST) fail(path);
   return static_cast<bool>(file);
 }
@@ -51,7 +106,7 @@ ConstBytes KernelFileSystem::write_some(int file, ConstBytes bytes) const {
 }
 
 void KernelFileSystem::write(const Path& path, ConstBytes body, ConstBytes trailer) {
-  const FileDescriptor file = open_or_fail(path, O_WRONLY);
+  const FileDescriptor file = open_in(enter(path.parent_path()).get(), path.filename(), O_WRONLY | O_NOFOLLOW);
   // Going past the page cache spares a core the copy, and the program its memory. What is refused takes the usual way.
   if (reinterpret_cast<std::uintptr_t>(body.data()) % kBlockBytes == 0 && ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0) {
     const ConstBytes blocks = body.first(body.size() - body.size() % kBlockBytes);
@@ -64,50 +119,49 @@ void KernelFileSystem::write(const Path& path, ConstBytes body, ConstBytes trail
 }
 
 void KernelFileSystem::sync(const Path& folder) {
-  const FileDescriptor file = open_or_fail(folder, O_RDONLY | O_DIRECTORY);
+  const FileDescriptor file = open_in(enter(folder).get(), ".", O_RDONLY | O_DIRECTORY);
   // Network file systems whose server makes each change at once have no such call.
   if (::fsync(file.get()) != 0 && errno != EINVAL) fail(folder);
 }
 
-void KernelFileSystem::rename(const Path& from, const Path& to) { fs::rename(from, to); }
+void KernelFileSystem::rename(const Path& from, const Path& to) {
+  const FileDescriptor parent = enter(from.parent_path());
+  if (::renameat(parent.get(), from.filename().c_str(), parent.get(), to.filename().c_str()) != 0) fail(from);
+}
 
 void KernelFileSystem::remove(const Path& path) {
-  std::error_code error;
-  fs::remove_all(path, error);
-  if (error && error != std::errc::no_such_file_or_directory) fail(path, error.value());
+  unless_missing([&] {
+    const FileDescriptor parent = enter(path.parent_path());
+    if (::unlinkat(parent.get(), path.filename().c_str(), 0) == 0) return;
+    if (errno != EISDIR) fail(path);
+    for (const std::string& name : list(path)) remove(path / name);
+    if (::unlinkat(parent.get(), path.filename().c_str(), AT_REMOVEDIR) != 0) fail(path);
+  });
 }
 
 std::vector<std::string> KernelFileSystem::list(const Path& folder) {
-  std::error_code error;
-  const fs::directory_iterator entries(folder, error);
-  if (error && error != std::errc::no_such_file_or_directory) fail(folder, error.value());
-  std::vector<std::string> names;
-  for (const fs::directory_entry& entry : entries) names.push_back(entry.path().filename());
-  return names;
+  return unless_missing([&] {
+    FileDescriptor file = open_in(enter(folder).get(), ".", O_RDONLY | O_DIRECTORY);
+    const std::unique_ptr<DIR, int (*)(DIR*)> entries(::fdopendir(file.get()), ::closedir);
+    if (!entries) fail(folder);
+    file.release();
+    std::vector<std::string> names;
+    for (errno = 0; const dirent* entry = ::readdir(entries.get()); errno = 0) {
+      if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
+    }
+    if (errno != 0) fail(folder);
+    return names;
+  });
 }
 
-std::optional<std::uint64_t> KernelFileSystem::size(const Path& path) {
-  std::error_code error;
-  const std::uintmax_t size_bytes = fs::file_size(path, error);
-  if (error == std::errc::no_such_file_or_directory) return std::nullopt;
-  if (error) fail(path, error.value());
-  return size_bytes;
-}
-
-void KernelFileSystem::read(const Path& path, std::uint64_t offset, Bytes into) {
-  const FileDescriptor file = open_or_fail(path, O_RDONLY);
-  while (!into.empty()) {
-    const ssize_t count = ::pread(file.get(), into.data(), into.size(), static_cast<off_t>(offset));
-    if (count < 0 && errno == EINTR) continue;
-    if (count <= 0) fail(path, count == 0 ? ENODATA : errno);
-    into = into.subspan(count);
-    offset += count;
-  }
+std::unique_ptr<OpenFile> KernelFileSystem::open(const Path& path) {
+  const int flags = O_RDONLY | O_NONBLOCK | (named_.empty() ? 0 : O_NOFOLLOW);  // A pipe would block.
+  return unless_missing(
+      [&] { return std::make_unique<KernelFile>(open_in(enter(path.parent_path()).get(), path.filename(), flags)); });
 }
 
 std::uint64_t KernelFileSystem::identity(const Path& folder) {
-  struct stat status{};
-  if (::stat(folder.c_str(), &status) != 0) fail(folder);
+  const struct stat status = status_of(enter(folder));
   return mix(status.st_dev) ^ status.st_ino;
 }
 

@@ -1,17 +1,30 @@
 // All that checkpoints ask of a disk. The simulator's model of a power cut stands behind the same calls.
 #pragma once
 
+#include <cerrno>
 #include <filesystem>
-#include <optional>
+#include <memory>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::checkpoint {
 
 using Path = std::filesystem::path;
+
+/// The `errno` for a link, or for what belongs to another user.
+inline constexpr int kForeign = EXDEV;
+
+/// A file that stays readable when its name is changed or removed.
+class OpenFile {
+ public:
+  virtual ~OpenFile() = default;
+  virtual std::uint64_t size_bytes() = 0;
+  virtual void read(std::uint64_t offset, Bytes into) = 0;
+};
 
 /// Every call throws `std::system_error` if it fails. A change to a folder's names outlives a power cut only after
 /// `sync` of that folder.
@@ -32,17 +45,18 @@ class FileSystem {
 
   /// The names in a folder. There are none if it does not exist.
   virtual std::vector<std::string> list(const Path& folder) = 0;
-  /// The size of a file in bytes, or nothing if it does not exist.
-  virtual std::optional<std::uint64_t> size(const Path& path) = 0;
-  virtual void read(const Path& path, std::uint64_t offset, Bytes into) = 0;
+  /// Returns null if the file does not exist.
+  virtual std::unique_ptr<OpenFile> open(const Path& path) = 0;
   /// A number that differs between any two folders of one machine.
   virtual std::uint64_t identity(const Path& folder) = 0;
 };
 
 class KernelFileSystem final : public FileSystem {
  public:
-  /// Once a stop is requested, a long `write` soon fails.
-  explicit KernelFileSystem(std::stop_token stop = {}) : stop_(std::move(stop)) {}
+  /// Below the folder that the user has `named`, it follows no link, enters only folders of this user or of root, and
+  /// keeps what it makes private. With none named, it trusts all. Once a stop is requested, a long `write` soon fails.
+  explicit KernelFileSystem(Path named = {}, std::stop_token stop = {})
+      : named_(std::move(named)), stop_(std::move(stop)) {}
 
   bool make_folder(const Path& path) override;
   bool make_file(const Path& path) override;
@@ -51,14 +65,18 @@ class KernelFileSystem final : public FileSystem {
   void rename(const Path& from, const Path& to) override;
   void remove(const Path& path) override;
   std::vector<std::string> list(const Path& folder) override;
-  std::optional<std::uint64_t> size(const Path& path) override;
-  void read(const Path& path, std::uint64_t offset, Bytes into) override;
+  std::unique_ptr<OpenFile> open(const Path& path) override;
   std::uint64_t identity(const Path& folder) override;
 
  private:
+  /// The names that lead from `named_` down to the path. There are none unless it is below that.
+  Path below_named(const Path& path) const;
+  /// An `O_PATH` descriptor of a folder that has been checked, so that nobody can swap it for another.
+  FileDescriptor enter(const Path& folder) const;
   /// Writes the start of the bytes, and returns the rest. That is empty unless a call has failed, as `errno` tells.
   ConstBytes write_some(int file, ConstBytes bytes) const;
 
+  Path named_;
   std::stop_token stop_;
 };
 

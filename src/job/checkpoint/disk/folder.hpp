@@ -1,13 +1,11 @@
-// What one rank knows of its checkpoint's folder, from epoch to epoch. A `Survey` passes it on to replacements.
+// What one rank knows of its checkpoint's folder, from epoch to epoch. `DiskSteps::recall` passes it on to
+// replacements.
 #pragma once
-
-#include <atomic>
 
 #include "job/checkpoint/disk/format.hpp"
 
 namespace sennit::checkpoint {
 
-/// While a `Write` runs on another thread, only `path` and `durable` may be looked at.
 struct Folder {
   explicit Folder(Path its_path) : path(std::move(its_path)) {}
 
@@ -16,10 +14,12 @@ struct Folder {
   std::uint64_t latest_job = 0;  ///< The highest number that this job has seen in the folder, or has meant to claim.
   /// The latest version of another job that this one has restored, or has been told is lost. It may replace only that.
   WriteId met;
-  std::uint64_t writes = 0;                ///< How many writes the job has begun.
-  std::atomic<std::uint64_t> durable = 0;  ///< The latest version that this job has made durable, or 0.
-  std::vector<Path> own_files;             ///< The files that this rank wrote of that version.
-  bool is_path_synced = false;             ///< Whether this rank has synced the folders above `path`.
+  /// The `job` and `version` of the write from which this job goes on. Both are 0 if it has found none.
+  std::uint64_t base_job = 0, base_version = 0;
+  std::uint64_t writes = 0;     ///< How many writes the job has begun.
+  std::uint64_t durable = 0;    ///< The latest version that this job has made durable, or 0.
+  std::vector<Path> own_files;  ///< The files that this rank wrote of that version.
+  bool is_path_synced = false;  ///< Whether this rank has synced the folders above `path`.
 };
 
 }  // namespace sennit::checkpoint

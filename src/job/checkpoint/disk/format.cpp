@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <deque>
 
 namespace sennit::checkpoint {
 namespace {
@@ -32,6 +33,20 @@ std::uint64_t number_after(std::string_view name, std::string_view label, int ba
   if (const std::size_t at = name.find(label); at != std::string_view::npos)
     std::from_chars(name.data() + at + label.size(), name.data() + name.size(), number, base);
   return number;
+}
+
+/// Returns nothing if the file is damaged.
+std::optional<Copy> copy_in(OpenFile& file, const WriteId& id, Part part) {
+  Trailer trailer;
+  const std::uint64_t size_bytes = file.size_bytes();
+  if (size_bytes < sizeof trailer) return std::nullopt;
+  const std::uint64_t copy_bytes = size_bytes - sizeof trailer;
+  file.read(copy_bytes, bytes_of(trailer));
+  if (trailer != Trailer(id, copy_bytes)) return std::nullopt;
+  Copy copy(copy_bytes);
+  file.read(0, copy.bytes());
+  if (!is_intact(copy.bytes(), id.version, part)) return std::nullopt;
+  return copy;
 }
 
 }  // namespace
@@ -78,6 +93,18 @@ std::uint64_t Listing::latest_job() const {
   return latest;
 }
 
+std::uint64_t Listing::version_forked_from(const WriteId& write) const {
+  const std::uint64_t version = latest_committed().version;
+  return latest_job() < write.job && version > write.version ? version : 0;
+}
+
+std::string folder_name_of_team(std::uint64_t team) { return fmt::format("team-{}", team); }
+
+std::optional<std::uint64_t> team_of_folder(std::string_view name) {
+  const std::uint64_t team = number_after(name, "team-");
+  return name == folder_name_of_team(team) ? std::optional(team) : std::nullopt;
+}
+
 std::string folder_name_of(std::string_view checkpoint_name) {
   // Capitals are escaped too, since some file systems take them for small letters.
   constexpr std::string_view kPlain = "abcdefghijklmnopqrstuvwxyz0123456789._-";
@@ -96,25 +123,40 @@ void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstByt
   files.write(file, copy, bytes_of(trailer));
 }
 
-std::optional<Copy> read_part(FileSystem& files, const Path& folder, const WriteId& id, Part part) {
-  for (const Kind kind : {Kind::committed, Kind::written}) {
-    const Path file = folder / Entry{id, kind}.name() / file_name_of(part);
-    const std::optional<std::uint64_t> size_bytes = files.size(file);
-    if (!size_bytes) continue;
-    const auto require = [&](bool holds) {
-      if (!holds) throw std::system_error(std::make_error_code(std::errc::bad_message), file.string());
-    };
-    Trailer trailer;
-    require(*size_bytes >= sizeof trailer);
-    const std::uint64_t copy_bytes = *size_bytes - sizeof trailer;
-    files.read(file, copy_bytes, bytes_of(trailer));
-    require(trailer == Trailer(id, copy_bytes));
-    Copy copy(copy_bytes);
-    files.read(file, 0, copy.bytes());
-    require(is_intact(copy.bytes(), id.version, part));
-    return copy;
+StoredPart::StoredPart(FileSystem& files, const Path& folder, const WriteId& id, Part part) : id_(id), part_(part) {
+  // This is the order in which a folder is renamed, so no file slips past.
+  for (const Kind kind : {Kind::written, Kind::discarded, Kind::committed}) {
+    try {
+      if (auto file = files.open(folder / Entry{id, kind}.name() / file_name_of(part)))
+        files_.push_back(std::move(file));
+    } catch (const std::system_error& error) {
+      failure_to_open_ = error.code();
+    }
   }
-  return std::nullopt;
+}
+
+std::optional<Copy> StoredPart::read() const {
+  std::error_code failure = failure_to_open_;
+  for (const std::unique_ptr<OpenFile>& file : files_) {
+    try {
+      if (std::optional<Copy> copy = copy_in(*file, id_, part_)) return copy;
+    } catch (const std::system_error& error) {
+      failure = error.code();
+    }
+  }
+  if (!failure && files_.empty()) return std::nullopt;
+  throw std::system_error(failure ? failure : std::make_error_code(std::errc::bad_message));
+}
+
+void for_each_stored(FileSystem& files, std::span<const Path> folders, const WriteId& id, std::span<const Part> parts,
+                     const std::function<void(const Path&, Part, const StoredPart&)>& use) {
+  const std::size_t count = parts.size() * folders.size(), most_open = quarter_of_descriptors();
+  std::deque<StoredPart> open;
+  for (std::size_t used = 0, opened = 0; used < count; ++used, open.pop_front()) {
+    for (; opened < count && open.size() <= most_open; ++opened)
+      open.emplace_back(files, folders[opened % folders.size()], id, parts[opened / folders.size()]);
+    use(folders[used % folders.size()], parts[used / folders.size()], open.front());
+  }
 }
 
 }  // namespace sennit::checkpoint

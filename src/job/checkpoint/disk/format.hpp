@@ -30,7 +30,7 @@ struct Entry {
     written,    ///< The same folder, once every disk of the job has synced its parts.
     committed,  ///< The same again, once it is `written` on every disk.
     mark,       ///< An empty file beside that, so that the loss of either is noticed.
-    discarded,  ///< A `partial` folder that is being removed.
+    discarded,  ///< A `partial` or `written` folder that its keeper can no longer commit.
     claim,      ///< An empty file, by which a job takes the folder over. Its id has only `job`.
   };
 
@@ -50,6 +50,9 @@ struct Listing {
 
   WriteId latest_committed() const;
   std::uint64_t latest_job() const;
+  /// The number of this disk's latest version, if that is higher than the write's and its job never had the disk.
+  /// Otherwise 0. Numbers only grow from job to job, so the write cannot stem from such a version.
+  std::uint64_t version_forked_from(const WriteId& write) const;
 
   std::vector<Entry> entries;
   std::uint64_t later_format = 0;  ///< The highest format of any entry that a later release has made, or 0.
@@ -58,11 +61,30 @@ struct Listing {
 /// The name of the folder that the checkpoint of this name has within the user's.
 std::string folder_name_of(std::string_view checkpoint_name);
 std::string file_name_of(Part part);
+std::string folder_name_of_team(std::uint64_t team);
+std::optional<std::uint64_t> team_of_folder(std::string_view name);
 
 /// Fills the part's empty file in the `partial` folder, and syncs it.
 void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy);
-/// Returns the part from the checkpoint's folder, or nothing if its file is missing. Throws `std::system_error` if it
-/// cannot be read, with `bad_message` if it is torn, corrupt or of another write.
-std::optional<Copy> read_part(FileSystem& files, const Path& folder, const WriteId& id, Part part);
+
+/// A part on one disk. Its files are opened at once, so it can be read even after a running job has removed them.
+class StoredPart {
+ public:
+  StoredPart(FileSystem& files, const Path& folder, const WriteId& id, Part part);
+
+  /// Returns nothing if the disk has no file of it. Throws `std::system_error` if none can be read, with `bad_message`
+  /// only if each is shown to be torn, corrupt or of another write.
+  std::optional<Copy> read() const;
+
+ private:
+  WriteId id_;
+  Part part_;
+  std::vector<std::unique_ptr<OpenFile>> files_;
+  std::error_code failure_to_open_;
+};
+
+/// Calls `use` with each of these parts in each folder. All are opened first, as far as the descriptors allow.
+void for_each_stored(FileSystem& files, std::span<const Path> folders, const WriteId& id, std::span<const Part> parts,
+                     const std::function<void(const Path&, Part, const StoredPart&)>& use);
 
 }  // namespace sennit::checkpoint

@@ -8,22 +8,30 @@ namespace sennit::checkpoint {
 
 using Kind = Collective::Kind;
 
-void Load::read(Part part) {
-  const std::uint64_t before = std::exchange(failure_, 0);
-  attempt([&] {
-    std::optional<Copy> copy = read_part(site_.files, site_.folder.path, id_, part);
-    if (!copy) return;
-    copies_[part] = *std::move(copy);
-    found_[part] = 1;
-  });
-  if (failure_ != 0) damage_ = failure_to(fmt::format("read part {} of version {} in", part, id_.version));
-  failure_ = std::max(failure_, before);
+void Load::read(std::span<const Part> parts) {
+  for_each_stored(site_.files, {&site_.folder.path, 1}, id_, parts,
+                  [this](const Path&, Part part, const StoredPart& stored) {
+                    const std::uint64_t before = std::exchange(failure_, 0);
+                    attempt([&] {
+                      std::optional<Copy> copy = stored.read();
+                      if (!copy) return;
+                      copies_[part] = *std::move(copy);
+                      found_[part] = kIntact;
+                    });
+                    if (failure_ != 0)
+                      damage_ = failure_to(fmt::format("read part {} of version {} in", part, id_.version));
+                    if (failure_ != 0 && failure_code() != EBADMSG) {
+                      found_[part] = kUnreadable;
+                      hindrance_ = failure_;
+                    }
+                    failure_ = std::max(failure_, before);
+                  });
 }
 
 std::vector<Part> Load::missing() const {
   std::vector<Part> parts;
   for (Part part = 0; part < id_.parts; ++part) {
-    if (found_[part] == 0) parts.push_back(part);
+    if (found_[part] != kIntact) parts.push_back(part);
   }
   return parts;
 }
@@ -35,7 +43,9 @@ void Load::count(void (Load::*if_complete)(), void (Load::*otherwise)()) {
 
 void Load::read_own_share() {
   found_.resize(id_.parts);
-  for (Part part = site_.seat.rank; part < id_.parts; part += site_.seat.placement.size()) read(part);
+  std::vector<Part> share;
+  for (Part part = site_.seat.rank; part < id_.parts; part += site_.seat.placement.size()) share.push_back(part);
+  read(share);
   count(&Load::forget, &Load::find_neighbours);
 }
 
@@ -56,11 +66,19 @@ void Load::read_missing() {
     neighbours += seat.placement.share_machine(rank, seat.rank) && identities_[rank] == identities_[seat.rank];
   }
   const std::vector<Part> parts = missing();
-  for (std::size_t index = own_index; index < parts.size(); index += neighbours) read(parts[index]);
+  std::vector<Part> share;
+  for (std::size_t index = own_index; index < parts.size(); index += neighbours) share.push_back(parts[index]);
+  read(share);
   count(&Load::forget, &Load::refuse_for_loss);
 }
 
 void Load::refuse_for_loss() {
+  if (std::ranges::count(found_, kUnreadable) != 0) {
+    return after_largest(hindrance_, [this] {
+      failure_ = hindrance_;
+      refusal_.emplace(Errc::system, failure_to(fmt::format("read version {} of {} in", id_.version, store_.title())));
+    });
+  }
   after_largest(failure_, [this] {
     refusal_.emplace(
         Errc::data_lost,
@@ -72,6 +90,9 @@ void Load::refuse_for_loss() {
 }
 
 void Load::forget() {
+  // Its job may have died before it synced the commit. A disk that lacks the folder, or is read-only, has nothing to
+  // sync.
+  attempt([this] { site_.files.sync(site_.folder.path); });
   store_.forget();
   after({Kind::barrier}, [this] { take_in(); });
 }

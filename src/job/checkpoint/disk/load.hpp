@@ -20,6 +20,9 @@ class Load final : public DiskSteps {
   const std::string& damage() const { return damage_; }
 
  private:
+  /// Only a missing or damaged file is lost. Any other error leaves open what it holds.
+  enum Finding : std::uint8_t { kLost, kUnreadable, kIntact };
+
   void read_own_share();
   void find_neighbours();
   void read_missing();
@@ -27,7 +30,7 @@ class Load final : public DiskSteps {
   void forget();
   void take_in();
 
-  void read(Part part);
+  void read(std::span<const Part> parts);
   /// Takes one step if every part has been found by some rank, and otherwise the other.
   void count(void (Load::*if_complete)(), void (Load::*otherwise)());
   std::vector<Part> missing() const;
@@ -35,9 +38,10 @@ class Load final : public DiskSteps {
   Store& store_;
   const WriteId id_;
   std::map<Part, Copy> copies_;
-  std::vector<std::uint8_t> found_;        ///< For each part, whether any rank has read it.
+  std::vector<std::uint8_t> found_;        ///< For each part, the best `Finding` of any rank.
   std::vector<std::uint64_t> identities_;  ///< For each rank, its folder's `FileSystem::identity`.
   std::string damage_;
+  std::uint64_t hindrance_ = 0;  ///< The last `failure_` that has left a part `kUnreadable`.
 };
 
 }  // namespace sennit::checkpoint

@@ -3,12 +3,31 @@
 #include <fmt/core.h>
 
 namespace sennit::checkpoint {
+namespace {
+
+constexpr std::array kRecalled{&Folder::job,          &Folder::latest_job, &Folder::base_job,
+                               &Folder::base_version, &Folder::writes,     &Folder::durable};
+
+std::string cause_of(int code) {
+  if (code == EBADMSG) return "a copy is torn, corrupt or of another version";
+  if (code == kForeign) return "it, or a folder in it, is a link or belongs to another user: name a folder of your own";
+  return std::generic_category().message(code);
+}
+
+}  // namespace
+
+void DiskSteps::recall(Step next) {
+  static_assert(std::tuple_size_v<decltype(recalled_)> == kRecalled.size());
+  for (std::size_t field = 0; field < kRecalled.size(); ++field) recalled_[field] = site_.folder.*kRecalled[field];
+  after_largest(recalled_, [this, next = std::move(next)] {
+    for (std::size_t field = 0; field < kRecalled.size(); ++field) site_.folder.*kRecalled[field] = recalled_[field];
+    next();
+  });
+}
 
 std::string DiskSteps::failure_to(std::string_view what) const {
-  const auto code = static_cast<int>(failure_ & INT32_MAX);
-  return fmt::format(
-      "rank {} cannot {} {}: {}", (failure_ >> 32) - 1, what, site_.folder.path.string(),
-      code == EBADMSG ? "a copy is torn, corrupt or of another version" : std::generic_category().message(code));
+  return fmt::format("rank {} cannot {} {}: {}", (failure_ >> 32) - 1, what, site_.folder.path.string(),
+                     cause_of(failure_code()));
 }
 
 void DiskSteps::make_folders(const Path& path) const {

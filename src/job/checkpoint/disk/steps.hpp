@@ -2,6 +2,7 @@
 // through `FileSystem`, so the simulator runs them as shipped. docs/internals/checkpoint-format.md has the protocol.
 #pragma once
 
+#include <array>
 #include <system_error>
 #include <utility>
 
@@ -54,6 +55,9 @@ class DiskSteps {
     next_ = [this, &inner, next = std::move(next)] { after_all_of(inner, next); };
   }
 
+  /// Brings every rank's `Folder` up to date. It touches no disk.
+  void recall(Step next);
+
   /// Calls `work`, and notes its failure in `failure_`, which a vote then shares.
   template <class Work>
   void attempt(Work work) try {
@@ -61,6 +65,7 @@ class DiskSteps {
   } catch (const std::system_error& error) {
     failure_ = (std::uint64_t{site_.seat.rank} + 1) << 32 | static_cast<std::uint32_t>(error.code().value());
   }
+  int failure_code() const { return static_cast<int>(failure_ & INT32_MAX); }
   /// The failure in words: "rank 3 cannot <what> <the folder>: <cause>".
   std::string failure_to(std::string_view what) const;
   /// Makes a folder, and those above it.
@@ -73,6 +78,7 @@ class DiskSteps {
 
  private:
   Step next_;
+  std::array<std::uint64_t, 6> recalled_{};
 };
 
 }  // namespace sennit::checkpoint

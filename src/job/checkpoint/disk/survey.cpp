@@ -13,12 +13,9 @@ constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &W
 }  // namespace
 
 void Survey::list() {
-  Folder& folder = site_.folder;
-  Listing listing;
-  attempt([&] { listing = Listing(site_.files, folder.path); });
-  own_latest_ = listing.latest_committed();
-  first_vote_ = {failure_,   listing.later_format, std::max(listing.latest_job(), folder.latest_job),
-                 folder.job, folder.writes,        folder.durable};
+  attempt([&] { listing_ = Listing(site_.files, site_.folder.path); });
+  own_latest_ = listing_.latest_committed();
+  first_vote_ = {failure_, listing_.later_format, std::max(listing_.latest_job(), site_.folder.latest_job)};
   after_largest(first_vote_, [this] { agree_from(0); });
 }
 
@@ -26,22 +23,47 @@ void Survey::agree_from(std::size_t field) {
   const auto matches = [this](auto member) { return own_latest_.*member == latest_.*member; };
   if (field == kFields.size() || (field != 0 && !latest_)) {
     require_of_peers(latest_ >= own_latest_ && (!latest_ || latest_.is_possible()) && latest_job() <= kMostJob);
-    is_replaceable_ = latest_ <= site_.folder.met || latest_.job <= first_vote_.own_job;
-    return after_largest(is_replaceable_, [this] { conclude(); });
+    return judge();
   }
   if (std::ranges::all_of(std::span(kFields).first(field), matches))
     latest_.*kFields[field] = own_latest_.*kFields[field];
   after_largest(latest_.*kFields[field], [this, field] { agree_from(field + 1); });
 }
 
-void Survey::conclude() {
-  Folder& folder = site_.folder;
-  failure_ = first_vote_.failure;
-  folder.job = first_vote_.own_job;
-  folder.latest_job = first_vote_.latest_job;
-  folder.writes = first_vote_.writes;
-  folder.durable = first_vote_.durable;
-  if (is_replaceable()) folder.met = std::max(folder.met, latest_);
+void Survey::judge() {
+  last_vote_.is_replaceable = latest_ <= site_.folder.met || latest_.job == site_.folder.job;
+  last_vote_.forked_version = listing_.version_forked_from(latest_);
+  after_largest(last_vote_, [this] {
+    site_.folder.latest_job = first_vote_.latest_job;
+    if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
+    if (first_vote_.failure == 0) return;
+    is_unreadable_.resize(site_.seat.placement.size());
+    is_unreadable_[site_.seat.rank] = std::exchange(failure_, first_vote_.failure) != 0;
+    after({Collective::Kind::all_reduce, is_unreadable_, is_unreadable_, ReduceOp::max}, [] {});
+  });
+}
+
+bool Survey::can_spare_unreadable() const {
+  const Placement& placement = site_.seat.placement;
+  std::vector<Rank> all, unreadable;  // One rank of each machine.
+  const auto add = [&](std::vector<Rank>& machines, Rank rank) {
+    if (std::ranges::none_of(machines, [&](Rank other) { return placement.share_machine(rank, other); }))
+      machines.push_back(rank);
+  };
+  for (Rank rank = 0; rank < is_unreadable_.size(); ++rank) {
+    add(all, rank);
+    if (is_unreadable_[rank] != 0) add(unreadable, rank);
+  }
+  return std::cmp_less_equal(unreadable.size(), placement.copies()) && 2 * unreadable.size() < all.size();
+}
+
+std::optional<Error> Survey::fork() const {
+  if (last_vote_.forked_version == 0 || site_.folder.job != 0) return std::nullopt;
+  return Error(
+      Errc::invalid_argument,
+      fmt::format("the disks hold two histories in {}: version {}, and version {} of a later job that did not "
+                  "go on from it; find them with `sennit checkpoint list`, and remove the one that you do not want",
+                  site_.folder.path.string(), last_vote_.forked_version, latest_.version));
 }
 
 std::optional<Error> Survey::obstacle() const {

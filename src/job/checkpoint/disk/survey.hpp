@@ -1,4 +1,4 @@
-// Finds the latest version that is committed on any of the job's disks, and brings every rank's `Folder` up to date.
+// Finds the latest version that is committed on any of the ranks' disks. The `Folder` must have been recalled.
 // It changes no file, and never refuses: a disk that cannot be read counts as an empty one until `obstacle` is asked.
 #pragma once
 
@@ -15,22 +15,32 @@ class Survey final : public DiskSteps {
   const WriteId& latest() const { return latest_; }
   std::uint64_t latest_job() const { return first_vote_.latest_job; }
   /// Whether this job may replace `latest`: there is none, or the job has written it, or its restore has met it.
-  bool is_replaceable() const { return is_replaceable_ != 0; }
+  bool is_replaceable() const { return last_vote_.is_replaceable != 0; }
   /// Why `latest` may not be the latest, if a later release has written to the folder or a disk cannot be read.
   std::optional<Error> obstacle() const;
+  /// Whether the disks that cannot be read may count as lost: they are those of at most `copies` machines, and of fewer
+  /// than half. Otherwise those that can be read may all have sat out a later job.
+  bool can_spare_unreadable() const;
+  /// The refusal to choose, if a disk that the job of `latest` never had holds a version with a higher number. That job
+  /// then did not go on from it.
+  std::optional<Error> fork() const;
 
  private:
   void list();
   /// Agrees on the fields of `latest` from this one on. Only ranks whose own has matched so far put a value forward.
   void agree_from(std::size_t field);
-  void conclude();
+  void judge();
 
   struct {
     std::uint64_t failure = 0, later_format = 0, latest_job = 0;
-    std::uint64_t own_job = 0, writes = 0, durable = 0;  ///< Those of the `Folder`.
   } first_vote_;
+  struct {
+    std::uint64_t is_replaceable = 0;
+    std::uint64_t forked_version = 0;  ///< The number of the version that `fork` speaks of, or 0.
+  } last_vote_;
+  Listing listing_;
   WriteId own_latest_, latest_;
-  std::uint64_t is_replaceable_ = 0;
+  std::vector<std::uint8_t> is_unreadable_;  ///< For each rank's disk. It is empty if all can be read.
 };
 
 }  // namespace sennit::checkpoint

@@ -9,14 +9,19 @@ Takeover::Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t 
                 [this] {
                   after_all_of(opening_, [this] {
                     refusal_ = opening_.refusal();
-                    if (!refusal_) after_all_of(before_, [this] { choose_number(); });
+                    if (!refusal_) recall([this] { look(); });
                   });
                 }),
+      store_(store),
       opening_(store, site_.seat, site_.start, std::move(buffers), OpeningOnly::Of::save),
       number_(site_.seat.rank == 0 ? wall_time_ns : 0) {}
 
+void Takeover::look() {
+  if (site_.folder.job == 0) after_all_of(before_, [this] { choose_number(); });
+}
+
 void Takeover::choose_number() {
-  if (site_.folder.job != 0 || refuse_if_taken(before_)) return;
+  if (refuse_if_taken(before_)) return;
   after_largest(number_, [this] { note_number(); });
 }
 
@@ -40,6 +45,7 @@ void Takeover::claim() {
 void Takeover::conclude() {
   if (failure_ != 0) {
     refusal_.emplace(Errc::system, failure_to("write to the checkpoint's folder"));
+    spares_memory_ = true;
   } else if (!refuse_if_taken(after_) && after_.latest_job() > number_) {
     refusal_.emplace(Errc::invalid_argument,
                      fmt::format("another job is starting to save to {}: give each job a folder of its own",
@@ -47,10 +53,14 @@ void Takeover::conclude() {
   }
   if (refusal_) return attempt([this] { site_.files.remove(path_of({{number_}, Entry::Kind::claim})); });
   site_.folder.job = number_;
+  site_.folder.base_job = after_.latest().job;
+  site_.folder.base_version = after_.latest().version;
 }
 
 bool Takeover::refuse_if_taken(const Survey& survey) {
   refusal_ = survey.obstacle();
+  spares_memory_ = refusal_ && refusal_->code() == Errc::system && store_.committed().number != 0;
+  if (!refusal_) refusal_ = survey.fork();
   if (!refusal_ && !survey.is_replaceable()) {
     refusal_.emplace(Errc::invalid_argument,
                      fmt::format("{} holds version {} of a checkpoint that this job has not restored, and a save would "

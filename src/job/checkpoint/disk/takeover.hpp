@@ -16,8 +16,12 @@ class Takeover final : public DiskSteps {
   Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t wall_time_ns);
 
   const Procedure& opening() const { return opening_; }
+  /// Whether the refusal costs only durability, so that saves in memory may go on: a disk takes no claim, or it cannot
+  /// be read and the job has a version already.
+  bool spares_memory() const { return spares_memory_; }
 
  private:
+  void look();
   void choose_number();
   void note_number();
   void claim();
@@ -25,9 +29,11 @@ class Takeover final : public DiskSteps {
   /// Returns whether it has refused the takeover.
   bool refuse_if_taken(const Survey& survey);
 
+  const Store& store_;
   OpeningOnly opening_;
   Survey before_{site_}, after_{site_};
   std::uint64_t number_;
+  bool spares_memory_ = false;
 };
 
 }  // namespace sennit::checkpoint

@@ -4,13 +4,13 @@
 
 namespace sennit::checkpoint {
 
-// The survey comes first, so that a replacement which gets a copy also knows whose the folder is.
+// The folder is recalled first, so that a replacement which gets a copy also knows whose the folder is.
 TwoLevelRestore::TwoLevelRestore(Site site, Store& store, NamedBuffers buffers)
     : DiskSteps(std::move(site),
                 [this] {
                   after_all_of(opening_, [this] {
                     refusal_ = opening_.refusal();
-                    if (!refusal_) survey([this] { try_memory(); });
+                    if (!refusal_) recall([this] { try_memory(); });
                   });
                 }),
       store_(store),
@@ -23,7 +23,10 @@ void TwoLevelRestore::survey(Step next) { after_all_of(survey_.emplace(site_), s
 void TwoLevelRestore::try_memory() {
   after_all_of(from_memory_, [this] {
     const std::optional<Error>& refusal = from_memory_.refusal();
-    if (refusal ? refusal->code() == Errc::data_lost : !from_memory_.restored()) return try_disk();
+    if (refusal ? refusal->code() == Errc::data_lost : !from_memory_.restored()) {
+      needs_disk_ = true;
+      return without_waiting([this] { survey([this] { try_disk(); }); });
+    }
     refusal_ = refusal;
     restored_ = from_memory_.restored();
   });
@@ -32,24 +35,26 @@ void TwoLevelRestore::try_memory() {
 void TwoLevelRestore::try_disk() {
   const Folder& folder = site_.folder;
   const WriteId& latest = survey_->latest();
-  // Every disk has every commit, so one that cannot be read matters only if no other has any.
   if (const std::optional<Error> obstacle = survey_->obstacle()) {
-    if (!latest || obstacle->code() != Errc::system) return void(refusal_ = obstacle);
+    if (!latest || obstacle->code() != Errc::system || !survey_->can_spare_unreadable())
+      return void(refusal_ = obstacle);
     if (site_.seat.rank == 0) warnings_.emplace_back(obstacle->what());
   }
+  if (const std::optional<Error> fork = survey_->fork()) return void(refusal_ = fork);
   if (folder.job != 0 && latest.job > folder.job) {
     return refuse_for_loss(fmt::format("a later job has taken {} over", folder.path.string()));
   }
   if (folder.durable != 0 && (latest.job != folder.job || latest.version < folder.durable)) {
     return refuse_for_loss(
-        fmt::format("none of the job's disks has version {} in {}", folder.durable.load(), folder.path.string()));
+        fmt::format("none of the job's disks has version {} in {}", folder.durable, folder.path.string()));
   }
   if (!latest) return void(refusal_ = from_memory_.refusal());
   after_all_of(load_.emplace(site_, store_, latest), [this] { after_load(); });
 }
 
 void TwoLevelRestore::refuse_for_loss(std::string_view cause) {
-  refusal_.emplace(Errc::data_lost, fmt::format("{} is lost in memory, and {}", store_.title(), cause));
+  refusal_ = survey_->obstacle();
+  if (!refusal_) refusal_.emplace(Errc::data_lost, fmt::format("{} is lost in memory, and {}", store_.title(), cause));
 }
 
 void TwoLevelRestore::after_load() {
@@ -57,11 +62,12 @@ void TwoLevelRestore::after_load() {
     // A job that is still running removes a version once it has committed the next.
     return survey([this] {
       if (survey_->latest() > load_->id()) return try_disk();
-      site_.folder.met = std::max(site_.folder.met, load_->id());
-      refusal_ = load_->refusal();
+      refusal_ = survey_->obstacle() ? survey_->obstacle() : load_->refusal();
+      if (refusal_->code() == Errc::data_lost) site_.folder.met = std::max(site_.folder.met, load_->id());
     });
   }
   site_.folder.met = std::max(site_.folder.met, load_->id());
+  if (site_.folder.job == 0) site_.folder.base_version = load_->id().version;
   if (!load_->damage().empty()) warnings_.push_back(load_->damage() + "; another copy is used");
   if (from_memory_.refusal() && site_.seat.rank == 0) {
     warnings_.push_back(

@@ -9,10 +9,11 @@ namespace sennit::checkpoint {
 
 class TwoLevelRestore final : public DiskSteps {
  public:
-  /// No `Write` of this rank's may be under way.
   TwoLevelRestore(Site site, Store& store, NamedBuffers buffers);
 
   const Procedure& opening() const { return opening_; }
+  /// Whether memory has failed it. No disk is touched before that, and the epoch's writes must end before it goes on.
+  bool needs_disk() const { return needs_disk_; }
   /// These two are as in `Restore`.
   const Restored& restored() const { return restored_; }
   std::size_t corrupt_copies() const { return from_memory_.corrupt_copies(); }
@@ -32,6 +33,7 @@ class TwoLevelRestore final : public DiskSteps {
   std::optional<Survey> survey_;
   std::optional<Load> load_;
   Restored restored_;
+  bool needs_disk_ = false;
   std::vector<std::string> warnings_;
 };
 

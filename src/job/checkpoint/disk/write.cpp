@@ -14,7 +14,8 @@ void Write::then(const std::function<void()>& work, void (Write::*next)()) {
   }
   vote_.failure = failure_;
   after_largest(vote_, [this, next] {
-    vote_.failure != 0 || vote_.is_overtaken != 0 || vote_.has_keeper == 0 ? refuse() : (this->*next)();
+    vote_.failure != 0 || vote_.is_overtaken != 0 || vote_.overlooked != 0 || vote_.has_keeper == 0 ? refuse()
+                                                                                                    : (this->*next)();
   });
 }
 
@@ -25,19 +26,39 @@ void Write::refuse() {
   if (vote_.is_overtaken != 0) {
     refusal_.emplace(Errc::invalid_argument,
                      fmt::format("{}: a later job has taken {} over; give each job a folder of its own", lead, folder));
+  } else if (vote_.overlooked != 0) {
+    refusal_.emplace(
+        Errc::invalid_argument,
+        fmt::format(
+            "{}: a disk that this job did not see at its start holds version {} in {}, and the job went "
+            "on from version {}; find both with `sennit checkpoint list`, and remove the one that you do not want",
+            lead, vote_.overlooked, folder, site_.folder.base_version));
   } else if (failure_ != 0) {
     refusal_.emplace(Errc::system, fmt::format("{}: {}", lead, failure_to("write it to")));
   } else {
     refusal_.emplace(Errc::system, fmt::format("{}: its folder in {} existed already", lead, folder));
   }
-  if (!is_keeper_ || may_be_committed_) return;
-  for (const Kind kind : {Kind::partial, Kind::written}) attempt([&] { site_.files.remove(path_as(kind)); });
+  const bool is_full = refusal_->code() == Errc::system && (failure_code() == ENOSPC || failure_code() == EDQUOT);
+  if (is_keeper_ && !may_be_committed_) {
+    for (const Kind kind : {Kind::partial, Kind::written}) attempt([&] { site_.files.remove(path_as(kind)); });
+  }
+  if (is_full) after_all_of(clearing_.emplace(site_, id_), [] {});
+}
+
+std::uint64_t Write::overlooked_version() const {
+  const Folder& folder = site_.folder;
+  const Listing listing(site_.files, folder.path);
+  if (listing.latest_job() >= folder.job) return 0;
+  const WriteId latest = listing.latest_committed();
+  return latest.job > folder.base_job || latest.version > folder.base_version ? latest.version : 0;
 }
 
 void Write::begin() {
   Folder& folder = site_.folder;
   id_ = {folder.job, site_.seat.epoch, ++folder.writes, version_.number, version_.parts};
   const auto work = [&] {
+    vote_.overlooked = overlooked_version();
+    if (vote_.overlooked != 0) return;
     make_folders(folder.path);
     try {
       is_keeper_ = site_.files.make_folder(path_as(Kind::partial));
@@ -139,8 +160,6 @@ void Write::tidy() {
     attempt([&] {
       if (entry.kind == Kind::claim) {
         if (entry.id.job < id_.job) site_.files.remove(path_of(entry));
-      } else if (entry.kind == Kind::discarded) {
-        site_.files.remove(path_of(entry));
       } else if (entry.kind == Kind::partial && entry.id < id_) {
         // Its keeper may only be paused, and must not seal a folder that has lost files.
         site_.files.rename(path_of(entry), path_of({entry.id, Kind::discarded}));

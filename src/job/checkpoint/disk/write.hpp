@@ -2,7 +2,8 @@
 // writes it. So a shared folder gets each part once, and the machines' own disks get every copy, though no rank knows
 // which it has. In the same way, the rank that makes the version's folder is that disk's *keeper*.
 //
-//   1. Each rank makes the file of its own part. Keepers remove what interrupted writes have left.
+//   1. Each rank makes the file of its own part. Keepers remove what interrupted writes have left. A disk with a
+//      version that the job has overlooked, such as that of a spare, is left as it is, and fails the write.
 //   2. Each writes and syncs its own part, and then any other that its disk lacks.
 //   3. Keepers sync the folder, and rename it `written`. Until then, a later write may remove it.
 //   4. Keepers commit, by another rename and a mark. Once every rank knows that, the version is durable.
@@ -13,7 +14,7 @@
 
 #include <future>
 
-#include "job/checkpoint/disk/steps.hpp"
+#include "job/checkpoint/disk/clearing.hpp"
 
 namespace sennit::checkpoint {
 
@@ -38,6 +39,9 @@ class Write final : public DiskSteps {
   /// Does `work`, and takes the `next` step unless it has failed on any rank.
   void then(const std::function<void()>& work, void (Write::*next)());
   void refuse();
+  /// The number of this disk's latest version, if the job has not had the disk before and began behind that. Otherwise
+  /// 0.
+  std::uint64_t overlooked_version() const;
   void write_copy(Part part);
   void sync_folders_above();
   /// Removes what is older than this disk's latest commit, and the `partial` folders of earlier writes.
@@ -49,7 +53,9 @@ class Write final : public DiskSteps {
   WriteId id_;
   struct {
     std::uint64_t failure = 0, is_overtaken = 0, has_keeper = 0;
+    std::uint64_t overlooked = 0;  ///< The result of `overlooked_version`.
   } vote_;
+  std::optional<Clearing> clearing_;
   bool is_keeper_ = false, has_own_file_ = false;
   bool may_be_committed_ = false, is_durable_ = false;
   std::vector<Path> own_files_;  ///< Those that this rank has written, as they are named once committed.
