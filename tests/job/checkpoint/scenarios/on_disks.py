@@ -1,0 +1,57 @@
+"""on_disks.py FOLDER DISKS WORD...: restores, and acts on each word. "@" stands for the process's letter in DISKS."""
+
+import os
+import signal
+import sys
+import time
+
+import sennit
+
+folder, disks, *words = sys.argv[1:]
+job = sennit.join(survive=True, team_size=int("teams" in words))
+checkpoint = sennit.Checkpoint(job, folder=folder.replace("@", disks[int(os.environ["SENNIT_JOB_RANK"])]))
+
+
+def restore() -> None:
+    restored = checkpoint.restore()
+    os.write(1, f"restored {restored.get('step') if restored else 'nothing'} in team {job.team}\n".encode())
+
+
+restore()
+for word in words:
+    if word.isdigit():
+        checkpoint.save(step=int(word))
+    elif word == "flush":
+        checkpoint.flush()
+    elif word == "grow" and job.epoch == 0:
+        while not job.should_resize():
+            time.sleep(0.05)
+        checkpoint.save(step=1)
+        job.resize()
+        job.recover(0)
+        restore()
+    elif word == "lose_team" and job.team == 1:
+        checkpoint.flush()
+        os.kill(os.getpid(), signal.SIGKILL)
+    elif word == "lose_team" and job.team == 0:
+        while not os.path.exists(f"{folder}/team-2"):
+            time.sleep(0.05)
+    elif word == "crash":
+        while not os.path.exists("stalled"):
+            time.sleep(0.05)
+        try:
+            job.barrier()
+            if job.rank == 2:
+                os.kill(os.getpid(), signal.SIGKILL)
+            job.barrier()
+        except sennit.PeerFailed:
+            job.recover(0)
+        restore()
+        os.makedirs("mended", exist_ok=True)
+        while checkpoint.durable() == 0:
+            time.sleep(0.05)
+    elif word == "disagree" and job.rank == 0:
+        checkpoint.save(step=0)
+    elif word == "disagree":
+        job.world.barrier()
+job.finish()
