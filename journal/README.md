@@ -147,3 +147,5 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [layout.md](layout.md): ten folders, what a user builds, and the lines before and after.
 - [one-of-each.md](one-of-each.md): one benchmark driver and one checker of real processes.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
+
+The fixes since c69290e7 have two more pages: [disks that cannot be seen](unseen-disks.md), and [fixes that are unfinished](unfinished-fixes.md).

@@ -3,6 +3,37 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 README describes [the open ones](../../README.md#known-issues) for users.
 
+## Reproduced at c69290e7
+
+| bug | state | what happened |
+|---|---|---|
+| [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
+| [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
+| [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
+| [four_byte_write_lands_twice](four_byte_write_lands_twice.md) | fixed | A write of four bytes could land twice |
+| [full_disk_refuses_saves_in_memory](full_disk_refuses_saves_in_memory.md) | fixed | A full disk refused saves in memory |
+| [interrupted_commit_fills_disk_for_good](interrupted_commit_fills_disk_for_good.md) | fixed | An interrupted commit kept a disk full |
+| [lost_inject_blamed_on_successor](lost_inject_blamed_on_successor.md) | fixed | An inject that a restart lost was counted in the successor's later event |
+| [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
+| [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | open | A later job restores a dead team's version |
+| [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
+| [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
+| [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
+| [python_view_of_fields_overwrites_others](python_view_of_fields_overwrites_others.md) | fixed | A view of some fields of a structured array had its other fields overwritten |
+| [python_with_swallows_failed_finish](python_with_swallows_failed_finish.md) | fixed | Leaving `with sennit.join(survive=True)` hid a failed `finish` |
+| [reader_starves_beside_writer](reader_starves_beside_writer.md) | fixed | A reader starved beside a writer |
+| [recovery_drops_pending_write](recovery_drops_pending_write.md) | fixed | A recovery dropped the write that was under way |
+| [restart_hides_failure_after_finish](restart_hides_failure_after_finish.md) | fixed | `sennit run` exited with 0 although a rank had failed after `finish` |
+| [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
+| [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
+| [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | open | A job with spares deleted the version on their disks |
+| [stalled_disk_blocks_restore_from_memory](stalled_disk_blocks_restore_from_memory.md) | fixed | A stalled disk held up a restore from memory |
+| [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
+| [unreadable_disk_gives_older_version](unreadable_disk_gives_older_version.md) | fixed | A stale disk stood in for an unreadable one |
+| [unreadable_part_is_deleted_as_lost](unreadable_part_is_deleted_as_lost.md) | fixed | A part that could not be opened was called lost, and deleted |
+| [verify_calls_live_folder_lost](verify_calls_live_folder_lost.md) | fixed | `verify` called a running job's checkpoint lost |
+| [verify_merges_teams](verify_merges_teams.md) | fixed | `verify` took teams for disks of one checkpoint |
+
 ## Reproduced in version 0.3
 
 Of these 103, 102 are fixed and 1 is open.
