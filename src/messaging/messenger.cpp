@@ -100,6 +100,17 @@ struct Messenger::Parts : Mechanisms {
     if (was_pinged) (void)initiator.ping(peer);
   }
 
+  /// Raises the event of a restart, which counts the injects that have failed with the accesses to the old incarnation.
+  void report_restart(PeerIndex peer) {
+    PeerEvent event{.kind = PeerEvent::Kind::restarted};
+    if (PeerState* peer_state = peer_states.find(peer)) {
+      event.lost_injects = peer_state->requests.lost_injects;
+      peer_state->requests.lost_injects = 0;
+      if (event.lost_injects != 0) peer_states.tidy(*peer_state);
+    }
+    sink.peer_changed(event, peer);
+  }
+
   /// Whether an access must be refused, since nothing has told the caller of the peer's restart. The refusal does.
   bool take_unseen_restart(PeerIndex peer) {
     if (restarted_unseen.empty() || !restarted_unseen.contains(peer))
@@ -291,8 +302,7 @@ void Messenger::named_incarnation_sought(PeerIndex peer, std::uint64_t named, co
   if (met.incarnation == named) return parts_->forget_unseen(peer);
   if (parts_->just_restarted != peer) parts_->fail_accesses_to_old_incarnation(peer);
   if (met.draws_keys) parts_->needs_no_refusal(peer);
-  PeerEvent event{.kind = PeerEvent::Kind::restarted};
-  if (!restart_was_reported) parts_->sink.peer_changed(event, peer);
+  if (!restart_was_reported) parts_->report_restart(peer);
 }
 
 Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
@@ -492,8 +502,7 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
     parts_->matcher.returned().fence(peer);
     if (parts_->successor_met.erase(peer) != 0) parts_->matcher.drop_orphans(*parts_->peer_states.find(peer));
   }
-  PeerEvent event{.kind = PeerEvent::Kind::restarted};
-  parts_->sink.peer_changed(event, peer);
+  parts_->report_restart(peer);
 }
 
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
