@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/assert.hpp"
+#include "base/copy_once.hpp"
 #include "base/memory_range.hpp"
 #include "base/strided_walk.hpp"
 #include "sennit/status.hpp"
@@ -48,6 +49,10 @@ void copy_runs(std::byte* to, std::ptrdiff_t to_stride, const std::byte* from, s
     ahead += stride;
     std::byte* const target = to + run * to_stride;
     const std::byte* const source = from + run * from_stride;
+    if (is_scatter && (kMove == 0 || !kIsExact)) {  // The target may be a region.
+      copy_once(target, source, run_bytes);
+      continue;
+    }
     std::memcpy(target, source, kMove != 0 ? kMove : run_bytes);
     if (!kIsExact) std::memcpy(target + run_bytes - kMove, source + run_bytes - kMove, kMove);
   }

@@ -1,8 +1,8 @@
 #include "lanes/shared_copies.hpp"
 
 #include <bit>
-#include <cstring>
 
+#include "base/copy_once.hpp"
 #include "base/prefetch.hpp"
 
 namespace sennit::lanes {
@@ -14,7 +14,7 @@ void make(const Copy& copy) {
   const Bytes to{copy.to, copy.count * copy.piece_bytes};
   for (std::size_t piece = 0; piece < copy.count; ++piece) {
     prefetch_for_writing_ahead(to, piece * copy.piece_bytes, copy.piece_bytes);
-    std::memcpy(&to[piece * copy.piece_bytes], copy.from + piece * copy.stride, copy.piece_bytes);
+    copy_once(&to[piece * copy.piece_bytes], copy.from + piece * copy.stride, copy.piece_bytes);
   }
 }
 

@@ -1,4 +1,5 @@
 #include "messaging/record_input.hpp"
+#include "base/copy_once.hpp"
 
 namespace sennit::messaging {
 namespace {
@@ -286,7 +287,8 @@ bool RecordInput::pour(Into into, std::uint32_t id, const Payload& payload) {
     const Staged where = staged();
     const Landing direct = where.room == 0 ? landing_in_place() : Landing{nullptr, where.room};
     const ConstBytes bytes = rest.first(std::min(direct.size, rest.size()));
-    if (direct.data) copy_bytes(direct.data, bytes);
+    if (direct.data)
+      direct.scratch ? copy_bytes(direct.data, bytes) : copy_once(direct.data, bytes.data(), bytes.size());
     if (where.room != 0) place(where, bytes);
     advance(bytes.size());
     rest = rest.subspan(bytes.size());

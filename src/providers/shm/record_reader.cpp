@@ -4,6 +4,7 @@
 
 #include "base/byte_order.hpp"
 #include "base/clock.hpp"
+#include "base/copy_once.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -144,7 +145,7 @@ void RecordReader::read_from_sender(Errc& close_reason) {
         landing.data == nullptr || read_piece({staged ? staging.data() : landing.data, piece}, close_reason);
     if (close_reason != Errc::ok) return;
     if (!read) return ask_for_copy();
-    if (staged) std::memcpy(landing.data, staging.data(), piece);
+    if (staged) copy_once(landing.data, staging.data(), piece);
     client_.landed(peer_, piece);
     statistics_.shm_single_copy_bytes += piece;
     unread_ = {unread_.address + piece, unread_.size - piece};
@@ -181,7 +182,7 @@ bool RecordReader::take_copy(const Errc& close_reason) {
   while (!copy.empty() && close_reason == Errc::ok) {
     const Landing landing = client_.landing(peer_);
     const std::size_t piece = std::min(copy.size(), landing.size);
-    if (landing.data != nullptr) std::memcpy(landing.data, copy.data(), piece);
+    if (landing.data != nullptr) copy_once(landing.data, copy.data(), piece);
     client_.landed(peer_, piece);
     copy = copy.subspan(piece);
     unread_ = {unread_.address + piece, unread_.size - piece};

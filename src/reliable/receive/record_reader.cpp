@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/copy_once.hpp"
 #include "base/prefetch.hpp"
 #include "wire/cursor.hpp"
 
@@ -28,7 +29,11 @@ std::size_t RecordReader::read_payload(ConstBytes bytes) {
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
   if (landing_.data != nullptr) {
     prefetch_for_writing_ahead({landing_.data, landing_.size}, filled_, size);
-    std::memcpy(landing_.data + filled_, bytes.data(), size);
+    if (landing_.scratch) {
+      std::memcpy(landing_.data + filled_, bytes.data(), size);
+    } else {
+      copy_once(landing_.data + filled_, bytes.data(), size);
+    }
   }
   advance(size);
   return size;
