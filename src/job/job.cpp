@@ -209,6 +209,7 @@ recovery::Teams& Job::State::teams() {
 
 void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
   control = std::make_unique<Mailbox>(domain, Address{address.ip}, incarnation, 0);
+  if (!options.survive) take_seats();
   if (size > 1) joining.emplace(domain, Address{address.ip});
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
   if (size == 1) keep_lone_ledger();
