@@ -129,6 +129,14 @@ struct Accumulate {
 
 }  // namespace
 
+void refuse_osc_rdma(void** first) {
+  constexpr std::size_t kPutSlot = 4, kAccesses = 10;  // From `osc_put` to `osc_rget_accumulate`.
+  int (*const refusal)() = [] {
+    return refuse_call("in Open MPI 4, osc/rdma can reach the wrong rank's window. Use --mca osc pt2pt,sm.");
+  };
+  std::fill_n(first + kPutSlot, kAccesses, reinterpret_cast<void*>(refusal));
+}
+
 void repair_osc_rdma(void** first) {
   constexpr std::size_t kSlots = 29;  // `ompi_osc_base_module_t`.
   install_for<Accumulate<>>("ompi_osc_rdma_accumulate", {first, kSlots});

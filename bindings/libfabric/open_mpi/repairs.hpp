@@ -11,6 +11,7 @@ namespace sennit::plugin::open_mpi {
 void lock_requests(void** table);
 void repair_send_offsets(void** table);
 void refuse_persistent_buffered_sends(void** table);
+void repair_persistent_buffered_sends(void** table);
 void repair_blocking_sends(void** table);
 void repair_matched_receives(void** table);
 void watch_waits(void** table);
@@ -22,6 +23,9 @@ void repair_osc_pt2pt(void** first);
 /// The same for osc/rdma. It gains nothing unless btl/ofi's endpoint has had `watch_for_accumulates`.
 void repair_osc_rdma(void** first);
 void watch_for_accumulates(fid_ep& endpoint);
+
+/// Takes the same table of version 4.
+void refuse_osc_rdma(void** first);
 
 /// No repair, but a faster MPI_Alltoall. Takes the table into which Open MPI will copy that of the pml that it selects.
 void stage_all_to_all(void** selected_table);

@@ -20,7 +20,7 @@ enum class Where { one_machine, lossy_hosts };
 // The line that docs/libfabric.md gives, and what it adds for one-sided communication.
 constexpr char kMessages[] =
     "--mca pml cm --mca mtl ofi --mca opal_common_ofi_provider_include sennit -x FI_PROVIDER_PATH";
-constexpr char kOneSided[] = "--mca osc rdma,sm --mca btl ofi,self --mca osc_rdma_acc_use_amo 0";
+constexpr char kOneSided[] = "--mca osc pt2pt,sm --mca btl self";
 
 // Both define `on HOST COMMAND...`, `launch MPIRUN_ARGUMENTS...` and `$server`.
 constexpr char kOneMachine[] = R"(
