@@ -51,17 +51,15 @@ def train(state, steps, report_every):
     ddp = nn.parallel.DistributedDataParallel(state.model)
     if dist.get_rank() == 0:
         say(f"training from step {state.step} on {dist.get_world_size()} ranks")
-    while state.step < steps:
+    for step in state.steps(steps):
         inputs, labels = batch_for(state)
         state.optimizer.zero_grad()
         loss = nn.functional.cross_entropy(ddp(inputs), labels)
         loss.backward()
         state.optimizer.step()
         state.schedule.step()
-        state.step += 1
-        state.commit()
-        if dist.get_rank() == 0 and state.step % report_every == 0:
-            say(f"step {state.step} loss {loss.item():.4f}")
+        if dist.get_rank() == 0 and (step + 1) % report_every == 0:
+            say(f"step {step + 1} loss {loss.item():.4f}")
     return hashlib.sha256(
         b"".join(weights.detach().numpy().tobytes() for weights in state.model.parameters())
     ).hexdigest()

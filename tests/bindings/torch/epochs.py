@@ -1,14 +1,13 @@
 """A loop over epochs with a forked data loader, written as such loops usually are. It must end as a run in one piece
 does."""
 
-import itertools
 import os
 import signal
 import sys
 
 import torch
 import torch.distributed as dist
-from torch.utils.data import DataLoader, DistributedSampler, TensorDataset
+from torch.utils.data import TensorDataset
 
 import sennit.torch
 
@@ -22,7 +21,7 @@ def fresh_state():
     model = torch.nn.Linear(8, 1)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9)
     schedule = torch.optim.lr_scheduler.StepLR(optimizer, 1, 0.5)
-    return sennit.torch.State(model=model, optimizer=optimizer, schedule=schedule, epoch=0, batch=0)
+    return sennit.torch.State(model=model, optimizer=optimizer, schedule=schedule, epoch=0, sample=0)
 
 
 def die():
@@ -32,27 +31,21 @@ def die():
 def run_epochs(state, fault=None):
     rank = dist.get_rank()
     ddp = torch.nn.parallel.DistributedDataParallel(state.model)
-    sampler = DistributedSampler(data)
-    loader = DataLoader(data, batch_size=4, sampler=sampler, num_workers=1)
-    while state.epoch < 3:
-        sampler.set_epoch(state.epoch)
-        for inputs, targets in itertools.islice(loader, state.batch, None):
-            loss = (ddp(inputs) - targets).square().mean()
-            if fault == "in-a-step" and rank == 2 and state.step == 6:
-                die()
-            loss.backward()
-            state.optimizer.step()
-            state.optimizer.zero_grad()  # So nothing here clears what an interrupted step leaves.
-            state.step += 1
-            state.batch += 1
-            state.commit()
+    for (inputs, targets), _, _, ends_epoch in state.batches(data, 4, epochs=3, num_workers=1):
+        loss = (ddp(inputs) - targets).square().mean()
+        if fault == "in-a-step" and rank == 2 and state.step == 6:
+            die()
+        loss.backward()
+        state.optimizer.step()
+        state.optimizer.zero_grad()  # So nothing here clears what an interrupted step leaves.
+        if not ends_epoch:
+            continue
         if fault == "between-epochs" and rank == 2:
             dist.recv(torch.zeros(1), 1)
             die()
         if fault == "between-epochs" and rank == 0:
-            dist.recv(torch.zeros(1), 2)  # It fails, while rank 1 is in the next epoch with the same `step`.
+            dist.recv(torch.zeros(1), 2)  # It fails, while rank 1 is in the next epoch.
         state.schedule.step()
-        state.epoch, state.batch = state.epoch + 1, 0
         if fault == "between-epochs" and rank == 1:
             dist.send(torch.zeros(1), 2)
     return state.model.weight.detach()
@@ -63,7 +56,7 @@ faults = iter([sys.argv[1]] if os.environ["SENNIT_JOB_RESTARTS"] == "0" else [])
 
 def train(state):
     points = [None] * 3
-    dist.all_gather_object(points, (state.step, state.epoch, state.batch))
+    dist.all_gather_object(points, (state.step, state.epoch, state.sample))
     assert len(set(points)) == 1, points
     weights = run_epochs(state, next(faults, None))
     assert torch.equal(weights, run_epochs(fresh_state()))

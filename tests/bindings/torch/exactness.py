@@ -46,16 +46,15 @@ def state_of(trainer):
 
 
 def run_steps(trainer, state, fatal_step=None):
-    def die(_=None):
+    def die():
         if state.step == fatal_step:
             os.kill(os.getpid(), signal.SIGKILL)
 
-    if fatal_step == 0:
-        trainer.model.trunk.weight.register_hook(die)
+    trainer.model.trunk.weight.register_hook(lambda _: die() if fatal_step == 0 else None)
     ddp = nn.parallel.DistributedDataParallel(
         trainer.model, find_unused_parameters=heads > 1, gradient_as_bucket_view="bucket-views" in loop
     )
-    while state.step < 12:
+    for _ in state.steps(12):
         inputs = torch.randn(4, 8, generator=torch.Generator().manual_seed(10 * state.step + dist.get_rank()))
         if not clears_last:
             trainer.optimizer.zero_grad()
@@ -64,10 +63,8 @@ def run_steps(trainer, state, fatal_step=None):
         die()
         dist.barrier()
         trainer.optimizer.step()
-        state.step += 1
         if clears_last:
             trainer.optimizer.zero_grad(set_to_none=True)
-        state.commit()
     return nn.utils.parameters_to_vector(trainer.model.parameters())
 
 

@@ -20,17 +20,17 @@ steps_here: list[int] = []
 
 def train(state: sennit.torch.State) -> str:
     ddp = nn.parallel.DistributedDataParallel(model)
-    while state.steps_of_three < 8:
+    for _ in state.steps():
+        if state.steps_of_three == 8:
+            break
         inputs = torch.randn(4, 8)
         optimizer.zero_grad()
         (ddp(inputs) - 1).square().mean().backward()
         optimizer.step()
         steps_here.append(state.step)
-        state.step += 1
         state.steps_of_three += dist.get_world_size() == 3
         if slot == 0 and state.steps_of_three == 4:
             os.kill(os.getpid(), signal.SIGUSR1)
-        state.commit()
     assert slot != 0, "it should have left"
     assert steps_here == list(range(steps_here[0], state.step)), steps_here
     own = torch.cat([torch.rand(1), *(parameter.detach().flatten() for parameter in model.parameters())])

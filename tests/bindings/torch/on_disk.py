@@ -18,12 +18,10 @@ def fresh_state() -> sennit.torch.State:
 
 def run_steps(state: sennit.torch.State) -> None:
     ddp = torch.nn.parallel.DistributedDataParallel(state.model)
-    while state.step < int(sys.argv[2]):
+    for _ in state.steps(int(sys.argv[2])):
         state.optimizer.zero_grad()
         ddp(torch.full((1, 3), float(state.step + dist.get_rank()))).sum().backward()
         state.optimizer.step()
-        state.step += 1
-        state.commit()
 
 
 def train(state: sennit.torch.State) -> str:

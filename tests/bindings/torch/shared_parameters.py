@@ -31,7 +31,7 @@ def fresh_state():
 
 
 def run_steps(state, dies=False):
-    while state.step < 6:
+    for _ in state.steps(6):
         if dies and state.step == 3:
             os.kill(os.getpid(), signal.SIGKILL)
         loss = sum(parameter.square().sum() for parameter in parameters_of(state))
@@ -40,11 +40,9 @@ def run_steps(state, dies=False):
             dist.all_reduce(parameter.grad)
         state.optimizer.step()
         state.optimizer.zero_grad()
-        state.step += 1
         state.losses.append(loss.item())
         state.seen = torch.cat([state.seen, torch.ones(1)])
-        state.heads["first"] = (state.heads["first"][0], state.step)
-        state.commit()
+        state.heads["first"] = (state.heads["first"][0], state.step + 1)
     return [each.tolist() for each in parameters_of(state)], state.losses, state.seen.tolist()
 
 

@@ -6,7 +6,6 @@ import copy
 import dataclasses
 import datetime
 import functools
-import itertools
 import logging
 import pickle
 import random
@@ -282,9 +281,9 @@ class Restoring(unittest.TestCase):
         self.assertEqual(taken(with_closure(), with_closure(), lambda state: state.model.scale(2)).model.scale(3), 10)
 
     def test_the_loop_may_copy_its_state(self) -> None:
-        (state := State(noise=1.0))._commits = lambda: None
+        (state := State(noise=1.0))._keeper = lambda: None
         for each in pickle.loads(pickle.dumps(state)), copy.deepcopy(state):
-            self.assertEqual((each.noise, each._commits), (1, None))
+            self.assertEqual((each.noise, type(each._keeper)), (1, type(State()._keeper)))
 
 
 class Refusing(unittest.TestCase):
@@ -338,44 +337,6 @@ class Refusing(unittest.TestCase):
 
         self.assertRaisesRegex(TypeError, "count", taken, counting(), counting(), lambda state: state.model.count())
 
-    def test_so_is_an_epoch_whose_loader_would_draw_again(self) -> None:
-        def commit_amid(batches: int, draws: bool, **options: Any) -> None:
-            with (lost := LostState(lambda _: False)).watching():
-                for _ in itertools.islice(DataLoader(range(3), **options), batches):
-                    torch.rand(int(draws))
-                    lost.check()
-                lost.check()
-
-        for workers in 0, 1:
-            commit_amid(3, draws=False, num_workers=workers)
-            commit_amid(3, draws=True, num_workers=workers, shuffle=True, generator=torch.Generator())
-            self.assertRaisesRegex(RuntimeError, "generator=", commit_amid, 1, draws=True, num_workers=workers)
-            self.assertRaisesRegex(RuntimeError, "generator=", commit_amid, 1, False, num_workers=workers, shuffle=True)
-
-    def test_so_is_one_at_an_epochs_last_batch_or_with_workers_that_draw(self) -> None:
-        def commit(where: str, data: Any = range(2), **options: Any) -> None:
-            with (lost := LostState(lambda _: False)).watching():
-                for _ in (loader := DataLoader(data, batch_size=2, **options)):
-                    if where == "within":
-                        lost.check()
-                lost.check()
-            del loader
-
-        class Noisy(list[int]):
-            def __getitem__(self, index: Any) -> Any:
-                return random.random()
-
-        own = {"generator": torch.Generator(), "num_workers": 1}
-        commit("after", Noisy(range(2)), num_workers=1, shuffle=True)
-        commit("within", Noisy(range(2)), **own)
-        commit("within", persistent_workers=True, **own)
-        self.assertRaisesRegex(RuntimeError, "generator=", commit, "within", shuffle=True)
-        self.assertRaisesRegex(RuntimeError, "generator=", commit, "within", Noisy(range(2)), num_workers=1)
-        for options in {"shuffle": True}, {"data": Noisy(range(2))}:
-            self.assertRaisesRegex(
-                RuntimeError, "persistent", commit, "after", persistent_workers=True, **own, **options
-            )
-
     def test_so_is_a_communication_hook_whose_state_has_changed(self) -> None:
         inventory = Inventory({"residuals": (kept := {})}, False)
         for state, change, is_refused in (
@@ -387,7 +348,7 @@ class Refusing(unittest.TestCase):
             (PowerSGDState(None), lambda state: setattr(state, "iter", 1), True),
         ):
             with mock.patch.object(wrapper := nn.parallel.DistributedDataParallel, "register_comm_hook"):
-                with (lost := LostState(inventory.restores)).watching():
+                with (lost := LostState([inventory])).watching():
                     wrapper.register_comm_hook(None, state, print)
             lost.check()
             change(state)

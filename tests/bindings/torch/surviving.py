@@ -29,14 +29,12 @@ def run_steps(state, fatal_step=None):
 
     state.model[0].weight.register_hook(die)  # The last layers' gradients are on their way by then.
     ddp = nn.parallel.DistributedDataParallel(state.model, process_group=dist.new_group(), bucket_cap_mb=0.1)
-    while state.step < STEPS:
+    for _ in state.steps(STEPS):
         inputs = torch.randn(4, 8, generator=torch.Generator().manual_seed(100 * state.step + dist.get_rank()))
         state.optimizer.zero_grad()
         (ddp(inputs) - 1).square().mean().backward()
         state.optimizer.step()
         state.sizes.append(dist.get_world_size())
-        state.step += 1
-        state.commit()
     return torch.cat([parameter.detach().flatten() for parameter in state.model.parameters()])
 
 

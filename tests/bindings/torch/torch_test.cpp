@@ -14,15 +14,18 @@ ShellResult script(const std::string& commands) {
       SENNIT_BUILD_DIR, SENNIT_SOURCE_DIR, commands));
 }
 
-// The sample must never change: it stands for what users have stored.
+// The samples must never change: they stand for what users have stored.
 TEST(Torch, ALaterJobGoesOnFromTheLastCommitOnDiskAndFromTheSample) {
-  const ShellResult result = script(R"(run() { sennit run -n $1 -- $python $here/on_disk.py $dir/$2 $3; }
-    cp -r $here/../../job/checkpoint/samples/format-1-torch $dir/sample
-    run 2 sample 5 && run 2 sample 7 && ! run 1 sample 9)");
-  EXPECT_EQ(result.status, 0) << result;
-  EXPECT_EQ(occurrences(result, "from step 3"), 2) << result;
-  EXPECT_EQ(occurrences(result, "from step 5"), 2) << result;
-  EXPECT_THAT(result.output, testing::HasSubstr("the commit on disk is of 2 ranks, and this job has 1"));
+  for (const std::string sample : {"format-1-torch", "format-1-torch-2", "format-1-torch-3"}) {
+    const ShellResult result = script("sample=" + sample + R"(
+      run() { sennit run -n $1 -- $python $here/on_disk.py $dir/$2 $3; }
+      cp -r $here/../../job/checkpoint/samples/$sample $dir/sample
+      run 2 sample 5 && run 2 sample 7 && ! run 1 sample 9)");
+    EXPECT_EQ(result.status, 0) << result;
+    EXPECT_EQ(occurrences(result, "from step 3"), 2) << result;
+    EXPECT_EQ(occurrences(result, "from step 5"), 2) << result;
+    EXPECT_THAT(result.output, testing::HasSubstr("the commit on disk is of 2 ranks, and this job has 1"));
+  }
 }
 
 TEST(Torch, EveryCallIsRightAndEveryMistakeIsReported) {

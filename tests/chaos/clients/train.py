@@ -24,21 +24,19 @@ def note(what, **fields):
 
 def train(state):
     ddp, stop = torch.nn.parallel.DistributedDataParallel(model), torch.zeros(1)
-    while not stop:
+    first = state.step
+    for step in state.steps():
+        if step > first:  # The steps so far have just been committed.
+            weights = [model.weight.min().item(), model.weight.max().item()]
+            note("stepped", step=step, size=dist.get_world_size(), weights=weights)
+            time.sleep(0.02)
+            stop[0] = os.path.exists(f"{folder}/stop")
+            dist.all_reduce(stop)
+            if stop:
+                break
         optimizer.zero_grad()
-        ddp(torch.full((20000,), float(state.step * (dist.get_rank() + 1) % 101)).double()).sum().backward()
+        ddp(torch.full((20000,), float(step * (dist.get_rank() + 1) % 101)).double()).sum().backward()
         optimizer.step()
-        state.step += 1
-        state.commit()
-        note(
-            "stepped",
-            step=state.step,
-            size=dist.get_world_size(),
-            weights=[model.weight.min().item(), model.weight.max().item()],
-        )
-        time.sleep(0.02)
-        stop[0] = os.path.exists(f"{folder}/stop")
-        dist.all_reduce(stop)
 
 
 note("started")

@@ -6,10 +6,11 @@
 `survive` runs a training loop that goes on when ranks fail.
 """
 
+from ._batches import Batch
 from ._registration import register
 from ._state import State
 from ._survival import survive
 
-__all__ = ["State", "survive"]
+__all__ = ["Batch", "State", "survive"]
 
 register()

@@ -3,36 +3,29 @@
 from __future__ import annotations
 
 import contextlib
-import functools
-from collections import ChainMap
-from collections.abc import Iterator
+import copy
+from collections.abc import Iterator, Mapping
 from typing import Any
 
-import torch
-
+from .. import _values
 from ..checkpoint import Checkpoint, Restored
+from . import _formats
 from ._hooks import Hooks
 from ._inventory import Inventory
+from ._kinds import GENERATOR, GENERATOR_CLASSES
 from ._lost_state import LostState
 from ._resizing import Resizing
 from ._roll_call import RollCall
-from ._second_try import Tries
-from ._state import is_compiling
+from ._state import USE_STEPS, Keeper
 from ._storages import StorageWriter
-from ._way_back import WayBack
 from ._wrappers import Wrappers
 
 _FIRST_VERSION = 1  # The state that `survive` itself commits, before it first calls `train`.
 
-_NEVER_COMMITTED = """the loop has counted two steps and has never committed, so a failure would cost all its \
-progress. Add this line where the loop may go on after a failure, such as at the end of each step:
 
-    state.commit()
+class Commits(Keeper):
+    """With `keeps_end`, the state in which the loop runs out is kept for `finish`."""
 
-A loop that commits less often must also commit once before it begins."""
-
-
-class Commits:
     def __init__(
         self,
         checkpoint: Checkpoint,
@@ -42,114 +35,153 @@ class Commits:
         resizing: Resizing | None = None,
         hooks: Hooks | None = None,
         roll_call: RollCall | None = None,
-        tries: Tries | None = None,
+        keeps_end: bool = False,
     ):
         self._resizing, self._hooks, self._roll_call = resizing, hooks or Hooks(state), roll_call
         self._checkpoint, self._wrappers, self._may_shrink = checkpoint, wrappers, may_shrink
+        self._state, self._keeps_end = state, keeps_end
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
-        self._resumed: Restored | None = None  # The commit that this call began with, until `restore` or `commit`.
-        self._may_restore = True
-        self.way_back = WayBack(state, tries or Tries(), self._hooks.returning)
-        self._lost_state = LostState(self._restores, self.way_back.undoes_seed_of)
-        self._uncommitted_steps: int | None = 0  # None once the loop has committed, in this call or an earlier one.
+        self._lost_state = LostState(self._inventories.values())
+        self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
+        self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
+        self._first_draws: Any = None  # The generators' states as `train` was first called, packed.
+        self._end: dict[str, Any] | None = None
+        self._may_restore, self._has_looped, self._own_steps = True, False, 0
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
         """Goes round `train`."""
-        with self._wrappers.watching(), self._lost_state.watching(), self._hooks.watching(self._restores):
-            with self.way_back.watching():
-                yield
+        with self._wrappers.watching(), self._lost_state.watching(), self._hooks.watching(self._lost_state.restores):
+            yield
 
     def go_back(self, ranks: int | None = None) -> bool:
-        """Gives the state what it held at the last commit. Returns false if there is none. `ranks` is the job's size,
-        if the commit may be another job's."""
+        """Gives the state what it held at the last commit, and the generators what the first call of `train` found.
+        Returns false if there is no commit. `ranks` is the job's size, if the commit may be another job's."""
+        self._state.forget_adopted()
         if not (restored := self._checkpoint.restore()):
             return False
         ranks = ranks or restored.parts
-        is_same_job = restored.parts == ranks and not restored.from_disk
         may_grow = self._resizing is not None and self._resizing.may_grow
         if (restored.parts < ranks and not may_grow) or (restored.parts > ranks and not self._may_shrink):
             raise RuntimeError(
                 f"the commit on disk is of {restored.parts} ranks, and this job has {ranks}: start as many, or give "
                 "`wait_for_replacements` to go on with fewer"
             )
-        if self._resizing:
-            self._resizing.serve_added_ranks(restored)
-        self._hooks.resume(restored.get("hooks"), is_anothers=restored.part < 0)
+        if self._resizing and self._may_shrink:
+            self._resizing.deal_parts(restored)
+        for _, part in sorted(restored.inherited.items()):
+            data = self._data_in(part)
+            self._lost_ranks += *data.pop("lost_ranks", ()), data
+        self._hooks.resume(restored.get("hooks"), restored.part < 0, is_resized=restored.parts != ranks)
         self._load(restored)
-        if "way back" in restored:
-            self.way_back.resume(restored, restored.part >= 0, is_same_job)
         if restored.version != _FIRST_VERSION:
-            self._resumed, self._uncommitted_steps = restored, None
-            self.way_back.reload = functools.partial(self._reload_models, restored)
+            self._resumed = restored
+            generators = self._state.originals(*GENERATOR_CLASSES) if restored.part >= 0 else {}
+            for path, first in _formats.first_draws(restored).items():
+                if path in generators:
+                    GENERATOR.put(generators[path], first)
+        self._note_first_draws()
         return True
 
-    def save(self, wait: bool = True) -> None:
-        storages, wrappers = StorageWriter(), self._wrappers.records()
-        together = self._inventories.values()
-        documents = {name: each.pack(storages, wrappers, together) for name, each in self._inventories.items()}
-        documents |= {"hooks": self._hooks.record(), **self.way_back.record()}
-        self.way_back.watched.follow(self._inventories["state"].successors)
-        self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
-        (self._checkpoint.save if wait else self._checkpoint.begin_save)(**documents, **storages.buffers())
-
-    def commit(self, wait: bool) -> None:
-        self._resumed, self._may_restore = None, False
-        self.way_back.prepare_commit()
-        self._lost_state.check()
-        self.vote(commits=True, wait=wait)
-        with self._resizing.if_due() if self._resizing else contextlib.nullcontext(False) as resizes:
-            self.save(wait or resizes)
-        self._uncommitted_steps = None
-
-    def vote(self, commits: bool, wait: bool = True) -> None:
-        if self._roll_call:
-            self._roll_call.answer(commits, wait, self.way_back.judge.refusal)
-        elif self.way_back.judge.refusal:
-            raise RuntimeError(self.way_back.judge.refusal)
+    def save_first(self) -> None:
+        self._note_first_draws()
+        self._checkpoint.save(**self._pack())
 
     def restore(self, made_by_train: dict[str, Any]) -> None:
         if not self._may_restore:
-            raise RuntimeError("`train` may call `state.restore` only once, and only before its first `state.commit`")
+            raise RuntimeError("`train` may call `state.restore` only once, and only before its first round")
+        self._may_restore = False
         if made_by_train:
             if self._may_shrink:
                 raise RuntimeError(
                     "what `train` makes may depend on the number of ranks, so a job that restores it cannot shrink "
                     "or grow: make it before calling `survive`, or leave `wait_for_replacements` and `grow_to` out"
                 )
-            self._inventories["made"] = Inventory(made_by_train, self._inventories["state"].allow_pickle)
-            self.way_back.watched.add(self._inventories["made"])
-        resumed, self._resumed, self._may_restore = self._resumed, None, False
-        with self.way_back.restoring():
-            if resumed is not None:
-                self._hooks.put_back(resumed.get("hooks"))
-                self._load(resumed)
+            self._inventories["made"] = Inventory(made_by_train, self._state.allow_pickle)
+        if self._resumed is not None:
+            # What `train` draws from here to its loop must be what the first call drew, too.
+            draws = [(each, GENERATOR.read(each)) for each in self._state.originals(*GENERATOR_CLASSES).values()]
+            self._load(self._resumed)
+            for generator, saved in draws:
+                GENERATOR.put(generator, saved)
+
+    def begin_loop(self) -> bool:
+        if self._has_looped:
+            raise RuntimeError(
+                "`train` has begun a second loop of its state, but after a failure it could go on only in the first. "
+                "Make them one, and tell its phases apart by the step or by a value in `State`"
+            )
+        resumed, self._resumed, self._may_restore, self._has_looped = self._resumed, None, False, True
+        for name, inventory in self._inventories.items():
+            inventory.adopt(resumed.get(name) if resumed else None)
+        if resumed:
+            self._hooks.put_back(resumed.get("hooks"))
+            self._load(resumed)
+        self._hooks.begin_loop(resumed.get("registered") if resumed else None)
+        self._lost_state.begin_loop()
+        return resumed is not None
+
+    def commit(self, wait: bool, most_ranks: int | None = None) -> None:
+        try:
+            self._lost_state.check()
+            packed = self._pack()
+        except (TypeError, ValueError) as error:
+            with contextlib.suppress(RuntimeError):
+                self._vote(True, wait, str(error))  # The others would outlive this rank, and its replacements.
+            raise
+        self._vote(True, wait)
+        with self._resizing.if_due(most_ranks) if self._resizing else contextlib.nullcontext(False) as resizes:
+            (self._checkpoint.save if wait or resizes else self._checkpoint.begin_save)(**packed)
+
+    def end_loop(self) -> None:
+        if self._keeps_end:
+            self._hooks.end_loop()
+            self._end = {name: bytearray(each) for name, each in self._pack().items()}
+
+    def finish(self) -> None:
+        """Follows `train`. Until that has returned everywhere, a failure repeats the last round, whose variables the
+        code after the loop may use."""
+        self._vote(commits=False)
+        self._checkpoint.end_save()
+        all_have_ended = self._keeps_end and self._roll_call and self._roll_call.all_say(self._end is not None)
+        if all_have_ended and self._end:
+            self._checkpoint.save(**self._end)
 
     def count_step(self) -> None:
-        if not is_compiling():
-            self.way_back.note_training(None)
-        self.way_back.skipped.expect([])
-        self._hooks.stop_resuming()
-        if self._uncommitted_steps is not None:
-            self._uncommitted_steps += 1
-            if self._uncommitted_steps > 1:
-                raise RuntimeError(_NEVER_COMMITTED)
+        self._own_steps += not self._has_looped
+        if self._own_steps > 1:
+            raise RuntimeError(f"`train` counts its own steps, so a failure would cost all of them. {USE_STEPS}")
 
-    def _reload_models(self, restored: Restored) -> None:
-        """Leaves the rest of `State` as it is, such as a count of the calls of `train`."""
-        state, holders = self._inventories["state"], (torch.nn.Module, torch.nn.Parameter, torch.optim.Optimizer)
-        parts = ({name: each} for name, each in state.root.items())
-        rest = dict(ChainMap(*(each for each in parts if not Inventory(each, state.allow_pickle).originals(*holders))))
-        packed = (kept := Inventory(rest, state.allow_pickle)).pack(storages := StorageWriter())
-        buffers = {name: bytes(each) for name, each in storages.buffers().items()}
-        self._load(restored)
-        kept.unpack(packed, buffers)
-        state.root.update(rest)
+    def _vote(self, commits: bool, wait: bool = True, refusal: str | None = None) -> None:
+        if self._roll_call:
+            self._roll_call.answer(commits, wait, refusal)
 
-    def _restores(self, value: Any) -> bool:
-        return any(each.restores(value) for each in self._inventories.values())
+    def _note_first_draws(self) -> None:
+        generators = self._state.originals(*GENERATOR_CLASSES)
+        self._first_draws = _values.dumps({path: GENERATOR.read(each) for path, each in generators.items()})
+
+    def _pack(self) -> dict[str, Any]:
+        storages, wrappers = StorageWriter(), self._wrappers.records()
+        packed = {"format": _formats.CURRENT, "first draws": self._first_draws}
+        for name, inventory in self._inventories.items():
+            own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
+            packed[name] = inventory.pack(storages, own, self._inventories.values())
+        packed |= {"registered": self._hooks.registered(), "hooks": self._hooks.record()}
+        self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
+        return packed | storages.buffers()
 
     def _load(self, restored: Restored) -> None:
         for name, inventory in self._inventories.items():
             if name in restored:
-                self._wrappers.resume(inventory.unpack(restored[name], restored, is_anothers=restored.part < 0))
+                records = _formats.reader(inventory, restored).unpack(restored[name], restored, restored.part < 0)
+                self._wrappers.resume(tuple(each for each in records if inventory.holds(each.parameters[0])))
+        root = self._state.root
+        if restored.part < 0:
+            root.pop("lost_ranks", None)  # Rank 0 has those.
+        if self._lost_ranks:
+            root["lost_ranks"] = [*root.get("lost_ranks", ()), *copy.deepcopy(self._lost_ranks)]
+
+    def _data_in(self, part: Mapping[str, Any]) -> dict[str, Any]:
+        """The attributes of another rank's state that are only tensors and plain data. It overwrites this rank's."""
+        _formats.reader(self._state, part).unpack(part["state"], part, is_anothers=True)
+        return copy.deepcopy(self._state.data())

@@ -7,6 +7,7 @@ the functions and objects in those. The search ends at libraries, whose loggers 
 from __future__ import annotations
 
 import contextlib
+import dis
 import functools
 import io
 import sys
@@ -15,10 +16,10 @@ from collections.abc import Callable, Hashable, Iterator
 from typing import Any, NamedTuple
 
 from . import _kinds as kinds
-from ._source import may_assign
 
 _FRAMEWORKS = "torch", "sennit"  # Their own hooks keep what they need in modules.
 _REFLECTION = {"setattr", "vars", "__dict__", "__setattr__"}  # With these, code may reach any attribute.
+_ASSIGNMENTS = {"STORE_DEREF", "STORE_GLOBAL", "DELETE_DEREF", "DELETE_GLOBAL"}
 ABSENT = object()  # The value of a variable that has none.
 
 
@@ -89,8 +90,12 @@ def _of_function(function: Any) -> Iterator[Variable]:
     cells = zip(code.co_freevars, function.__closure__ or ())
     outer = {key: _slot(f"{code.co_name}.{key}", cell, "cell_contents") for key, cell in cells}
     outer |= {key: _entry(key, function.__globals__, key) for key in named if key not in outer}
+    instructions = (each for inner in _codes_in(code) for each in dis.get_instructions(inner))
+    assigned = {each.argval for each in instructions if each.opname in _ASSIGNMENTS}
     for key, each in outer.items():
-        yield each if may_assign(code, key) or "globals" in code.co_names else _constant(each.name, each.read())
+        is_count = key in code.co_freevars and type(each.read()) in (bool, int, float)  # `train` may change it.
+        may_change = key in assigned or is_count or "globals" in code.co_names
+        yield each if may_change else _constant(each.name, each.read())
     for key, value in *enumerate(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).items():
         yield _constant(f"{code.co_name}.defaults[{key!r}]", value)
 
@@ -111,6 +116,10 @@ def _is_library(module: str) -> bool:
 
 def is_of_a_library(value: Any) -> bool:
     return _is_library(_module_of(value))
+
+
+def is_of_a_framework(hook: Any) -> bool:
+    return _module_of(hook).partition(".")[0] in _FRAMEWORKS
 
 
 class _Search:
@@ -164,6 +173,6 @@ class _Search:
 
 def variables_of(hook: Any, is_committed: Callable[[Any], bool]) -> list[Variable]:
     """In an order that is the same in every process. It does not look into what `is_committed`."""
-    if _module_of(hook).partition(".")[0] in _FRAMEWORKS:
+    if is_of_a_framework(hook):
         return []
     return list(_Search(hook, is_committed).found.values())

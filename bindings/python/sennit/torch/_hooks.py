@@ -1,7 +1,8 @@
 """Commits what the hooks of modules, tensors and optimizers keep between their calls.
 
 A variable is part of the commits from when it has first changed, so constants stay each process's own. A hook that
-`train` registers gets its variables back when the next call of `train` registers it again.
+`train` registers gets its variables back when the next call of `train` registers it again. A commit also
+holds which hooks have been removed, and the loop removes those again as it begins.
 """
 
 from __future__ import annotations
@@ -11,15 +12,14 @@ import contextlib
 import functools
 import sys
 from collections.abc import Callable, Hashable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
 from .. import _values
 from . import _kinds as kinds
-from ._hook_variables import ABSENT, Variable, is_cursor, is_of_a_library, variables_of
+from ._hook_variables import ABSENT, Variable, is_cursor, is_of_a_framework, is_of_a_library, variables_of
 from ._inventory import Inventory, SideInventory
-from ._source import counts_from_a_constant, returns_a_value
 from ._storages import StorageWriter
 from ._wrappers import replaced
 
@@ -28,12 +28,18 @@ _GLOBAL_OWNERS = sys.modules["torch.nn.modules.module"], sys.modules["torch.opti
 _KEY = "kept by a hook"
 
 _NOT_PLAIN = "Let it keep only tensors and plain data"
-_RENEWED = """the hook is registered anew for each commit, so after a failure a new one would get what an old one \
-had kept. Remove it before the commit, or register it only once"""
-_COUNTED = """a hook computes with `{0}`, which `train` changes from commit to commit, and which would start again \
-after a failure. Keep it in `State`, from before `survive` is called:
+_IN_A_ROUND = """the hook `{}` cannot be committed: a round of the loop has registered it, so after a failure it would \
+be missing. Register it before the loop and let it ask `State` whether to act, or remove it within its round"""
+_MISSING = """a failure removes the hooks that `train` has registered, and this call has not registered `{}` again. \
+Register it in every call, before the loop"""
 
-    state.{0} = {1}"""
+
+class _Entry(NamedTuple):
+    """A hook of the program, which is registered while its table has its number."""
+
+    name: str  # The same in every process.
+    table: dict[int, Any]
+    number: int
 
 
 class _Kept:
@@ -108,14 +114,18 @@ class Hooks:
         self._kept: dict[Hashable, _Kept] = {}  # By their variables' identities, in the order of their finding.
         self._counts: collections.Counter[str] = collections.Counter()  # How many of those have each name.
         self._handles: list[Any] = []  # Of the hooks that `train` has registered.
-        self._returning: list[tuple[Any, Any]] = []  # Those that return a value, each after its handle.
-        self._counted: dict[tuple[int, str], str] = {}  # What their counts held at their first commit.
+        self._entries: list[_Entry] = []  # In the order of their registration.
+        self._before_loop: int | None = None  # How many of those there were when this call's loop began.
         self._awaited: dict[str, Any] = {}  # What the commit holds for hooks that `train` has yet to register again.
-        self._short_lived: set[str] = set()  # The names of the variables that have gone after just one commit.
         self._is_anothers = False  # Whether the commit is another rank's.
-        for table in self._tables():
-            for hook in filter(callable, table.values()):
-                self._watch(hook, None)
+        self._is_resized = False  # Whether it is of a job of another size, whose ranks may have had other hooks.
+        self._first_tables = [(table, dict(table)) for _, table in self._tables() if table]
+        for owner, table in self._tables():
+            for number, hook in table.items():
+                if callable(hook):
+                    self._watch(hook, None)
+                    self._enter(owner, hook, table, number)
+        self._before_train = len(self._entries)
 
     @contextlib.contextmanager
     def watching(self, is_committed: Callable[[Any], bool]) -> Iterator[None]:
@@ -128,7 +138,6 @@ class Hooks:
 
     def record(self) -> bytearray:
         self._forget_removed()
-        self._refuse_counts()
         records = ((name, each.record()) for name, each in self._named())
         return _values.dumps(self._awaited | {name: packed for name, packed in records if packed is not None})
 
@@ -137,42 +146,67 @@ class Hooks:
         for name, each in self._named():
             each.put_back(self._awaited.pop(name, None), self._is_anothers)
 
-    def resume(self, record: Any, is_anothers: bool) -> None:
-        self._is_anothers = is_anothers
+    def resume(self, record: Any, is_anothers: bool, is_resized: bool = False) -> None:
+        self._is_anothers, self._is_resized = is_anothers, is_resized
         if self._handles:
             self.put_back(record)  # The removed hooks may have changed what outlives them, such as globals.
             self._forget_removed()
-        self._short_lived.clear()
         self.put_back(record)
 
-    def returning(self) -> list[str]:
-        self._returning = [each for each in self._returning if _is_registered(each[0])]
-        return sorted(getattr(hook, "__qualname__", type(hook).__qualname__) for _, hook in self._returning)
+    def begin_loop(self, registered: Any) -> None:
+        """Removes the hooks that the commit says were removed."""
+        self._awaited, self._before_loop = {}, len(self._entries)
+        entries = self._named_entries()
+        for name, (is_registered, is_trains) in (_values.loads(registered) if registered else {}).items():
+            if name in entries and not is_registered:
+                entries[name].table.pop(entries[name].number, None)
+            elif name not in entries and is_registered and is_trains and not (self._is_anothers or self._is_resized):
+                raise RuntimeError(_MISSING.format(name))
 
-    def _refuse_counts(self) -> None:
-        """A variable of `train` starts again after a failure, which is easily overlooked where only a hook reads it."""
-        for handle, hook in (each for each in self._returning if _is_registered(each[0])):
-            for name, first in counts_from_a_constant(hook.__code__) if hasattr(hook, "__code__") else ():
-                value = repr(hook.__closure__[hook.__code__.co_freevars.index(name)].cell_contents)
-                if self._counted.setdefault((handle.id, name), value) != value:
-                    raise TypeError(_COUNTED.format(name, first))
+    def end_loop(self) -> None:
+        """No round follows that could miss a hook."""
+        del self._entries[self._before_loop :]
 
-    def stop_resuming(self) -> None:
-        self._awaited = {}
+    def registered(self) -> bytearray:
+        if self._before_loop is not None:
+            for each in self._entries[self._before_loop :]:
+                if each.number in each.table:
+                    raise TypeError(_IN_A_ROUND.format(each.name))
+            del self._entries[self._before_loop :]
+        entries = enumerate(self._named_entries().items())
+        return _values.dumps(
+            {name: (each.number in each.table, at >= self._before_train) for at, (name, each) in entries}
+        )
 
     def drop_later(self) -> None:
-        """Removes the hooks of `train`. A replacement lacks them, and the next call would add them a second time."""
+        """Leaves the hooks as a replacement has them: without those of `train`, and with those that it has removed."""
         for handle in self._handles:
             handle.remove()
-        for table in self._tables():
+        for _, table in self._tables():
             for number in [each for each in table if each >= self._first_later_handle]:
                 del table[number]
+        for table, first in self._first_tables:
+            table.clear()
+            table.update(first)
+        del self._entries[self._before_train :]
+        self._before_loop = None
 
-    def _tables(self) -> Iterator[dict[int, Any]]:
-        for each in self._state.originals(*_OWNERS).values():
-            yield from kinds.hook_tables_of(each)
+    def _enter(self, owner: Any, hook: Any, table: dict[int, Any], number: int) -> None:
+        if not is_of_a_framework(hook):
+            name = f"{self._state.path_of(owner)} {getattr(hook, '__name__', type(hook).__name__)}"
+            self._entries.append(_Entry(name.strip(), table, number))
+
+    def _named_entries(self) -> dict[str, _Entry]:
+        counts: collections.Counter[str] = collections.Counter()
+        return {_next_name(counts, each.name): each for each in self._entries}
+
+    def _tables(self) -> Iterator[tuple[Any, dict[int, Any]]]:
+        """Each after its owner."""
+        for owner in self._state.originals(*_OWNERS).values():
+            yield from ((owner, each) for each in kinds.hook_tables_of(owner))
         for module in _GLOBAL_OWNERS:
-            yield from (each for name, each in vars(module).items() if "_global_" in name and isinstance(each, dict))
+            tables = (each for name, each in vars(module).items() if "_global_" in name and isinstance(each, dict))
+            yield from ((None, each) for each in tables)
 
     def _registering(self, register: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(register)
@@ -182,8 +216,8 @@ class Hooks:
             if not isinstance(owner, torch.Tensor) or owner.is_leaf:
                 self._forget_removed()
                 self._watch(hook := keywords["hook"] if "hook" in keywords else arguments[owner is not None], handle)
-                if (owner is None or self._is_committed(owner)) and not is_of_a_library(hook) and returns_a_value(hook):
-                    self._returning.append((handle, hook))
+                if owner is None or self._is_committed(owner):
+                    self._enter(owner, hook, handle.hooks_dict_ref(), handle.id)
             return handle
 
         return note
@@ -197,9 +231,7 @@ class Hooks:
         for variable in variables:
             if (kept := self._kept.get(variable.identity)) is None:
                 kept = self._kept[variable.identity] = _Kept(variable, self._state, self._is_foreign)
-                if variable.name in self._short_lived:
-                    raise kept.refusal(_RENEWED)
-                if (packed := self._awaited.pop(_next_name(self._counts, kept), None)) is not None:
+                if (packed := self._awaited.pop(_next_name(self._counts, variable.name), None)) is not None:
                     kept.put_back(packed, self._is_anothers)
             kept.handles.append(handle)
 
@@ -209,7 +241,7 @@ class Hooks:
 
     def _named(self) -> list[tuple[str, _Kept]]:
         self._counts.clear()
-        return [(_next_name(self._counts, each), each) for each in self._kept.values()]
+        return [(_next_name(self._counts, each.variable.name), each) for each in self._kept.values()]
 
     def _forget_removed(self) -> None:
         if all(map(_is_registered, self._handles)):
@@ -220,12 +252,11 @@ class Hooks:
             if not each.handles:
                 del self._kept[identity]
                 self._counts[each.variable.name] -= 1
-                self._short_lived |= {each.variable.name} if each.commits == 1 and not each.is_resumed else set()
 
 
-def _next_name(counts: collections.Counter[str], kept: _Kept) -> str:
-    counts[kept.variable.name] += 1
-    return f"{kept.variable.name} {counts[kept.variable.name]}"
+def _next_name(counts: collections.Counter[str], name: str) -> str:
+    counts[name] += 1
+    return f"{name} {counts[name]}"
 
 
 def _holds_only_handles(value: Any) -> bool:

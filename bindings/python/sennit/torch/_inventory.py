@@ -4,6 +4,9 @@ The objects that a state holds at first are its *originals*. Each is known by th
 which is the same in a replacement. They are restored in place, wherever they have moved since, so the program's own
 names for them stay right. Tensors and plain data that come later are made anew. A model or an optimizer that comes
 later must have taken the place of an original of its class, into which it is then restored.
+
+What `train` has put into the state before its loop is *adopted* for that call. When the loop goes back to a commit,
+those objects are restored in place too, so the variables of `train` stay right.
 """
 
 from __future__ import annotations
@@ -16,8 +19,10 @@ import torch
 
 from .. import _values
 from . import _kinds as kinds
+from ._shared_memory import Link, links_among, relinked
 from ._storages import StorageReader, StorageWriter, View
 
+_ADOPTED = "+"  # Begins the path of adopted data, which is made anew where a rank lacks it.
 _MAKE_IT_EARLIER = "put it into the state before calling `survive`, or pass it to `state.restore`"
 
 
@@ -34,12 +39,15 @@ class Inventory:
     """`is_for_others` packs only what other ranks may start from: a model's `state_dict`, and no generator that they
     have themselves."""
 
+    is_older = False  # Whether it walks the state as an older format did.
+
     def __init__(self, root: dict[str, Any], allow_pickle: bool, beside: Any = None, is_for_others: bool = False):
         self.allow_pickle, self._is_for_others = allow_pickle, is_for_others
-        self.root, self._beside = root, beside
+        self.root, self.beside = root, beside
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
-        self.successors: dict[str, Any] = {}  # Likewise, what had taken their places at the last `pack`.
+        self._adopted: dict[str, Any] = {}  # Likewise.
+        self.older: Inventory | None = None  # Reads the commit of an older format that the job has begun with.
         found = [each for each in self._walk(None) if _is_original(each)]
         self._paths = {id(each.value): each.path for each in found}
         for each in found:
@@ -48,6 +56,37 @@ class Inventory:
     def restores(self, value: Any) -> bool:
         """Whether that object is put back in place."""
         return id(value) in self._paths and kinds.kind_of(value) is not kinds.OPAQUE
+
+    def holds(self, value: Any) -> bool:
+        """Whether that object is part of the state now."""
+        return id(value) in self._paths or any(each.value is value for each in self._walk(None))
+
+    def path_of(self, value: Any) -> str:
+        return self._paths.get(id(value), "")
+
+    def data(self) -> dict[str, Any]:
+        """The entries of the root that hold no model or other object of the program."""
+
+        def is_data(value: Any) -> bool:
+            found = Inventory({"": value}, self.allow_pickle)._walk(None)
+            return not any(isinstance(each.kind, (kinds.Holder, kinds.Generator)) for each in found)
+
+        return {name: each for name, each in self.root.items() if is_data(each) and not kinds.is_tied(each)}
+
+    def adopt(self, packed: Any) -> None:
+        """Adopts what is new in the state, or with a commit to go back to, as much of that as the commit names."""
+        paths = self._paths_for(found := self._walk(None))
+        named = None if packed is None else set(_values.loads(_values.loads(packed)[0]))
+        for each in found:
+            is_data = isinstance(each.kind, (kinds.Container, kinds.Dense, kinds.Generator)) and _is_original(each)
+            if id(each.value) in self._paths or kinds.is_tied(each.value):
+                continue
+            path = paths.get(id(each.value), _ADOPTED + each.path if is_data else None)
+            if path and (named is None or path in named):
+                self._adopted[path] = each.value
+
+    def forget_adopted(self) -> None:
+        self._adopted.clear()
 
     def originals(self, *classes: type) -> dict[str, Any]:
         """Those of these classes, by their paths."""
@@ -58,20 +97,21 @@ class Inventory:
         found = self._walk(extra)
         _require_schedulers(found, [each for other in others for each in other._originals.values()])
         paths = self._paths_for(found)
-        later = (each.value for each in found if id(each.value) in paths and id(each.value) not in self._paths)
-        self.successors = {paths[id(each)]: each for each in later}
-        listed = [each for each in found if self._is_listed(each, paths)]
+        links = self._links(found)
+        linked = {id(each) for link in links for each in link[:2]}
+        listed = [each for each in found if id(each.value) in linked or self._is_listed(each, paths)]
         entries = tuple(self._entry_of(each, paths, storages) for each in listed)
         apart = {id(each.value): number for number, each in enumerate(listed)}
         index = _values.dumps([paths.get(id(each.value)) for each in listed])
         data = _values.dumps((entries, extra), self.allow_pickle, kinds.to_plain, apart)
         if not self.allow_pickle:
             _values.check_loadable(data, kinds.from_plain, lambda number: listed[number].value)
-        return _values.dumps((index, data))
+        numbered = [(apart[id(view)], apart[id(owner)], *place) for view, owner, *place in links]
+        return _values.dumps((index, data, *numbered))
 
     def unpack(self, packed: Any, buffers: Mapping[str, Any], is_anothers: bool = False) -> Any:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be."""
-        index, data = _values.loads(packed)
+        index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
         objects = [object() if (own := self._original_at(path)) is None else own for path in paths]
 
@@ -89,6 +129,10 @@ class Inventory:
 
         make_missing(entries := read()[0], are_composite=False)
         _fill([(objects[number], saved) for number, kind, saved in entries if kind is kinds.DENSE], buffers)
+        for view, owner, *place in links:
+            objects[view] = relinked(Link(objects[view], objects[owner], *place))
+        if self.is_older:
+            self._tie_again(objects, paths)
         if any(isinstance(kind, kinds.Composite) for _, kind, _ in entries):
             make_missing(read()[0], are_composite=True)
         entries, extra = read()
@@ -105,11 +149,37 @@ class Inventory:
                 kind.put(own, saved)
         return extra
 
+    def _links(self, found: list[_Found]) -> list[Link]:
+        dense = {
+            id(each.value): each
+            for each in found
+            if not each.is_lent
+            and (each.kind is kinds.DENSE or (each.kind is kinds.ARRAY and not each.value.dtype.hasobject))
+        }
+        links = []
+        for link in links_among([each.value for each in dense.values()], lambda value: id(value) in self._paths):
+            if link.owner is None:
+                raise _refusal(
+                    dense[id(link.view)], "it overlaps another array. Copy it, or put the whole into the state"
+                )
+            links.append(link)
+        return links
+
+    def _tie_again(self, objects: list[Any], paths: list[str | None]) -> None:
+        """Finds the views of parameters, which the commit does not name, by where they lie."""
+        tied = {(each.data_ptr(), View.of(each)): each for each in self._originals.values() if kinds.is_tied(each)}
+        for number, each in enumerate(objects):
+            if tied and paths[number] is None and type(each) is torch.Tensor:
+                objects[number] = tied.get((each.data_ptr(), View.of(each)), each)
+
+    def _read(self, kind: kinds.Kind, value: Any) -> Any:
+        return kind.read(value)
+
     def _kind_of(self, value: Any) -> kinds.Kind | None:
         return kinds.HOLDER if self._is_for_others and isinstance(value, torch.nn.Module) else kinds.kind_of(value)
 
     def _original_at(self, path: str) -> Any:
-        return self._originals.get(path)
+        return self._adopted.get(path, self._originals.get(path))
 
     def _has(self, path: str | None, kind: kinds.Kind, saved: Any) -> bool:
         if path is None or (own := self._original_at(path)) is None:
@@ -118,30 +188,38 @@ class Inventory:
 
     def _walk(self, extra: Any) -> list[_Found]:
         found: dict[int, _Found] = {}
-        roots = (extra, "wrappers"), (self._beside, "generators"), (self.root, "state")
+        roots = (extra, "wrappers"), (self.beside, "generators"), (self.root, "state")
         unread = collections.deque((value, path, False, False) for value, path in roots)
-        while unread:
-            value, path, is_held, is_lent = unread.pop()
+        # Keys, and parameters in lists, come last: their order may differ elsewhere, so any other path is better.
+        listed, keyed = (unread, unread) if self.is_older else (collections.deque(), collections.deque())
+        while queue := unread or listed or keyed:
+            value, path, is_held, is_lent = queue.pop()
             try:
                 if id(value) in found or (kind := self._kind_of(value)) is None:
                     continue
-                contents = kind.read(value)
+                contents = self._read(kind, value)
             except kinds.Refusal as reason:
                 raise TypeError(f"`{path}` cannot be committed: {reason}") from None
             found[id(value)] = _Found(value, path, kind, contents, is_held, is_lent)
             if isinstance(kind, kinds.Holder):
                 is_held, is_lent = True, False
                 unread.append((kind.lent(contents), f"{path}.state_dict()", True, True))
-            elif type(value) is set or kind is kinds.TABLE:  # Keys come last, since their order may differ elsewhere.
+            elif type(value) is set or kind is kinds.TABLE:
                 keys = (key for key in value if type(key) not in kinds.LEAVES)
-                unread.extendleft((key, f"{path}.keys()[{at}]", is_held, is_lent) for at, key in enumerate(keys))
+                keyed.extendleft((key, f"{path}.keys()[{at}]", is_held, is_lent) for at, key in enumerate(keys))
             parts = [(name, part) for name, part in kind.parts(contents) if type(part) not in kinds.LEAVES]
+            if not self.is_older and type(value) in (list, tuple):
+                last = {at: each for at, each in parts if isinstance(each, torch.nn.Parameter)}
+                listed.extendleft((each, _joined(path, at), is_held, is_lent) for at, each in last.items())
+                parts = [each for each in parts if each[0] not in last]
             unread.extend((part, _joined(path, name), is_held, is_lent) for name, part in reversed(parts))
         return list(found.values())
 
     def _paths_for(self, found: list[_Found]) -> dict[int, str]:
         """By an object's `id`: the path of the original that it is, or whose place it has taken."""
         paths = {id(each.value): self._paths[id(each.value)] for each in found if id(each.value) in self._paths}
+        adopted = {id(each): path for path, each in self._adopted.items() if path.startswith(_ADOPTED)}
+        paths |= {id(each.value): adopted[id(each.value)] for each in found if id(each.value) in adopted}
         for value, path, kind, *_ in found:
             if id(value) not in paths and type(original := self._originals.get(path)) is type(value):
                 if kind is kinds.OPAQUE or (isinstance(kind, kinds.Holder) and id(original) not in paths):
@@ -160,6 +238,8 @@ class Inventory:
         value, kind, path = found.value, found.kind, paths.get(id(found.value))
         saved = kind.saved(found.contents)
         if kind is kinds.DENSE:
+            if path is None and found.is_held and not found.is_lent and kinds.is_tied(value):
+                raise _refusal(found, "it is a new view of a parameter. Make it before `survive`, or `detach` it")
             view = View.of(value)
             saved += storages.add(value, view), value.is_conj(), value.is_neg(), *view
         elif kind is kinds.SHARDED:
@@ -172,7 +252,7 @@ class Inventory:
                     "its module `get_extra_state` and `set_extra_state`. To pickle it, give every rank "
                     "`allow_pickle=True`, which lets the ranks run code in each other",
                 )
-        elif path is None:
+        elif path is None or path.startswith(_ADOPTED):
             if kind is not kinds.SPARSE and kind.make(saved) is None:
                 raise _refusal(found, f"a replacement would lack it. So {_MAKE_IT_EARLIER}")
         elif self._marks[path] != _mark_of(found, paths):
@@ -237,7 +317,7 @@ def _require_schedulers(found: list[_Found], others: list[Any]) -> None:
 
 
 def _has_graph(value: Any) -> bool:
-    return isinstance(value, torch.Tensor) and not value.is_leaf
+    return isinstance(value, torch.Tensor) and not value.is_leaf and not kinds.is_tied(value)
 
 
 def _is_original(found: _Found) -> bool:
@@ -259,5 +339,7 @@ def _fill(tensors: list[tuple[torch.Tensor, Any]], buffers: Mapping[str, Any]) -
         groups[storage].append((View(*view), own, is_conj, is_neg))
     for storage, group in groups.items():
         for (_, own, is_conj, is_neg), data in zip(group, storages.read(storage, [each[:2] for each in group])):
+            if kinds.is_tied(own) and own.data_ptr() == data.data_ptr():
+                continue
             data = torch._neg_view(data) if is_neg else data
             own.data = data.conj() if is_conj else data

@@ -19,6 +19,7 @@ import zlib
 from datetime import timedelta
 from typing import Any
 
+import numpy as np
 import torch.distributed as dist
 
 from ..errors import Error, error_for
@@ -182,6 +183,15 @@ def create_group(options: Any) -> Calls:
 
 def _default_job(options: Any) -> JoinedJob:
     if (joined := _launchers_job()) is not None:
+        given, own = (options.group_rank, options.group_size), (joined.job.rank, joined.job.size)
+        # A rank whose own number is unchanged must refuse too.
+        differs, seconds = np.array([given != own], np.int64), options.timeout.total_seconds()
+        if given[1] != own[1] or joined.job.world.async_all_reduce(differs, "max").wait(seconds).any():
+            raise error_for(
+                "invalid_argument",
+                f"this process has joined its launcher's job as rank {own[0]} of {own[1]}, and a later default group "
+                "must number all ranks as that does. Use `new_group` for other groups",
+            )
         return joined
     if _current is not None:
         _current.close()

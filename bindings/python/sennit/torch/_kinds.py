@@ -28,6 +28,7 @@ Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
 _NAMED = (torch.dtype, torch.layout, torch.memory_format, torch.qscheme)
 LEAVES = frozenset({type(None), bool, int, float, str, bytes, torch.device, torch.Size, *_NAMED})
 SCHEDULER: Any = getattr(torch.optim.lr_scheduler, "LRScheduler", torch.optim.lr_scheduler._LRScheduler)
+SCALER: Any = getattr(torch.amp, "GradScaler", torch.cuda.amp.GradScaler)
 _HOOK_TABLES = {name for name in vars(torch.nn.Module()) if "hook" in name} | {
     f"_optimizer_{call}_{when}_hooks" for call in ("step", "state_dict", "load_state_dict") for when in ("pre", "post")
 }
@@ -179,7 +180,8 @@ class Generator(Kind):
             return "python", (version, np.array(words, np.uint32), gauss)
         if isinstance(value, np.random.RandomState):
             return "legacy", value.get_state(legacy=False)
-        return "numpy", value.bit_generator.state
+        seeds = value.bit_generator._seed_seq  # `spawn` counts its children there.
+        return "numpy", value.bit_generator.state | {"seeds": getattr(seeds, "state", None)}
 
     def make(self, saved: Any) -> Any:
         family, state = saved
@@ -196,6 +198,8 @@ class Generator(Kind):
             own.setstate((state[0], tuple(state[1].tolist()), state[2]))
         elif family == "numpy":
             own.bit_generator.state = state
+            if state.get("seeds"):
+                np.random.SeedSequence.__init__(own.bit_generator._seed_seq, **state["seeds"])
         else:
             own.set_state(torch.from_numpy(state) if family == "torch" else state)
 
@@ -213,13 +217,15 @@ class Tensor(Kind):
 
     def put(self, own: Any, saved: Any) -> None:
         learns, gradient, attributes = saved[1:4]
+        _set_attributes(own, attributes or {})
+        if is_tied(own):
+            return
         if own.requires_grad != learns:
             own.requires_grad = learns
         if gradient is not None and own.grad is not None and own.grad._is_view() and own.grad.shape == gradient.shape:
             own.grad.data.copy_(gradient)  # It may lie in a bucket of DistributedDataParallel.
         else:
             own.grad = gradient
-        _set_attributes(own, attributes or {})
 
 
 class Dense(Tensor):
@@ -274,7 +280,8 @@ class Holder(Kind):
     def read(self, value: Any) -> Any:
         members = {}
         for name, held in getattr(value, "__dict__", {}).items():
-            places = held.items() if type(held) is dict else _numbered(held if type(held) in (list, tuple) else [held])
+            is_table = type(held) is dict or (isinstance(value, torch.nn.Module) and isinstance(held, dict))
+            places = held.items() if is_table else _numbered(held if type(held) in (list, tuple) else [held])
             for key, each in places:
                 is_rule = isinstance(value, SCHEDULER) and isinstance(each, types.FunctionType)  # As of a LambdaLR.
                 if is_rule or isinstance(each, (torch.nn.Module, torch.optim.Optimizer, torch.nn.Parameter, SCHEDULER)):
@@ -290,6 +297,9 @@ class Holder(Kind):
     def give_back(self, own: Any, saved: Any) -> None:
         """Follows the `put` of all objects."""
         own.load_state_dict(*saved[1])
+        for each in own, *getattr(own, "__dict__", {}).values():
+            if isinstance(each, SCALER) and each.is_enabled():
+                each._per_optimizer_states.clear()  # How far the interrupted step had come.
 
 
 class Attributes(Holder):
@@ -333,8 +343,9 @@ class Script(Holder):
 class Fingerprint(pickle.Pickler):
     """Looks into an object of any class. Making a pickle is safe; only loading one is not."""
 
-    def __init__(self, value: Any):
+    def __init__(self, value: Any, only_closures: bool = False):
         super().__init__(stream := io.BytesIO())
+        self._only_closures = only_closures
         self.parts: list[Any] = []  # The tensors, models and generators in it.
         self.is_picklable = True
         self.has_hidden_state = False  # Whether it has an iterator whose place cannot be seen.
@@ -348,7 +359,8 @@ class Fingerprint(pickle.Pickler):
         if isinstance(value, (type, types.FunctionType)):
             self.is_picklable &= "<" not in value.__qualname__
             line = value.__code__.co_firstlineno if isinstance(value, types.FunctionType) else 0
-            return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, kept_by(value))]
+            kept = kept_by(value, self._only_closures)
+            return f"{value.__module__} {value.__qualname__} {line}", [*map(self._enclosed, kept)]
         if (
             isinstance(value, torch.Tensor)
             or type(value) in GENERATOR_CLASSES
@@ -372,11 +384,13 @@ class Fingerprint(pickle.Pickler):
         return "part"
 
 
-def kept_by(function: Any) -> list[Any]:
+def kept_by(function: Any, only_closure: bool = False) -> list[Any]:
     """Its closure, defaults and attributes. Those of torch's own functions hold caches, as of compiled code."""
     if isinstance(function, type) or function.__globals__.get("__name__", "").startswith("torch."):
         return []
     kept = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *vars(function).values()]
+    if only_closure:
+        kept.clear()
     for cell in function.__closure__ or ():
         with contextlib.suppress(ValueError):  # It has no value yet.
             kept.append(cell.cell_contents)
@@ -404,6 +418,11 @@ class Foreign(Kind):
 
     def saved(self, contents: Any) -> Any:
         return None
+
+
+def is_tied(value: Any) -> bool:
+    """Whether it is a view through which gradients flow to a parameter."""
+    return isinstance(value, torch.Tensor) and not value.is_leaf and value._base is not None and value._base.is_leaf
 
 
 def _defies_pickle(value: Any) -> bool:

@@ -3,167 +3,161 @@
 from __future__ import annotations
 
 import contextlib
+import gc
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils.data import DataLoader, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+from torch.utils.data import DataLoader
+from torch.utils.data.dataloader import _BaseDataLoaderIter
 
-from ._generators import differ, global_states
+from .. import _values
+from ._batches import Dealer
 from ._hook_variables import variables_of
-from ._kinds import OPAQUE, Fingerprint, kind_of
-from ._own_samplers import samplers_of
+from ._inventory import Inventory
+from ._kinds import GENERATOR, GENERATOR_CLASSES, HOLDER, OPAQUE, SCALER, SCHEDULER, Fingerprint, kind_of
 from ._wrappers import replaced
 
-_LOADER = """this commit lies within an epoch of a DataLoader that has drawn from torch's global generator. After a \
-failure it would draw again, which changes the order of the samples or later random numbers. Give it a generator of \
-its own, and seed that before each epoch:
+_LOADER = """a DataLoader's iterator or its persistent workers cannot be committed: they are used on both sides of a \
+commit, and after a failure would start again. Use the loader up in one round, without `persistent_workers`, or write:
 
-    loader = DataLoader(..., generator=torch.Generator())
-    loader.generator.manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
+    for batch in state.batches(dataset, batch_size, epochs=count):"""
 
-_SAMPLER = """this commit lies within an epoch of a DataLoader whose {0} has drawn from torch's global generator. \
-After a failure it would draw again, which changes the order of the samples. Give it and the loader a generator, and \
-seed that before each epoch:
+_CARRIED_OVER = """a DataLoader's generator cannot be committed: it goes on from one round to the next, and `State` \
+lacks it. Put it into the state, or seed it in each round"""
 
-    sampler = {0}(..., generator=torch.Generator())
-    loader = DataLoader(..., sampler=sampler, generator=sampler.generator)
-    loader.generator.manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
-
-_UNSEEDED = """this commit lies within an epoch of a DataLoader whose generator, or its sampler's, was not seeded \
-for that epoch. After a failure it would give another order of the samples or other random numbers, even if `State` \
-holds it. Seed it just before each epoch:
-
-    generator.manual_seed(state.epoch * dist.get_world_size() + dist.get_rank())"""
-
-_PERSISTENT = """a DataLoader's persistent workers are seeded only once, so after a failure they would change the \
-order of the samples or later random numbers. Leave `persistent_workers` out."""
+_OUTSIDE = """the loop's {} cannot be committed: it changes from round to round, and `State` lacks it, so a failure \
+would not take it back. Put it into the state before calling `survive`, or pass it to `state.restore`"""
 
 _HOOK = """a communication hook cannot be committed: its state has changed, and would start afresh after a failure. \
 Use a hook without state, or keep the state in plain containers and tensors that are in `State` when `survive` is \
 called"""
 
 
-class _WorkerDraws:
-    """Finds out whether a loader's workers draw from their global generators. Each worker has a copy of it."""
-
-    def __init__(self, loader: Any) -> None:
-        self._init, self._collate = loader.worker_init_fn, loader.collate_fn
-        self.seen = torch.zeros(1).share_memory_()
-        self._first: tuple[Any, ...] = ()
-
-    def init(self, worker: int) -> None:
-        if self._init is not None:
-            self._init(worker)
-        self._first = global_states()
-
-    def collate(self, samples: Any) -> Any:
-        batch = self._collate(samples)
-        if differ(global_states(), self._first):
-            self.seen += 1
-        return batch
-
-
-def random_sampler_of(loader: Any) -> Any:
-    kinds = RandomSampler, SubsetRandomSampler, WeightedRandomSampler
-    return next((each for each in samplers_of(loader) if isinstance(each, kinds)), None)
-
-
-class _Epoch:
-    """A new iterator of a loader. After a failure it is made again, and draws other seeds, as the `refusal` says."""
-
-    def __init__(self, loader: Any, refusal: str, changes_order: bool) -> None:
-        self._refusal, self._changes_order, self._is_global = refusal, changes_order, loader.generator is None
-        self._workers = _WorkerDraws(loader) if loader.num_workers else None
-        self._left = torch.empty(0)  # The state in which it left the global generator.
-
-    def begin(self, loader: Any, iterate: Callable[[Any], Any]) -> Any:
-        with contextlib.ExitStack() as stack:
-            if self._workers is not None:
-                stack.enter_context(replaced(loader, "worker_init_fn", self._workers.init))
-                stack.enter_context(replaced(loader, "collate_fn", self._workers.collate))
-            iterator = iterate(loader)
-        self._left = torch.default_generator.get_state()
-        return iterator
-
-    def check(self, is_undone: bool) -> None:
-        """A second draw is harmless if nothing depends on the seeds, and it `is_undone` or nothing else has used that
-        generator."""
-        is_shared = (
-            self._is_global and not is_undone and not torch.equal(self._left, torch.default_generator.get_state())
+def _progress_of(helper: Any) -> Any:
+    """Changes when the helper carries something new into its next use."""
+    if isinstance(helper, _BaseDataLoaderIter):
+        return ()  # Its batches are seen one by one.
+    if isinstance(helper, torch.optim.Optimizer):
+        moments = (
+            each for kept in getattr(helper, "state", {}).values() if type(kept) is dict for each in kept.values()
         )
-        if is_shared or self._changes_order or (self._workers is not None and self._workers.seen.item()):
-            raise RuntimeError(self._refusal)
+        return [(id(each), each._version) for each in moments if torch.is_tensor(each) and not each.is_inference()]
+    return helper.state_dict() if isinstance(helper, SCALER) else getattr(helper, "last_epoch", None)
+
+
+def _generators_of(loader: Any) -> list[Any]:
+    parts = loader, loader.sampler, loader.batch_sampler, getattr(loader.batch_sampler, "sampler", None), loader.dataset
+    return [
+        each for part in parts for each in getattr(part, "__dict__", {}).values() if type(each) in GENERATOR_CLASSES
+    ]
+
+
+def _state_of(generator: Any) -> Any:
+    return _values.dumps(GENERATOR.read(generator))
 
 
 class LostState:
-    """Serves one call of `train`. `is_committed` tells whether commits restore an object in place, and
-    `is_undone` whether a resumed call would take back the seed that a loader's iterator has drawn."""
+    """Serves one call of `train`. It watches the helpers whose only purpose is to carry something from one step to the
+    next. A module or a generator outside the state is not among them, since each round may set it afresh."""
 
-    def __init__(self, is_committed: Callable[[Any], bool], is_undone: Callable[[Any], bool] = lambda _: False) -> None:
-        self._is_committed, self._is_undone = is_committed, is_undone
-        self._epochs: weakref.WeakKeyDictionary[Any, _Epoch] = weakref.WeakKeyDictionary()  # By their iterators.
-        self._seeded: list[torch.Generator] = []  # Those that an epoch since the last commit found just seeded.
+    def __init__(self, inventories: Iterable[Inventory]) -> None:
+        self._inventories = inventories
+        # The helpers that the state lacks, each with its progress at the last commit, or `None` if it is newer.
+        self._outside: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+        self._loaders: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()  # Their `id`s, by iterator.
+        self._refusal: str | None = None  # For the next commit.
+        self._drawing: dict[
+            Any, Any
+        ] = {}  # The generators of the loaders since the last commit, with their states then.
+        self._left: dict[Any, Any] = {}  # Those that had moved by the last commit that had loaders, with their states.
         self._hooks: list[tuple[Any, Any]] = []  # Each hook and its state, with their mark when it was registered.
+
+    def restores(self, value: Any) -> bool:
+        """Whether commits restore that object in place."""
+        return any(each.restores(value) for each in self._inventories)
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
-        iterate, register = DataLoader.__iter__, vars(DistributedDataParallel)["register_comm_hook"]
+        iterate, fetch = DataLoader.__iter__, _BaseDataLoaderIter.__next__
+        register = vars(DistributedDataParallel)["register_comm_hook"]
 
         def note_epoch(loader: Any) -> Any:
-            if (epoch := self._unrepeatable_epoch(loader)) is None:
-                return iterate(loader)
-            iterator = epoch.begin(loader, iterate)
-            self._epochs.setdefault(iterator, epoch)  # Persistent workers keep their first iterator.
+            for generator in _generators_of(loader):
+                if generator not in self._drawing and not self.restores(generator):
+                    self._drawing[generator] = _state_of(generator)
+            self._outside.setdefault(iterator := iterate(loader), None)  # Persistent workers keep their first iterator.
+            self._loaders[iterator] = id(loader)
             return iterator
+
+        def note_batch(iterator: Any) -> Any:
+            """The iterator may be gone by the next commit."""
+            batch = fetch(iterator)
+            if self._outside.get(iterator) is not None:
+                if not self._is_answered_for(iterator):
+                    self._refusal = _LOADER
+                del self._outside[iterator]
+            return batch
 
         def note_hook(wrapper: Any, state: Any, hook: Any) -> None:
             register(wrapper, state, hook)
             self._hooks.append(((state, hook), self._mark_of((state, hook))))
 
-        with replaced(DataLoader, "__iter__", note_epoch):
+        with replaced(DataLoader, "__iter__", note_epoch), replaced(_BaseDataLoaderIter, "__next__", note_batch):
             with replaced(DistributedDataParallel, "register_comm_hook", note_hook):
                 yield
 
+    def begin_loop(self) -> None:
+        everything = gc.get_objects()
+        helpers = {torch.optim.Optimizer, SCALER, SCHEDULER, _BaseDataLoaderIter}
+        classes = {id(cls): cls for cls in map(type, everything)}
+        wanted = {key for key, cls in classes.items() if any(type.__subclasscheck__(each, cls) for each in helpers)}
+        for each in everything:
+            if id(type(each)) in wanted and not self.restores(each):
+                self._outside[each] = _progress_of(each)
+
     def check(self) -> None:
-        for iterator, epoch in self._epochs.items():
-            epoch.check(self._is_undone(iterator))
+        if self._refusal:
+            raise TypeError(self._refusal)
+        self._check_generators()
+        for helper, before in list(self._outside.items()):
+            self._outside[helper] = now = _progress_of(helper)
+            if before is not None and now != before:
+                if not self._is_answered_for(helper):
+                    raise TypeError(_OUTSIDE.format(type(helper).__name__))
+                del self._outside[helper]
         if any(self._mark_of(hook) != mark for hook, mark in self._hooks):
             raise TypeError(_HOOK)
-        self._seeded.clear()
 
-    def _unrepeatable_epoch(self, loader: Any) -> _Epoch | None:
-        sampler = random_sampler_of(loader)
-        generator = getattr(sampler, "generator", None)
-        changes_order = sampler is not None and not self._is_seeded(generator)
-        if loader.persistent_workers:
-            return _Epoch(loader, _PERSISTENT, changes_order=sampler is not None)
-        if changes_order and generator is None and (loader.generator is not None or type(sampler) is not RandomSampler):
-            return _Epoch(loader, _SAMPLER.format(type(sampler).__name__), changes_order)
-        if changes_order or not self._is_seeded(loader.generator):
-            return _Epoch(loader, _LOADER if loader.generator is None else _UNSEEDED, changes_order)
-        return None
+    def _check_generators(self) -> None:
+        """One has carried something over if a loader has moved it on from where an earlier round's had left it."""
+        moved = {each: now for each, first in self._drawing.items() if (now := _state_of(each)) != first}
+        if any(self._left.get(each) == self._drawing[each] and not self._is_answered_for(each) for each in moved):
+            raise TypeError(_CARRIED_OVER)
+        self._left, self._drawing = moved or self._left, {}
 
-    def _is_seeded(self, generator: torch.Generator | None) -> bool:
-        """Several loaders may start from one seeding."""
-        if generator is None:
-            return False
-        if generator not in self._seeded:
-            fresh = torch.Generator(generator.device).manual_seed(generator.initial_seed())
-            if not torch.equal(generator.get_state(), fresh.get_state()):
-                return False
-            self._seeded.append(generator)
-        return True
+    def _is_answered_for(self, helper: Any) -> bool:
+        """Whether the state holds it, or an object with a `state_dict` of its own that has it as an attribute."""
+        if isinstance(getattr(helper, "_dataset", None), Dealer):
+            return True
+        wanted = {id(helper), id(getattr(helper, "_dataset", helper)), dict(self._loaders).get(helper)}
+        for inventory in self._inventories:
+            for holder in (each for each in inventory.originals(object).values() if kind_of(each) is HOLDER):
+                for held in holder, *getattr(holder, "__dict__", {}).values():
+                    members = held.values() if type(held) is dict else held if type(held) in (list, tuple) else [held]
+                    if not wanted.isdisjoint(map(id, members)):
+                        return True
+        return any(each.holds(helper) for each in self._inventories)
 
     def _mark_of(self, roots: tuple[Any, Any]) -> list[Any]:
         """Stands for all that a state and its hook reach, but for what commits restore."""
         marks: dict[int, Any] = {}
-        named = (each.read() for each in variables_of(roots[1], self._is_committed))
+        named = (each.read() for each in variables_of(roots[1], self.restores))
         unread = [*roots, *(each for each in named if kind_of(each) is not OPAQUE)]
         while unread:
-            if id(value := unread.pop()) in marks or self._is_committed(value):
+            if id(value := unread.pop()) in marks or self.restores(value):
                 continue
             if isinstance(value, torch.Tensor):
                 marks[id(value)] = id(value), value._version

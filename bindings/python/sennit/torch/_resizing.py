@@ -18,27 +18,35 @@ class Resizing:
         self._job, self._grow_to, self.may_grow = job, grow_to, grow_to is not None
 
     @contextlib.contextmanager
-    def if_due(self) -> Iterator[bool]:
+    def if_due(self, most_ranks: int | None) -> Iterator[bool]:
         """Goes round a save, and tells whether the job is to change. If so, it then ends `train` as a failure would."""
         size = self._grow_to or self._job.size
+        size = min(size, most_ranks or size)
         is_due = self._job.should_resize(size)
         yield is_due
         if is_due:
             self._job.resize(size)
             raise error_for("revoked", "the job changes its ranks, and `train` goes on from this commit")
 
-    def serve_added_ranks(self, restored: Restored) -> None:
-        """A rank that has been added since the commit gets that of the lowest rank that has one."""
-        if not self.may_grow:
+    def deal_parts(self, restored: Restored) -> None:
+        """Rank 0 always goes on from rank 0's part, where programs keep what the job has only once. A rank that has
+        been added gets a copy of it. The parts that no rank goes on from are left in `inherited`."""
+        job = self._job
+        takes_over = job.rank == 0 and restored.part != 0
+        own = np.array([takes_over or restored.part < 0, restored.part == 0, 0 in restored.inherited], np.int64)
+        needs, owns, inherits = job.world.all_gather(own).T
+        if not needs.any():
             return
-        holds = np.array([restored.part >= 0, bool(restored.inherited)], np.int64)
-        has_own, has_inherited = self._job.world.all_gather(holds).T
-        if has_own.all():
-            return
-        leader, own = int((2 * has_own + has_inherited).argmax()), None
-        if self._job.rank == leader:
-            values = restored if restored.part >= 0 else next(iter(restored.inherited.values()))
-            own = {name: bytearray(each) for name, each in values.items()}
-        shared = broadcast_value(self._job, own, leader)
-        if restored.part < 0:
+        leader, values = int((owns + inherits).argmax()), None
+        if job.rank == leader:
+            values = {name: bytearray(each) for name, each in restored.inherited.get(0, restored).items()}
+        shared = broadcast_value(job, values, leader)
+        restored.inherited.pop(0, None)
+        if takes_over and not owns.any():
+            if restored.part >= 0:
+                restored.inherited[restored.part] = dict(restored)
+            restored.clear()
+            restored.update(shared)
+            restored.part = 0
+        elif restored.part < 0:
             restored.update(shared)

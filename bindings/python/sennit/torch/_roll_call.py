@@ -13,13 +13,11 @@ from ._joining import JoinedJob
 
 _FIRST_LOOK_SECONDS, _LONGEST_GAP_SECONDS = 0.5, 8.0
 
-_UNEVEN = """all ranks must call `state.commit()` at the same point of the training, but {}. Move the call out of any \
-condition that differs between ranks, such as `if rank == 0` or a clock's time"""
+_UNEVEN = """all ranks must make the same rounds of the state's loop, but {}. Give it the same arguments everywhere, \
+and let no `break` depend on what differs between ranks, such as a loss or a clock's time"""
 
-_UNRECEIVED = """a message was sent before this commit and is received only after it, so a failure would lose it. Move \
-the receiver's commit to after its `recv`:
-
-    state.commit()"""
+_UNRECEIVED = """a message was sent before this commit and is received only after it, so a failure would lose it. \
+Receive each message in the round in which it is sent"""
 
 
 class RollCall:
@@ -33,6 +31,9 @@ class RollCall:
         self.refusal = self.refusal or self._vote(commits, wait, refusal)
         if self.refusal:
             raise RuntimeError(self.refusal)
+
+    def all_say(self, yes: bool) -> bool:
+        return not self._joined.job.world.all_reduce(int(not yes))
 
     def _vote(self, commits: bool, wait: bool, refusal: str | None) -> str | None:
         sends = sends_ahead.get(self._joined.job, 0) if commits else 0

@@ -1,71 +1,179 @@
-"""The state of a training loop, as the loop sees it."""
+"""The state of a training loop, and the loop itself."""
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any
+import operator
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NoReturn, TypeVar
 
-import torch
+from torch.utils.data import default_collate
 
-if TYPE_CHECKING:
-    from ._commits import Commits
+from ._batches import Batch, Dealer
 
-is_compiling = getattr(getattr(torch, "compiler", None), "is_compiling", bool)
+T = TypeVar("T")
+
+USE_STEPS = """In place of `while state.step < count`, `state.step += 1` and `state.commit()`, write:
+
+    for step in state.steps(count):
+
+For epochs of a data set, write `for batch in state.batches(dataset, batch_size, epochs=count)`."""
+
+
+class Keeper:
+    """What a state tells of its loop. This one serves outside `survive`, and keeps nothing."""
+
+    def restore(self, made_by_train: dict[str, Any]) -> None:
+        pass
+
+    def begin_loop(self) -> bool:
+        """Returns whether the state is now that of a commit."""
+        return False
+
+    def commit(self, wait: bool, most_ranks: int | None = None) -> None:
+        pass
+
+    def end_loop(self) -> None:
+        """The loop has run out. A `break` does not lead here."""
+
+    def count_step(self) -> None:
+        pass
+
+
+class _Loop(Iterator[T]):
+    def __init__(self, rounds: Iterator[T]):
+        self._rounds = rounds
+
+    def __next__(self) -> T:
+        return next(self._rounds)
+
+    def __length_hint__(self) -> NoReturn:
+        """`list` and its like ask for this first."""
+        raise RuntimeError("a list of the state's loop would commit steps that were never made: use it in a `for`")
 
 
 class State:
     """What a training loop needs in order to go on, as attributes. After a failure every rank gets its own back, as
-    they were at the last `commit`.
+    they were before a round of `steps` or `batches`.
 
     It holds tensors, plain data and random generators. It also holds models, optimizers and whatever else has
     `load_state_dict`, which must be there when `survive` is called, since a replacement needs them too.
     """
 
-    __slots__ = ("_commits", "__dict__", "__weakref__")  # `_commits` is no part of the state, and so is not in `vars`.
-    _commits: Commits | None
+    __slots__ = ("_keeper", "__dict__", "__weakref__")  # `_keeper` is no part of the state, and so is not in `vars`.
+    _keeper: Keeper
 
     def __init__(self, step: int = 0, **attributes: Any):
         vars(self).update(step=step, **attributes)
 
-    # `wait=False` hides the sending of what differs between ranks, as shards do. It is off because a commit that has
-    # returned may then be lost. Turn it on where commits are frequent. See journal/cheap-commits.md.
-    def commit(self, *, wait: bool = True) -> None:
-        """Makes this the point from which every rank goes on after a failure. All ranks must call it equally often.
-        Outside `survive` it does nothing.
+    # `wait=False` hides the sending of what differs between ranks, as shards do. It is off because a failure may then
+    # lead back two commits. Turn it on where commits are frequent. See journal/cheap-commits.md.
+    def steps(self, count: int | None = None, *, every: int = 1, wait: bool = True) -> Iterator[int]:
+        """Counts `state.step` up to `count`, or until a `break`, and gives each. A call of `train` has one such loop.
 
-        With `wait=False` it returns once the state is copied, and the copies travel while training goes on. Until the
-        next commit, a failure may then lead back to the one before. All ranks must give the same."""
-        if self._commits is not None:
-            self._commits.commit(wait)
+        It commits before the first round, and before each whose step is a multiple of `every`. After a failure it
+        begins by going back to the last commit, which undoes what `train` has done to the state until then.
+
+        With `wait=False` a commit's copies travel while training goes on. Until the next commit, a failure may then
+        lead back to the one before. All ranks must give the same arguments."""
+        _check_interval(every)
+
+        def rounds() -> Iterator[int]:
+            is_due = not self._keeper.begin_loop()
+            while count is None or self.step < count:
+                if is_due:
+                    self._keeper.commit(wait)
+                yield from self._round(self.step, step=self.step + 1)
+                is_due = self.step % every == 0
+            self._keeper.end_loop()
+
+        return _Loop(rounds())
+
+    def batches(
+        self,
+        dataset: Any,
+        batch_size: int,
+        *,
+        epochs: int | None = None,
+        shuffle: bool | Callable[[int], Iterable[Any]] = True,
+        seed: int = 0,
+        drop_last: bool = False,
+        collate_fn: Callable[[list[Any]], Any] = default_collate,
+        every: int = 1,
+        wait: bool = True,
+        **loader_options: Any,
+    ) -> Iterator[Batch]:
+        """Like `steps`, but gives this rank's batches of so many epochs. `state.epoch` and `state.sample` are the
+        position of the whole job, so each sample is used once in each epoch, even if the job shrinks or grows.
+
+        `shuffle` may be a function from the epoch to all of its indices. That function and the data set find the global
+        generators seeded from `seed` and the position. Further options, such as `num_workers`, go to a `DataLoader`."""
+        _check_interval(every)
+        dealer = Dealer(dataset, operator.index(batch_size), shuffle, operator.index(seed), drop_last, collate_fn)
+        if not loader_options.get("in_order", True):
+            raise ValueError("batches that come out of order have no position to go on from")
+
+        def rounds() -> Iterator[Batch]:
+            is_committed = self._keeper.begin_loop()
+            self._find_position(batch_size * dealer.ranks)
+            if not is_committed:
+                self._keeper.commit(wait, dealer.ranks)
+            while epochs is None or self.epoch < epochs:
+                for batch, sample, left in dealer.rest_of_epoch(self.epoch, self.sample, loader_options):
+                    epoch = self.epoch + batch.ends_epoch
+                    yield from self._round(batch, step=self.step + 1, epoch=epoch, sample=sample)
+                    if self.step % every == 0 and epoch != epochs:
+                        self._keeper.commit(wait, left)
+            self._keeper.end_loop()
+
+        return _Loop(rounds())
 
     def restore(self, **made_by_train: Any) -> None:
-        """Goes back to the last commit once more, if the loop has made one. `train` may call this once, before its
-        first commit, to undo what its preparations have done to the state and to the random generators. Before
-        it, every call of `train` gets the random numbers that the first got.
+        """Adds what only `train` can make, such as a sharded model and its optimizer, to the commits. They get what
+        their namesakes held at the last one, and so does the state. `train` may call this once, before its loop."""
+        self._keeper.restore(made_by_train)
 
-        The arguments are what only `train` can make, such as a sharded model and its optimizer. They get what their
-        namesakes held at that commit, and are part of all later ones."""
-        if self._commits is not None:
-            self._commits.restore(made_by_train)
+    def commit(self, *, wait: bool = True) -> NoReturn:
+        """Raises an error that shows how to use `steps` instead."""
+        raise RuntimeError(f"the state's own loop now makes the commits. {USE_STEPS}")
 
-    def __getattribute__(self, name: str) -> Any:
-        if not is_compiling() and name in super().__getattribute__("__dict__") and self._commits is not None:
-            self._commits.way_back.note_use(name)
-        return super().__getattribute__(name)
+    def _round(self, value: T, **following: int) -> Iterator[T]:
+        """Gives the value to the loop's body, and then moves the position on."""
+        before = {name: vars(self)[name] for name in following}
+        yield value
+        for name, each in before.items():
+            if vars(self)[name] != each:
+                raise RuntimeError(f"the state's loop counts `state.{name}` itself: remove the line that changes it")
+        vars(self).update(following)
+
+    def _find_position(self, samples_per_round: int) -> None:
+        """A state that a loop over a `DistributedSampler` has left counts the `batch` within its `epoch`."""
+        own = vars(self)
+        if self.step and not ("epoch" in own and own.keys() & {"sample", "batch"}):
+            raise RuntimeError(
+                f"the state is at step {self.step}, but has no `epoch` and `sample` to say where that is in the data"
+            )
+        own.setdefault("epoch", 0)
+        if "sample" not in own:
+            own["sample"] = own["batch"] * samples_per_round if self.step else 0
+        if not all(isinstance(own[name], int) and own[name] >= 0 for name in ("epoch", "sample")):
+            raise TypeError("`state.batches` keeps its position in `state.epoch` and `state.sample`: rename yours")
 
     def __getattr__(self, name: str) -> Any:
-        if name == "_commits":
-            return None
-        if not is_compiling() and self._commits is not None:
-            self._commits.way_back.note_use(name)
+        if name == "_keeper":
+            return Keeper()
+        if name == "lost_ranks":
+            return ()
         raise AttributeError(name)
 
     def __setattr__(self, name: str, value: Any) -> None:
-        if name != "_commits" and self._commits is not None:
-            if not is_compiling():
-                self._commits.way_back.note_use(name, value)
-            if name == "step" and value != super().__getattribute__("step"):
-                self._commits.count_step()
+        if name == "step" and value != self.step:
+            self._keeper.count_step()
         object.__setattr__(self, name, value)
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self)
+
+
+def _check_interval(every: int) -> None:
+    if operator.index(every) < 1:
+        raise ValueError(f"a loop cannot commit every {every} steps")

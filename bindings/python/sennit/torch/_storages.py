@@ -50,6 +50,11 @@ def _bytes_of(memory: torch.Tensor) -> np.ndarray[Any, Any]:
     return Flat([memory], read=True).array
 
 
+def bytes_from(tensor: torch.Tensor) -> Any:
+    """The memory of a contiguous tensor, as an array that keeps it alive."""
+    return tensor.detach().reshape(-1).view(torch.uint8).numpy()
+
+
 class StorageWriter:
     """A buffer has the span of a storage that its tensors cover. It is named for the storage's number, and the first
     byte of that span."""

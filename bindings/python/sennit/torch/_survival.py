@@ -25,11 +25,10 @@ from ._hooks import Hooks
 from ._inventory import Inventory
 from ._resizing import Resizing
 from ._roll_call import RollCall
-from ._second_try import Tries
-from ._state import State
+from ._state import Keeper, State
 from ._storages import StorageWriter
 from ._stores import NoStore
-from ._wrappers import Wrappers, drop_reducers
+from ._wrappers import Accumulators, Wrappers
 
 T = TypeVar("T")
 
@@ -79,8 +78,9 @@ def survive(
     """Makes the default process group, and returns `train(state)` once every rank's call has returned.
 
     If a rank fails, this waits so many seconds for its replacement, by default for ever, and then goes on without it.
-    It makes a new default group, gives every rank its own state of the last `state.commit()`, and calls `train` again.
-    So `train` must itself make whatever depends on the ranks: DistributedDataParallel, other groups and the sampler.
+    It makes a new default group, gives every rank its own state of the last commit, and calls `train` again.
+    The loop of `train` is over `state.steps` or `state.batches`, which make the commits.
+    `train` must itself make whatever depends on the ranks: DistributedDataParallel, other groups and the sampler.
 
     The spares of a job that has some replace lost ranks at once. With `grow_to` they are also added at a commit, until
     the job has that many ranks. A rank that has had notice leaves at the next commit, by `SystemExit(0)`, as does a
@@ -101,25 +101,25 @@ def survive(
     inventory = Inventory(vars(state), allow_pickle, global_generators())
     inventory.pack(StorageWriter())  # What cannot be committed is refused before any other rank waits for this one.
     (hooks := Hooks(inventory)).record()
+    accumulators = Accumulators(inventory.originals(torch.Tensor).values())
     job = join(timeout.total_seconds(), survive=True, **_joining.SETTINGS)
     joined, store = _joining.adopt(job, from_launcher=True, survives=True), NoStore()
     checkpoint = Checkpoint(job, copies, name="sennit.torch", folder=folder)
     first_state = FirstState(job, state, allow_pickle)
     changes_size = wait_for_replacements is not None or grow_to is not None
-    resizing, roll_call, tries = Resizing(job, grow_to), RollCall(joined), Tries()
+    resizing, roll_call, keeps_end = Resizing(job, grow_to), RollCall(joined), folder is not None
     while True:
+        wrappers = Wrappers()
         try:
-            tries.begin_call((job.rank, job.size))
-            commits = Commits(checkpoint, inventory, Wrappers(), changes_size, resizing, hooks, roll_call, tries)
+            commits = Commits(checkpoint, inventory, wrappers, changes_size, resizing, hooks, roll_call, keeps_end)
             if not commits.go_back(job.size):
                 first_state.share()
-                commits.save()
+                commits.save_first()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
-            state._commits = commits
+            state._keeper = commits
             with _unspecialized_scripts(), commits.watching():
                 result = train(state)
-            commits.vote(commits=False)
-            checkpoint.end_save()
+            commits.finish()
             if folder is not None:
                 _flush(checkpoint)
             job.finish()
@@ -131,15 +131,13 @@ def survive(
             if not recovers or roll_call.refusal:
                 raise
         finally:
-            state._commits = None
+            state._keeper = Keeper()
         joined.close_groups()
         sends_ahead.pop(job, None)
         if dist.is_initialized():
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.
         hooks.drop_later()
-        for tensor in inventory.originals(torch.Tensor).values():
-            if tensor.requires_grad or type(tensor) is torch.nn.Parameter:
-                drop_reducers(tensor)
+        accumulators.drop_hooks_of_train(wrappers.reducers)
         if job.recover(wait_for_replacements).has_left:
             raise SystemExit(0)

@@ -1,7 +1,8 @@
 """Lets a new DistributedDataParallel go on where the one before a failure was at the last commit.
 
 Left to itself, it would give every rank the parameters and buffers of rank 0. It would also forget which parameters
-have gathered gradients under `no_sync`, and so leave those gradients unreduced.
+have gathered gradients under `no_sync`, and so leave those gradients unreduced. And it would show a
+communication hook other buckets in its first step than in later ones.
 """
 
 from __future__ import annotations
@@ -44,15 +45,17 @@ class Wrappers:
         self._unreduced: dict[int, set[int]] = {}  # As in `Record`, for each of the latest wrappers.
         self._awaited: dict[int, Record] = {}  # The committed wrappers that this call has yet to make again.
         self._committed: dict[int, torch.Tensor] = {}  # Copies of their tensors, by the tensor's `id`.
+        self.reducers: weakref.WeakSet[Any] = weakref.WeakSet()  # A loss can keep one alive without its wrapper.
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
-        original = DistributedDataParallel.__init__
+        original, register = DistributedDataParallel.__init__, vars(DistributedDataParallel)["register_comm_hook"]
 
         @functools.wraps(original)
         def construct(wrapper: Any, module: torch.nn.Module, *arguments: Any, **keywords: Any) -> None:
             kept, parameters = self._take_unchanged(module.buffers()), self._take_unchanged(module.parameters())
             original(wrapper, module, *arguments, **keywords)
+            self.reducers.add(wrapper.reducer)
             key = id(next(module.parameters()))
             if key in self._awaited:
                 # If `train` has just changed one rank's parameters, it counts on the broadcast.
@@ -65,8 +68,15 @@ class Wrappers:
             self._latest[key], self._unreduced[key] = wrapper, _track_unreduced(wrapper)
             self._update_awaited()
 
+        def register_hook(wrapper: Any, state: Any, hook: Any) -> None:
+            register(wrapper, state, hook)
+            # The buckets get their final layout now, from the order of the parameters and not that of a `backward`.
+            if not wrapper.reducer._rebuild_buckets():
+                wrapper.reducer._push_all_rebuilt_params()
+
         with replaced(DistributedDataParallel, "__init__", construct):
-            yield
+            with replaced(DistributedDataParallel, "register_comm_hook", register_hook):
+                yield
 
     def records(self) -> tuple[Record, ...]:
         return *self._awaited.values(), *(_record_of(each, self._unreduced[key]) for key, each in self._latest.items())
@@ -124,9 +134,40 @@ def _track_unreduced(wrapper: Any) -> set[int]:
     return unreduced
 
 
-def drop_reducers(parameter: torch.Tensor) -> None:
-    """The old DistributedDataParallel has hooks on the parameter's gradient accumulator for as long as anything keeps
-    it alive, as a loss does. torch makes a new accumulator when the dtype changes."""
+class Accumulators:
+    """The nodes of autograd that add up the parameters' gradients. An old DistributedDataParallel has hooks on them for
+    as long as anything keeps it alive, as a loss does. The program may have its own on those that it keeps."""
+
+    def __init__(self, tensors: Iterable[torch.Tensor]):
+        self._leaves = [each for each in tensors if each.is_leaf]
+        self._kept = {id(each) for each in self._leaves if _has_kept_accumulator(each)}
+
+    def drop_hooks_of_train(self, reducers: Iterable[Any]) -> None:
+        for reducer in reducers if self._kept else ():
+            if not hasattr(reducer, "_remove_autograd_hooks"):
+                raise RuntimeError(
+                    "after a failure this PyTorch cannot detach the old DistributedDataParallel, since the program "
+                    "keeps it or one of its losses, and also a graph from before `survive`. Keep only detached losses"
+                )
+            reducer._remove_autograd_hooks()
+        for each in self._leaves:
+            if id(each) in self._kept:
+                each.grad = None
+            elif each.requires_grad or type(each) is torch.nn.Parameter:
+                _renew_accumulator(each)
+
+
+def _has_kept_accumulator(tensor: Any) -> bool:
+    """A node that nothing keeps is made anew for each graph, and so loses a mark."""
+    if not tensor.requires_grad or tensor.is_sparse:
+        return False
+    with torch.enable_grad():
+        tensor.expand_as(tensor).grad_fn.next_functions[0][0].metadata[__name__] = True
+        return bool(tensor.expand_as(tensor).grad_fn.next_functions[0][0].metadata.pop(__name__, False))
+
+
+def _renew_accumulator(parameter: torch.Tensor) -> None:
+    """torch makes a new one when the dtype changes."""
     data, parameter.grad = parameter.data, None
     if not data.is_sparse and (data.is_floating_point() or data.is_complex()):
         parameter.data = torch.empty(0, dtype=torch.float32 if data.dtype is torch.float64 else torch.float64)

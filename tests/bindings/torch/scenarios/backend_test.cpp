@@ -19,10 +19,8 @@ static const Scenarios kTable{
       cat >rank.py <<'END'
 import sys, torch, sennit.torch
 def train(state):
-    for state.step in range(3):
+    for _ in state.steps(3, every=1 if torch.distributed.get_rank() < int(sys.argv[1]) else 3):
         torch.distributed.all_reduce(torch.ones(1))
-        if state.step == 0 or torch.distributed.get_rank() < int(sys.argv[1]):
-            state.commit()
 sennit.torch.survive(train, sennit.torch.State())
 END
       control logged job 60 -n 2 -- "$python" rank.py 2

@@ -24,7 +24,7 @@ def teach_critic(judge: nn.Module, fake: torch.Tensor, number: int, is_fatal: bo
 def freezing(state: State, generate: nn.Module, judge: nn.Module) -> None:
     """The critic is frozen while the generator learns."""
     state.calls, state.began = state.calls + 1, time.time()
-    for index in range(state.step, 6):
+    for index in state.steps(6):
         if has("note"):
             state.batch = index
         critic.requires_grad_(False)
@@ -35,23 +35,20 @@ def freezing(state: State, generate: nn.Module, judge: nn.Module) -> None:
         for_generator.step()
         critic.requires_grad_(True)
         teach_critic(judge, fake, index)
-        state.step += 1
-        state.commit()
 
 
 def alternating(state: State, generate: nn.Module, judge: nn.Module) -> None:
-    """The critic learns from all five batches of an epoch, and the generator from every second, which is a step."""
-    for epoch in range(state.step // 2, 3):
-        for batch in range(state.step % 2 * 2, 4 if has("no_leftover") else 5):
-            if batch in (0, 2):  # Only here does the position follow from the step.
-                state.commit()
-            teach_critic(judge, generator(torch.randn(4, 8)), epoch * 5 + batch, epoch == 1 and has(f"in_{batch}"))
-            if batch % 2 == 1:
-                for_generator.zero_grad()
-                critic(generate(torch.randn(4, 8))).mean().neg().backward()
-                for_generator.step()
-                state.step += 1
-        schedule.step()
+    """The critic learns from all five batches of an epoch, and the generator from every second."""
+    length = 4 if has("no_leftover") else 5
+    for step in state.steps(3 * length):
+        epoch, batch = divmod(step, length)
+        teach_critic(judge, generator(torch.randn(4, 8)), epoch * 5 + batch, epoch == 1 and has(f"in_{batch}"))
+        if batch % 2 == 1:
+            for_generator.zero_grad()
+            critic(generate(torch.randn(4, 8))).mean().neg().backward()
+            for_generator.step()
+        if batch == length - 1:
+            schedule.step()
 
 
 def train(state: State) -> None:

@@ -97,16 +97,14 @@ def train(state: State) -> None:
     if has("trace"):
         torch.jit.trace(model, torch.ones(16, 8))
     ddp = nn.parallel.DistributedDataParallel(model)
-    while state.epoch < 3:
-        model.train()
-        if state.step == 4 and has("between_epochs"):
+    for number in state.steps(6):
+        if number % 2 == 0:
+            model.train()
+        if number == 4 and has("between_epochs"):
             trial.meet_failure(True)
-        while state.batch < 2:
-            step(state, ddp)
-            state.step, state.batch = state.step + 1, state.batch + 1
-            state.commit()
-        end_epoch()
-        state.epoch, state.batch = state.epoch + 1, 0
+        step(state, ddp)
+        if number % 2:
+            end_epoch()
 
 
-trial.run(train, model=model, optimizer=optimizer, epoch=0, batch=0, samples=0, noise=1.0)
+trial.run(train, model=model, optimizer=optimizer, samples=0, noise=1.0)

@@ -57,7 +57,7 @@ static const Scenarios kTable{
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
-     .cases = {"StatefulHooks", "WaysBack", "Samplers", "OwnSamplers", "SecondTries"},
+     .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},
@@ -68,28 +68,23 @@ static const Scenarios kTable{
      .script = "$python $here/hidden_state.py OnceUnseen.test_$1"},
     {.name = "survive_misses_plain_changes",
      .cases = {"left_out", "repeated"},
-     .open = "A failure leaves out or repeats a change of a plain value in the state, with no error",
+     .script = "$python $here/hidden_state.py PlainChanges.test_$1"},
+    {.name = "survive_misses_state_outside",
+     .open = "A failure does not take back a variable that the state lacks, with no error",
      .script = R"sh(
-      logged $python $here/hidden_state.py Unseen.test_$1
+      logged $python $here/hidden_state.py Unseen
       control has 1 '^(OK|FAILED \(failures=1\))$'
       has 1 '^OK$'
     )sh"},
-    {.name = "a_change_at_any_place_of_a_loop_is_exact_or_refused",
-     .cases = {"while+for+from_variable", "seldom+commit_first+two_loops", "between_epochs+within_epochs+plain_loader",
-               "dropping+only_steps+phases"},
+    {.name = "a_change_at_any_place_of_a_loop_is_exact",
+     .cases = {"steps+seldom+phases", "between_epochs+within_epochs"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 25,
      .script = "$python $here/every_place.py $tmp ${1//+/ }"},
-    {.name = "what_one_rank_would_leave_out_is_refused_by_all", .cores = 2, .script = R"sh(
-      unset PYTHONUNBUFFERED  # The ranks must write whole lines.
-      ! OMP_NUM_THREADS=1 logged job 60 -n 2 --keep-going -- $python $here/ordinary.py shuffled "$(mktemp -d)" ||
-        fail "it ran"
-      has 2 "RuntimeError: .train. changes torch's global generator after a commit"
-    )sh"},
     {.name = "uneven_commits_are_an_error", .cases = {"collective", "returned"}, .script = R"sh(
       unset PYTHONUNBUFFERED  # The ranks must write whole lines.
       ! OMP_NUM_THREADS=1 logged job 60 -n 3 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
-      has + 'RuntimeError: all ranks must call `state.commit\(\)`.* rank 1 commits where rank 2 has'
+      has + 'RuntimeError: all ranks must make the same rounds.* rank 1 commits where rank 2 has'
     )sh"},
     {.name = "uneven_endings_and_waits_are_an_error", .cases = {"more", "hurries"}, .script = R"sh(
       unset PYTHONUNBUFFERED  # The ranks must write whole lines.
@@ -106,7 +101,8 @@ static const Scenarios kTable{
      .seconds = 15,
      .script = R"sh(
       refused() { ! logged job 100 -n 1 -- $python $here/shapes.py $1 "$(mktemp -d)" || fail "$1 ran"; has 1 "$2"; }
-      refused never_committing '    state.commit\(\)$'
+      refused never_committing '^    for step in state.steps'
+      refused never_committing+commit '^    for step in state.steps'
       refused restoring_late 'RuntimeError: .*only before its first'
       refused counting+function 'TypeError: .*`state.progress.report` cannot be committed'
       refused counting+functions 'TypeError: .*`state.functions\[0\]` cannot be committed'

@@ -33,18 +33,15 @@ def update(rate: float) -> None:
 
 def train(state: State) -> None:
     """The ranks have the same data, and a barrier stands for the exchange of gradients."""
-    while state.step < 6:
+    for step in state.steps(12, every=1 if has("summed") else 2):
         loss = model(torch.randint(4, (8, 4))).square().mean()
-        trial.meet_failure((state.step, state.half) == (3, 1))
+        trial.meet_failure(step == 7)
         loss.backward()
         dist.barrier()
-        if state.half == 1 or not (has("masked") or has("summed")):
-            update(0 if has("warm_up") and state.half == 0 else 0.05)
-        state.step, state.half = state.step + state.half, 1 - state.half
-        if state.half == 0 or has("summed"):
-            state.commit()
+        if step % 2 == 1 or not (has("masked") or has("summed")):
+            update(0 if has("warm_up") and step % 2 == 0 else 0.05)
 
 
 model = torch.nn.Embedding(4, 4, sparse=True) if has("sparse") else Layer(4, 4)
 optimizer = torch.optim.Adam(model.parameters())
-trial.run(train, model=model, optimizer=optimizer, half=0)
+trial.run(train, model=model, optimizer=optimizer)

@@ -1,22 +1,22 @@
-"""Programs whose hooks keep state, or that use random generators on their way back to a commit. Each must be refused
-without a fault, or else end as a run in one piece does, in a survivor and in a replacement."""
+"""Programs whose hooks keep state, or that use random generators or change their state around the loop. Each must be
+refused without a fault, or else end as a run in one piece does, in a survivor and in a replacement."""
 
 import contextlib
 import dataclasses
 import functools
+import gc
 import itertools
 import logging
 import random
 import sys
 import unittest
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
-from unittest import mock
 
 import numpy as np
 import torch
 from torch import nn
-from torch.utils.data import BatchSampler, DataLoader, SubsetRandomSampler, WeightedRandomSampler
+from torch.utils.data import DataLoader, SubsetRandomSampler, WeightedRandomSampler
 
 import sennit
 from sennit.torch import State
@@ -24,7 +24,6 @@ from sennit.torch._commits import Commits
 from sennit.torch._generators import global_generators
 from sennit.torch._hooks import Hooks
 from sennit.torch._inventory import Inventory
-from sennit.torch._second_try import Tries
 from sennit.torch._wrappers import Wrappers
 
 EPOCHS, BATCHES = 2, 3
@@ -55,13 +54,11 @@ def step(state: State, inputs: torch.Tensor | None = None) -> None:
     if next(failures):
         raise Failure
     state.optimizer.step()
-    state.step, state.batch = state.step + 1, state.batch + 1
 
 
 def loop(state: State, inputs: Callable[[], torch.Tensor] = noise) -> None:
-    while state.step < STEPS:
+    for _ in state.steps(STEPS):
         step(state, inputs())
-        state.commit()
 
 
 def outcome(train: Code, prepare: Code, failing: tuple[int, ...] = (), is_replaced: bool = False) -> Any:
@@ -73,17 +70,16 @@ def outcome(train: Code, prepare: Code, failing: tuple[int, ...] = (), is_replac
                 seed_all(0)
                 total_calls, history, model = 0, [], nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1))
                 optimizer, dice = torch.optim.SGD(model.parameters(), 0.01), np.random.default_rng(0)
-                prepare(state := State(model=model, optimizer=optimizer, epoch=0, batch=0, dice=dice))
-                hooks, tries = Hooks(inventory := Inventory(vars(state), False, global_generators())), Tries()
+                prepare(state := State(model=model, optimizer=optimizer, dice=dice))
+                hooks = Hooks(inventory := Inventory(vars(state), False, global_generators()))
             try:
-                commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False, hooks=hooks, tries=tries)
+                commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False, hooks=hooks)
                 if not commits.go_back():
-                    commits.save()
-                state._commits = commits
+                    commits.save_first()
+                state._keeper = commits
                 with contextlib.suppress(Failure), commits.watching():
                     return train(state), [each.tolist() for each in model.parameters()]
             finally:
-                state._commits = None
                 hooks.drop_later()
 
 
@@ -237,56 +233,35 @@ class StatefulHooks(Trials):
             state.model.register_forward_hook(lambda *_: scales.append(Scale()))
 
         def renewing(state: State) -> None:
-            while state.step < STEPS:
-                with state.model.register_forward_hook(Scale()):
-                    step(state)
-                    state.commit()
+            for _ in state.steps(STEPS):
+                state.model.register_forward_hook(Scale())
+                step(state)
 
         self.expect_refused("numbers`.*iterator", loop, counting)
         self.expect_refused("scales`.*not plain", loop, collecting)
-        self.expect_refused("registered anew", renewing)
+        self.expect_refused("a round of the loop has registered it", renewing)
 
 
 def counted(state: State, prepare: Callable[[], Any]) -> None:
     prepare()
-    for number in range(state.step, STEPS):
+    for number in state.steps(STEPS):
         if number % 4 == 0:
             list(DataLoader(range(state.step + 1), shuffle=True))
         step(state, noise() * state.dice.normal())
-        state.commit()
-
-
-def counted_from_a_variable(state: State, prepare: Callable[[], Any]) -> None:
-    first = state.step
-    prepare()
-    for _ in range(first, STEPS):
-        step(state, torch.randn(2, 4) * random.random() * np.random.rand())
-        state.commit()
 
 
 def with_a_progress_bar(state: State, prepare: Callable[[], Any]) -> None:
+    bar = enumerate(state.steps(STEPS))
     prepare()
-    bar = iter(range(state.step, STEPS))
     for _ in bar:
-        step(state, noise())
-        state.commit()
-
-
-def committing_first(state: State, prepare: Callable[[], Any]) -> None:
-    prepare()
-    while state.step < STEPS:
-        state.commit()
         step(state, noise())
 
 
 def by_epochs(state: State, prepare: Callable[[], Any]) -> None:
     prepare()
-    state.commit()
-    for _ in range(state.epoch, EPOCHS):
+    for _ in state.steps(EPOCHS):
         for inputs in DataLoader(Noisy(range(BATCHES)), shuffle=True):
             step(state, inputs)
-        state.epoch += 1
-        state.commit()
 
 
 class Noisy(list[int]):
@@ -294,16 +269,10 @@ class Noisy(list[int]):
         return noise() + index
 
 
-def within_epochs(batches: Callable[[State], Any]) -> Code:
-    def train(state: State) -> None:
-        while state.epoch < EPOCHS:
-            epoch = batches(state)
-            for inputs in itertools.islice(epoch, state.batch, None):
-                step(state, torch.ones(2, 4) * inputs)
-                state.commit()
-            state.epoch, state.batch = state.epoch + 1, 0
-
-    return train
+def within_epochs(state: State, prepare: Callable[[], Any] = int, **options: Any) -> None:
+    prepare()
+    for batch in state.batches(Noisy(range(BATCHES)), 1, epochs=EPOCHS, **options):
+        step(state, batch.data + noise())
 
 
 def validate() -> None:
@@ -316,68 +285,42 @@ def peek() -> None:
 
 
 class WaysBack(Trials):
-    loops = counted, counted_from_a_variable, with_a_progress_bar, committing_first, by_epochs
+    loops = counted, with_a_progress_bar, by_epochs, within_epochs
     preparations = (
-        *(lambda: torch.rand(1), random.random, np.random.rand, peek),
+        *(int, lambda: torch.rand(1), random.random, np.random.rand, peek),
         *(lambda: torch.manual_seed(0), lambda: random.seed(1), lambda: np.random.seed(1)),
     )
 
-    def test_a_loop_may_draw_as_it_likes(self) -> None:
-        self.expect_exact(loop)
-        for each in self.loops:
-            self.expect_exact(functools.partial(each, prepare=int))
-
-    def test_a_draw_or_a_seed_before_it_is_taken_back(self) -> None:
-        for each, prepare in itertools.product((counted, committing_first, by_epochs), self.preparations):
+    def test_a_draw_or_a_seed_before_the_loop_is_taken_back(self) -> None:
+        for each, prepare in itertools.product(self.loops, self.preparations):
             self.expect_exact(functools.partial(each, prepare=prepare))
         self.expect_exact(lambda state: counted(state, state.dice.random))
-        self.expect_exact(lambda state: (offset := noise(), loop(state, lambda: noise() + offset))[1])
 
-    def test_or_refused_where_the_loops_start_is_not_seen(self) -> None:
-        for each, prepare in itertools.product((counted_from_a_variable, with_a_progress_bar), self.preparations):
-            if prepare is peek:
-                self.expect_exact(functools.partial(each, prepare=prepare))
-            else:
-                self.expect_refused(r"    state.restore\(\)", functools.partial(each, prepare=prepare))
-        self.expect_refused("torch's", lambda state: (state.commit(), torch.rand(1), loop(state)))
-        self.expect_refused("NumPy's", lambda state: (state.restore(), np.random.rand(), loop(state)))
-
-    def test_before_restore_it_gives_the_same_numbers_in_every_call(self) -> None:
+    def test_it_gives_the_same_numbers_in_every_call(self) -> None:
         def train(state: State) -> None:
             offset = noise()
             seed_all(5)
             state.restore()
+            offset += noise()
             loop(state, lambda: noise() + offset)
 
         self.expect_exact(train)
-        for each in self.loops:
-            self.expect_exact(lambda state, each=each: each(state, lambda: (noise(), state.restore())))
+        self.expect_exact(lambda state: (offset := noise(), loop(state, lambda: noise() + offset))[1])
 
-    def test_a_seed_is_allowed_where_it_does_no_harm(self) -> None:
-        def seeding_once(state: State) -> None:
-            if state.step == 0:
-                seed_all(5)
-            loop(state)
+    def test_the_variables_of_train_stay_those_of_the_state(self) -> None:
+        def train(state: State, is_guarded: bool) -> Any:
+            if state.step == 0 or not is_guarded:
+                state.log, state.total = [], torch.zeros(())
+                state.optimizer = torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
+            log, total, optimizer = state.log, state.total, state.optimizer
+            for number in state.steps(STEPS):
+                self.assertIs(optimizer, state.optimizer)
+                log.append(total.add_(number).item())
+                step(state)
+            return state.log, state.total.item()
 
-        self.expect_exact(seeding_once)
-        self.expect_exact(lambda state: (seed_all(5), data := noise(), loop(state, lambda: data))[0])
-        self.expect_exact(lambda state: (seed_all(5), loop(state, lambda: seed_all(state.step) or noise())))
-        self.expect_exact(within_epochs(lambda state: seed_all(state.epoch) or np.random.permutation(BATCHES)))
-
-    def test_an_epochs_order_must_be_kept_or_come_from_its_own_generator(self) -> None:
-        def kept(state: State) -> Any:
-            if state.batch == 0:
-                state.order = torch.rand(BATCHES)
-            return state.order
-
-        def seeded_for_the_steps_too(state: State) -> Iterator[torch.Tensor]:
-            seed_all(state.epoch)
-            return (noise() for _ in range(BATCHES))
-
-        self.expect_exact(within_epochs(kept))
-        self.expect_exact(within_epochs(lambda state: np.random.default_rng(state.epoch).random(BATCHES)))
-        self.expect_refused("each epoch", within_epochs(lambda _: torch.randperm(BATCHES)))
-        self.expect_refused("each epoch", within_epochs(seeded_for_the_steps_too))
+        for is_guarded in False, True:
+            self.expect_exact(functools.partial(train, is_guarded=is_guarded))
 
     @unittest.skipUnless(hasattr(torch, "compile"), "this torch has no compiler")
     def test_compiled_code_may_use_the_state(self) -> None:
@@ -391,223 +334,99 @@ class WaysBack(Trials):
 
         self.assertEqual(outcome(train, id, (2,)), outcome(train, id))
 
-    def test_skipped_batches_draw_nothing(self) -> None:
-        def loader(_: State) -> Any:
-            return DataLoader(Noisy(range(BATCHES)), generator=torch.Generator())
-
-        self.expect_exact(within_epochs(loader))
-        self.expect_exact(within_epochs(lambda state: map(torch.add, loader(state), loader(state))))
+    def test_a_loop_that_could_not_go_on_is_refused(self) -> None:
+        self.expect_refused("second loop", lambda state: (loop(state), loop(state)))
+        self.expect_refused("never made", lambda state: list(state.steps(STEPS)))
+        self.expect_refused("itself", lambda state: [setattr(state, "step", each + 1) for each in state.steps(STEPS)])
 
 
 class Samplers(Trials):
-    def test_one_without_a_generator_is_refused(self) -> None:
-        for sampler in WeightedRandomSampler([1] * 99, BATCHES), SubsetRandomSampler(range(BATCHES)):
-            for generator in None, torch.Generator():
-                for way in {"sampler": sampler}, {"batch_sampler": BatchSampler(sampler, 1, False)}:
-                    loader = DataLoader(range(99), generator=generator, **way)
-                    with self.assertRaisesRegex(RuntimeError, f"whose {type(sampler).__name__} has drawn"):
-                        outcome(within_epochs(lambda _, loader=loader: loader), id)
+    def test_an_order_may_come_from_the_global_generators(self) -> None:
+        for order in (
+            lambda _: WeightedRandomSampler([1] * 99, BATCHES),
+            lambda _: SubsetRandomSampler(range(BATCHES)),
+            lambda _: np.random.permutation(BATCHES),
+            lambda _: random.sample(range(9), BATCHES),
+            lambda epoch: np.random.default_rng(epoch).integers(99, size=BATCHES),
+        ):
+            self.expect_exact(functools.partial(within_epochs, shuffle=order))
 
-    def test_one_that_is_seeded_once_is_refused(self) -> None:
-        with self.assertRaisesRegex(RuntimeError, "was not seeded for that epoch"):
-            outcome(
-                within_epochs(lambda state: DataLoader(range(BATCHES), shuffle=True, generator=state.generator)),
-                lambda state: setattr(state, "generator", torch.Generator().manual_seed(0)),
-            )
+    def test_workers_change_no_random_number(self) -> None:
+        with_workers = functools.partial(within_epochs, num_workers=2, persistent_workers=True)
+        self.assertEqual(outcome(with_workers, id, (4,)), outcome(within_epochs, id))
 
-    def test_two_loaders_may_share_one_seeding(self) -> None:
-        def batches(state: State) -> Any:
-            generator = torch.Generator().manual_seed(state.step // BATCHES)
-            sampler = WeightedRandomSampler([1] * 99, BATCHES, generator=generator)
-            weighted = DataLoader(range(99), sampler=sampler, generator=generator)
-            return map(torch.add, weighted, DataLoader(range(BATCHES), shuffle=True, generator=generator))
+    def test_a_loader_that_is_used_across_a_commit_is_refused(self) -> None:
+        def reading(state: State) -> None:
+            for _ in zip(state.steps(), DataLoader(range(STEPS), shuffle=True)):
+                step(state)
 
-        self.expect_exact(within_epochs(batches))
+        def persisting(state: State) -> None:
+            loader = DataLoader(Noisy(range(1)), num_workers=1, persistent_workers=True)
+            loop(state, lambda: sum(loader))
 
+        self.expect_refused("both sides of a commit", reading)
+        self.expect_refused("persistent workers", persisting)
 
-class Shuffling:
-    def __init__(self, order: Callable[[], Any] | None = None) -> None:
-        self.order, self.generator = order, np.random.default_rng(0)
-
-    def __iter__(self) -> Iterator[int]:
-        yield from map(int, self.order() if self.order else self.generator.integers(99, size=BATCHES))
-
-
-class OwnSamplers(Trials):
-    def test_one_that_draws_from_a_global_generator_is_refused(self) -> None:
-        for order in lambda: torch.randperm(3), lambda: np.random.permutation(3), lambda: random.sample(range(9), 3):
-            loader = DataLoader(range(99), sampler=Shuffling(order), generator=torch.Generator())
-            self.expect_refused("sampler has drawn", within_epochs(lambda _, loader=loader: loader))
-
-    def test_so_is_a_data_set_that_draws_its_order(self) -> None:
-        data = type("Shards", (Shuffling, torch.utils.data.IterableDataset), {})(lambda: np.random.permutation(3))
-        self.expect_refused("data set or sampler has drawn", within_epochs(lambda _: DataLoader(data)))
-
-    def test_so_is_one_whose_generator_goes_on_from_epoch_to_epoch(self) -> None:
-        for workers in 0, 1:
-            loader = DataLoader(range(99), sampler=Shuffling(), num_workers=workers)
-            self.expect_refused("`Shuffling.generator`", within_epochs(lambda _, loader=loader: loader))
-
-    def test_also_between_epochs_unless_the_state_holds_it(self) -> None:
+    def test_a_loader_may_have_a_generator_of_the_state(self) -> None:
         def train(state: State) -> None:
             loader = DataLoader(range(BATCHES), shuffle=True, generator=getattr(state, "shuffler", torch.Generator()))
-            state.commit()
-            for _ in range(state.epoch, EPOCHS):
+            for epoch in state.steps(EPOCHS + 1):
+                if hasattr(state, "seeds"):
+                    loader.generator.manual_seed(epoch)
                 for number in loader:
                     step(state, noise() * number)
-                state.epoch += 1
-                state.commit()
 
-        self.expect_refused("`RandomSampler.generator`", train)
+        self.expect_refused("generator cannot be committed", train)
         self.expect_exact(train, lambda state: setattr(state, "shuffler", torch.Generator()))
-
-    def test_one_that_is_seeded_for_each_epoch_is_exact(self) -> None:
-        def loader(state: State) -> Any:
-            sampler.generator = np.random.default_rng(state.epoch)
-            return DataLoader(Noisy(range(99)), sampler=sampler)
-
-        sampler = Shuffling()
-        self.expect_exact(within_epochs(loader))
+        self.expect_exact(train, lambda state: setattr(state, "seeds", True))
 
 
-class SecondTries(Trials):
-    def outcome_after_failure(self, train: Code) -> Any:
-        outcome(train, id)
-        return outcome(train, id, (4,))
-
-    def test_a_hook_that_is_not_registered_again_is_refused(self) -> None:
+class Outside(Trials):
+    def test_an_optimizer_with_moments_is_refused(self) -> None:
         def train(state: State) -> None:
-            while state.step < STEPS:
-                if state.step == 2:
-                    state.model[0].weight.register_hook(lambda gradient: gradient / 2)
+            second = torch.optim.Adam(state.model.parameters())
+            for _ in state.steps(STEPS):
                 step(state)
-                state.commit()
+                second.step()
 
-        self.assertRaisesRegex(RuntimeError, "removes the hooks", self.outcome_after_failure, train)
-        self.assertRaisesRegex(RuntimeError, "removes the hooks", outcome, train, id, (4,), is_replaced=True)
-
-    def test_so_is_a_step_that_would_be_made_twice(self) -> None:
-        def train(state: State) -> None:
-            for number in range(state.batch, STEPS):
-                state.step = state.batch = number
-                step(state)
-                state.batch = number
-                state.commit()
-
-        self.assertRaisesRegex(RuntimeError, "as before the failure", self.outcome_after_failure, train)
-
-    def test_so_is_one_after_the_last(self) -> None:
-        def train(state: State) -> None:
-            while True:
-                step(state)
-                state.commit()
-                if state.step >= STEPS:
-                    break
-            if next(failures):
-                raise Failure
-
-        self.assertEqual(outcome(train, id, (4,), is_replaced=True), outcome(train, id))
-        self.assertRaisesRegex(RuntimeError, "one more round", outcome, train, id, (STEPS,), is_replaced=True)
-
-    def test_a_stream_of_data_is_not(self) -> None:
-        def train(state: State) -> None:
-            state.calls = getattr(state, "calls", 0) + 1
-            while state.step < STEPS:
-                state.optimizer.param_groups[0]["lr"] = 0.01 / next(stream)
-                step(state, torch.randn(next(stream), 4))
-                state.commit()
-                validate()
-            return state.calls
-
-        stream = itertools.count(1)
-        with self.assertWarnsRegex(RuntimeWarning, "another loss"):
-            self.assertEqual(self.outcome_after_failure(train)[0], 2)
+        self.expect_refused("Adam cannot be committed.*`State` lacks it", train)
 
 
 class OnceUnseen(Trials):
     """The programs of journal/bugs/survive_misses_hidden_state.md."""
 
     def test_draw_after_commit(self) -> None:
-        def train(state: State) -> None:
-            while state.step < STEPS:
-                step(state, noise())
-                state.commit()
-                validate()
-
-        self.expect_exact(train)
+        self.expect_exact(lambda state: any(step(state, noise()) or validate() for _ in state.steps(STEPS)))
 
     def test_draw_between_loops(self) -> None:
-        def train(state: State) -> None:
-            while state.step < 2:
-                step(state, noise())
-                state.commit()
-            validate()
-            loop(state)
-
-        self.expect_exact(train)
+        self.expect_exact(lambda state: loop(state, lambda: (state.step == 2 and validate()) or noise()))
 
     def test_draw_when_resumed(self) -> None:
-        def train(state: State) -> None:
-            if state.step > 0:
-                validate()
-            loop(state)
-
-        self.expect_exact(train)
+        self.expect_exact(lambda state: counted(state, validate if state.step else int))
 
     def test_variable_of_train(self) -> None:
         def train(state: State) -> None:
             scale = 1.0
             state.model.register_forward_hook(lambda *arguments: arguments[-1] * scale)
-            while state.step < STEPS:
+            for _ in state.steps(STEPS):
                 step(state)
                 scale /= 2
-                state.commit()
 
-        def from_the_state(state: State) -> None:
-            scale, batches = 0.5**state.step, 0
-            state.model.register_forward_hook(lambda *arguments: arguments[-1] * scale)
-            state.model.register_forward_hook(lambda *_: logging.debug("batch %d of this call", batches))
-            while state.step < STEPS:
-                step(state)
-                scale /= 2
-                batches += 1
-                state.commit()
-
-        self.expect_refused(r"    state.scale = 1.0", train)
-        self.expect_exact(from_the_state)
+        self.expect_exact(train)
 
     def test_others(self) -> None:
         def prefetching(state: State) -> None:
-            inputs = noise()
-            while state.step < STEPS:
-                step(state, inputs)
-                inputs = noise()
-                state.commit()
+            state.inputs = noise()
+            for _ in state.steps(STEPS):
+                step(state, state.inputs)
+                state.inputs = noise()
 
-        def clearing_late(state: State, clears_first: bool = False) -> None:
-            state.optimizer.zero_grad() if clears_first else None
-            while state.step < STEPS:
-                with mock.patch.object(state.optimizer, "zero_grad"):
-                    step(state)
-                state.commit()
-                state.optimizer.zero_grad()
-
-        def renewing(state: State, is_guarded: bool = False) -> None:
-            if state.step == 0 if is_guarded else True:
-                state.optimizer = torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
+        def renewing(state: State) -> None:
+            state.optimizer = torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
             loop(state)
 
-        def not_counting(state: State) -> None:
-            for state.epoch in range(state.epoch, STEPS):  # noqa: B020
-                step(state)
-                state.commit()
-
-        self.expect_refused("on its way to a commit", prefetching)
-        self.expect_refused("the gradients after a commit", clearing_late)
-        self.expect_refused("`state.optimizer` on its way", renewing)
-        self.expect_refused(r"    state.epoch = epoch \+ 1", not_counting)
-        self.expect_exact(functools.partial(clearing_late, clears_first=True))
-        self.expect_exact(functools.partial(renewing, is_guarded=True))
+        self.expect_exact(prefetching)
+        self.expect_exact(renewing)
 
     def test_attribute_in_string(self) -> None:
         def register(state: State) -> None:
@@ -622,32 +441,40 @@ class OnceUnseen(Trials):
         self.expect_exact(loop, register)
 
 
-class Unseen(Trials):
+class PlainChanges(Trials):
     """The programs of journal/bugs/survive_misses_plain_changes.md."""
-
-    def expect_exact_or_refused(self, train: Code) -> None:
-        def prepare(state: State) -> None:
-            state.scale = 1.0
-
-        with contextlib.suppress(RuntimeError):
-            self.assertEqual(outcome(train, prepare), outcome(train, prepare, (4,)))
 
     def test_left_out(self) -> None:
         def train(state: State) -> None:
-            while state.step < STEPS:
+            for _ in state.steps(STEPS):
                 step(state, noise() * state.scale)
-                state.commit()
                 state.scale *= 0.9
 
-        self.expect_exact_or_refused(train)
+        self.expect_exact(train, lambda state: setattr(state, "scale", 1.0))
 
     def test_repeated(self) -> None:
-        def batches(state: State) -> list[float]:
+        def train(state: State) -> None:
             state.scale *= 0.9
-            return [state.scale] * BATCHES
+            for batch in state.batches(range(BATCHES), 1, epochs=EPOCHS):
+                state.scale *= 0.9 if batch.begins_epoch else 1
+                step(state, torch.ones(2, 4) * state.scale)
 
-        self.expect_exact_or_refused(within_epochs(batches))
+        self.expect_exact(train, lambda state: setattr(state, "scale", 1.0))
 
 
+class Unseen(Trials):
+    """The program of journal/bugs/survive_misses_state_outside.md."""
+
+    def test_a_variable_of_train_is_restored_or_refused(self) -> None:
+        def train(state: State) -> None:
+            scale = 1.0
+            for _ in state.steps(STEPS):
+                step(state, noise() * (scale := scale * 0.9))
+
+        with contextlib.suppress(TypeError):
+            self.assertEqual(outcome(train, id), outcome(train, id, (4,)))
+
+
+gc.freeze()  # Each of these hundreds of loops looks through all other objects.
 with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
     unittest.main()

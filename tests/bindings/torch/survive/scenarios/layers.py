@@ -57,14 +57,12 @@ def train(state: State) -> object:
         state.model, find_unused_parameters=has("unused_heads"), broadcast_buffers=not has("shrink")
     )
     with ddp.join(enable=has("join")):
-        while state.step < 8:
+        for _ in state.steps(8):
             model.train()
             step(state, ddp)
-            state.step += 1
-            if has("anneal") and state.step % 4 == 0:
+            if has("anneal") and state.step % 4 == 3:
                 model.eval()(torch.ones(4, 8), 0)
                 model.temperature /= 2
-            state.commit()
     return f"{len(graphs)} graphs"
 
 

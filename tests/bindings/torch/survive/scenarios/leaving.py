@@ -41,7 +41,7 @@ def train(state: sennit.torch.State) -> None:
     if case.startswith("resum"):
         assert (state.step, model[4].bias.item()) == (1000, 42)
     ddp = nn.parallel.DistributedDataParallel(model, find_unused_parameters=case == "kept_loss")
-    while state.step < 40:
+    for _ in state.steps(40):
         leave_if(case == "kept_loss" and state.step == 10, 1)
         if is_first_life and rank == 2 and state.step == 20:
             time.sleep(0.5)
@@ -51,9 +51,7 @@ def train(state: sennit.torch.State) -> None:
             dist.all_reduce(loss.detach().clone())
         loss.backward()
         optimizer.step()
-        state.step += 1
         report["loss"] = loss
-        state.commit()
 
 
 model = Model(nn.Linear(8, 1000), nn.Tanh(), nn.Linear(1000, 1000), nn.Tanh(), nn.Linear(1000, 1))

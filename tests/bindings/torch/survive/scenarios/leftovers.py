@@ -4,13 +4,12 @@ It commits after each batch. The victims are killed in the batch of the second e
 
 import contextlib
 import copy
-import itertools
 import os
 
 import torch
 import trial
 from torch import nn
-from torch.utils.data import DataLoader, DistributedSampler, TensorDataset
+from torch.utils.data import TensorDataset
 from trial import State, has
 
 
@@ -44,27 +43,23 @@ def train(state: State) -> None:
     )
     if has("restoring"):
         state.restore()
-    sampler = DistributedSampler(dataset)
-    loader = DataLoader(dataset, batch_size=4, sampler=sampler)
-    while state.epoch < 3:
-        sampler.set_epoch(state.epoch)
-        for inputs, labels in itertools.islice(loader, state.batch, None):
-            is_due, updates = state.epoch == 1 and has(f"in_{state.batch}"), state.batch % 2 == 1
-            if has("early"):
-                trial.meet_failure(is_due)
-            with ddp.no_sync() if has("no_sync") and not updates else contextlib.nullcontext():
-                loss = (ddp(inputs, state.epoch * 5 + state.batch) - labels).square().mean()
-                trial.strike(is_due and not has("early"))
-                loss.backward()
-            state.batch += 1
-            state.step += updates or has("counted")
-            if updates:
-                if not (has("skip") and state.step == 3):  # As after an overflow.
-                    optimizer.step()
-                model.zero_grad(set_to_none=True) if has("none") else model.zero_grad()
-            state.commit()
-        end_epoch(state)
-        state.epoch, state.batch = state.epoch + 1, 0
+    for (inputs, labels), epoch, _, ends_epoch in state.batches(dataset, 4, epochs=3, drop_last=True):
+        is_due, updates = epoch == 1 and has(f"in_{state.batch}"), state.batch % 2 == 1
+        if has("early"):
+            trial.meet_failure(is_due)
+        with ddp.no_sync() if has("no_sync") and not updates else contextlib.nullcontext():
+            loss = (ddp(inputs, epoch * 5 + state.batch) - labels).square().mean()
+            trial.strike(is_due and not has("early"))
+            loss.backward()
+        state.batch += 1
+        state.updates += updates or has("counted")
+        if updates:
+            if not (has("skip") and state.updates == 3):  # As after an overflow.
+                optimizer.step()
+            model.zero_grad(set_to_none=True) if has("none") else model.zero_grad()
+        if ends_epoch:
+            end_epoch(state)
+            state.batch = 0
 
 
 samples = torch.randn((16 if has("no_leftover") else 20) * int(os.environ["WORLD_SIZE"]), 8)
@@ -74,4 +69,4 @@ if not has("new_group"):
     optimizer.add_param_group({"params": model.first.parameters()})
 copies = {"best": copy.deepcopy(model.heads), "averaged": torch.optim.swa_utils.AveragedModel(model.heads)}
 options = {"wait_for_replacements": 0 if has("shrink") else None}
-trial.run(train, options, model=model, optimizer=optimizer, epoch=0, batch=0, **copies)
+trial.run(train, options, model=model, optimizer=optimizer, batch=0, updates=0, **copies)

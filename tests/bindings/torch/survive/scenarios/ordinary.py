@@ -1,12 +1,10 @@
-"""An ordinary loop over epochs, with plain loaders, dropout, a seed in `train`, and a validation after the commit."""
-
-import itertools
+"""An ordinary loop over epochs, with plain loaders, dropout, a seed in `train`, and a validation on one rank."""
 
 import torch
 import torch.distributed as dist
 import trial
 from torch import nn
-from torch.utils.data import DataLoader, DistributedSampler
+from torch.utils.data import DataLoader
 
 model = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Dropout(), nn.Linear(8, 1))
 optimizer = torch.optim.Adam(model.parameters())
@@ -30,24 +28,18 @@ def train(state: trial.State) -> None:
             optimizer.zero_grad()
 
     torch.manual_seed(dist.get_rank())
-    offset, ddp, sampler = torch.randn(8), nn.parallel.DistributedDataParallel(model), DistributedSampler(samples)
-    loader = DataLoader(samples, 4, sampler=sampler, num_workers=int(trial.has("workers")))
+    offset, ddp = torch.randn(8), nn.parallel.DistributedDataParallel(model)
     step = torch.compile(learn, backend="eager") if trial.has("compiled") else learn
     optimizer.zero_grad()
-    for epoch in range(state.epoch, 3):
-        trial.meet_failure(trial.has("between") and epoch == 1)
-        sampler.set_epoch(epoch)
-        for inputs in itertools.islice(loader, state.batch, None):
-            trial.meet_failure(state.step == 5)
-            step(inputs)
-            state.step, state.batch = state.step + 1, state.batch + 1
-            state.commit()
-        schedule.step()
-        state.epoch, state.batch = epoch + 1, 0
-        optimizer.zero_grad()
-        state.commit()
-        if dist.get_rank() == 0:
-            validate()
+    for batch in state.batches(samples, 4, epochs=3, num_workers=int(trial.has("workers"))):
+        trial.meet_failure(trial.has("between") and batch.epoch == 1 and batch.begins_epoch)
+        trial.meet_failure(state.step == 5)
+        step(batch.data)
+        if batch.ends_epoch:
+            schedule.step()
+            optimizer.zero_grad()
+            if dist.get_rank() == 0:
+                validate()
 
 
-trial.run(train, model=model, optimizer=optimizer, schedule=schedule, epoch=0, batch=0)
+trial.run(train, model=model, optimizer=optimizer, schedule=schedule)

@@ -6,7 +6,6 @@ Each process writes its id to FOLDER/pid.RANK as it starts, and to FOLDER/ready.
 
 import contextlib
 import hashlib
-import itertools
 import os
 import random
 import sys
@@ -18,7 +17,7 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.utils.data import DataLoader, DistributedSampler, TensorDataset
+from torch.utils.data import TensorDataset
 
 import sennit.torch
 
@@ -61,35 +60,33 @@ def is_finished(state: sennit.torch.State) -> bool:
 
 def train(state: sennit.torch.State) -> str:
     global returned_commits
-    assert state.commits >= returned_commits - (not waits), "a commit was lost"
+    first_step = state.step
+    assert first_step >= returned_commits - (not waits), "a commit was lost"
     if is_sharded:
         state.restore(**(made := make_trained()))
     model, optimizer, schedule = (made if is_sharded else trained).values()
     wrapped = model if is_sharded else nn.parallel.DistributedDataParallel(model)
-    sampler = DistributedSampler(dataset)
-    loader = DataLoader(dataset, batch_size=4, sampler=sampler, generator=torch.Generator())
-    while state.batch or not is_finished(state):
-        sampler.set_epoch(state.epoch)
-        for (inputs,) in itertools.islice(loader, state.batch, None):
-            updates = state.batch % 3 == 2
-            with contextlib.nullcontext() if updates or is_sharded else wrapped.no_sync():
-                loss = (wrapped(inputs + random.gauss(0, 0.1) * np.random.rand()) - inputs[:, :2]).square().mean()
-                loss.backward()
-            if updates:
-                optimizer.step()
-                optimizer.zero_grad()
-                state.step += 1
-            state.losses, state.batch, state.commits = state.losses + loss.item(), state.batch + 1, state.commits + 1
-            state.commit(wait=waits)
+    for (inputs,), _, begins_epoch, ends_epoch in state.batches(dataset, 4, wait=waits):
+        if state.step > first_step:
             if returned_commits == 0:
                 (folder / f"ready.{rank}").write_text(str(os.getpid()))
-            returned_commits = state.commits
-        with torch.no_grad():
-            state.losses += model.eval()(torch.ones(1, 8)).sum().item()  # By this rank's own running means.
-        model.train()
-        schedule.step()
-        state.epoch, state.batch = state.epoch + 1, 0
-        state.commit()
+            returned_commits = state.step
+        if begins_epoch and is_finished(state):
+            break
+        updates = state.batch % 3 == 2
+        with contextlib.nullcontext() if updates or is_sharded else wrapped.no_sync():
+            loss = (wrapped(inputs + random.gauss(0, 0.1) * np.random.rand()) - inputs[:, :2]).square().mean()
+            loss.backward()
+        if updates:
+            optimizer.step()
+            optimizer.zero_grad()
+        state.losses, state.batch = state.losses + loss.item(), state.batch + 1
+        if ends_epoch:
+            with torch.no_grad():
+                state.losses += model.eval()(torch.ones(1, 8)).sum().item()  # By this rank's own running means.
+            model.train()
+            schedule.step()
+            state.batch = 0
     tensors = (getattr(each, "_local_tensor", each) for each in model.state_dict().values())
     return hashlib.sha256(b"".join(each.numpy().tobytes() for each in tensors)).hexdigest()[:16]
 
@@ -98,7 +95,7 @@ warnings.simplefilter("ignore")
 (folder / f"pid.{rank}").write_text(str(os.getpid()))
 dataset = TensorDataset(torch.randn(26 * int(os.environ["WORLD_SIZE"]), 8, generator=torch.Generator().manual_seed(0)))
 trained = {} if is_sharded else make_trained()
-state = sennit.torch.State(epoch=0, batch=0, losses=0.0, commits=0, **trained)
+state = sennit.torch.State(epoch=0, batch=0, losses=0.0, **trained)
 digest = sennit.torch.survive(train, state)
 assert np.isfinite(state.losses)
 os.write(1, f"rank {rank} ends epoch {state.epoch} at step {state.step} with {digest} and {state.losses!r}\n".encode())

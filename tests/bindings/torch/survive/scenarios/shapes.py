@@ -1,7 +1,6 @@
 """Loops of many shapes over six steps. The case's first word names one, and the victims are killed in step 4."""
 
 import dataclasses
-import itertools
 import random
 import sys
 import time
@@ -39,31 +38,20 @@ def finish(state: State, loss: torch.Tensor) -> None:
     trial.meet_failure(state.step == 4)
     loss.backward()
     optimizer.step()
-    state.step += 1
-
-
-def steps(state: State, end: int = 6) -> Iterator[int]:
-    while state.step < end:
-        yield state.step
-        state.commit()
 
 
 def batches(state: State) -> Iterator[int]:
     """Each epoch ends within the generator."""
-
-    def all_of_them() -> Iterator[int]:
-        while True:
-            yield from range(state.step % 2, 2)
-            if has("freeze") and state.step == 4:
-                model[0].eval()
-            if not has("steady"):
-                schedule.step()
-
-    return itertools.islice(all_of_them(), 6 - state.step)
+    for step in state.steps(6):
+        if has("freeze") and step == 4:
+            model[0].eval()
+        if step in (2, 4) and not has("steady"):
+            schedule.step()
+        yield step % 2
 
 
 def decay(state: State, ddp: nn.Module) -> None:
-    for step in steps(state):
+    for step in state.steps(6):
         if not has("late"):
             schedule.step()
         finish(state, forward(ddp, step))
@@ -72,7 +60,7 @@ def decay(state: State, ddp: nn.Module) -> None:
 
 
 def counting(state: State, ddp: nn.Module) -> None:
-    for step in steps(state):
+    for step in state.steps(6):
         (state.progress if has("beside_time") else vars(state))["began"] = time.time()
         if has("function") and step == 1:
             state.progress["report"] = lambda: None
@@ -84,50 +72,43 @@ def counting(state: State, ddp: nn.Module) -> None:
 
 
 def exhausted_loader(state: State, ddp: nn.Module) -> None:
-    loader = iter(range(state.step % 2, 2))
-    while state.step < 6:
-        try:
-            batch = next(loader)
-        except StopIteration:
+    for _ in state.steps(6):
+        if not state.unread:
             schedule.step()
-            batch = next(loader := iter(range(2)))
-        state.commit()
+            state.unread = [1, 0]
+        batch = state.unread.pop()
         finish(state, forward(ddp, batch))
 
 
 def generator(state: State, ddp: nn.Module) -> None:
     for batch in batches(state):
-        state.commit()
         finish(state, forward(ddp, batch))
 
 
 def later_epochs(state: State, ddp: nn.Module) -> None:
-    for epoch in range(first := state.step // 2, 3):
-        if epoch > first:
+    for batch in state.batches(range(4), 1, epochs=3):
+        if batch.epoch and batch.begins_epoch:
             schedule.step()
-        for batch in range(state.step % 2, 2):
-            state.commit()
-            finish(state, forward(ddp, batch))
+        finish(state, forward(ddp, batch.data.item()))
 
 
 def float_position(state: State, ddp: nn.Module) -> None:
-    for batch in range(round(state.progress["epoch"] * 2), 6):
+    for batch in state.steps(6):
         state.progress.update(epoch=batch / 2, began=time.time())
-        state.commit()
         if has("count"):
             schedule.step()
         finish(state, forward(ddp, batch))
 
 
 def shared_object(state: State, ddp: nn.Module) -> None:
-    for step in steps(state):
+    for step in state.steps(6):
         finish(state, forward(ddp, step))
         optimizer.param_groups[0]["lr"] = (state.dice.random() + state.noise.dice.random()) / 20
 
 
 def shared_key(state: State, ddp: nn.Module) -> object:
     source = Source("books")
-    for step in steps(state):
+    for step in state.steps(6):
         finish(state, forward(ddp, step))
         for table in state.tables:
             table[source] = table.get(source, 0) + 1
@@ -135,7 +116,7 @@ def shared_key(state: State, ddp: nn.Module) -> object:
 
 
 def cycle(state: State, ddp: nn.Module) -> None:
-    for step in steps(state):
+    for step in state.steps(6):
         holder = optimizer.param_groups[0] if has("optimizer") else state.parts if has("beside") else state.progress
         if step == 1:
             holder["tree"] = tree = {"children": []}
@@ -145,37 +126,41 @@ def cycle(state: State, ddp: nn.Module) -> None:
 
 
 def second_loop(state: State, ddp: nn.Module) -> None:
-    for step in steps(state, 4):
+    """It goes on with the rounds that the first has left."""
+    rounds = state.steps(6)
+    for _, step in zip(range(state.step, 4), rounds):
         finish(state, forward(ddp, step))
-    for step in steps(state):
+    for step in rounds:
         schedule.step()
         trial.meet_failure(has("early") and step == 4)
         finish(state, forward(ddp, step))
 
 
-def two_phases(state: State, ddp: nn.Module) -> None:
-    state.began = time.time()
-    for step in steps(state, 4):
+def two_phases(state: State) -> None:
+    """Each has a wrapper of its own, which its first round makes."""
+    state.began, ddp = time.time(), None
+    for step in state.steps(6):
+        trial.strike(has("early") and step == 4)
+        ddp = ddp or DistributedDataParallel(model)
+        if state.phase == 2:
+            schedule.step()
         finish(state, forward(ddp, step))
-    if state.phase == 1:
-        state.phase = 2
-        optimizer.param_groups[0]["lr"] /= 2
-        model[1].requires_grad_(not has("freeze"))
-        trial.note_switch()
-        state.commit()
-        trial.strike(has("early"))
+        if step == 3:
+            state.phase, ddp = 2, None
+            optimizer.param_groups[0]["lr"] /= 2
+            model[1].requires_grad_(not has("freeze"))
+            trial.note_switch()
 
 
 def late_position(state: State, ddp: nn.Module) -> None:
-    for batch in range(state.batch, 6):
-        loss = forward(ddp, batch)
-        state.batch = batch + 1
+    for _ in state.steps(6):
+        loss = forward(ddp, state.batch)
+        state.batch += 1
         finish(state, loss)
-        state.commit()
 
 
 def leftover_batch(state: State, ddp: nn.Module) -> object:
-    for epoch in range(state.step // 2, 3):
+    for epoch in state.steps(3):
         trial.meet_failure(has("at_the_top") and epoch == 1)
         optimizer.zero_grad()
         for batch in range(5):
@@ -183,15 +168,13 @@ def leftover_batch(state: State, ddp: nn.Module) -> object:
             if batch % 2:
                 optimizer.step()
                 optimizer.zero_grad()
-                state.step += 1
         schedule.step()
-        trial.meet_failure(state.step == 4)
-        state.commit()
+        trial.meet_failure(epoch == 1)
     return schedule.last_epoch
 
 
 def new_schedule(state: State, ddp: nn.Module) -> None:
-    for step in steps(state):
+    for step in state.steps(6):
         if step == 4:
             state.decay = torch.optim.lr_scheduler.ConstantLR(optimizer, 0.5)
         finish(state, forward(ddp, step))
@@ -199,7 +182,6 @@ def new_schedule(state: State, ddp: nn.Module) -> None:
 
 def local_steps(state: State, _: nn.Module) -> None:
     for batch in batches(state):
-        state.commit()
         if state.step == 4 and trial.kills() == 0:
             trial.meet_failure(True)
         elif state.step == 4 and trial.victims[trial.kills() :] == [dist.get_rank()]:
@@ -208,13 +190,10 @@ def local_steps(state: State, _: nn.Module) -> None:
         optimizer.zero_grad()
         (model(torch.full((8,), batch + 0.5)) - 1).square().sum().backward()
         optimizer.step()
-        state.step += 1
 
 
 def continuing(state: State, ddp: nn.Module) -> None:
-    while state.step < 6:
-        if has("amid") or state.batch % 2 == 0:
-            state.commit()
+    for _ in state.steps(12, every=1 if has("amid") else 2):
         loss = forward(ddp, state.batch)
         trial.meet_failure(state.batch == 9)
         loss.backward()
@@ -222,18 +201,17 @@ def continuing(state: State, ddp: nn.Module) -> None:
         if state.batch % 2:
             continue
         optimizer.step()
-        state.step += 1
         optimizer.zero_grad()
 
 
 def uneven_buffer(state: State, ddp: nn.Module) -> None:
-    for step in steps(state):
+    for step in state.steps(6):
         finish(state, forward(ddp, step))
         model.memory = torch.zeros(1)
 
 
 def own_buffers(state: State, ddp: nn.Module) -> None:
-    for step in steps(state):
+    for step in state.steps(6):
         trial.meet_failure(step == 4)
         dist.all_reduce(mean := model[0].running_mean.sum())
         optimizer.param_groups[0]["lr"] = mean.sigmoid().item() / 10
@@ -245,25 +223,28 @@ def drawing_first(state: State, ddp: nn.Module) -> None:
     torch.manual_seed(dist.get_rank())
     ddp(torch.randn(4, 8)).sum().backward()
     state.restore()
-    for _ in steps(state):
+    for _ in state.steps(6):
         finish(state, forward(ddp, int(torch.randint(1000, ()))))
 
 
 def never_committing(state: State, ddp: nn.Module) -> None:
     while state.step < 6:
         finish(state, forward(ddp, state.step))
+        state.step += 1
+        if has("commit"):
+            state.commit()
 
 
 def restoring_late(state: State, _: nn.Module) -> None:
-    state.commit()
-    state.restore()
+    for _ in state.steps(1):
+        state.restore()
 
 
 def train(state: State) -> object:
     if has("debugged"):
         sys.settrace(lambda *_: None)
-    if has("leftover_batch") and state.step == 0:
-        state.commit()
+    if has("two_phases"):
+        return two_phases(state)
     trial.meet_failure(has("lost_at_the_start") and state.step == 4)
     ddp = DistributedDataParallel(model)
     if has("trial_forward"):
@@ -271,17 +252,19 @@ def train(state: State) -> object:
     if has("warm_up"):
         ddp(torch.zeros(4, 8)).sum().backward()
         optimizer.zero_grad()
-    result = globals()[trial.words[0]](state, ddp)
-    if has("two_phases"):
-        del ddp
-        decay(state, DistributedDataParallel(model))
-    return result
+    return globals()[trial.words[0]](state, ddp)
 
 
 if has("uneven_buffer"):
     model.register_buffer("memory", torch.zeros(1))
     model.register_forward_hook(lambda *_: setattr(model, "memory", torch.ones(dist.get_rank() + 2)))
 objects = {"dice": (dice := random.Random(0)), "noise": Noise(dice)} if has("shared_object") else {}
-notes = {"batch": 0, "phase": 1, "tables": [{}, {}], "progress": {"batch": 0, "noise": 1.0, "epoch": 0.0}}
+notes = {
+    "unread": [1, 0],
+    "batch": 0,
+    "phase": 1,
+    "tables": [{}, {}],
+    "progress": {"batch": 0, "noise": 1.0, "epoch": 0.0},
+}
 trained = {"parts": {"model": model}, "model": model, "optimizer": optimizer, "schedule": schedule}
 trial.run(train, {"allow_pickle": bool(objects)}, **trained, **notes, **objects)

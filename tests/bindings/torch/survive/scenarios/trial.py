@@ -8,7 +8,7 @@ import os
 import signal
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -23,12 +23,18 @@ torch.manual_seed(0)
 
 
 class State(sennit.torch.State):
-    returned_commits = 0  # In this process, and so not taken back.
+    committed_step = 0  # In this process, and so not taken back.
 
-    def commit(self) -> None:
-        self.commits += 1
-        super().commit()
-        State.returned_commits = self.commits
+    def steps(self, *arguments: Any, every: int = 1) -> Iterator[Any]:
+        return self.noting(super().steps(*arguments, every=every), every)
+
+    def batches(self, *arguments: Any, **options: Any) -> Iterator[Any]:
+        return self.noting(super().batches(*arguments, **options), 1)
+
+    def noting(self, rounds: Iterator[Any], every: int) -> Iterator[Any]:
+        for each in rounds:
+            State.committed_step = self.step // every * every
+            yield each
 
 
 def has(word: str) -> bool:
@@ -73,10 +79,10 @@ def run(train: Callable[[State], object], options: dict[str, Any] | None = None,
     """Every rank prints a digest of its models, with what `train` has returned."""
 
     def checked(state: State) -> object:
-        assert state.commits >= State.returned_commits, "a commit was lost"
+        assert state.step >= State.committed_step, "a commit was lost"
         return train(state)
 
-    result = sennit.torch.survive(checked, state := State(commits=0, **attributes), **(options or {}))
+    result = sennit.torch.survive(checked, state := State(**attributes), **(options or {}))
     digest = hashlib.sha256()
     for model in (each for each in vars(state).values() if isinstance(each, torch.nn.Module)):
         for tensor in (*model.parameters(), *model.buffers()):

@@ -14,13 +14,14 @@ import sennit.torch
 def train(state: sennit.torch.State) -> None:
     if sys.argv[1] == "sends" and dist.get_rank() == 1:
         dist.isend(torch.ones(1), 0)
-    state.commit()
-    if sys.argv[1] == "hurries":
-        state.commit(wait=dist.get_rank() != 1)
-    elif dist.get_rank() == 1:
-        dist.barrier() if sys.argv[1] == "more" else state.commit()
-    if sys.argv[1] == "collective":
-        dist.all_reduce(torch.ones(1))
+    case, is_odd = sys.argv[1], dist.get_rank() == 1
+    count = 1 if case == "returned" and not is_odd else 2
+    every = 2 if case == "collective" and not is_odd else 1
+    for step in state.steps(count, every=every, wait=not (case == "hurries" and is_odd)):
+        if case == "collective" and step == 1:
+            dist.all_reduce(torch.ones(1))
+    if case == "more" and is_odd:
+        dist.barrier()
 
 
 sennit.torch.survive(train, sennit.torch.State())
