@@ -15,3 +15,7 @@ Every new batch of loops has found a new kind, and the check has grown by 1,550 
 An interface in which the library owns the loop, and commits between the calls of a step function, has no code that is left out or repeated. That has not been tried.
 
 **Test.** The scenario `survive_misses_plain_changes`, whose two cases are expected to fail.
+
+## The fix
+
+[The state's own loop](../owned-loop.md) ends this, and the scenario now demands exact weights.
