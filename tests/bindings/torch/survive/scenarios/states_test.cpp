@@ -1,0 +1,148 @@
+// What the state of `sennit.torch.survive` holds comes back exactly: in a survivor, a replacement and a later job.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "scenario/scenario.hpp"
+
+namespace sennit::test {
+namespace {
+
+/// Rank 1 is killed in each of these ways of a class of whole_states.py. The first is the control.
+Scenario exact(const char* name, const char* loop, const std::vector<std::string>& ways,
+               const std::vector<std::string>& versions = {kDebian, kLatestTorch}) {
+  return {.name = name,
+          .versions = versions,
+          .seconds = 8 * static_cast<int>(ways.size()),
+          .cores = 2,
+          .script = fmt::format(R"sh(
+            source $here/compare.sh
+            trial() {{ compare whole_states "{}+$1 1"; }}
+            control trial {}
+            each trial {})sh",
+                                loop, ways.front(), fmt::join(ways.begin() + 1, ways.end(), " "))};
+}
+
+const Scenarios kTable{
+    exact("survive_breaks_torch_func", "Transformed", {"plain", "no_grad", "state"}, {kLatestTorch}),
+    exact("survive_drops_accumulator_hooks", "Clipped", {"tensor", "node"}, {kLatestTorch}),
+    exact("survive_forgets_bucket_layout", "Quantized", {"fixed_scale", "own_scale"}),
+    exact("survive_forgets_spawned_generators", "Noisy", {"drawing", "spawning"}, {kLatestTorch}),
+    exact("survive_repeats_model_changes_before_loop", "Prepared", {"filled", "forward", "row"}),
+    exact("survive_replacement_keeps_removed_hook", "Thawed", {"asking", "removed"}),
+    exact("survive_splits_array_from_its_view", "Replayed", {"tensor", "array"}),
+    exact("survive_unties_weight_views", "Tied", {"each_time", "kept"}),
+    exact("frozen_parameters_may_have_any_dtype", "Masked", {"float32", "bool", "float8_e4m3fn"}, {kLatestTorch}),
+
+    {.name = "survive_hangs_with_tensor_rate", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
+      source $here/compare.sh
+      control compare tensor_rate float+{steps,epochs}" 1"
+      compare tensor_rate tensor+{steps,epochs}" 1"
+    )sh"},
+    {.name = "survive_leaves_scaler_amid_step", .versions = {kLatestTorch}, .seconds = 20, .cores = 2, .script = R"sh(
+      source $here/compare.sh
+      ranks=3
+      control compare mixed_precision "after 1"
+      compare mixed_precision "within 1"
+    )sh"},
+    {.name = "survive_mixes_up_unordered_parameters", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
+      export OMP_NUM_THREADS=1
+      layers() {
+        logged job 100 -n 3 -- bash -c 'PYTHONHASHSEED=$((RANK + 1)) exec "$@"' - $python $here/unordered_parameters.py $1
+        has 3 '^layers'
+        grep '^layers' $log | sort -u >$1
+      }
+      control each layers plain sorted
+      control diff plain sorted
+      layers unsorted
+      must diff plain unsorted
+    )sh"},
+    {.name = "survive_triples_commit_at_each_failure", .seconds = 30, .cores = 2, .script = R"sh(
+      trial() {
+        OMP_NUM_THREADS=1 must logged job 200 -n 2 --restart 9 -- $python $here/repeated_failures.py $1
+        has 5 'restarting it'
+        holds "$(awk '/^peak/ { first = first ? first : $3; last = $3 } END { print last - first }' $log)" '<' 100
+        has 6 '^peak'
+      }
+      control trial state
+      trial restore
+    )sh"},
+    {.name = "shrinking_drops_committed_state", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
+      trial() {
+        logged job 60 -n 3 --keep-going -- $python $here/shrinking.py $1
+        has 1 'history 0 1 2 3 4 5 6 7 8 9 and 26 steps in all'
+      }
+      control trial 2
+      trial 0
+    )sh"},
+    {.name = "old_torch_commit_fills_wrong_tensor", .script = R"sh(
+      train() { must logged job 80 -n 1 -- $python $here/later_jobs.py normalized "$@"; }
+      resume() { train $1 20; has 1 'begins at step 5 with mean 0.5 and scale 3.0'; has 1 '^weights'; }
+      control train new 5
+      control resume new
+      control cp -r $project/tests/job/checkpoint/samples/format-1-torch-function old
+      resume old
+    )sh"},
+    {.name = "survive_scales_rate_in_each_job", .versions = {kDebian, kLatestTorch}, .seconds = 20, .cores = 2, .script = R"sh(
+      train() {
+        OMP_NUM_THREADS=1 must logged job 100 -n 2 --restart 1 -- $python $here/later_jobs.py scaled_rate "$@"
+        grep '^weights .* rate 0.002$' $log >$1.weights || fail "$1 has another rate"
+      }
+      control each train "whole 15" "killed 15 5"
+      control diff whole.weights killed.weights
+      each train "resumed "{5,10,15}
+      must diff whole.weights resumed.weights
+    )sh"},
+    // The first job is killed after the commit that follows its second epoch.
+    {.name = "survive_keeps_draws_of_skipped_batches", .versions = {kDebian, kLatestTorch}, .seconds = 20, .cores = 2, .script = R"sh(
+      train() { OMP_NUM_THREADS=1 logged job 100 -n 2 -- $python $here/later_jobs.py limited_epochs "$@"; }
+      trial() {
+        must train calm$1 $1
+        calm=$(grep '^weights' $log)
+        ! train killed$1 $1 $((2 * $1)) || fail "nobody was killed"
+        must train killed$1 $1
+        has 2 "^begins at step $((2 * $1))"
+        is "$(grep '^weights' $log)" "$calm"
+      }
+      control trial 5
+      trial 4
+    )sh"},
+    // Four ranks are on two machines, and a third has two spares.
+    {.name = "survive_spare_changes_bits", .seconds = 30, .cores = 2,
+     .open = "A spare on another machine changes the order of the additions in a sum", .script = R"sh(
+      export OMP_NUM_THREADS=1
+      lab 3
+      # weights NAME PORT HOSTS OPTIONS [VICTIM]
+      weights() {
+        mkdir $1
+        for ((host = 0; host < $3; host++)); do
+          netlab on $host timeout 150 $sennit run --name $1 -n $((2 * $3)) --nodes $3 --node-rank $host --root h0:$2 $4 \
+            $( ((host == 0 && $3 == 3)) && echo --begin) -- $python $here/spared.py plain $tmp/$1 ${5:-} &
+        done >$log 2>&1
+        wait
+        has 4 '^weights'
+        is "$(ls $1 | wc -l)" $(($# - 4))
+        grep '^weights' $log | sort >$1.weights
+      }
+      control weights calm 7000 3 "--start-with 4"
+      control weights restarted 7001 2 "--restart 1" 3
+      control diff calm.weights restarted.weights
+      weights spare 7002 3 "--start-with 4 --keep-going" 3
+      must diff calm.weights spare.weights
+    )sh"},
+    // Fields 2 and 4 of a line are the ids of a rank and of its worker.
+    {.name = "survive_notice_kills_loaders_workers", .cases = {"USR1", "TERM"}, .versions = {kDebian, kLatestTorch}, .seconds = 15,
+     .open = "Notice that reaches a loader's worker ends it, and so its rank", .script = R"sh(
+      trial() {
+        OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/noticed_workers.py folder$2 >$log 2>&1 &
+        must await 100 2 '^rank .* worker'
+        kill -$1 $! $(grep '^rank .* worker' $log | cut -d ' ' -f $2)
+        must wait $!
+      }
+      control trial $1 2
+      : >$log
+      trial $1 2,4
+    )sh"},
+};
+
+}  // namespace
+}  // namespace sennit::test
