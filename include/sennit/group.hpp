@@ -57,6 +57,9 @@ class SENNIT_API Group {
   /// and the same `label`, which none of them has given to this group before. Ranks that differ are in different
   /// groups, and wait for each other.
   Group subgroup(std::span<const int> members, std::uint64_t label);
+  /// The same, but its reductions give the bits that they would if the members were on `machines`, wherever they really
+  /// are. That has a number for each member, and equal numbers stand for one machine.
+  Group subgroup(std::span<const int> members, std::uint64_t label, std::span<const int> machines);
 
   void barrier() { run({}); }
   Request async_barrier() { return start({}); }

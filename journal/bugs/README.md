@@ -16,6 +16,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [lost_inject_blamed_on_successor](lost_inject_blamed_on_successor.md) | fixed | An inject that a restart lost was counted in the successor's later event |
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | open | A later job restores a dead team's version |
+| [old_torch_commit_fills_wrong_tensor](old_torch_commit_fills_wrong_tensor.md) | fixed | An older commit was restored into the wrong tensor |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
 | [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
 | [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
@@ -26,9 +27,26 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [restart_hides_failure_after_finish](restart_hides_failure_after_finish.md) | fixed | `sennit run` exited with 0 although a rank had failed after `finish` |
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
 | [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
+| [shrinking_drops_committed_state](shrinking_drops_committed_state.md) | fixed | Shrinking dropped what rank 0 had committed |
 | [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | open | A job with spares deleted the version on their disks |
 | [stalled_disk_blocks_restore_from_memory](stalled_disk_blocks_restore_from_memory.md) | fixed | A stalled disk held up a restore from memory |
+| [survive_breaks_torch_func](survive_breaks_torch_func.md) | fixed | `torch.func.grad` crashed |
+| [survive_drops_accumulator_hooks](survive_drops_accumulator_hooks.md) | fixed | Survivors lost hooks on autograd's nodes |
+| [survive_forgets_bucket_layout](survive_forgets_bucket_layout.md) | fixed | A communication hook got other buckets after a failure |
+| [survive_forgets_spawned_generators](survive_forgets_spawned_generators.md) | fixed | A generator spawned other children |
+| [survive_hangs_with_tensor_rate](survive_hangs_with_tensor_rate.md) | fixed | A tensor as the rate hung the loop |
+| [survive_keeps_draws_of_skipped_batches](survive_keeps_draws_of_skipped_batches.md) | fixed | Skipped batches moved the generators |
+| [survive_leaves_scaler_amid_step](survive_leaves_scaler_amid_step.md) | fixed | A scaler killed the survivors |
+| [survive_mixes_up_unordered_parameters](survive_mixes_up_unordered_parameters.md) | fixed | Parameters were swapped between layers |
+| [survive_repeats_model_changes_before_loop](survive_repeats_model_changes_before_loop.md) | fixed | Changes before the loop were repeated |
+| [survive_replacement_keeps_removed_hook](survive_replacement_keeps_removed_hook.md) | fixed | A replacement kept a removed hook |
+| [survive_scales_rate_in_each_job](survive_scales_rate_in_each_job.md) | fixed | Each later job scaled the rate again |
+| [survive_spare_changes_bits](survive_spare_changes_bits.md) | fixed | A spare on another machine changed the weights |
+| [survive_splits_array_from_its_view](survive_splits_array_from_its_view.md) | fixed | A failure split an array from its view |
+| [survive_triples_commit_at_each_failure](survive_triples_commit_at_each_failure.md) | fixed | Each failure tripled the commit |
+| [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
+| [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
 | [unreadable_disk_gives_older_version](unreadable_disk_gives_older_version.md) | fixed | A stale disk stood in for an unreadable one |
 | [unreadable_part_is_deleted_as_lost](unreadable_part_is_deleted_as_lost.md) | fixed | A part that could not be opened was called lost, and deleted |
 | [verify_calls_live_folder_lost](verify_calls_live_folder_lost.md) | fixed | `verify` called a running job's checkpoint lost |
@@ -153,7 +171,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 |---|---|
 | [survive_misses_hidden_state](survive_misses_hidden_state.md) | fixed |
 | [python_close_drops_landing_message](python_close_drops_landing_message.md) | fixed |
-| [survive_misses_plain_changes](survive_misses_plain_changes.md) | **open** |
+| [survive_misses_plain_changes](survive_misses_plain_changes.md) | fixed |
+| [survive_misses_state_outside](survive_misses_state_outside.md) | **open** |
 | [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | fixed |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |

@@ -1,9 +1,9 @@
 # Changes before the loop were repeated
 
-Found by an independent test of c69290e7, made by a model.
+Found by an independent test of c69290e7, made by a model. A trial `forward` with a spectral norm, or one zeroed row, changed the weights after a kill.
 
 **Cause.** Only samples of the weights decided on a reload.
 
 **Fix.** The loop always reloads.
 
-**Test.** Its check, ported to `state.steps`, passed once. The project has no test of its own for it yet.
+**Test.** The scenario of this name, with the finder's fault and control.

@@ -1,9 +1,9 @@
 # A replacement kept a removed hook
 
-Found by an independent test of c69290e7, made by a model.
+Found by an independent test of c69290e7, made by a model. A hook of the warm-up zeroed a replacement's gradients for the rest of the job.
 
 **Cause.** Commits did not list the hooks.
 
 **Fix.** They do, and the loop removes them again.
 
-**Test.** Its check, ported to `state.steps`, passed once. The project has no test of its own for it yet.
+**Test.** The scenario of this name, with the finder's fault and control.

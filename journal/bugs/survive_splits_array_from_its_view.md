@@ -1,9 +1,9 @@
 # A failure split an array from its view
 
-Found by an independent test of c69290e7, made by a model.
+Found by an independent test of c69290e7, made by a model. After a kill, the job trained on a stale copy of its replay memory.
 
 **Cause.** Only tensors were searched for shared memory.
 
 **Fix.** Commits hold such links, or refuse them.
 
-**Test.** Its check, ported to `state.steps`, passed once. The project has no test of its own for it yet.
+**Test.** The scenario of this name, with the finder's fault and control.

@@ -1,9 +1,9 @@
 # Each failure tripled the commit
 
-Found by an independent test of c69290e7, made by a model.
+Found by an independent test of c69290e7, made by a model. With a model of 1 MiB, five failures made a survivor grow by 627 MiB.
 
 **Cause.** Every inventory held every wrapper.
 
 **Fix.** Only the one with its parameters does.
 
-**Test.** Its check, ported to `state.steps`, passed once. The project has no test of its own for it yet.
+**Test.** The scenario of this name, with the finder's fault and control.

@@ -1,9 +1,9 @@
 # A tied view stopped learning
 
-Found by an independent test of c69290e7, made by a model.
+Found by an independent test of c69290e7, made by a model. After a kill, no gradient flowed through an autoencoder's transposed weight.
 
 **Cause.** It came back without its graph.
 
 **Fix.** It is kept in place, and a model's later one is refused.
 
-**Test.** Its check, ported to `state.steps`, passed once. The project has no test of its own for it yet.
+**Test.** The scenario of this name, with the finder's fault and control.

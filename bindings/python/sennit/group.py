@@ -124,7 +124,7 @@ class Group:
     def subgroup(self, members: Sequence[int], label: int) -> Group:
         """A new group of these members, in this order. Only they call it, all with a `label` that is new to this
         group."""
-        return Group(self._core.subgroup(members, label))
+        return Group(self._core.subgroup(members, label, ()))
 
     def abort(self) -> None:
         """Fails, on every member, the calls that this rank has not finished and all later ones."""

@@ -117,8 +117,9 @@ void define_groups(py::module_& module) {
           py::keep_alive<0, 1>())
       .def(
           "subgroup",
-          [](GroupHandle& self, const std::vector<int>& members, std::uint64_t label) {
-            return part_of(self, [&](const OnWait&) { return self.get().subgroup(members, label); });
+          [](GroupHandle& self, const std::vector<int>& members, std::uint64_t label,
+             const std::vector<int>& machines) {
+            return part_of(self, [&](const OnWait&) { return self.get().subgroup(members, label, machines); });
           },
           py::keep_alive<0, 1>())
       .def("start", &start, py::keep_alive<0, 1>())

@@ -16,9 +16,11 @@ Sequence GroupState::run(const Collective& collective, CallOptions options, cons
   return call->sequence();
 }
 
-Group GroupState::part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label) const {
+Group GroupState::part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label,
+                       std::span<const int> machines) const {
   const Context context = derive_context(communicator.context(), sequence, label);
-  if (members.size() == communicator.layout().size() && std::ranges::is_sorted(members))
+  const bool has_all = members.size() == communicator.layout().size() && std::ranges::is_sorted(members);
+  if (has_all && machines.empty() && communicator.layout().has_real_machines())
     return runtime->make_group(context, communicator.shared_layout(), communicator.rank(), job_ranks);
   std::vector<Address> addresses;
   std::vector<int> ranks_in_job;
@@ -27,7 +29,8 @@ Group GroupState::part(const std::vector<Rank>& members, Sequence sequence, std:
     ranks_in_job.push_back(job_rank(member));
   }
   const auto new_rank = static_cast<Rank>(std::ranges::find(members, communicator.rank()) - members.begin());
-  return runtime->make_group(context, std::move(addresses), new_rank, std::move(ranks_in_job));
+  return runtime->make_group(context, std::make_shared<const Layout>(std::move(addresses), nullptr, machines), new_rank,
+                             std::move(ranks_in_job));
 }
 
 void GroupState::raise(const Failure& failure, const std::exception_ptr& own_exception) const {
@@ -88,7 +91,11 @@ Group Group::split(int colour, int key, const OnWait& on_wait) try {
   throw;
 }
 
-Group Group::subgroup(std::span<const int> members, std::uint64_t label) {
+Group Group::subgroup(std::span<const int> members, std::uint64_t label) { return subgroup(members, label, {}); }
+
+Group Group::subgroup(std::span<const int> members, std::uint64_t label, std::span<const int> machines) {
+  if (!machines.empty() && machines.size() != members.size())
+    throw Error(Errc::invalid_argument, "a subgroup's list of machines needs a number for each member");
   std::vector<int> sorted(members.begin(), members.end());
   std::ranges::sort(sorted);
   if (!std::ranges::binary_search(sorted, rank()) || sorted.front() < 0 || sorted.back() >= size() ||
@@ -99,14 +106,15 @@ Group Group::subgroup(std::span<const int> members, std::uint64_t label) {
   // Their number comes first, since `mix(0)` is 0: with the label 0, the first member would pass for a label.
   label += mix(members.size());
   for (const int member : members) label = mix(label) + member;
+  for (const int machine : machines) label = mix(label) + machine;
   // No call has this sequence number, so no `split` derives the same context.
-  return state()->part({members.begin(), members.end()}, ~collectives::Sequence{0}, label);
+  return state()->part({members.begin(), members.end()}, ~collectives::Sequence{0}, label, machines);
 }
 
 Group Group::split_by_machine(const OnWait& on_wait) {
   const auto group = state();
-  const collectives::Hierarchy& tree = group->communicator.layout().by_machine();
-  return split(static_cast<int>(tree.machine_of(tree.position_of(group->communicator.rank()))), 0, on_wait);
+  return split(static_cast<int>(group->communicator.layout().lowest_rank_beside(group->communicator.rank())), 0,
+               on_wait);
 }
 
 void Group::run(const Collective& collective) { state()->run(collective); }

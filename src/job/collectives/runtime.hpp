@@ -159,7 +159,8 @@ struct GroupState {
   /// Runs a collective and returns its sequence number, or throws why it failed.
   Sequence run(const Collective& collective, CallOptions options = {}, const OnWait& on_wait = {}) const;
   /// A group of some members, this rank among them. The two numbers tell it from every other part.
-  Group part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label) const;
+  Group part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label,
+             std::span<const int> machines = {}) const;
   [[noreturn]] void raise(const Failure& failure, const std::exception_ptr& own_exception) const;
 
   std::shared_ptr<Runtime> runtime;

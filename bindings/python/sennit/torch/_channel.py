@@ -12,6 +12,7 @@ import numpy as np
 
 from .._core import Completion
 from ..errors import Error, error_for
+from ..group import Group
 from ..job import Job
 from ..memory import RemoteAddress
 from ..request import Request
@@ -43,11 +44,14 @@ def _has_closed(job: Job, rank: int) -> bool:
 
 
 class Channel:
-    """`ranks` are the members' ranks in the job, and `label` has 32 bits that no other group of the job has."""
+    """`ranks` are the members' ranks in the job, and `label` has 32 bits that no other group of the job has.
+    If there are `machines`, one for each member, sums are added as if the members were on those."""
 
-    def __init__(self, job: Job, finishers: Finishers | None, ranks: list[int], label: int, timeout: float):
+    def __init__(
+        self, job: Job, finishers: Finishers | None, ranks: list[int], machines: list[int], label: int, timeout: float
+    ):
         self.job, self.ranks, self.timeout = job, ranks, timeout
-        self.group = job.world.subgroup(ranks, label)
+        self.group = Group(job.world._core.subgroup(ranks, label, machines))
         self.closed = False
         self.has_lost_a_rank = False  # Whether an operation has failed with `PeerFailed`.
         self.has_given_up = False  # Whether a collective could not start here, which has failed the others'.

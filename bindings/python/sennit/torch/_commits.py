@@ -7,6 +7,8 @@ import copy
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+import numpy as np
+
 from .. import _values
 from ..checkpoint import Checkpoint, Restored
 from . import _formats
@@ -46,6 +48,7 @@ class Commits(Keeper):
         self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
         self._first_draws: Any = None  # The generators' states as `train` was first called, packed.
         self._end: dict[str, Any] | None = None
+        self.machines: list[int] = []  # Where each rank was when the job got its size. That orders a sum's additions.
         self._may_restore, self._has_looped, self._own_steps = True, False, 0
 
     @contextlib.contextmanager
@@ -69,6 +72,8 @@ class Commits(Keeper):
             )
         if self._resizing and self._may_shrink:
             self._resizing.deal_parts(restored)
+        if restored.parts == ranks and "machines" in restored:
+            self.machines = np.frombuffer(restored["machines"], "<i4").tolist()
         for _, part in sorted(restored.inherited.items()):
             data = self._data_in(part)
             self._lost_ranks += *data.pop("lost_ranks", ()), data
@@ -163,6 +168,7 @@ class Commits(Keeper):
     def _pack(self) -> dict[str, Any]:
         storages, wrappers = StorageWriter(), self._wrappers.records()
         packed = {"format": _formats.CURRENT, "first draws": self._first_draws}
+        packed["machines"] = np.array(self.machines, "<i4").tobytes()
         for name, inventory in self._inventories.items():
             own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
             packed[name] = inventory.pack(storages, own, self._inventories.values())

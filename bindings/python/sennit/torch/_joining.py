@@ -45,6 +45,7 @@ class JoinedJob:
         )
         self.groups: weakref.WeakSet[Calls] = weakref.WeakSet()
         self._made: collections.Counter[str] = collections.Counter()  # This epoch's groups, for each list of ranks.
+        self.machines: list[int] = []  # Under `survive`, the machine on which each rank has begun.
         self.store: JobStore | None = None  # torch does not keep the Python half of a store alive.
         self._finishers = None if survives else Finishers(job)  # A surviving job's ranks finish together.
         self.process = os.getpid()
@@ -56,7 +57,9 @@ class JoinedJob:
         """The members make their groups in the same order. torch's names for them are not unique."""
         self._made[members := str(ranks)] += 1
         label = zlib.crc32(f"{self._made[members]} of {members}".encode())
-        group = Calls(Channel(self.job, self._finishers, ranks, label, timeout.total_seconds()), self.make_group)
+        machines = [self.machines[rank] for rank in ranks if self.machines]
+        channel = Channel(self.job, self._finishers, ranks, machines, label, timeout.total_seconds())
+        group = Calls(channel, self.make_group)
         self.groups.add(group)
         return group
 

@@ -15,7 +15,7 @@ import torch.distributed as dist
 
 from ..checkpoint import Checkpoint
 from ..errors import Error, PeerFailed
-from ..job import join
+from ..job import Job, join
 from . import _joining
 from ._channel import sends_ahead
 from ._commits import Commits
@@ -49,6 +49,11 @@ def _unspecialized_scripts() -> Iterator[None]:
         yield
     finally:
         _set_fusion_strategy(before)
+
+
+def _machines_of(job: Job) -> list[int]:
+    """For each rank, the lowest on its machine."""
+    return list(map(int, job.world.all_gather(job.world.split_by_machine().job_rank(0))))
 
 
 def _flush(checkpoint: Checkpoint) -> None:
@@ -112,7 +117,9 @@ def survive(
         wrappers = Wrappers()
         try:
             commits = Commits(checkpoint, inventory, wrappers, changes_size, resizing, hooks, roll_call, keeps_end)
-            if not commits.go_back(job.size):
+            has_commit = commits.go_back(job.size)
+            joined.machines = commits.machines = commits.machines or _machines_of(job)
+            if not has_commit:
                 first_state.share()
                 commits.save_first()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)

@@ -70,7 +70,8 @@ void take_result(const Call& call, const SharedSlots& slots) {
 }  // namespace
 
 std::uint64_t OneMachine::count(const Arguments& arguments, const Layout& layout) {
-  return layout.by_machine().machines().size() == 1 && suits_slots(arguments) ? ++suitable_calls_ : 0;
+  const bool is_one_machine = layout.has_real_machines() && layout.by_machine().machines().size() == 1;
+  return is_one_machine && suits_slots(arguments) ? ++suitable_calls_ : 0;
 }
 
 bool OneMachine::opens_slots(const Call& call) { return call.number_for_slots() == kCallsBeforeSlots; }

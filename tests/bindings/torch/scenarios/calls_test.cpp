@@ -25,6 +25,13 @@ static const Scenarios kTable{
       trial sennit
     )sh"},
 
+    {.name = "torch_second_init_ignores_rank", .versions = {kDebian, kLatestTorch}, .script = R"sh(
+      . "$here/torch.sh"
+      trial() { ranks 60 3 reversed_ranks.py $1 $tmp/$1.store; has 3 "$2"; }
+      control trial first 'gathered \[0, 1, 2\], and rank 0 gave 0'
+      trial second 'refused: .*must number all ranks as'
+    )sh"},
+
     // The only other rank is killed.
     {.name = "torch_polled_receive_never_fails", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"

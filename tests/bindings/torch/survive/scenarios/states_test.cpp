@@ -82,7 +82,11 @@ const Scenarios kTable{
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-function old
       resume old
     )sh"},
-    {.name = "survive_scales_rate_in_each_job", .versions = {kDebian, kLatestTorch}, .seconds = 20, .cores = 2, .script = R"sh(
+    {.name = "survive_scales_rate_in_each_job",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 20,
+     .cores = 2,
+     .script = R"sh(
       train() {
         OMP_NUM_THREADS=1 must logged job 100 -n 2 --restart 1 -- $python $here/later_jobs.py scaled_rate "$@"
         grep '^weights .* rate 0.002$' $log >$1.weights || fail "$1 has another rate"
@@ -93,7 +97,11 @@ const Scenarios kTable{
       must diff whole.weights resumed.weights
     )sh"},
     // The first job is killed after the commit that follows its second epoch.
-    {.name = "survive_keeps_draws_of_skipped_batches", .versions = {kDebian, kLatestTorch}, .seconds = 20, .cores = 2, .script = R"sh(
+    {.name = "survive_keeps_draws_of_skipped_batches",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 20,
+     .cores = 2,
+     .script = R"sh(
       train() { OMP_NUM_THREADS=1 logged job 100 -n 2 -- $python $here/later_jobs.py limited_epochs "$@"; }
       trial() {
         must train calm$1 $1
@@ -107,8 +115,7 @@ const Scenarios kTable{
       trial 4
     )sh"},
     // Four ranks are on two machines, and a third has two spares.
-    {.name = "survive_spare_changes_bits", .seconds = 30, .cores = 2,
-     .open = "A spare on another machine changes the order of the additions in a sum", .script = R"sh(
+    {.name = "survive_spare_changes_bits", .seconds = 30, .cores = 2, .script = R"sh(
       export OMP_NUM_THREADS=1
       lab 3
       # weights NAME PORT HOSTS OPTIONS [VICTIM]
@@ -130,8 +137,12 @@ const Scenarios kTable{
       must diff calm.weights spare.weights
     )sh"},
     // Fields 2 and 4 of a line are the ids of a rank and of its worker.
-    {.name = "survive_notice_kills_loaders_workers", .cases = {"USR1", "TERM"}, .versions = {kDebian, kLatestTorch}, .seconds = 15,
-     .open = "Notice that reaches a loader's worker ends it, and so its rank", .script = R"sh(
+    {.name = "survive_notice_kills_loaders_workers",
+     .cases = {"USR1", "TERM"},
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 15,
+     .open = "Notice that reaches a loader's worker ends it, and so its rank",
+     .script = R"sh(
       trial() {
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/noticed_workers.py folder$2 >$log 2>&1 &
         must await 100 2 '^rank .* worker'
