@@ -101,8 +101,8 @@ static const Scenarios kTable{
      .seconds = 15,
      .script = R"sh(
       refused() { ! logged job 100 -n 1 -- $python $here/shapes.py $1 "$(mktemp -d)" || fail "$1 ran"; has 1 "$2"; }
-      refused never_committing '^    for step in state.steps'
-      refused never_committing+commit '^    for step in state.steps'
+      refused never_committing '^(.rank0.: )?    for step in state.steps'
+      refused never_committing+commit '^(.rank0.: )?    for step in state.steps'
       refused restoring_late 'RuntimeError: .*only before its first'
       refused counting+function 'TypeError: .*`state.progress.report` cannot be committed'
       refused counting+functions 'TypeError: .*`state.functions\[0\]` cannot be committed'
