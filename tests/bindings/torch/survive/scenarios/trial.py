@@ -86,7 +86,8 @@ def run(train: Callable[[State], object], options: dict[str, Any] | None = None,
     digest = hashlib.sha256()
     for model in (each for each in vars(state).values() if isinstance(each, torch.nn.Module)):
         for tensor in (*model.parameters(), *model.buffers()):
-            digest.update(tensor.detach().numpy().tobytes() + bytes([tensor.requires_grad]))
+            elements = tensor.detach().view(torch.uint8) if tensor.element_size() == 1 else tensor.detach()
+            digest.update(elements.numpy().tobytes() + bytes([tensor.requires_grad]))
     log = Path(f"{marks}.switches.{dist.get_rank()}")
     switches = log.read_text() if log.exists() else ""
     os.write(1, f"weights {dist.get_rank()} {digest.hexdigest()[:12]} {state.step} {result} {switches}\n".encode())
