@@ -282,6 +282,8 @@ void Job::State::adopt_address_table() {
 }
 
 void Job::State::lay_out_ranks() {
+  for (Rank each = 0; const RankAddress& member : address_table.rank_addresses)
+    ledger->note_machine(each++, member.machine);
   std::vector<Address> members(address_table.rank_addresses.size());
   std::ranges::transform(address_table.rank_addresses, members.begin(), &RankAddress::control);
   layout = std::make_shared<const collectives::Layout>(std::move(members), &tables);

@@ -4,6 +4,7 @@
 
 #include "base/job_key.hpp"
 #include "base/library_epoch.hpp"
+#include "base/machine_id.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/domain_state.hpp"
 #include "job/bootstrap/bootstrap_server.hpp"
@@ -37,7 +38,8 @@ struct JobState {
     return {.address = address,
             .control_port = control->address().port,
             .joining_port = joining ? joining->address().port : std::uint16_t{0},
-            .incarnation = incarnation};
+            .incarnation = incarnation,
+            .machine = machine};
   }
   /// Opens the bootstrap server, unless this or another process has it. That may be a contact point of ours or, for a
   /// while, of the job before.
@@ -94,6 +96,7 @@ struct JobState {
   Endpoint endpoint{domain, peers, queue, {.peers_have_started = true, .epoch = is_silent ? kWaitingEpoch : 0}};
   Address address = endpoint.address();
   const std::uint64_t incarnation = endpoint.incarnation();
+  const MachineId machine = own_machine_id(address);
   Address root;  ///< The bootstrap server. It has only a port if its name did not resolve.
 };
 

@@ -7,9 +7,9 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr std::uint8_t kVersion = 5;
+constexpr std::uint8_t kVersion = 6;
 
-constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2, kHasTeams = 4;  // An address table's flags.
+constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2, kHasTeams = 4, kHasMachines = 8;  // An address table's flags.
 
 static_assert(sizeof(Member) == 48 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
 
@@ -80,16 +80,19 @@ bool lists_monitors(const AddressTable& address_table) {
 void put_body(Message& out, const AddressTable& address_table) {
   const bool has_monitors = lists_monitors(address_table);
   const bool has_teams = std::ranges::any_of(address_table.rank_addresses, &RankAddress::wide_port);
+  const bool has_machines = std::ranges::any_of(address_table.rank_addresses, &RankAddress::machine);
   put(out, address_table.epoch, address_table.recoveries, address_table.job,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0) |
-                   (has_teams ? kHasTeams : 0)));
+                   (has_teams ? kHasTeams : 0) | (has_machines ? kHasMachines : 0)));
   put_replaced(out, address_table.replaced);
   put_adapters(out, address_table.adapters);
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
     const Ip ip = rank_address->address.ip;
-    const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
-                                  [&](const RankAddress& next) { return next.address.ip != ip; });
+    const auto end = std::find_if(rank_address, address_table.rank_addresses.end(), [&](const RankAddress& next) {
+      return next.address.ip != ip || next.machine != rank_address->machine;
+    });
     put(out, ip, static_cast<std::uint32_t>(end - rank_address));
+    if (has_machines) put(out, rank_address->machine);
     for (; rank_address != end; ++rank_address) {
       put(out, rank_address->address.port, rank_address->control_port, rank_address->joining_port,
           rank_address->incarnation);
@@ -126,6 +129,7 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
     RankAddress rank_address;
     std::uint32_t count = 0;
     if (!take(in, rank_address.address.ip, count)) return std::nullopt;
+    if ((flags & kHasMachines) != 0 && !take(in, rank_address.machine)) return std::nullopt;
     for (; count > 0; --count) {
       if (!take(in, rank_address.address.port, rank_address.control_port, rank_address.joining_port,
                 rank_address.incarnation))
@@ -170,6 +174,7 @@ membership::Member to_member(Rank slot, const RankAddress& rank_address) {
           .application_port = rank_address.address.port,
           .collectives_port = rank_address.control_port,
           .wide_port = rank_address.wide_port,
+          .machine = rank_address.machine,
           .incarnation = rank_address.incarnation};
 }
 

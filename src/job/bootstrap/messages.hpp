@@ -45,7 +45,8 @@ struct RankAddress {
   std::uint16_t joining_port = 0;  ///< The port at which the rank awaits the address table.
   std::uint64_t incarnation = 0;   ///< That of the application's and the control endpoint, in every epoch.
   std::uint16_t wide_port = 0;     ///< The port of the endpoint that reaches other teams, or 0 without teams.
-  std::array<std::uint16_t, 3> padding{};
+  std::uint16_t padding = 0;
+  std::uint32_t machine = 0;  ///< The rank's `MachineId`.
 
   Address control() const { return {address.ip, control_port}; }
   Address joining() const { return {address.ip, joining_port}; }

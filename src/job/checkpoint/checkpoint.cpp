@@ -9,6 +9,7 @@
 #include "base/clock.hpp"
 #include "base/fork.hpp"
 #include "base/log.hpp"
+#include "base/machine_id.hpp"
 #include "base/on_wait.hpp"
 #include "base/typed_text.hpp"
 #include "job/checkpoint/disk/background_writer.hpp"
@@ -25,10 +26,10 @@ using namespace checkpoint;
 
 namespace {
 
-Placement placement_of(Job& job, int copies) {
+Placement placement_of(Job& job, const Ledger& ledger, int copies) {
   std::vector<Address> addresses(job.size());
   for (int rank = 0; rank < job.size(); ++rank)
-    addresses[rank] = job.peers().address_of(Peer(rank)).value_or(Address());
+    addresses[rank] = machine_of(job.peers().address_of(Peer(rank)).value_or(Address()), ledger.machine_id_of(rank));
   return {addresses, copies, job.leaving()};
 }
 
@@ -54,8 +55,9 @@ using AbandonedWriters = std::vector<std::unique_ptr<BackgroundWriter>>;
 /// All that a checkpoint holds for one epoch, and that goes with it.
 class Epoch {
  public:
-  Epoch(Job& job, const std::vector<Slot>& dropped, int copies, AbandonedWriters& abandoned, const OnWait& on_wait)
-      : seat(job.epoch(), job.rank(), placement_of(job, copies), job.size() + dropped.size(), dropped),
+  Epoch(Job& job, const std::vector<Slot>& dropped, Placement placement, AbandonedWriters& abandoned,
+        const OnWait& on_wait)
+      : seat(job.epoch(), job.rank(), std::move(placement), job.size() + dropped.size(), dropped),
         abandoned_(abandoned),
         group_(collectives::Runtime::duplicate(job.world(), on_wait)) {}
   Epoch(const Epoch&) = delete;
@@ -152,7 +154,7 @@ struct Checkpoint::State {
     readable.clear();
     std::erase_if(abandoned, [](const auto& writer) { return writer->has_ended(); });
     if (epoch && epoch->seat.placement.leaving() != job.leaving()) epoch.reset();
-    if (!epoch) epoch.emplace(job, job.dropped_ranks(), copies, abandoned, on_wait);
+    if (!epoch) epoch.emplace(job, job.dropped_ranks(), placement_of(job, store.ledger(), copies), abandoned, on_wait);
     return *epoch;
   }
 
@@ -224,6 +226,24 @@ struct Checkpoint::State {
     const std::uint64_t every = store.disk_every();
     if (epoch->writer || folder->job == 0 || store.committed().number / every <= folder->durable / every) return;
     if (!start_writer({}, on_wait)) offer();
+  }
+
+  /// Makes the committed version durable. It must be whole in this epoch.
+  void flush(const OnWait& on_wait) {
+    if (const std::optional<Error> failure = start_writer({}, on_wait)) throw Error(*failure);
+    const auto await = [&](BackgroundWriter& writer) { return writer.await_last_offer(on_wait); };
+    if (!epoch->is_offered || epoch->await_writer(await)) {
+      offer();
+      if (const std::optional<Error> failure = epoch->await_writer(await)) throw Error(*failure);
+    }
+    store.note_flushed();
+  }
+
+  /// Ranks are about to leave, and those that stay may be taken away too. A folder that was only read stays as it is.
+  void flush_before_leaving(const OnWait& on_wait) {
+    if (gave_up_in == job.epoch()) return;
+    end_save(on_wait);
+    if (epoch && epoch->is_whole && folder->job != 0 && store.committed().number != 0) flush(on_wait);
   }
 
   /// Runs a `Restore` or a `TwoLevelRestore`.
@@ -329,6 +349,10 @@ struct Checkpoint::State {
 Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options) : state_(make_process_bound<State>(job, options)) {
   if (options.copies < 0) throw Error(Errc::invalid_argument, "a checkpoint cannot have fewer than 0 copies");
   if (options.disk_every < 1) throw Error(Errc::invalid_argument, "`disk_every` must be 1 or more");
+  if (!state_->folder) return;
+  state_->store.flush_with([weak = std::weak_ptr(state_)](const OnWait& on_wait) {
+    if (const auto state = weak.lock()) state->flush_before_leaving(on_wait);
+  });
 }
 
 Checkpoint::Checkpoint(Checkpoint&&) noexcept = default;
@@ -407,13 +431,7 @@ std::uint64_t Checkpoint::flush(const OnWait& on_wait) try {
     state_->store.note_flushed();
     return state_->flushed_base = state_->folder->base_version;
   }
-  if (const std::optional<Error> failure = state_->start_writer({}, on_wait)) throw Error(*failure);
-  const auto await = [&](BackgroundWriter& writer) { return writer.await_last_offer(on_wait); };
-  if (!epoch->is_offered || epoch->await_writer(await)) {
-    state_->offer();
-    if (const std::optional<Error> failure = epoch->await_writer(await)) throw Error(*failure);
-  }
-  state_->store.note_flushed();
+  state_->flush(on_wait);
   return state_->store.committed().number;
 } catch (const std::bad_alloc&) {
   state_->give_up();
@@ -451,7 +469,7 @@ std::vector<std::string> Checkpoint::names(int part) const {
 
 Protection Checkpoint::protection() const {
   state_->owner.check();
-  return placement_of(state_->job, state_->copies).protection();
+  return placement_of(state_->job, state_->store.ledger(), state_->copies).protection();
 }
 
 }  // namespace sennit

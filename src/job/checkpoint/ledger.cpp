@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/byte_order.hpp"
+#include "job/checkpoint/store.hpp"
+
 namespace sennit::checkpoint {
 
 std::unique_ptr<Ledger::Claim> Ledger::Claim::try_make(const std::shared_ptr<Ledger>& ledger, std::uint64_t hash) {
@@ -18,7 +21,33 @@ Ledger::Claim::~Claim() {
   if (!ledger_) return;
   const std::scoped_lock lock(ledger_->mutex_);
   ledger_->claimed_.erase(hash_);
-  if (was_used_) ledger_->saved_.erase(hash_);
+  ledger_->stores_.erase(hash_);
+  if (!was_used_) return;
+  ledger_->saved_.erase(hash_);
+  std::erase_if(ledger_->parcels_, [this](const auto& entry) { return entry.first.name_hash == hash_; });
+}
+
+void Ledger::Claim::attach(const Store& store) {
+  const std::scoped_lock lock(ledger_->mutex_);
+  ledger_->stores_[hash_] = &store;
+  ledger_->has_had_folder_ |= store.disk_every() != 0;
+}
+
+std::uint64_t Ledger::Claim::vote_of_parcels() const {
+  const std::scoped_lock lock(ledger_->mutex_);
+  std::uint64_t latest = 0;
+  for (const auto& [label, parcel] : ledger_->parcels_) {
+    if (label.name_hash == hash_) latest = std::max(latest, label.committed);
+  }
+  return latest;
+}
+
+std::map<ParcelLabel, Parcel> Ledger::Claim::take_parcels() {
+  const std::scoped_lock lock(ledger_->mutex_);
+  std::map<ParcelLabel, Parcel> taken, &all = ledger_->parcels_;
+  for (auto entry = all.lower_bound({hash_}); entry != all.end() && entry->first.name_hash == hash_;)
+    taken.insert(all.extract(entry++));
+  return taken;
 }
 
 void Ledger::Claim::set_saved(bool is_saved) {
@@ -69,6 +98,53 @@ bool Ledger::is_all_flushed() const {
   return saved_.is_known && std::ranges::all_of(saved_.hashes, is_flushed);
 }
 
+std::vector<ParcelLabel> Ledger::needed_copies(const Leavers& leavers) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<ParcelLabel> labels;
+  labels.reserve(parcels_.size());
+  for (const auto& [label, parcel] : parcels_) labels.push_back(label);
+  for (const auto& [hash, store] : stores_)
+    std::ranges::copy(store->needed_copies(leavers), std::back_inserter(labels));
+  return labels;
+}
+
+Parcel Ledger::pack(const ParcelLabel& label) const {
+  const std::scoped_lock lock(mutex_);
+  if (parcels_.contains(label)) return parcels_.at(label);
+  return stores_.contains(label.name_hash) ? stores_.at(label.name_hash)->pack(label) : nullptr;
+}
+
+std::map<std::uint64_t, Ledger::Flush> Ledger::due_flushes() const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::uint64_t, Flush> flushes;
+  for (const auto& [hash, store] : stores_) {
+    if (store->flush() && !claimed_.at(hash)) flushes[hash] = store->flush();
+  }
+  return flushes;
+}
+
+bool Ledger::has_had_folder() const {
+  const std::scoped_lock lock(mutex_);
+  return has_had_folder_;
+}
+
+void Ledger::keep_parcel(Parcel parcel) {
+  const auto label = load<ParcelLabel>(parcel->data());
+  const std::scoped_lock lock(mutex_);
+  if (label.copies >= 0 && saved_.may_have(label.name_hash)) parcels_.try_emplace(label, std::move(parcel));
+}
+
+void Ledger::note_machine(std::uint32_t rank, std::uint32_t machine) {
+  const std::scoped_lock lock(mutex_);
+  if (rank >= machines_.size()) machines_.resize(rank + 1);
+  machines_[rank] = machine;
+}
+
+std::uint32_t Ledger::machine_id_of(std::uint32_t rank) const {
+  const std::scoped_lock lock(mutex_);
+  return rank < machines_.size() ? machines_[rank] : 0;
+}
+
 void Ledger::keep_with(std::function<void(const SavedNames&)> keep) {
   const std::scoped_lock lock(mutex_);
   keep_ = std::move(keep);
@@ -76,6 +152,7 @@ void Ledger::keep_with(std::function<void(const SavedNames&)> keep) {
 }
 
 void Ledger::keep_locked() {
+  std::erase_if(parcels_, [this](const auto& entry) { return !saved_.may_have(entry.first.name_hash); });
   if (!keep_ || saved_ == kept_) return;
   keep_(saved_);
   kept_ = saved_;

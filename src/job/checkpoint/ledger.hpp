@@ -4,6 +4,8 @@
 // A name is *saved* from its first save until a rank destroys that checkpoint and lives on. Every rank takes part in
 // every save, and a replacement is told the names as it joins, so each process's set has all the saved names. A
 // checkpoint without a version is therefore new if any rank lacks its name.
+//
+// The ledger is also the job's way to all checkpoints of a process, when ranks leave on notice.
 #pragma once
 
 #include <functional>
@@ -11,14 +13,20 @@
 #include <memory>
 #include <mutex>
 
+#include "job/checkpoint/parcel.hpp"
 #include "job/membership/saved_names.hpp"
 
 namespace sennit::checkpoint {
 
 using membership::SavedNames;
 
+class Store;
+
 class Ledger {
  public:
+  /// Makes a checkpoint's last version durable, as a collective. Its argument is an `OnWait`.
+  using Flush = std::function<void(const std::function<void()>&)>;
+
   /// One store's use of a name. A process has at most one for each name, and the name is no longer saved once it ends.
   class Claim {
    public:
@@ -30,6 +38,11 @@ class Ledger {
     void set_saved(bool is_saved);
     /// Notes that the latest version is durable. That counts until the next `set_saved`.
     void set_flushed();
+    /// Lets the ledger read the store, which must outlive the claim.
+    void attach(const Store& store);
+    /// The latest version that a sender of this name's parcels had committed, as in `Vote::latest`.
+    std::uint64_t vote_of_parcels() const;
+    std::map<ParcelLabel, Parcel> take_parcels();
 
    private:
     explicit Claim(std::uint64_t hash) : hash_(hash) {}
@@ -51,6 +64,20 @@ class Ledger {
   /// Whether this process knows that every saved name has its latest version on disk.
   bool is_all_flushed() const;
 
+  // No other thread may be in a call of a checkpoint during these three.
+  /// This process's copies and parcels, but for the copies of versions that were placed to outlive these leavers.
+  std::vector<ParcelLabel> needed_copies(const Leavers& leavers) const;
+  /// One of those, or null if its checkpoint has been destroyed since.
+  Parcel pack(const ParcelLabel& label) const;
+  /// By the hash of its name, each checkpoint that has a folder and is not known to be flushed.
+  std::map<std::uint64_t, Flush> due_flushes() const;
+  bool has_had_folder() const;
+  void keep_parcel(Parcel parcel);
+
+  /// The job notes each rank's `MachineId` here, for the placement of copies.
+  void note_machine(std::uint32_t rank, std::uint32_t machine);
+  std::uint32_t machine_id_of(std::uint32_t rank) const;
+
   /// Has `keep` called with `saved` whenever a save or a restore has changed that.
   void keep_with(std::function<void(const SavedNames&)> keep);
   /// Does so now, for a process that has outlived the checkpoints which it has destroyed.
@@ -61,7 +88,11 @@ class Ledger {
 
   mutable std::mutex mutex_;  ///< Each checkpoint may have a thread of its own.
   SavedNames saved_;
-  std::map<std::uint64_t, bool> claimed_;  ///< The names that have a claim, and whether each is flushed.
+  std::map<std::uint64_t, bool> claimed_;         ///< The names that have a claim, and whether each is flushed.
+  std::map<std::uint64_t, const Store*> stores_;  ///< Those that claims have attached.
+  std::map<ParcelLabel, Parcel> parcels_;
+  bool has_had_folder_ = false;  ///< Whether any store that was ever attached had a folder.
+  std::vector<std::uint32_t> machines_;
   std::function<void(const SavedNames&)> keep_;
   SavedNames kept_;  ///< What `keep_` was last called with.
 };

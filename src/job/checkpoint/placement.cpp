@@ -50,6 +50,7 @@ Holders Placement::holders_that_stay() const {
     for (const Rank holder : theirs[model]) ranks.push_back(staying[holder]);
     holders.push_back(ranks);
   }
+  replenish(holders);  // If too few machines stay, those that leave protect the version until they have left.
   return holders;
 }
 

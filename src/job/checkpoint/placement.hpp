@@ -28,7 +28,7 @@ struct Holders {
 class Placement {
  public:
   /// Places `copies` copies of each part among these ranks. Those with one IP address count as one machine.
-  /// The ranks that are `leaving`, in ascending order, get no copies of a new version but their own.
+  /// The ranks that are `leaving`, in ascending order, get others' copies of a new version only if too few stay.
   Placement(std::span<const Address> ranks, int copies, std::vector<int> leaving = {});
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(machine_of_.size()); }

@@ -89,6 +89,7 @@ bool Procedure::end_opening() {
   check_name();
   if (done_) return false;
   require_of_peers(store_.is_possible(opening_.vote, store_.disk_every() != 0 ? kMostParts : seat_.first_size));
+  store_.set_copies(seat_.placement.copies());
   store_.follow(opening_.vote);
   if (opening_.saves != 0 && opening_.restores != 0) {
     refuse(Errc::invalid_argument,

@@ -35,6 +35,7 @@ void Save::write_copy() {
   for (const std::uint64_t size_bytes : owners_sizes_) require_of_peers(size_bytes <= opening_.size_bytes);
   version_ = &store_.new_candidate(seat_.placement.size());
   version_->own_part = seat_.rank;
+  version_->placed_for = {seat_.epoch, seat_.placement.leaving()};
   const auto add_copy = [&](Part part, std::size_t size_bytes) {
     version_->copies[part] = store_.allocate(part, size_bytes);
   };
@@ -114,6 +115,7 @@ void Save::send_slices() {
 }
 
 void Save::prepare() {
+  version_->has_all_copies = true;
   next_step_ = &Save::commit;
   start_({Kind::barrier});
 }

@@ -38,12 +38,14 @@ NameFault Store::claim_name() {
   auto claim = Ledger::Claim::try_make(ledger_, name_hash_);
   if (!claim) return NameFault::in_use;
   if (ledger_->is_overfull()) return NameFault::too_many;
+  claim->attach(*this);
   claim_ = std::move(claim);
   return NameFault::none;
 }
 
 Vote Store::vote() const {
-  return {.latest = word_of(committed_), .knows_history = knows_history_ || !ledger_->may_be_saved(name_hash_)};
+  return {.latest = std::max(word_of(committed_), claim_ ? claim_->vote_of_parcels() : 0),
+          .knows_history = knows_history_ || !ledger_->may_be_saved(name_hash_)};
 }
 
 bool Store::is_possible(const Vote& result, std::uint32_t most_parts) const {
@@ -65,6 +67,44 @@ void Store::follow(const Vote& result) {
     commit();
   }
   candidate_ = {};
+  for (auto& [label, parcel] : claim_->take_parcels()) {
+    if (label.version != result.latest || committed_.copies.contains(label.part)) continue;
+    Copy copy(parcel->size() - sizeof label);
+    std::memcpy(copy.bytes().data(), parcel->data() + sizeof label, copy.bytes().size());
+    committed_.copies[label.part] = std::move(copy);
+    parcel.reset();
+  }
+}
+
+std::vector<ParcelLabel> Store::needed_copies(const Leavers& leavers) const {
+  std::vector<ParcelLabel> labels;
+  for (const Version* version : {&committed_, &candidate_}) {
+    if (version == &candidate_ && !version->has_all_copies) continue;
+    if (!leavers.ranks.empty() && version->placed_for == leavers) continue;
+    for (const auto& [part, copy] : version->copies)
+      labels.push_back({name_hash_, word_of(*version), word_of(committed_), part, copies_});
+  }
+  return labels;
+}
+
+// The copy's holes are neither read nor filled, since the thread that writes it to disk may be filling them.
+Parcel Store::pack(const ParcelLabel& label) const {
+  const Version& version = label.version == word_of(committed_) ? committed_ : candidate_;
+  const ConstBytes copy = version.copies.at(label.part).bytes();
+  auto parcel = std::make_shared<bootstrap::Message>(sizeof label + copy.size());
+  std::byte* end = parcel->data();
+  const auto append = [&](ConstBytes bytes) { end = std::copy_n(bytes.data(), bytes.size(), end); };
+  append(bytes_of(label));
+  std::size_t done = 0;
+  if (const auto holes = version.holes.find(label.part); holes != version.holes.end()) {
+    for (const auto& [offset, from] : holes->second) {
+      append(copy.subspan(done, offset - done));
+      append(version.copies.at(version.own_part).bytes().subspan(from.offset, from.size_bytes));
+      done = offset + from.size_bytes;
+    }
+  }
+  append(copy.subspan(done));
+  return parcel;
 }
 
 Version& Store::new_candidate(std::uint32_t parts) {

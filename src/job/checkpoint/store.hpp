@@ -35,6 +35,8 @@ struct Version {
   Part own_part = 0;  ///< The part from which holes are filled.
   std::map<Part, std::vector<Hole>> holes{};
   std::shared_ptr<Filled> filled{};  ///< Null only if there are no holes.
+  bool has_all_copies = false;  ///< For a candidate: whether they have all arrived, so that a rank may have committed.
+  Leavers placed_for{};         ///< The ranks without which the version has its full protection, as it was saved.
 };
 
 /// What a rank says at the start of a save or restore. The ranks' votes are combined by taking the largest of each
@@ -66,6 +68,14 @@ class Store {
   /// Whether true votes can have this result, in a job whose versions have at most `most_parts`.
   bool is_possible(const Vote& result, std::uint32_t most_parts) const;
   void follow(const Vote& result);
+  /// Notes `CheckpointOptions::copies`, for the labels of parcels.
+  void set_copies(int copies) { copies_ = copies; }
+  /// As those of `Ledger`.
+  std::vector<ParcelLabel> needed_copies(const Leavers& leavers) const;
+  Parcel pack(const ParcelLabel& label) const;
+  /// What `Job::resize` calls before ranks leave. It is empty without a folder.
+  const Ledger::Flush& flush() const { return flush_; }
+  void flush_with(Ledger::Flush flush) { flush_ = std::move(flush); }
   /// Whether version 0 really means that nothing was saved, and not that all ranks which would know are gone. Valid
   /// after `follow`.
   bool knows_history() const { return knows_history_; }
@@ -88,6 +98,9 @@ class Store {
   std::shared_ptr<Ledger> ledger_;
   std::string name_;
   std::uint64_t name_hash_, disk_every_;
+  int copies_ = 0;
+  Ledger::Flush flush_;
+  /// The ledger reads the members above until this is destroyed.
   std::unique_ptr<Ledger::Claim> claim_;
   bool knows_history_ = false;
 };

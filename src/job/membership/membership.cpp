@@ -107,6 +107,11 @@ std::optional<SlotSet> Membership::staying_after_notice() const {
   return team_ - news_.noticed;
 }
 
+std::optional<SlotSet> Membership::heirs() const {
+  if (standing_ != Standing::member || !is_halted_ || news_.leaving.contains(self_.slot)) return std::nullopt;
+  return team_ - news_.noticed - news_.leaving - SlotSet::of(self_.slot);
+}
+
 SlotSet Membership::expected_spares() const {
   SlotSet expected;
   for (const auto& [until, slots] : earlier_spares_) expected |= slots;

@@ -117,6 +117,9 @@ class Membership {
   bool is_halted() const { return is_halted_; }
   /// The team's members without notice, if others have announced theirs, a place is vacant and nobody is suspected.
   std::optional<SlotSet> staying_after_notice() const;
+  /// Those to whom this member can hand its copies: the team's others that have no notice and are not leaving. There is
+  /// no answer unless the team has halted, nor once this member is leaving.
+  std::optional<SlotSet> heirs() const;
   /// How many spares a team could hope to get now. While a member is suspected, no change could admit any.
   std::size_t spares() const;
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }

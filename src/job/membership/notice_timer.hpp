@@ -1,8 +1,8 @@
 // How long a halted team goes on waiting for replacements once one of its members has had notice.
 //
 // Restarts and spares get a quarter of a peer timeout, since a rank that recovers can save and leave in order. A
-// team that may shrink then does so, for the same reason. After a whole timeout, a team may leave as it is if all have
-// notice. A part of it never may: its places would be vacant too, and could hold up the recovery that others need.
+// team that may shrink then does so, for the same reason. After a whole timeout, those with notice leave the team as it
+// is, as soon as it does not need their copies.
 #pragma once
 
 #include "job/membership/membership.hpp"
@@ -19,7 +19,7 @@ class NoticeTimer {
   Step step(const Membership& membership, Time now) {
     const std::optional<SlotSet> staying = membership.staying_after_notice();
     if (std::exchange(staying_, staying) != staying || !staying) since_ = now;
-    if (staying && staying->empty() && now - since_ >= peer_timeout_) return Step::leave;
+    if (staying && now - since_ >= peer_timeout_) return Step::leave;
     return now - since_ >= peer_timeout_ / 4 ? Step::shrink : Step::wait;
   }
 

@@ -113,7 +113,11 @@ struct Stream {
   /// Writes or reads a member. One that follows `previous` on the same machine leaves out its slot and its IP address.
   void transfer(Member& member, const Member* previous = nullptr) {
     bool follows = previous != nullptr && member.slot == previous->slot + 1 && member.shares_machine(*previous);
-    (*this)(follows, member.monitor.port, member.application_port, member.collectives_port, member.incarnation);
+    const std::uint32_t last_machine = previous != nullptr ? previous->machine : 0;
+    const auto flags = through(static_cast<std::uint8_t>((follows ? 1 : 0) | (member.machine != last_machine ? 2 : 0)));
+    follows = (flags & 1) != 0;
+    member.machine = (flags & 2) != 0 ? through(member.machine) : last_machine;
+    (*this)(member.monitor.port, member.application_port, member.collectives_port, member.incarnation);
     member.wide_port = static_cast<std::uint16_t>(varint(member.wide_port));
     if (follows && previous != nullptr) {
       std::tie(member.slot, member.monitor.ip) = std::pair(previous->slot + 1, previous->monitor.ip);

@@ -29,6 +29,7 @@ struct Member {
   std::uint16_t application_port = 0;
   std::uint16_t collectives_port = 0;
   std::uint16_t wide_port = 0;  ///< That of the endpoint which reaches other teams, or 0 in a job without teams.
+  std::uint32_t machine = 0;    ///< Its `MachineId`.
   /// The incarnation of those endpoints, in every epoch. The monitor has another, so that it is still heard, and
   /// told what has happened, once this one is refused.
   std::uint64_t incarnation = 0;

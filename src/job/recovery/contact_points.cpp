@@ -198,10 +198,13 @@ Request ContactPoints::announcement() const {
   const std::size_t count = view.phase == membership::Phase::finished ? 0 : std::min(kMembersAnnounced, size);
   for (std::size_t i = 0; i < count; ++i) {
     const membership::Member& member = view.members[(own + i * size / count) % size];
-    request.members.push_back(
-        {member.slot,
-         slots_,
-         {member.application(), member.collectives_port, member.monitor.port, 0, member.incarnation}});
+    request.members.push_back({member.slot,
+                               slots_,
+                               {.address = member.application(),
+                                .control_port = member.collectives_port,
+                                .monitor_port = member.monitor.port,
+                                .incarnation = member.incarnation,
+                                .machine = member.machine}});
   }
   return request;
 }

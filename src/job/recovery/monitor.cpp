@@ -38,6 +38,7 @@ Monitor::Monitor(Fabric& fabric, Options options)
       contacts_(channel_, membership_, options_.slots, [this](std::uint64_t words) { keep_on_disk(words); }) {
   records_.publish_ended();
   if (options_.contact_points) contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);
+  if (options_.contact_points) hand_over_.emplace(mailbox_, membership_, *options_.ledger);
   mailbox_.queue().descriptor();  // Opening these can fail, which the thread could not report.
   wake_.descriptor();
   thread_ = start_library_thread("sennit-monitor", [this] { run(); });
@@ -160,7 +161,10 @@ Time Monitor::take_turn(std::span<const Completion> completions) {
       membership_.take_last_words({record.slot, record.last_words});
   }
   if (!contact_points_) return contacts_.run(now());
-  while (const auto transfer = mailbox_.next_ended()) contact_points_->take(*transfer);
+  while (const auto transfer = mailbox_.next_ended()) {
+    contact_points_->take(*transfer);
+    hand_over_->take(*transfer);
+  }
   const Time next = contacts_.run(now());
   return std::min(next, contact_points_->run(now()));
 }

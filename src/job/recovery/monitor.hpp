@@ -11,6 +11,7 @@
 #include "job/collectives/endpoint_channel.hpp"
 #include "job/membership/contacts.hpp"
 #include "job/recovery/contact_points.hpp"
+#include "job/recovery/hand_over.hpp"
 #include "job/recovery/view_records.hpp"
 
 namespace sennit::recovery {
@@ -22,7 +23,8 @@ class Monitor {
     std::uint32_t slots = 1;
     std::string job_name;
     TableStore* tables = nullptr;
-    bootstrap::RankAddress rank_address;  ///< The addresses of this rank's application and control endpoints.
+    checkpoint::Ledger* ledger = nullptr;  ///< It gets the copies that ranks with notice hand on.
+    bootstrap::RankAddress rank_address;   ///< The addresses of this rank's application and control endpoints.
     std::optional<ContactPoints::Options> contact_points;  ///< A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
     std::function<void(std::uint32_t epoch)> on_revoked;
@@ -49,6 +51,13 @@ class Monitor {
     wake_.add(1);
     return action(membership_);
   }
+  /// Returns `action(hand_over)`, run under the lock. It is not for a job of one.
+  template <class Action>
+  auto with_hand_over(Action action) {
+    return with_membership([&](membership::Membership&) { return action(*hand_over_); });
+  }
+  /// Only for use in a `Condition`.
+  bool is_handing_over() const { return hand_over_ && hand_over_->is_sending(); }
   /// Returns `question(membership)`, asked under the lock. That leaves the thread asleep.
   template <class Question>
   auto ask(Question question) {
@@ -95,6 +104,7 @@ class Monitor {
   bool has_earlier_records_ = records_.has_other_of(options_.slot);
   membership::Contacts contacts_;
   std::optional<ContactPoints> contact_points_;
+  std::optional<HandOver> hand_over_;
   std::uint32_t recorded_step_ = 0;
   Milestones milestones_, under_way_;
   bool stopping_ = false;

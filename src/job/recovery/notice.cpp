@@ -17,10 +17,16 @@ namespace {
 constinit std::atomic<bool> notice_has_come = false, is_from_launcher = false;
 constinit std::atomic<pid_t> listener = 0;
 
-// A forked child, such as a loader's worker, inherits the handler, and must still end when its parent tells it to.
+// A forked child, such as a loader's worker, inherits the handler. Its rank needs it until it has left, even if
+// all processes of the machine get the signal. But it must still end when its parent tells it to, or the rank is gone.
 void take_signal(int signal, siginfo_t* facts, void* /*context*/) {
   if (facts->si_code == SI_QUEUE && facts->si_pid == getppid()) is_from_launcher = true;
   if (getpid() == listener) return give_notice();
+  const int saved_errno = errno;
+  const bool is_orphan = kill(listener, 0) != 0;
+  errno = saved_errno;
+  const pid_t sender = facts->si_pid;
+  if (!is_orphan && sender != listener && sender != getppid() && sender != getpid()) return;
   std::signal(signal, SIG_DFL);
   std::raise(signal);
 }

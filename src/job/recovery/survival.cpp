@@ -7,6 +7,7 @@
 #include "base/replaced_incarnations.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
+#include "job/recovery/leaving.hpp"
 #include "job/recovery/notice.hpp"
 
 namespace sennit::recovery {
@@ -77,6 +78,7 @@ Survival::Survival(JobState& job)
                             .slots = job.size,
                             .job_name = job.launch.name,
                             .tables = &job.tables,
+                            .ledger = job.ledger.get(),
                             .rank_address = with_wide_port(job.rank_address(), teams_.get()),
                             .contact_points = contact_options(job),
                             .on_revoked =
@@ -334,7 +336,7 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   job_.size = static_cast<std::uint32_t>(ranks_.size());
   job_.leaving.clear();
   wanted_size_ = 0;
-  is_leaving_ = false;
+  is_leaving_ = takes_last_copies_ = false;
   entered_.reset();
 }
 
@@ -345,6 +347,7 @@ void Survival::open_world() {
   monitors.reserve(view_->members.size());
   for (const membership::Member& member : ranks_) {
     job_.list_rank(member.application(), member.collectives(), member.incarnation);
+    job_.ledger->note_machine(controls.size(), member.machine);
     controls.push_back(member.collectives());
   }
   for (const membership::Member& member : view_->members) monitors.push_back(member.monitor);
@@ -403,20 +406,37 @@ bool Survival::should_resize(std::optional<int> size, const OnWait& on_wait) {
   world->run({Collective::Kind::all_reduce, reasons, reasons, ReduceOp::max}, {}, on_wait);
   const auto [some_leave, may_grow] = reasons;
   if (some_leave == 0) return may_grow != 0;
-  // For each rank, its notice and its launcher's process.
-  const std::array<int, 2> own{static_cast<int>(notice()), getppid()};
-  std::vector<int> all(2 * std::size_t{job_.size});
-  world->run({Collective::Kind::all_gather, own, all}, {}, on_wait);
-  const auto notice_of = [&](std::size_t rank) { return static_cast<Notice>(all[2 * rank]); };
-  const auto launcher_of = [&](std::size_t rank) { return std::pair(ranks_[rank].monitor.ip, all[2 * rank + 1]); };
-  std::set<std::pair<Ip, int>> launchers;
-  for (Rank rank = 0; rank < job_.size; ++rank) {
-    if (notice_of(rank) == Notice::for_launcher) launchers.insert(launcher_of(rank));
-  }
-  job_.leaving.clear();
-  for (Rank rank = 0; rank < job_.size; ++rank) {
-    if (notice_of(rank) != Notice::none || launchers.contains(launcher_of(rank)))
-      job_.leaving.push_back(static_cast<int>(rank));
+  job_.leaving = ranks_with_notice(job_, ranks_, in_world(on_wait));
+  if (job_.leaving.size() < job_.size || view_->has_teams() || !saves_only_in_memory(job_, in_world(on_wait)))
+    return true;
+  // Only spares can carry the job on. Some ranks make room for them, and the others leave once those have restored.
+  std::array<std::uint64_t, 1> spares{monitor_.ask(&Membership::spares)};
+  world->run({Collective::Kind::all_reduce, spares, spares, ReduceOp::max}, {}, on_wait);
+  if (spares[0] != 0) job_.leaving.resize(std::min<std::size_t>(spares[0], job_.size - 1));
+  return true;
+}
+
+std::function<void(const Collective&)> Survival::in_world(const OnWait& on_wait) const {
+  return [this, &on_wait](const Collective& collective) { job_.world->state()->run(collective, {}, on_wait); };
+}
+
+std::vector<membership::Member> Survival::ranks_among(const membership::SlotSet& slots) const {
+  std::vector<membership::Member> found;
+  std::ranges::copy_if(ranks_, std::back_inserter(found), [&](const auto& each) { return slots.contains(each.slot); });
+  return found;
+}
+
+bool Survival::secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait) {
+  flush_checkpoints(job_, in_world(on_wait), on_wait);
+  const std::vector<membership::Member> staying = ranks_among(view_->slots() - leavers);
+  takes_last_copies_ = staying.empty() && !view_->has_teams() && saves_only_in_memory(job_, in_world(on_wait));
+  if (staying.empty() || !is_leaving_) return true;
+  const auto is_over = [this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; };
+  for (int round = 0; !hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, job_.leaving}); ++round) {
+    wait([&](const Membership& each) { return is_over(each) || !monitor_.is_handing_over(); }, kNever, on_wait);
+    // A further round means that a send has failed.
+    if (monitor_.wait_until(is_over, now() + (round == 0 ? Duration::zero() : kOnWaitPeriod))) return false;
+    InOnWait::call(on_wait);
   }
   return true;
 }
@@ -424,15 +444,23 @@ bool Survival::should_resize(std::optional<int> size, const OnWait& on_wait) {
 // A rank that has passed the barrier knows that all have entered it, so its revocation fails no other call.
 void Survival::resize(std::optional<int> size, const OnWait& on_wait) {
   wanted_size_ = wanted_size(size);
-  is_leaving_ = std::ranges::binary_search(job_.leaving, static_cast<int>(job_.rank));
-  try {
-    job_.world->state()->run({}, {}, on_wait);
-  } catch (const PeerFailed&) {
-    return revoke();  // After a true failure nobody is dismissed, since the checkpoint may need the leavers' copies.
-  }
+  // A lone rank with notice that `should_resize` has kept can make no room for a spare, so it needs one beside it.
+  if (job_.size == 1 && wanted_size_ == 1 && job_.leaving.empty() && notice() != Notice::none) wanted_size_ = 2;
   std::vector<membership::Slot> slots;
+  slots.reserve(job_.leaving.size());
   for (const int rank : job_.leaving) slots.push_back(ranks_[rank].slot);
   const auto leavers = membership::SlotSet::of_all(std::move(slots));
+  is_leaving_ = leavers.contains(slot_);
+  // After a true failure nobody is dismissed, since the checkpoint may need the leavers' copies.
+  try {
+    if (!leavers.empty() && !secure_checkpoints(leavers, on_wait)) return revoke();
+    job_.world->state()->run({}, {}, on_wait);
+  } catch (const PeerFailed&) {
+    return revoke();
+  } catch (...) {
+    job_.world->abort();  // The others would wait in the barrier.
+    throw;
+  }
   monitor_.with_membership([&](Membership& membership) { membership.dismiss(leavers, epoch_); });
   revoke();
 }
@@ -446,6 +474,11 @@ Recovery Survival::recover(const RecoveryOptions& options) {
     reminder_.emplace();
   }
   if (!unreported_ && agree_on_next_epoch(options, deadline)) {
+    if (has_left_ && takes_last_copies_) {
+      throw Error(Errc::data_lost,
+                  "all ranks have left on notice, and what the job had saved is lost with them: give the checkpoint a "
+                  "folder, from which a later job can go on");
+    }
     if (has_left_) return {.has_left = true};
     const std::shared_ptr<const View> next = last_running_view();
     Recovery recovery{.lost = next->ranks_lost_since(*view_, slot_), .replacements = next->ranks_admitted(slot_)};
@@ -499,8 +532,13 @@ bool Survival::follow_notice() {
   using Step = membership::NoticeTimer::Step;
   const bool has_notice = notice() != Notice::none;
   if (has_notice) monitor_.with_membership([this](Membership& membership) { membership.announce_notice(epoch_); });
-  const Step step = monitor_.ask([this](const Membership& each) { return notice_timer_->step(each, now()); });
-  if (step == Step::leave && job_.ledger->is_all_flushed()) {
+  const auto [step, heirs] = monitor_.ask(
+      [this](const Membership& each) { return std::pair(notice_timer_->step(each, now()), each.heirs()); });
+  if (!has_notice || !heirs) return step != Step::wait;
+  const std::vector<membership::Member> staying = ranks_among(*heirs);
+  const bool is_needless =
+      staying.empty() ? job_.ledger->is_all_flushed() : hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, {}});
+  if (step == Step::leave && is_needless) {
     is_leaving_ = true;
     monitor_.with_membership([this](Membership& each) { each.dismiss(membership::SlotSet::of(slot_), epoch_); });
   }

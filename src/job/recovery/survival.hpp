@@ -81,8 +81,14 @@ class Survival {
   /// Waits until the members have agreed on the next epoch, or on this rank's leaving. Returns false if the deadline
   /// comes first, as `await_the_others` does.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
-  /// Announces this rank's notice, and has it leave once that is due, if its checkpoints are all on disk. Returns
-  /// whether a notice in the team has ended the wait for replacements.
+  /// What runs a collective of `Job::world`.
+  std::function<void(const Collective&)> in_world(const OnWait& on_wait) const;
+  /// The members of this rank's team that have these slots, in the order of their ranks.
+  std::vector<membership::Member> ranks_among(const membership::SlotSet& slots) const;
+  /// Sees to it that no checkpoint needs the leavers, as a collective. Returns false if the epoch ends first.
+  bool secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait);
+  /// Announces this rank's notice, and hands its copies on. It leaves once that is due, if they have arrived, or if
+  /// nobody stays and they are all on disk. Returns whether a notice in the team has ended the wait for replacements.
   bool follow_notice();
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);
   void log_recovery();
@@ -101,6 +107,7 @@ class Survival {
   /// What `resize` has asked of the next recovery: a size, and whether this rank is to leave.
   std::uint32_t wanted_size_ = 0;
   bool is_leaving_ = false, has_left_ = false;
+  bool takes_last_copies_ = false;  ///< Whether all ranks leave, and the job has saved only in memory.
   const bool is_restart_ = job_.record.read().has_value();  ///< Whether the rank's last process has left a record.
   std::optional<Time> found_dead_;  ///< Since when all the members that this candidate was referred to have been gone.
   /// Whether this process has found the job. Until it has, `join` uses the job's endpoints.

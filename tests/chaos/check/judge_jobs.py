@@ -366,12 +366,14 @@ def causes(events, truth, verdict):
     )
 
 
-def judge_loss(loss: Event, safe: Event | None, entries: dict[int, list[Event]], verdict: Verdict) -> None:
+def judge_loss(
+    loss: Event, safe: Event | None, entries: dict[int, list[Event]], left: set[str], verdict: Verdict
+) -> None:
     """A restore is a collective, so each rank of its epoch has logged its entry by the time that one has the answer.
-    Whoever took part in the `safe` save or restore, and is not among those, has failed."""
+    Whoever took part in the `safe` save or restore, and is not among those, has failed, unless it has `left`."""
     present = {entry.process for entry in entries[loss.epoch] if entry.at < loss.at}
     verdict.check(33, len(present) == entries[loss.epoch][0].size, lambda _: f"it ended before all had begun: {loss}")
-    hosts = {entry.host for entry in entries[safe.epoch] if entry.process not in present} if safe else set()
+    hosts = {entry.host for entry in entries[safe.epoch] if entry.process not in present | left} if safe else set()
     spare = safe.spare if safe else 0
     story = f"checkpoints lost with {len(hosts)} machines failed and {spare} to spare"
     verdict.totals[story if loss.what == "data_lost" else "restores from disk"] += 1
@@ -421,7 +423,7 @@ def checkpoints(events, verdict):
     protection(events, verdict)
     digests = {(save.stamp, save.part): save.digest for save in only(events, "saves")}
     entries, saved = grouped(only(events, "entered"), "epoch"), only(events, "saved")
-    returned = only(events, "saved", "restored")
+    returned, left = only(events, "saved", "restored"), {event.process for event in only(events, "left")}
     for epoch, answers in sorted(grouped(only(events, "restored", "data_lost"), "epoch").items()):
         safe = max(
             (event for event in returned if event.epoch < epoch),
@@ -437,11 +439,11 @@ def checkpoints(events, verdict):
             f"it differs from {first}",
         )
         if first.what == "data_lost":
-            judge_loss(first, safe, entries, verdict)
+            judge_loss(first, safe, entries, left, verdict)
             continue
         answers = only(answers, "restored")
         if getattr(first, "from_disk", False):
-            judge_loss(first, safe, entries, verdict)
+            judge_loss(first, safe, entries, left, verdict)
         else:
             least = safe.stamp if safe else 0
             each(verdict, 46, answers, lambda answer: answer.stamp >= least, f"it is older than {safe}")

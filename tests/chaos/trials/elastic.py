@@ -66,9 +66,9 @@ class ElasticJob(Job):
         self.note_statuses(hosts)
         self.kill_machines([host for host in hosts if self.launchers[host].poll() is None])
 
-    def notify_in_turn(self, may_shrink: bool) -> None:
-        """One machine goes, and one or two more get notice while `recover` waits. If the job may shrink, a lone second
-        must leave before the first comes back."""
+    def notify_in_turn(self) -> None:
+        """One machine goes, and one or two more get notice while `recover` waits. A lone second must leave
+        before the first comes back."""
         first, *others = self.random.sample(sorted(self.launchers), self.random.choice([2, 3, 3]))
         is_killed, are_lent = self.random.random() < 0.3, threading.Event()
 
@@ -81,7 +81,7 @@ class ElasticJob(Job):
         for host in others:
             time.sleep(self.random.choice([0, 0.05, 1, 4.2, 8.5]) * self.random.uniform(0.98, 1.02))
             self.later(leave_and_return, host)
-        seconds = self.random.choice([4.2, 8.4, 12, 20]) if is_killed or len(others) > 1 or not may_shrink else 50
+        seconds = self.random.choice([4.2, 8.4, 12, 20]) if is_killed or len(others) > 1 else 50
         wait_for(lambda: all(self.launchers[host].poll() is not None for host in others), seconds)
         are_lent.set()
         self.launch(first)
@@ -132,7 +132,7 @@ def elastic(folder: str, seed: int) -> None:
 
 def teams(folder: str, seed: int) -> None:
     """Teams of two or three fail alone, while all their ranks add the same shots to each other's images."""
-    with ElasticJob(folder, seed, 3, 2 + seed % 2) as job:
+    with ElasticJob(folder, seed, -1, 2 + seed % 2) as job:
         job.endure([*FAULTS, "pause", "cut"])
 
 
@@ -145,7 +145,7 @@ def notices(folder: str, seed: int) -> None:
             job.fills_up()
             if job.truth["short_of"]:
                 break
-            job.notify_in_turn(may_shrink=seed % 2 == 1)
+            job.notify_in_turn()
         job.end()
 
 

@@ -57,7 +57,7 @@ struct Subject {
 
 class Churn {
  public:
-  explicit Churn(unsigned seed) : random_(seed) {
+  Churn(unsigned seed, bool gives_notice) : random_(seed), gives_notice_(gives_notice) {
     for (auto ranks = 2 + random_() % (kMostRanks - 1); ranks > 0; --ranks)
       processes_.push_back(new_process(SavedNames::none(), size()));
     first_size_ = size();
@@ -243,6 +243,24 @@ class Churn {
     }
   }
 
+  /// Has one process that is not `gone` give all its copies to another, and returns the first.
+  Id hand_over(const std::set<Id>& gone) {
+    std::vector<Process> left = processes_;
+    std::erase_if(left, [&](const Process& each) { return gone.contains(each.id); });
+    std::ranges::shuffle(left, random_);
+    const Process &leaver = left[0], &heir = left[1];
+    for (const ParcelLabel& label : leaver.ledger->needed_copies({}))
+      heir.ledger->keep_parcel(leaver.ledger->pack(label));
+    for (Subject& subject : subjects_) {
+      for (auto& [id, saved] : subject.saves) {
+        for (std::set<Id>& holders : saved.holders) {
+          if (holders.contains(leaver.id) && !subject.was_destroyed) holders.insert(heir.id);
+        }
+      }
+    }
+    return leaver.id;
+  }
+
   void fail() {
     ++epoch_;
     for (Subject& subject : subjects_) subject.call.reset();
@@ -250,6 +268,7 @@ class Churn {
     std::set<Id> failed{one_in(2) ? oldest() : processes_[random_() % size()].id};
     while (one_in(5)) failed.insert(processes_[random_() % size()].id);
     if (survives_ && failed.size() == size()) failed.erase(failed.begin());
+    while (survives_ && gives_notice_ && failed.size() + 1 < size() && !one_in(3)) failed.insert(hand_over(failed));
     SavedNames agreed;
     for (const Process& process : processes_) {
       if (survives_ && !failed.contains(process.id)) agreed.intersect(process.ledger->saved());
@@ -268,6 +287,7 @@ class Churn {
   }
 
   std::mt19937 random_;
+  const bool gives_notice_;
   const bool survives_ = !one_in(3);
   const int copies_ = static_cast<int>(one_of({0, 1, 1, 2}));
   const unsigned machines_ = one_of({1, 2, 3, 100}), population_ = one_of({1, 2, 3, 6});
@@ -283,7 +303,14 @@ class Churn {
 TEST(CheckpointChurn, NoRestoreLosesASaveOrReportsALossWhileACopyIsLeft) {
   for (unsigned seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    Churn(seed).run();
+    Churn(seed, false).run();
+  }
+}
+
+TEST(CheckpointChurn, RanksThatLeaveDuringARecoveryTakeNothingWithThem) {
+  for (unsigned seed = 0; seed < 500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Churn(seed, true).run();
   }
 }
 

@@ -138,22 +138,20 @@ TEST(Elastic, RanksThatAllGetNoticeWhileTheyWaitForReplacementsLeave) {
   }
 }
 
-// Either some ranks have no notice, or the checkpoint is only in memory.
+// All have notice, and the checkpoint is only in memory.
 TEST(Elastic, RanksWithNoticeAwaitALateReplacementThatCanSaveTheJob) {
-  for (const char* setting : {"export FOLDER=$dir/saved; noticed=(1)", "noticed=(0 1)"}) {
-    const ShellResult result = elastic(setting + std::string(R"sh(
-      export NODES=3 WAIT_SECONDS=-1 SENNIT_PEER_TIMEOUT=3s
-      for i in 0 1 2; do machine $i -n 3 --notice USR1; done; await 'epoch 0 part' 3
-      kill -USR1 ${launcher[2]}; await 'left at step'; wait ${launcher[2]}
-      for i in ${noticed[*]}; do kill -USR1 ${launcher[$i]}; done
-      sleep 4; echo "left so far: $(grep -c 'left at' $dir/log)"
-      JOIN=0 machine 2 -n 3; await 'left at step' $((1 + ${#noticed[*]}))
-      for i in ${noticed[*]}; do wait ${launcher[$i]}; JOIN=2 machine $i -n 3; done; await 'epoch 2 part' 3; stop)sh"));
-    expect_no_trouble(result);
-    EXPECT_THAT(result.output, HasSubstr("left so far: 1\n"));
-    EXPECT_EQ(occurrences(result, "of 3: finished"), 3) << result;
-    EXPECT_EQ(occurrences(result, "repeats") + occurrences(result, "from disk"), 0) << result;
-  }
+  const ShellResult result = elastic(R"sh(
+    export NODES=3 WAIT_SECONDS=-1 SENNIT_PEER_TIMEOUT=3s
+    for i in 0 1 2; do machine $i -n 3 --notice USR1; done; await 'epoch 0 part' 3
+    kill -USR1 ${launcher[2]}; await 'left at step'; wait ${launcher[2]}
+    kill -USR1 ${launcher[0]} ${launcher[1]}
+    sleep 4; echo "left so far: $(grep -c 'left at' $dir/log)"
+    JOIN=0 machine 2 -n 3; await 'left at step' 3
+    for i in 0 1; do wait ${launcher[$i]}; JOIN=2 machine $i -n 3; done; await 'epoch 2 part' 3; stop)sh");
+  expect_no_trouble(result);
+  EXPECT_THAT(result.output, HasSubstr("left so far: 1\n"));
+  EXPECT_EQ(occurrences(result, "of 3: finished"), 3) << result;
+  EXPECT_EQ(occurrences(result, "repeats") + occurrences(result, "from disk"), 0) << result;
 }
 
 TEST(Elastic, NoticeCutsAFiniteWaitForReplacementsShortAndNothingIsLost) {
@@ -196,13 +194,20 @@ TEST(Elastic, ARankWhoseSignalIsLateLeavesWithTheOthersOfItsLauncher) {
 TEST(Elastic, AJobIsOverWhenAllHaveNoticeAndSoAreItsSpares) {
   for (const char* options : {"", "--start-with 3"}) {
     const ShellResult result = elastic(fmt::format(R"(
-      WANTED=3 machine 0 -n 4 --notice TERM --restart 5 {}; await 'epoch 0' 3; sleep 1
+      FOLDER=$dir/saved WANTED=3 machine 0 -n 4 --notice TERM --restart 5 {}; await 'epoch 0' 3; sleep 1
       kill -TERM ${{launcher[0]}}; await 'left at step' 3; stop)",
                                                    options));
     expect_no_trouble(result);
     EXPECT_EQ(occurrences(result, "finished"), 0) << result;
     EXPECT_THAT(result.output, HasSubstr("machine 0 ended with 0"));
   }
+}
+
+TEST(Elastic, AJobFailsIfAllLeaveWithWhatItHasSavedOnlyInMemory) {
+  const ShellResult result = elastic(R"(
+    machine 0 -n 3 --notice TERM; await 'epoch 0 part' 3; kill -TERM ${launcher[0]}; await 'left' 3; stop)");
+  EXPECT_EQ(occurrences(result, "error: all ranks have left on notice"), 3) << result;
+  EXPECT_THAT(result.output, HasSubstr("machine 0 ended with 1"));
 }
 
 TEST(Elastic, AFailureStopsOnlyItsOwnTeamAndTheOthersGetEvents) {

@@ -74,7 +74,8 @@ void SimulatedRank::follow_notice(Time now) {
   const Step step = notice_timer_.step(membership_, now);
   if (step != Step::wait && settles_at_ != kNever) settles_at_ = now;
   const membership::Slot slot = membership_.self().slot;
-  if (step == Step::leave) membership_.dismiss(membership::SlotSet::of(slot), membership_.epoch());
+  if (step == Step::leave && membership_.news().noticed.contains(slot))
+    membership_.dismiss(membership::SlotSet::of(slot), membership_.epoch());
 }
 
 void SimulatedRank::wait_as_spare() {

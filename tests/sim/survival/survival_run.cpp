@@ -267,7 +267,7 @@ class SurvivalRun {
       const bool has_notice = membership.standing() == Standing::member && random_.chance(share);
       rank.process->heed_notices(has_notice);
       if (has_notice) dismissed_.insert(membership.self());
-      if (has_notice && is_calm && (share == 1.0 || program_.wait_for_replacements != kForever))
+      if (has_notice && is_calm)
         later(kLateRestart,
               [this, self = membership.self(), epoch = membership.epoch()] { check_gone_on(self, epoch); });
     }

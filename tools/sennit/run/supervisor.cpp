@@ -103,7 +103,8 @@ bool Supervisor::restart_or_end(Running running, int wait_status) {
   if (restart && try_to_restart(running)) return true;
   if (status_ != 0) return false;
   status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
-  if (!policy_.keep_going) deadline_ = deadline_after(now(), timeout_from_seconds(policy_.grace_seconds));
+  if (!policy_.keep_going && !has_notice_)
+    deadline_ = deadline_after(now(), timeout_from_seconds(policy_.grace_seconds));
   return false;
 }
 

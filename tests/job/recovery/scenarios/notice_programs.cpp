@@ -1,0 +1,114 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "scenario/program.hpp"
+#include "sennit/sennit.hpp"
+
+namespace {
+
+using namespace sennit;
+using namespace std::chrono_literals;
+
+void tell(const std::string& line) {
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+/// Gives this rank notice if its number is among the digits.
+void give_notice_to(const Job& job, std::string_view digits) {
+  if (digits.find(static_cast<char>('0' + job.rank())) != std::string_view::npos) Job::give_notice();
+}
+
+/// Restores a checkpoint in which each rank has saved its number, and checks every part.
+void restore_numbers(Checkpoint& checkpoint, const std::string& title) {
+  const Restored restored = checkpoint.restore();
+  std::vector<int> parts = restored.inherited;
+  if (restored && restored.part != Restored::kNoPart) parts.push_back(restored.part);
+  for (const int part : parts) {
+    const bool is_right = checkpoint.read<int>(part, "number")[0] == part;
+    tell(title + " " + std::to_string(restored.version) + " has part " + (is_right ? "right" : "WRONG"));
+  }
+}
+
+}  // namespace
+
+// two_names RANKS blocking|overlapped [FOLDER]: saves a mesh once and a step twice. Those ranks then leave.
+SENNIT_PROGRAM(two_names) {
+  Job job = Job::join({.survive = true});
+  Checkpoint mesh(job, {.name = "mesh", .folder = argc > 3 ? argv[3] : "", .disk_every = 100});
+  Checkpoint step(job, {.name = "step"});
+  restore_numbers(mesh, "mesh");
+  const int number = job.rank();
+  const std::vector<int> alike(100'000, 7);
+  const NamedBuffers state{{"alike", alike}, {"number", number}};
+  const bool overlaps = std::string_view(argv[2]) == "overlapped";
+  mesh.skip_alike();
+  mesh.save(state);
+  step.save(state);
+  if (overlaps) step.begin_save(state);
+  give_notice_to(job, argv[1]);
+  job.should_resize();
+  overlaps ? step.end_save() : step.save(state);
+  job.resize();
+  if (job.recover({.wait_for_replacements = 0s}).has_left) return tell("has left"), 0;
+  restore_numbers(step, "step");
+  restore_numbers(mesh, "mesh");
+  job.finish();
+  return 0;
+}
+
+// killed_before_resize: rank 1 has notice, and rank 0 is killed after the save that follows.
+SENNIT_PROGRAM(killed_before_resize) {
+  Job job = Job::join({.survive = true});
+  Checkpoint checkpoint(job);
+  if (const int number = job.rank(); job.epoch() == 0) {
+    give_notice_to(job, "1");
+    job.should_resize();
+    try {
+      checkpoint.save({{"number", number}});
+      if (number == 0) std::raise(SIGKILL);
+      job.resize();
+    } catch (const PeerFailed&) {
+      job.revoke();
+    }
+    job.recover();
+  }
+  restore_numbers(checkpoint, "step");
+  job.finish();
+  return 0;
+}
+
+// own_disks RANKS: restores from a folder for each rank. Those ranks then have notice, and all save and finish.
+SENNIT_PROGRAM(own_disks) {
+  Job job = Job::join({.survive = true});
+  const int number = job.rank();
+  Checkpoint checkpoint(job, {.folder = "disk-" + std::to_string(number)});
+  restore_numbers(checkpoint, "step");
+  give_notice_to(job, argv[1]);
+  job.should_resize();
+  checkpoint.save({{"number", number}});
+  checkpoint.flush();
+  job.finish();
+  return 0;
+}
+
+// long_step: forks a worker, and computes until the file `go` exists. It then ends the worker, and leaves.
+SENNIT_PROGRAM(long_step) {
+  Job job = Job::join({.survive = true});
+  const pid_t worker = fork();
+  if (worker == 0) {
+    while (true) pause();
+  }
+  tell("pid " + std::to_string(job.rank()) + " " + std::to_string(worker));
+  while (!std::filesystem::exists("go")) std::this_thread::sleep_for(10ms);
+  if (waitpid(worker, nullptr, WNOHANG) == 0 && kill(worker, SIGUSR1) == 0 && waitpid(worker, nullptr, 0) == worker)
+    tell("the worker has lived until its rank ended it");
+  job.should_resize();
+  job.resize();
+  if (job.recover().has_left) tell("has left");
+  return 0;
+}
