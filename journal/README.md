@@ -31,6 +31,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [owned-loop.md](owned-loop.md): the training state's own loop makes the commits, and nothing reads the program's source.
 - [commits.md](commits.md): `survive` goes on from the last `state.commit()`, and what a commit must hold to be exact.
 - [growing.md](growing.md): spares, growing, leaving on notice, and teams that fail alone.
+- [handing-over.md](handing-over.md): how a rank with notice passes its copies on.
 - [heavy-loss.md](heavy-loss.md): why 30% of random loss was taken for a full queue.
 - [identities.md](identities.md): the caller says which incarnation is meant.
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.

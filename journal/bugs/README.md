@@ -7,16 +7,23 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
+| [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
 | [four_byte_write_lands_twice](four_byte_write_lands_twice.md) | fixed | A write of four bytes could land twice |
 | [full_disk_refuses_saves_in_memory](full_disk_refuses_saves_in_memory.md) | fixed | A full disk refused saves in memory |
 | [interrupted_commit_fills_disk_for_good](interrupted_commit_fills_disk_for_good.md) | fixed | An interrupted commit kept a disk full |
+| [leavers_take_overlapped_save](leavers_take_overlapped_save.md) | fixed | Leavers took a save that was begun before `should_resize` |
+| [leaving_destroys_second_checkpoint](leaving_destroys_second_checkpoint.md) | fixed | Ranks that left on notice took a second checkpoint with them |
 | [lost_inject_blamed_on_successor](lost_inject_blamed_on_successor.md) | fixed | An inject that a restart lost was counted in the successor's later event |
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | open | A later job restores a dead team's version |
 | [old_torch_commit_fills_wrong_tensor](old_torch_commit_fills_wrong_tensor.md) | fixed | An older commit was restored into the wrong tensor |
+| [notice_in_endless_wait_loses_state](notice_in_endless_wait_loses_state.md) | fixed | Two notices in a row lost the checkpoint |
+| [notice_leaves_copies_on_one_machine](notice_leaves_copies_on_one_machine.md) | fixed | A save under notice did not outlive one machine |
+| [notice_leaves_version_on_one_disk](notice_leaves_version_on_one_disk.md) | fixed | A save under notice left parts on one disk |
+| [notice_reaches_other_container](notice_reaches_other_container.md) | fixed | Notice to one launcher made another container's ranks leave |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
 | [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
 | [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
@@ -25,10 +32,12 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [reader_starves_beside_writer](reader_starves_beside_writer.md) | fixed | A reader starved beside a writer |
 | [recovery_drops_pending_write](recovery_drops_pending_write.md) | fixed | A recovery dropped the write that was under way |
 | [restart_hides_failure_after_finish](restart_hides_failure_after_finish.md) | fixed | `sennit run` exited with 0 although a rank had failed after `finish` |
+| [run_kills_ranks_after_notice](run_kills_ranks_after_notice.md) | fixed | After notice, `sennit run` killed ranks that were still computing |
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
 | [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
 | [shrinking_drops_committed_state](shrinking_drops_committed_state.md) | fixed | Shrinking dropped what rank 0 had committed |
 | [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | open | A job with spares deleted the version on their disks |
+| [split_notice_loses_state](split_notice_loses_state.md) | fixed | Notices on either side of `should_resize` lost the checkpoint |
 | [stalled_disk_blocks_restore_from_memory](stalled_disk_blocks_restore_from_memory.md) | fixed | A stalled disk held up a restore from memory |
 | [survive_breaks_torch_func](survive_breaks_torch_func.md) | fixed | `torch.func.grad` crashed |
 | [survive_drops_accumulator_hooks](survive_drops_accumulator_hooks.md) | fixed | Survivors lost hooks on autograd's nodes |
@@ -45,6 +54,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_splits_array_from_its_view](survive_splits_array_from_its_view.md) | fixed | A failure split an array from its view |
 | [survive_triples_commit_at_each_failure](survive_triples_commit_at_each_failure.md) | fixed | Each failure tripled the commit |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
+| [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
 | [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
 | [unreadable_disk_gives_older_version](unreadable_disk_gives_older_version.md) | fixed | A stale disk stood in for an unreadable one |
