@@ -8,8 +8,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | bug | state | what happened |
 |---|---|---|
 | [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
+| [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
+| [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |
 | [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
 | [four_byte_write_lands_twice](four_byte_write_lands_twice.md) | fixed | A write of four bytes could land twice |
 | [full_disk_refuses_saves_in_memory](full_disk_refuses_saves_in_memory.md) | fixed | A full disk refused saves in memory |
@@ -24,6 +26,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [notice_leaves_copies_on_one_machine](notice_leaves_copies_on_one_machine.md) | fixed | A save under notice did not outlive one machine |
 | [notice_leaves_version_on_one_disk](notice_leaves_version_on_one_disk.md) | fixed | A save under notice left parts on one disk |
 | [notice_reaches_other_container](notice_reaches_other_container.md) | fixed | Notice to one launcher made another container's ranks leave |
+| [own_folder_counts_as_foreign](own_folder_counts_as_foreign.md) | fixed | A job refused its own folder where owners are mapped |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
 | [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
 | [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
@@ -31,6 +34,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [python_with_swallows_failed_finish](python_with_swallows_failed_finish.md) | fixed | Leaving `with sennit.join(survive=True)` hid a failed `finish` |
 | [reader_starves_beside_writer](reader_starves_beside_writer.md) | fixed | A reader starved beside a writer |
 | [recovery_drops_pending_write](recovery_drops_pending_write.md) | fixed | A recovery dropped the write that was under way |
+| [repeated_backup_verifies_old_version](repeated_backup_verifies_old_version.md) | fixed | A second backup by the guide's recipe gave the first |
 | [restart_hides_failure_after_finish](restart_hides_failure_after_finish.md) | fixed | `sennit run` exited with 0 although a rank had failed after `finish` |
 | [run_kills_ranks_after_notice](run_kills_ranks_after_notice.md) | fixed | After notice, `sennit run` killed ranks that were still computing |
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
@@ -61,6 +65,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [unreadable_part_is_deleted_as_lost](unreadable_part_is_deleted_as_lost.md) | fixed | A part that could not be opened was called lost, and deleted |
 | [verify_calls_live_folder_lost](verify_calls_live_folder_lost.md) | fixed | `verify` called a running job's checkpoint lost |
 | [verify_merges_teams](verify_merges_teams.md) | fixed | `verify` took teams for disks of one checkpoint |
+| [verify_skips_emptied_checkpoint](verify_skips_emptied_checkpoint.md) | fixed | `verify` passed over a checkpoint that had lost its version |
 
 ## Reproduced in version 0.3
 

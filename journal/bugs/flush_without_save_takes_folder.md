@@ -4,8 +4,8 @@ An independent test of c69290e7, made by a model, found it. The running job's wr
 
 **Cause.** `flush` wrote the restored version again.
 
-**Fix.** It returns that version, whose commit the restore has synced.
+**Fix.** It takes nothing over, and [adds only the files that are missing](flush_after_restore_leaves_one_copy.md).
 
 **Test.** `OnDisk.AFlushWithoutASaveChangesNoFile`.
 
-**Cost.** Only a save makes up for a lost disk's copies.
+**Cost.** None.

@@ -8,4 +8,4 @@ An independent test of c69290e7, made by a model, found it. Step 10 was restored
 
 **Test.** `OnDisk.AStaleDiskDoesNotStandInForAnUnreadableOne`.
 
-**Cost.** A job of two machines restores only once an unreadable disk is mended or emptied.
+**Cost.** A job of two machines restores only once an unreadable disk is mended or emptied. A tester took that for a bug, but it cannot be avoided: the readable disk has the same bytes whether or not a later job went on from the other. The error says how to go on.

@@ -17,6 +17,7 @@ using Kind = Entry::Kind;
 struct Stored {
   std::vector<Path> folders;
   std::map<WriteId, bool, std::greater<>> is_committed;  ///< For each write, the latest first.
+  bool has_entries = false;
 };
 
 void add(Stored& stored, FileSystem& files, const Path& folder) {
@@ -26,6 +27,7 @@ void add(Stored& stored, FileSystem& files, const Path& folder) {
                                          listing.later_format, kFormat));
   }
   stored.folders.push_back(folder);
+  stored.has_entries |= !listing.entries.empty();
   for (const Entry& entry : listing.entries) {
     if (entry.kind != Kind::claim) stored.is_committed[entry.id] |= entry.commits();
   }
@@ -50,7 +52,7 @@ std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vec
       for (const std::string& inner : files.list(folder / name)) consider(folder / name / inner);
     }
   }
-  std::erase_if(all, [](const auto& each) { return each.second.is_committed.empty(); });
+  std::erase_if(all, [](const auto& each) { return !each.second.has_entries; });
   return all;
 }
 

@@ -11,8 +11,10 @@
 #include "base/log.hpp"
 #include "base/machine_id.hpp"
 #include "base/on_wait.hpp"
+#include "base/secret.hpp"
 #include "base/typed_text.hpp"
 #include "job/checkpoint/disk/background_writer.hpp"
+#include "job/checkpoint/disk/mending.hpp"
 #include "job/checkpoint/disk/takeover.hpp"
 #include "job/checkpoint/disk/two_level_restore.hpp"
 #include "job/checkpoint/restore.hpp"
@@ -228,8 +230,20 @@ struct Checkpoint::State {
     if (!start_writer({}, on_wait)) offer();
   }
 
+  /// Makes up for the files that an earlier job's version has lost. Returns false if the committed version is none
+  /// such, and must be written anew.
+  bool mend(const OnWait& on_wait) {
+    if (folder->job != 0 || store.committed().number != folder->base_version) return false;
+    Mending mending(site(), store.committed(), unguessable_number());
+    epoch->run(mending, on_wait);
+    if (mending.refusal()) throw Error(*mending.refusal());
+    if (!mending.is_gone()) flushed_base = folder->base_version;
+    return !mending.is_gone();
+  }
+
   /// Makes the committed version durable. It must be whole in this epoch.
   void flush(const OnWait& on_wait) {
+    if (mend(on_wait)) return store.note_flushed();
     if (const std::optional<Error> failure = start_writer({}, on_wait)) throw Error(*failure);
     const auto await = [&](BackgroundWriter& writer) { return writer.await_last_offer(on_wait); };
     if (!epoch->is_offered || epoch->await_writer(await)) {
@@ -239,11 +253,11 @@ struct Checkpoint::State {
     store.note_flushed();
   }
 
-  /// Ranks are about to leave, and those that stay may be taken away too. A folder that was only read stays as it is.
+  /// Ranks are about to leave, and those that stay may be taken away too.
   void flush_before_leaving(const OnWait& on_wait) {
     if (gave_up_in == job.epoch()) return;
     end_save(on_wait);
-    if (epoch && epoch->is_whole && folder->job != 0 && store.committed().number != 0) flush(on_wait);
+    if (epoch && epoch->is_whole && store.committed().number != 0) flush(on_wait);
   }
 
   /// Runs a `Restore` or a `TwoLevelRestore`.
@@ -426,11 +440,6 @@ std::uint64_t Checkpoint::flush(const OnWait& on_wait) try {
     throw Error(Errc::invalid_argument,
                 "there is nothing to flush before a save or a restore has returned in this epoch");
   if (state_->store.committed().number == 0) return 0;
-  if (state_->folder->job == 0 && state_->store.committed().number == state_->folder->base_version) {
-    // It has come from the disk, and writing it again would take the folder from a job that may still be saving.
-    state_->store.note_flushed();
-    return state_->flushed_base = state_->folder->base_version;
-  }
   state_->flush(on_wait);
   return state_->store.committed().number;
 } catch (const std::bad_alloc&) {

@@ -216,6 +216,40 @@ TEST(OnDisk, AFlushWithoutASaveChangesNoFile) {
   expect_count(result, "durable 1", 2);
 }
 
+TEST(OnDisk, AFlushAfterARestoreMakesUpForLostAndDamagedFiles) {
+  const ShellResult result = run(R"(for harm in 'rm -r m0' 'truncate -s 9 m0/*/*/part-?'; do
+      rm -rf m?; job 012 m@ save; eval $harm; job 012 m@ restore,flush; sennit checkpoint verify m?
+      rm -r m1; job 012 m@ restore
+    done
+    job 01 a save; job 01 a 'restore,!rm -r a,flush'; job 01 a restore)");
+  expect_count(result, "in at least 2 of the folders", 2);
+  expect_count(result, "restored 1 from disk", 16);
+}
+
+TEST(OnDisk, AReaderThatMendsADiskLeavesTheFolderToItsWriter) {
+  const ShellResult result = run(R"(
+    { while [ ! -e read ]; do sleep 0.02; done; job 12 m@ restore,flush; rm read; } &
+    job 01 m@ "save,flush,!touch read; while [ -e read ]; do sleep 0.02; done,save,flush"; wait $!
+    sennit checkpoint verify m2; job 012 m@ restore,save,flush)");
+  expect_count(result, "durable 2", 2);
+  expect_count(result, "durable 3", 3);
+}
+
+TEST(OnDisk, ABackupBesideALaterJobsLowerVersionIsNeitherPassedOverNorRemoved) {
+  const ShellResult result = run(R"(job 01 backup save,save,save,save
+    job 01 a 'save,flush,!cp -r backup/* a,save,flush'; ! sennit checkpoint verify a || echo wrong
+    job 01 a restore,save; rm -r a/*/version-1.*; job 01 a restore)");
+  expect_count(result, "flush has failed with invalid_argument", 2);
+  expect_count(result, "two histories", 4);
+  expect_count(result, "restored 4 from disk", 2);
+}
+
+TEST(OnDisk, TheCommandFailsForACheckpointThatHasOnlyItsClaimLeft) {
+  const ShellResult result = run(R"(job 0 a save; mkdir a/checkpoint-mesh; cp a/checkpoint/job-* a/checkpoint-mesh
+    ! sennit checkpoint verify a || echo wrong)");
+  expect_count(result, "no version is committed", 1);
+}
+
 TEST(OnDisk, ADiskThatIsFullFromTheStartRefusesNoSave) {
   SENNIT_SKIP_WITHOUT(can_mount(), "root, to mount a disk of its own");
   const ShellResult result = run(R"(mkdir m1; export -f job; unshare --mount bash -ec '

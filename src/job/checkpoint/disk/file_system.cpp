@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/random.hpp"
+#include "base/secret.hpp"
 
 namespace sennit::checkpoint {
 namespace {
@@ -69,13 +71,24 @@ Path KernelFileSystem::below_named(const Path& path) const {
   return std::accumulate(rest, path.end(), Path(), std::divides());
 }
 
+// A network file system may show another owner for all that a user makes there.
+bool KernelFileSystem::is_trusted(uid_t owner, const FileDescriptor& parent) const {
+  if (owner == ::geteuid() || owner == 0 || owner == shown_owner_) return true;
+  const std::string name = ".sennit-owner-" + std::to_string(unguessable_number());
+  const FileDescriptor probe(::openat(parent.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!probe) return false;
+  if (struct stat status{}; ::fstat(probe.get(), &status) == 0) shown_owner_ = status.st_uid;
+  ::unlinkat(parent.get(), name.c_str(), 0);
+  return owner == shown_owner_;
+}
+
 FileDescriptor KernelFileSystem::enter(const Path& folder) const {
   const Path below = below_named(folder);
   FileDescriptor reached = open_in(AT_FDCWD, below.empty() ? folder : named_, O_PATH | O_DIRECTORY);
   for (const Path& name : below) {
-    reached = open_in(reached.get(), name, O_PATH | O_NOFOLLOW);
+    const FileDescriptor parent = std::exchange(reached, open_in(reached.get(), name, O_PATH | O_NOFOLLOW));
     const struct stat status = status_of(reached);
-    if (S_ISLNK(status.st_mode) || (status.st_uid != ::geteuid() && status.st_uid != 0)) fail(folder, kForeign);
+    if (S_ISLNK(status.st_mode) || !is_trusted(status.st_uid, parent)) fail(folder, kForeign);
   }
   return reached;
 }

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -71,6 +72,8 @@ class KernelFileSystem final : public FileSystem {
  private:
   /// The names that lead from `named_` down to the path. There are none unless it is below that.
   Path below_named(const Path& path) const;
+  /// Whether this owner of a name in the folder is root, or stands for this user there.
+  bool is_trusted(uid_t owner, const FileDescriptor& parent) const;
   /// An `O_PATH` descriptor of a folder that has been checked, so that nobody can swap it for another.
   FileDescriptor enter(const Path& folder) const;
   /// Writes the start of the bytes, and returns the rest. That is empty unless a call has failed, as `errno` tells.
@@ -78,6 +81,7 @@ class KernelFileSystem final : public FileSystem {
 
   Path named_;
   std::stop_token stop_;
+  mutable std::optional<uid_t> shown_owner_;  ///< The owner that a new file of ours has last been seen to get.
 };
 
 }  // namespace sennit::checkpoint

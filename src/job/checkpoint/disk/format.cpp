@@ -94,8 +94,11 @@ std::uint64_t Listing::latest_job() const {
 }
 
 std::uint64_t Listing::version_forked_from(const WriteId& write) const {
-  const std::uint64_t version = latest_committed().version;
-  return latest_job() < write.job && version > write.version ? version : 0;
+  std::uint64_t highest = 0;
+  for (const Entry& entry : entries) {
+    if (entry.commits() && entry.id.job < write.job) highest = std::max(highest, entry.id.version);
+  }
+  return highest > write.version ? highest : 0;
 }
 
 std::string folder_name_of_team(std::uint64_t team) { return fmt::format("team-{}", team); }

@@ -50,7 +50,7 @@ struct Listing {
 
   WriteId latest_committed() const;
   std::uint64_t latest_job() const;
-  /// The number of this disk's latest version, if that is higher than the write's and its job never had the disk.
+  /// The highest version here of any job before the write's, if that is higher than the write's version.
   /// Otherwise 0. Numbers only grow from job to job, so the write cannot stem from such a version.
   std::uint64_t version_forked_from(const WriteId& write) const;
 

@@ -40,4 +40,17 @@ void DiskSteps::make_folders(const Path& path) const {
   }
 }
 
+// Whoever made them may have died before it could sync them.
+void DiskSteps::sync_folders_above() const {
+  if (site_.folder.is_path_synced) return;
+  for (Path path = site_.folder.path; path.has_relative_path();) {
+    try {
+      site_.files.sync(path = path.parent_path());
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
+    }
+  }
+  site_.folder.is_path_synced = true;
+}
+
 }  // namespace sennit::checkpoint

@@ -70,6 +70,7 @@ class DiskSteps {
   std::string failure_to(std::string_view what) const;
   /// Makes a folder, and those above it.
   void make_folders(const Path& path) const;
+  void sync_folders_above() const;
   Path path_of(const Entry& entry) const { return site_.folder.path / entry.name(); }
 
   const Site site_;

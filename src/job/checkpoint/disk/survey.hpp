@@ -21,7 +21,7 @@ class Survey final : public DiskSteps {
   /// Whether the disks that cannot be read may count as lost: they are those of at most `copies` machines, and of fewer
   /// than half. Otherwise those that can be read may all have sat out a later job.
   bool can_spare_unreadable() const;
-  /// The refusal to choose, if a disk that the job of `latest` never had holds a version with a higher number. That job
+  /// The refusal to choose, if a disk holds an earlier job's version with a higher number. The job of `latest`
   /// then did not go on from it.
   std::optional<Error> fork() const;
 

@@ -36,8 +36,14 @@ void TwoLevelRestore::try_disk() {
   const Folder& folder = site_.folder;
   const WriteId& latest = survey_->latest();
   if (const std::optional<Error> obstacle = survey_->obstacle()) {
-    if (!latest || obstacle->code() != Errc::system || !survey_->can_spare_unreadable())
-      return void(refusal_ = obstacle);
+    if (!latest || obstacle->code() != Errc::system) return void(refusal_ = obstacle);
+    if (!survey_->can_spare_unreadable()) {
+      return void(refusal_.emplace(
+          Errc::system,
+          fmt::format("{}; it may hold a later version than {}: mend that disk, or to go on without what it "
+                      "holds, replace it or leave its machine out",
+                      obstacle->what(), latest.version)));
+    }
     if (site_.seat.rank == 0) warnings_.emplace_back(obstacle->what());
   }
   if (const std::optional<Error> fork = survey_->fork()) return void(refusal_ = fork);

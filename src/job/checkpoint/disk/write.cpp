@@ -48,6 +48,9 @@ void Write::refuse() {
 std::uint64_t Write::overlooked_version() const {
   const Folder& folder = site_.folder;
   const Listing listing(site_.files, folder.path);
+  // The job before this one may still have committed, but no other.
+  const WriteId base{.job = folder.base_job != 0 ? folder.base_job : folder.job, .version = folder.base_version};
+  if (const std::uint64_t forked = listing.version_forked_from(base)) return forked;
   if (listing.latest_job() >= folder.job) return 0;
   const WriteId latest = listing.latest_committed();
   return latest.job > folder.base_job || latest.version > folder.base_version ? latest.version : 0;
@@ -103,21 +106,9 @@ void Write::seal() {
     site_.files.sync(path_as(Kind::partial));
     site_.files.rename(path_as(Kind::partial), path_as(Kind::written));
     site_.files.sync(site_.folder.path);
-    if (!site_.folder.is_path_synced) sync_folders_above();
+    sync_folders_above();
   };
   then(work, &Write::commit);
-}
-
-// Whoever made them may have died before it could sync them.
-void Write::sync_folders_above() {
-  for (Path path = site_.folder.path; path.has_relative_path();) {
-    try {
-      site_.files.sync(path = path.parent_path());
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
-    }
-  }
-  site_.folder.is_path_synced = true;
 }
 
 void Write::commit() {

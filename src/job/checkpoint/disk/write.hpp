@@ -39,11 +39,9 @@ class Write final : public DiskSteps {
   /// Does `work`, and takes the `next` step unless it has failed on any rank.
   void then(const std::function<void()>& work, void (Write::*next)());
   void refuse();
-  /// The number of this disk's latest version, if the job has not had the disk before and began behind that. Otherwise
-  /// 0.
+  /// The number of a version on this disk that the job did not see at its start, and began behind. Otherwise 0.
   std::uint64_t overlooked_version() const;
   void write_copy(Part part);
-  void sync_folders_above();
   /// Removes what is older than this disk's latest commit, and the `partial` folders of earlier writes.
   void tidy();
   Path path_as(Entry::Kind kind) const { return path_of({id_, kind}); }

@@ -17,6 +17,27 @@ static const sennit::test::Scenarios kTable{
       has + 'did not see at its start holds version 3'
       must test -s m1/checkpoint/version-3.*/part-0
     )sh"},
+    {.name = "own_folder_counts_as_foreign", .script = R"sh(
+      control cc -shared -fPIC -D_GNU_SOURCE $(printf -- '-include %s.h ' fcntl stdio string unistd sys/stat) -o squash.so -x c - <<<'
+        int fstat(int file, struct stat* facts) {
+          char link[32], path[4096] = "";
+          sprintf(link, "/proc/self/fd/%d", file);
+          const int result = fstatat(file, "", facts, AT_EMPTY_PATH);
+          if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "squashed")) facts->st_uid = 65534;
+          return result;
+        }'
+      for step in 1 2; do logged must job 40 -n 2 -- env LD_PRELOAD=$tmp/squash.so $python $here/on_disks.py squashed 00 $step flush; done
+      has 2 'restored 1'
+      is "$(ls -A squashed)" checkpoint
+    )sh"},
+    {.name = "repeated_backup_verifies_old_version", .script = R"sh(
+      for step in 1 2; do
+        control job 40 -n 1 -- $python $here/on_disks.py night 0 $step flush
+        must bash -c "$(grep -oP '^To back up.*?`\K[^`]+' $project/docs/checkpoints.md)"
+      done
+      logged job 40 -n 1 -- $python $here/on_disks.py backup 0
+      has 1 'restored 2'
+    )sh"},
     {.name = "samples_with_and_without_teams_are_restored", .script = R"sh(
       cp -r $here/../samples/format-1-{teams,own-disks} .
       logged job 40 -n 2 -- $python $here/on_disks.py format-1-teams 00 teams

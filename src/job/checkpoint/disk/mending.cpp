@@ -1,0 +1,61 @@
+#include "job/checkpoint/disk/mending.hpp"
+
+#include <fmt/core.h>
+
+namespace sennit::checkpoint {
+
+using Kind = Entry::Kind;
+
+void Mending::begin() {
+  refusal_ = before_.obstacle() ? before_.obstacle() : before_.fork();
+  const WriteId& id = before_.latest();
+  if (refusal_ || id.version > version_.number) return;
+  is_gone_ = id.version != version_.number || id.parts != version_.parts || !before_.is_replaceable();
+  if (is_gone_) return;
+  attempt([this] {
+    for (const auto& [part, copy] : version_.copies) {
+      if (!has_intact_file(part)) add_file(part, copy.bytes());
+    }
+  });
+  after_largest(failure_, [this] {
+    if (failure_ != 0) after_all_of(after_, [this] { conclude(); });
+  });
+}
+
+bool Mending::has_intact_file(Part part) const try {
+  return StoredPart(site_.files, site_.folder.path, before_.latest(), part).read().has_value();
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::bad_message) throw;
+  return false;
+}
+
+void Mending::add_file(Part part, ConstBytes copy) const {
+  const WriteId& id = before_.latest();
+  if (!is_intact(copy, id.version, part)) throw std::system_error(std::make_error_code(std::errc::bad_message));
+  FileSystem& files = site_.files;
+  // The keeper of a `written` folder may be about to rename it.
+  const Path folder = path_of({id, files.list(path_of({id, Kind::written})).empty() ? Kind::committed : Kind::written});
+  const Path file = folder / file_name_of(part), unfinished = fmt::format("{}.{:016x}", file.string(), token_);
+  make_folders(folder);
+  files.make_file(unfinished);
+  try {
+    write_part(files, unfinished, id, copy);
+    files.rename(unfinished, file);
+  } catch (const std::system_error&) {
+    files.remove(unfinished);
+    throw;
+  }
+  files.sync(folder);
+  files.make_file(path_of({id, Kind::mark}));
+  files.sync(site_.folder.path);
+  sync_folders_above();
+}
+
+// A job that is still running removes a version once it has committed the next.
+void Mending::conclude() {
+  if (after_.latest().version > version_.number) return;
+  refusal_.emplace(Errc::system, fmt::format("version {} of the checkpoint lacks copies on disk: {}", version_.number,
+                                             failure_to("add them to")));
+}
+
+}  // namespace sennit::checkpoint
