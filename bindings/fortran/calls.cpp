@@ -6,7 +6,9 @@
 #include <cstdlib>
 #include <cstring>
 #include <list>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <stdexcept>
@@ -28,9 +30,11 @@ struct Completion {
 };
 
 struct Checkpoint {
+  sennit_job* job = nullptr;
   sennit_checkpoint* handle = nullptr;
   std::list<std::string> names;
   std::vector<sennit_named_buffer> buffers;
+  const char* refusal = nullptr;  ///< Why the last restore was refused, if a save would now lose parts.
 };
 
 thread_local std::string last_error;
@@ -124,6 +128,14 @@ int type_of(Array& array) {
   return found->second;
 }
 
+/// Whether copying bytes from one to the other would change the values. Text and derived types may hold anything.
+bool are_other_numbers(Array& one, Array& other) {
+  const auto is_number = [](Array& array) {
+    return array.type != CFI_type_struct && array.type != CFI_type_char && array.type != CFI_type_other;
+  };
+  return is_number(one) && is_number(other) && one.type != other.type;
+}
+
 sennit_op op_of(int op) {
   require(op >= 0 && op <= SENNIT_AVERAGE, "there is no such operation: give one such as SENNIT_SUM");
   return static_cast<sennit_op>(op);
@@ -132,12 +144,15 @@ sennit_op op_of(int op) {
 /// The remote elements of a read, write or accumulate.
 class Target {
  public:
-  Target(sennit_remote remote, Array* section, Array* array) : first_(remote) {
+  Target(sennit_remote remote, Array* section, Array* array, Array& local) : first_(remote) {
     require((section == nullptr) == (array == nullptr), "give both a section and its array, or neither");
     if (section == nullptr || layout_.emplace(*section).count() == 0) return;
+    require(!are_other_numbers(*section, local), "the section and the data differ in type or kind");
     const std::uintptr_t offset =
         reinterpret_cast<std::uintptr_t>(section->base_addr) - reinterpret_cast<std::uintptr_t>(array->base_addr);
-    require(offset < contiguous_bytes(*array), "the section is no part of the array: it must have no vector subscript");
+    require(
+        offset < contiguous_bytes(*array),
+        "the section is no part of the array: it must have no vector subscript, and be no component such as cells%vx");
     first_.offset += offset;
   }
 
@@ -169,6 +184,70 @@ void operate(sennit_request** request, Completion* completion, int* error, Post 
   });
 }
 
+/// Appends the elements that the first `rank` indices reach from `first`.
+void pack(Array& array, int rank, const std::byte* first, std::vector<std::byte>& packed) {
+  if (rank == 0 || (rank == 1 && std::cmp_equal(array.dim[0].sm, array.elem_len))) {
+    packed.insert(packed.end(), first, first + array.elem_len * (rank == 0 ? 1 : array.dim[0].extent));
+    return;
+  }
+  for (CFI_index_t i = 0; i < array.dim[rank - 1].extent; ++i)
+    pack(array, rank - 1, first + i * array.dim[rank - 1].sm, packed);
+}
+
+using Copies = std::map<sennit_request*, std::vector<std::byte>>;
+std::mutex copies_mutex;
+/// The data of pending requests. Never destroyed, since they may still be sent while the process exits.
+auto& copies_of_requests = *new Copies;
+
+/// As `operate`, for `post(first, strides, options)`. With a request it sends a copy, because nothing tells a variable
+/// from a temporary that the compiler frees when the call returns.
+template <class Post>
+void transmit(Array& data, sennit_request** request, int* error, Post post) {
+  operate(request, nullptr, error, [&](const sennit_options* options) {
+    const Layout layout(data);
+    const std::size_t size = layout.count() * data.elem_len;
+    if (request == nullptr || size == 0) return post(data.base_addr, layout.strides(), options);
+    Copies one{{nullptr, {}}};
+    auto copy = one.extract(one.begin());  // Nothing may fail once the operation is posted.
+    copy.mapped().reserve(size);
+    pack(data, data.rank, static_cast<const std::byte*>(data.base_addr), copy.mapped());
+    const sennit_dimension all{layout.count(), static_cast<std::ptrdiff_t>(data.elem_len)};
+    const sennit_strides strides{data.elem_len, 1, &all};
+    const int refusal = post(copy.mapped().data(), &strides, options);
+    if (refusal != SENNIT_OK) return refusal;
+    copy.key() = *request;
+    const std::lock_guard lock(copies_mutex);
+    copies_of_requests.insert(std::move(copy));
+    return refusal;
+  });
+}
+
+/// Waits for all of the requests, and frees the copies of those that have ended.
+int wait_for(std::span<sennit_request*> requests, sennit_completion* done) {
+  Copies taken;  // Another thread may reuse an ended one's address.
+  const auto move_copies = [&](auto& from, auto& to) {
+    const std::lock_guard lock(copies_mutex);
+    for (sennit_request* each : requests) to.insert(from.extract(each));
+  };
+  move_copies(copies_of_requests, taken);
+  const int code = sennit_request_wait_all(requests.data(), static_cast<int>(requests.size()), done, SENNIT_FOREVER);
+  move_copies(taken, copies_of_requests);
+  return code;
+}
+
+/// The start of the descriptor that gfortran, since version 8, passes to a procedure without `bind(c)`.
+struct GnuDescriptor {
+  static constexpr signed char kInteger = 1, kCharacter = 6;
+
+  void* first;
+  std::ptrdiff_t offset;
+  std::size_t element_size;  ///< For a component it may be that of the whole element.
+  int version;
+  signed char rank, type;
+  short attribute;
+  std::size_t span;  ///< The unit of the strides, in bytes.
+};
+
 }  // namespace
 
 #pragma GCC visibility push(default)
@@ -178,6 +257,45 @@ void sennit_fortran_last_error(Array* text) {
   const std::span room(static_cast<char*>(text->base_addr), text->elem_len);
   std::ranges::fill(room, ' ');
   last_error.copy(room.data(), room.size());
+}
+
+// NOLINTNEXTLINE(readability-identifier-naming): gfortran appends the underscore.
+int sennit_gfortran_check_place_(const GnuDescriptor* array, const std::int64_t* bits, int* error) {
+  const bool is_whole = ((array->type == GnuDescriptor::kCharacter && array->rank != 0) ||
+                         std::cmp_equal(array->element_size, *bits / 8)) &&
+                        (array->rank == 0 || array->span == array->element_size);
+  report(error, [&] {
+    require(is_whole,
+            "this call uses the memory after it has returned, and gfortran cannot say where a component of an array, "
+            "such as cells%vx, a substring or a polymorphic scalar lies: pass a plain array or a section of one, or "
+            "receive "
+            "without a request");
+    return SENNIT_OK;
+  });
+  return is_whole ? 1 : 0;
+}
+
+// NOLINTNEXTLINE(readability-identifier-naming): as above.
+int sennit_gfortran_mend_text_(GnuDescriptor* first, int may_be_expression, const std::size_t* lengths, int* error,
+                               GnuDescriptor* second) {
+  const auto mend = [](GnuDescriptor& text, std::size_t length) {
+    if (text.rank != 0) return;
+    text.span = text.element_size = length * (text.type == GnuDescriptor::kInteger ? text.element_size : 1);
+    text.type = GnuDescriptor::kCharacter;
+  };
+  // A literal, or the result of a function, is described as an integer with the size of one character.
+  const bool second_is_text = second != nullptr && second->type == GnuDescriptor::kCharacter;
+  const bool first_is_text = first->type == GnuDescriptor::kCharacter ||
+                             (first->type == GnuDescriptor::kInteger && lengths[second_is_text ? 1 : 0] != 0);
+  if (first_is_text) mend(*first, lengths[0]);
+  if (second_is_text) mend(*second, lengths[first_is_text ? 1 : 0]);
+  const bool is_clear =
+      may_be_expression == 0 || first->rank != 0 || first->type != GnuDescriptor::kInteger || first->element_size != 1;
+  report(error, [&] {
+    require(is_clear, "gfortran passes an empty text and an integer(1) scalar alike: pass an array, such as [x]");
+    return SENNIT_OK;
+  });
+  return is_clear ? 1 : 0;
 }
 
 int sennit_fortran_blames_peer(int error) { return sennit_is_peer_failure(error); }
@@ -195,8 +313,8 @@ int sennit_fortran_rank(sennit_job* const* job) { return *job != nullptr ? senni
 int sennit_fortran_size(sennit_job* const* job) { return *job != nullptr ? sennit_size(*job) : -1; }
 
 void sennit_fortran_send(sennit_job* const* job, int to, int tag, Array* data, sennit_request** request, int* error) {
-  operate(request, nullptr, error, [&](const sennit_options* options) {
-    return sennit_send_strided(opened(job), to, tag, data->base_addr, Layout(*data).strides(), options);
+  transmit(*data, request, error, [&](const void* first, const sennit_strides* strides, const sennit_options* options) {
+    return sennit_send_strided(opened(job), to, tag, first, strides, options);
   });
 }
 
@@ -213,8 +331,7 @@ void sennit_fortran_wait(Array* requests, Array* completions, int* error) {
     require(completions == nullptr || contiguous_count(*completions) == count, "give one completion for each request");
     std::vector<sennit_completion> done(completions != nullptr ? count : 0);
     const int code =
-        sennit_request_wait_all(static_cast<sennit_request**>(requests->base_addr), static_cast<int>(count),
-                                done.empty() ? nullptr : done.data(), SENNIT_FOREVER);
+        wait_for({static_cast<sennit_request**>(requests->base_addr), count}, done.empty() ? nullptr : done.data());
     if (completions != nullptr)
       std::ranges::transform(done, static_cast<Completion*>(completions->base_addr), to_fortran);
     return code;
@@ -236,7 +353,7 @@ void sennit_fortran_deregister(sennit_region** region) { sennit_deregister(std::
 void sennit_fortran_read(sennit_job* const* job, int from, const sennit_remote* remote, Array* buffer, Array* section,
                          Array* array, sennit_request** request, int* error) {
   operate(request, nullptr, error, [&](const sennit_options* options) {
-    const Target source(*remote, section, array);
+    const Target source(*remote, section, array, *buffer);
     return sennit_read_strided(opened(job), from, source.first(), source.strides(), buffer->base_addr,
                                Layout(*buffer).strides(), options);
   });
@@ -244,18 +361,17 @@ void sennit_fortran_read(sennit_job* const* job, int from, const sennit_remote* 
 
 void sennit_fortran_write(sennit_job* const* job, int to, const sennit_remote* remote, Array* data, Array* section,
                           Array* array, sennit_request** request, int* error) {
-  operate(request, nullptr, error, [&](const sennit_options* options) {
-    const Target target(*remote, section, array);
-    return sennit_write_strided(opened(job), to, target.first(), target.strides(), data->base_addr,
-                                Layout(*data).strides(), options);
+  transmit(*data, request, error, [&](const void* first, const sennit_strides* strides, const sennit_options* options) {
+    const Target target(*remote, section, array, *data);
+    return sennit_write_strided(opened(job), to, target.first(), target.strides(), first, strides, options);
   });
 }
 
 void sennit_fortran_accumulate(sennit_job* const* job, int to, const sennit_remote* remote, Array* data, const int* op,
                                const sennit_remote* once, Array* section, Array* array, sennit_request** request,
                                int* error) {
-  operate(request, nullptr, error, [&](const sennit_options* options) {
-    const Target target(*remote, section, array);
+  transmit(*data, request, error, [&](const void* first, const sennit_strides* strides, const sennit_options* options) {
+    const Target target(*remote, section, array, *data);
     const sennit_op combining = op != nullptr ? op_of(*op) : SENNIT_SUM;
     int type = type_of(*data);
     require(section == nullptr || section->type == data->type, "the section and the data differ in type or kind");
@@ -264,8 +380,7 @@ void sennit_fortran_accumulate(sennit_job* const* job, int to, const sennit_remo
       type = type == SENNIT_COMPLEX64 ? SENNIT_F32 : SENNIT_F64;
     }
     return sennit_accumulate_strided(opened(job), to, target.first(), target.strides(), combining,
-                                     static_cast<sennit_type>(type), data->base_addr, Layout(*data).strides(), once,
-                                     options);
+                                     static_cast<sennit_type>(type), first, strides, once, options);
   });
 }
 
@@ -297,6 +412,7 @@ void sennit_fortran_all_reduce(sennit_job* const* job, Array* values, int op, in
 void sennit_fortran_all_gather(sennit_job* const* job, Array* mine, Array* all, int* error) {
   report(error, [&] {
     const std::size_t size = contiguous_bytes(*mine);
+    require(!are_other_numbers(*mine, *all), "`mine` and `all` differ in type or kind");
     require(contiguous_bytes(*all) >= size * sennit_size(opened(job)), "`all` needs room for every rank's data");
     return sennit_all_gather(*job, mine->base_addr, size, all->base_addr);
   });
@@ -319,6 +435,7 @@ void sennit_fortran_checkpoint_open(sennit_job* const* job, Checkpoint** checkpo
                          ? sennit_checkpoint_open(opened(job), copies, &made->handle)
                          : sennit_checkpoint_open_on_disk(opened(job), nullptr, copies, trimmed(*folder).c_str(),
                                                           disk_every != nullptr ? *disk_every : 1, &made->handle);
+    made->job = *job;
     if (code == SENNIT_OK) *checkpoint = made.release();
     return code;
   });
@@ -335,6 +452,7 @@ void sennit_fortran_checkpoint_add(Checkpoint* const* checkpoint, Array* name, A
 void sennit_fortran_checkpoint_save(Checkpoint* const* checkpoint, std::uint64_t* version, int* error) {
   report(error, [&] {
     const Checkpoint& own = *opened(checkpoint);
+    require(own.refusal == nullptr, own.refusal);
     return sennit_checkpoint_save(own.handle, own.buffers.data(), own.buffers.size(), version);
   });
 }
@@ -343,12 +461,40 @@ void sennit_fortran_checkpoint_flush(Checkpoint* const* checkpoint, std::uint64_
   report(error, [&] { return sennit_checkpoint_flush(opened(checkpoint)->handle, version); });
 }
 
-void sennit_fortran_checkpoint_restore(Checkpoint* const* checkpoint, std::uint64_t* version, int* error) {
+void sennit_fortran_checkpoint_restore_parts(Checkpoint* const* checkpoint, std::uint64_t* version, int* part,
+                                             bool takes_inherited, const int** inherited, int* count, int* error) {
+  sennit_restored restored{};
   report(error, [&] {
-    const Checkpoint& own = *opened(checkpoint);
-    sennit_restored restored{};
+    Checkpoint& own = *opened(checkpoint);
     const int code = sennit_checkpoint_restore(own.handle, own.buffers.data(), own.buffers.size(), &restored);
-    if (version != nullptr) *version = restored.version;
+    if (code != SENNIT_OK) return code;
+    own.refusal = nullptr;
+    if (restored.version == 0) return code;
+    if (!takes_inherited && (restored.parts > sennit_size(own.job) || restored.inherited_count != 0))
+      own.refusal =
+          "the checkpoint has parts of ranks that are gone, which would be lost: run as many ranks as saved it, or "
+          "give sennit_checkpoint_restore `inherited` and read those parts";
+    if (part == nullptr && (restored.parts < sennit_size(own.job) || restored.part < 0))
+      own.refusal =
+          "the checkpoint has no part for some ranks: run as many ranks as saved it, or give sennit_checkpoint_restore "
+          "`part`, which is -1 for those";
+    require(own.refusal == nullptr, own.refusal);
+    return code;
+  });
+  if (version != nullptr) *version = restored.version;
+  if (part != nullptr) *part = restored.part;
+  *inherited = restored.inherited;
+  *count = restored.inherited_count;
+}
+
+void sennit_fortran_checkpoint_read(Checkpoint* const* checkpoint, int part, Array* name, Array* array, int* error) {
+  report(error, [&] {
+    const void* data = nullptr;
+    std::size_t size = 0;
+    const int code = sennit_checkpoint_read(opened(checkpoint)->handle, part, trimmed(*name).c_str(), &data, &size);
+    if (code != SENNIT_OK) return code;
+    require(size == contiguous_bytes(*array), "the array does not have the size that was saved");
+    if (size != 0) std::memcpy(array->base_addr, data, size);
     return code;
   });
 }

@@ -1,9 +1,14 @@
 ! Two ranks try every procedure of the module. With the argument "unchecked" it makes a mistake that has no `error`,
-! with "survive" rank 1 dies once, and with "disk" it counts its runs in the folder "saved".
+! with "survive" rank 1 dies once, and with "disk" it counts its runs in the folder "saved". With "sum" and "parts" any
+! number of ranks add to a total there, the first without asking for the parts. "components", "pointers" and
+! "expressions" try the arguments that the compiler passes in ways of its own.
 program fortran_rank
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use sennit
   implicit none (type, external)
+  type cell
+    integer :: p, vx, vz
+  end type
   type(sennit_job) :: job
   integer :: rank, other
   character(len=16) :: mode
@@ -17,6 +22,14 @@ program fortran_rank
     call survive
   else if (mode == "disk") then
     call count_runs
+  else if (mode == "sum" .or. mode == "parts") then
+    call add_up
+  else if (mode == "components") then
+    call components
+  else if (mode == "pointers") then
+    call pointers
+  else if (mode == "expressions") then
+    call expressions
   else
     call messages
     call remote_memory
@@ -119,12 +132,110 @@ contains
     call check(error == SENNIT_INVALID_ARGUMENT, "a foreign section was taken")
     call sennit_accumulate(job, other, nowhere, [.true.], error=error)
     call check(error == SENNIT_INVALID_ARGUMENT, "logicals were added")
+    call sennit_write(job, other, nowhere, [1.0, 2.0], section=a(1:2), array=a, error=error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "reals were written to integers")
+    call sennit_all_gather(job, 1.0, a, error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "reals were gathered in integers")
     call sennit_barrier(unjoined, error)
     call check(error == SENNIT_INVALID_ARGUMENT, "a job that was never joined had a barrier")
     call sennit_write(job, other, nowhere, a, error=error)
     call check(error == SENNIT_BAD_KEY .and. .not. sennit_is_peer_failure(error), "a write to nowhere was not refused")
     call sennit_barrier(job, error)
     call check(error == SENNIT_OK, "the barrier failed")
+  end subroutine
+
+  subroutine components
+    type(cell), allocatable, asynchronous :: cells(:)
+    type(sennit_request) :: request
+    type(sennit_region) :: region
+    type(sennit_remote) :: remote
+    type(sennit_checkpoint) :: checkpoint
+    integer :: i, error
+    allocate (cells(4))
+    cells(:) = [(cell(i, 10 * i * other, 100 * i), i = 1, 4)]
+    do i = 1, 2
+      if (rank == 0) call sennit_send(job, 1, 1, cells%vx)
+      if (rank == 1) call sennit_receive(job, 0, 1, cells%vx)
+    end do
+    call sennit_all_reduce(job, cells%vz, SENNIT_SUM)
+    call sennit_receive(job, other, 1, cells%vx, request, error=error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a request would fill a component")
+    call sennit_read(job, other, remote, cells%vx, request=request, error=error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a read's request would fill a component")
+    call sennit_register(job, cells%vx, region, remote, error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a component was registered")
+    call sennit_checkpoint_open(job, checkpoint, 1)
+    call sennit_checkpoint_add(checkpoint, "vx", cells%vx, error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a component was added to a checkpoint")
+    call sennit_checkpoint_close(checkpoint)
+    call check(all(transfer(cells, [0]) == [(i, 10 * i, 200 * i, i = 1, 4)]), "the cells are wrong")
+  end subroutine
+
+  subroutine pointers
+    type(cell), target :: cells(5)
+    integer, pointer :: speeds(:)
+    type(sennit_request) :: request
+    integer :: i, error
+    cells = [(cell(i, 10 * i, 100 * i), i = 1, 5)]
+    speeds => cells%vx
+    if (rank == 0) call sennit_send(job, 1, 1, speeds(2:4))
+    if (rank == 1) call sennit_receive(job, 0, 1, speeds(3:5))
+    if (rank == 1) call check(all(cells%vx == [10, 20, 20, 30, 40]), "other elements were sent or received")
+    call sennit_receive(job, other, 1, speeds(2:4), request, error=error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a request would fill other elements")
+  end subroutine
+
+  subroutine expressions
+    integer, allocatable :: a(:), got(:), reused(:)
+    character(len=5), asynchronous :: words(3), word
+    type(cell), asynchronous :: one
+    type(sennit_request) :: requests(4)
+    allocate (a(10000), got(10000), source=1)
+    call sennit_send(job, other, 1, 2 * a, requests(1))
+    allocate (reused(10000), source=-1)
+    call sennit_broadcast(job, reused, 0)
+    call sennit_barrier(job)
+    call sennit_receive(job, other, 1, got)
+    call check(all(got == 2), "freed memory was sent")
+    call sennit_receive(job, other, 2, words(1:3:2), requests(2))
+    call sennit_receive(job, other, 2, word, requests(3))
+    call sennit_receive(job, other, 2, one, requests(4))
+    call sennit_send(job, other, 2, "firstthird")
+    call sennit_send(job, other, 2, "alone")
+    call sennit_send(job, other, 2, cell(1, 2, 3))
+    call sennit_wait(requests)
+    call check(words(3) == "third" .and. word == "alone" .and. one%vz == 3, "text or a scalar was not received")
+    if (rank == 0) call sennit_send(job, 1, 3, trim(words(1)(1:1)) // "x")
+    if (rank == 1) call sennit_receive(job, 0, 3, word(2:3))
+    call sennit_broadcast(job, word(1:2), 1)
+    call check(word == merge("afxne", "afone", rank == 1), "a substring has the wrong length")
+  end subroutine
+
+  subroutine add_up
+    type(sennit_checkpoint) :: checkpoint
+    integer, volatile :: mine
+    integer, allocatable :: inherited(:)
+    integer :: error, part, i, total
+    mine = 0
+    call sennit_checkpoint_open(job, checkpoint, 1, folder="saved")
+    call sennit_checkpoint_add(checkpoint, "mine", mine)
+    if (mode == "parts") then
+      call sennit_checkpoint_restore(checkpoint, part=part, inherited=inherited)
+      do i = 1, size(inherited)
+        call sennit_checkpoint_read(checkpoint, inherited(i), "mine", total)
+        mine = mine + total
+      end do
+    else
+      call sennit_checkpoint_restore(checkpoint, error=error)
+      if (error == SENNIT_INVALID_ARGUMENT) print "(a)", "refused"
+    end if
+    mine = mine + 1
+    call sennit_checkpoint_save(checkpoint, error=error)
+    if (error == SENNIT_OK) call sennit_checkpoint_flush(checkpoint)
+    total = mine
+    call sennit_all_reduce(job, total, SENNIT_SUM)
+    if (error == SENNIT_OK .and. rank == 0) print "(i0)", total
+    call sennit_checkpoint_close(checkpoint)
   end subroutine
 
   subroutine count_runs

@@ -15,6 +15,20 @@ TEST(Fortran, EveryProcedureWorksOnSections) {
   }
 }
 
+TEST(Fortran, TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused) {
+  for (const char* arguments : {" components", " pointers", " expressions"}) {
+    const ShellResult result = shell(std::string("sennit run -n 2 -- ") + kRank + arguments);
+    EXPECT_EQ(result.output, "ok\nok\n") << arguments;
+    EXPECT_EQ(result.status, 0);
+  }
+}
+
+TEST(Fortran, AJobOfAnotherSizeTakesEveryPartOrNeitherRestoresNorSaves) {
+  const ShellResult result = job_script(std::string("cd $dir; run() { sennit run -n $1 -- ") + kRank + R"( $2; }
+    { run 4 sum; run 3 sum; run 3 parts; run 4 sum; run 4 parts; } 2>errors | grep -v ok | paste -s -d ' ')");
+  EXPECT_EQ(result.output, "4 refused refused refused 7 refused refused refused refused 11\n");
+}
+
 TEST(Fortran, AFailureWithoutAnErrorArgumentEndsTheProcessAndSaysWhy) {
   const ShellResult result = shell(std::string(kRank) + " unchecked");
   EXPECT_EQ(result.status, 1);
