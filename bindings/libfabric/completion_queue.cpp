@@ -4,9 +4,11 @@
 
 #include "bindings/libfabric/address_vector.hpp"
 #include "bindings/libfabric/entry.hpp"
+#include "bindings/libfabric/mpi/announcements.hpp"
 #include "bindings/libfabric/mpi/client.hpp"
 #include "bindings/libfabric/mpi/probed_peers.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
+#include "bindings/libfabric/open_mpi/library.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/waiting.hpp"
 
@@ -225,6 +227,10 @@ void CompletionQueue::tell_of(const Completion& failure) const {
   if (is_receivers_affair(failure) || failure.status == Errc::truncated) return;
   if (domain_->serves_mpi() && mpi_may_ignore(failure))
     end_mpi_job(failure.describe(), failure.status.code(), failure.address);
+  if (domain_->serves_mpi() && is_outage(failure.status.code())) {
+    announce_outage();
+    open_mpi::skip_launchers_barrier();
+  }
   // Few clients expect an inject to fail, or look for that as they close. MPI shows no more than a number.
   if (domain_->serves_mpi()) show_once(explain_to_mpi_user(failure.describe(), failure.status.code(), failure.address));
   if (is_inject(failure)) show_once(failure.describe());

@@ -7,7 +7,6 @@
 
 #include "bindings/libfabric/atomics.hpp"
 #include "bindings/libfabric/messages.hpp"
-#include "bindings/libfabric/mpi/announcements.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
 #include "bindings/libfabric/offer.hpp"
 #include "bindings/libfabric/open_endpoints.hpp"
@@ -108,7 +107,12 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
   tagged = &tagged_table;
   rma = &remote_memory_table;
   atomic = &atomic_table;
-  if ((info.caps & (FI_TAGGED | FI_MSG)) != 0) announce_endpoint();
+  if ((info.caps & (FI_TAGGED | FI_MSG)) == 0) return;
+  if (serves_mpi()) {
+    announced_.emplace(native_.address(), domain.client().survives_failures);
+  } else {
+    announce_endpoint();
+  }
 }
 
 Endpoint::~Endpoint() {

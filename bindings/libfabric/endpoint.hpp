@@ -6,6 +6,7 @@
 #include "bindings/libfabric/completion_queue.hpp"
 #include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/label.hpp"
+#include "bindings/libfabric/mpi/announcements.hpp"
 #include "bindings/libfabric/mpi/client.hpp"
 #include "bindings/libfabric/mpi/probed_peers.hpp"
 #include "sennit/endpoint.hpp"
@@ -137,6 +138,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   bool directed_receives_;
   bool buffers_sends_;
   bool enabled_ = false;
+  std::optional<AnnouncedRank> announced_;
   std::atomic_flag finished_;
 };
 

@@ -2,55 +2,180 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <pthread.h>
 #include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
-#include <utility>
+#include <deque>
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <set>
 
 #include "bindings/libfabric/provider.hpp"
+#include "sennit/status.hpp"
+#include "src/base/file_descriptor.hpp"
 
 namespace sennit::plugin {
 namespace {
 
-pid_t member = 0;  ///< A forked child inherits the exit handler.
+namespace fs = std::filesystem;
+
+/// Its arguments are the announcement, the rank's address, and the standard error of the rank's script in /proc. It
+/// runs in the background, so that it is no child for which the program might wait.
+constexpr char kWitness[] = R"(exec 3<&0; {
+  say() { printf '%s\n%s\n' "$0 $1 ." "$0 $1 ."; }
+  while read -r line <&3; do state=$line; done
+  say "exited $1 $state"
+  while [ -e "$2" ]; do sleep 0.1; done
+  say "over $1"
+} &)";
+
+// None of these has a destructor: the program's exit handlers may still call MPI.
+std::atomic<int> launcher =
+    STDERR_FILENO;  ///< Once the rank has joined, a descriptor that the program cannot redirect.
+std::atomic<int> witness = -1;
+std::atomic<int> open_endpoints = 0;
+std::atomic<int> exit_status = -1;
 Address own_address;
 
 void announce(std::string_view news) {
-  if (!announcement().empty()) std::fputs(fmt::format("{}{}\n", announcement(), news).c_str(), stderr);
+  if (announcement().empty()) return;
+  const std::string lines = fmt::format("{0} {1} .\n{0} {1} .\n", announcement(), news);
+  while (write(launcher, lines.data(), lines.size()) < 0 && errno == EINTR) continue;
+}
+
+void tell_witness() {
+  if (witness < 0) return;
+  const std::string line = fmt::format("{:d} {}\n", open_endpoints == 0, exit_status.load());
+  send(witness, line.data(), line.size(), MSG_NOSIGNAL);
+}
+
+/// The rest of the first entry with this prefix, in a file of /proc. It is empty if there is none.
+std::string entry_of(const std::string& process, const char* file, char separator, std::string_view prefix) {
+  std::ifstream entries(fmt::format("/proc/{}/{}", process, file));
+  for (std::string entry; std::getline(entries, entry, separator);) {
+    if (entry.starts_with(prefix)) return entry.substr(prefix.size());
+  }
+  return "";
+}
+
+std::string parent_of(const std::string& process) { return entry_of(process, "status", '\n', "PPid:\t"); }
+
+std::string errors_of(const std::string& process) { return fmt::format("/proc/{}/fd/2", process); }
+
+/// The process that the launcher has started, the others between it and this one, and then this one.
+std::deque<std::string> lineage() {
+  for (std::deque<std::string> processes{"self"};;) {
+    std::string parent = parent_of(processes.front());
+    if (entry_of(parent, "environ", 0, "OMPI_COMM_WORLD_RANK=").empty() &&
+        entry_of(parent, "environ", 0, "MPI_LOCALRANKID=").empty())
+      return processes;
+    processes.push_front(std::move(parent));
+  }
+}
+
+/// Opens the first standard error in the lineage that leads straight to the launcher, or returns -1. Another may lead
+/// to a filter for whose end the script waits, so a witness that waits for the script must not hold that open.
+int open_launchers_pipe(const std::deque<std::string>& processes) {
+  std::error_code ignored;
+  std::set<fs::path> held;
+  for (fs::directory_iterator each(fmt::format("/proc/{}/fd", parent_of(processes.front())), ignored), end; each != end;
+       each.increment(ignored))
+    held.insert(fs::read_symlink(*each, ignored));
+  for (const std::string& process : processes) {
+    const fs::path target = fs::read_symlink(errors_of(process), ignored);
+    if (target.native().starts_with("pipe:") && held.contains(target))
+      return open(errors_of(process).c_str(), O_WRONLY | O_CLOEXEC);
+  }
+  return -1;
+}
+
+void start_witness() {
+  const std::deque<std::string> processes = lineage();
+  std::string script = processes.size() > 1 ? errors_of(processes.front()) : "";
+  launcher = script.empty() ? -1 : open_launchers_pipe(processes);
+  if (launcher < 0) {
+    script.clear();
+    launcher = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  }
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) throw_system_error("open a pair of sockets");
+  const FileDescriptor input(ends[0]);
+  witness = ends[1];
+  pthread_atfork(nullptr, nullptr, [] {
+    if (witness < 0) return;
+    close(witness.exchange(-1));
+    close(launcher.exchange(STDERR_FILENO));
+  });
+
+  const std::string prefix(announcement()), address = own_address.to_string();
+  const char* const words[] = {"sh", "-c", kWitness, prefix.c_str(), address.c_str(), script.c_str(), nullptr};
+  const char* const own_path = std::getenv("PATH");
+  std::string path = fmt::format("PATH=/usr/bin:/bin:{}", own_path != nullptr ? own_path : "/");
+  char* const variables[] = {path.data(), nullptr};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, launcher, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
+  std::error_code ignored;
+  for (const auto& each : fs::directory_iterator("/proc/self/fd", ignored)) {
+    if (const int number = std::stoi(each.path().filename()); number > STDOUT_FILENO)
+      posix_spawn_file_actions_addclose(&actions, number);
+  }
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);  // The launcher kills a rank's whole process group.
+  pid_t shell = 0;
+  errno = posix_spawn(&shell, "/bin/sh", &actions, &attributes, const_cast<char* const*>(words), variables);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (shell == 0) throw_system_error("start /bin/sh, which reports this rank's end to sennit mpirun");
+  waitpid(shell, nullptr, 0);
 }
 
 }  // namespace
 
-void announce_endpoint() { announce(""); }
+void announce_endpoint() { announce("opened"); }
 
-void announce_end_of_job() { announce(" ended"); }
-
-void announce_membership(const Address& own) {
-  if (announcement().empty() || std::exchange(member, getpid()) != 0) return;
-  own_address = own;
-  announce(fmt::format(" joined {}", own.to_string()));
-  on_exit([](int status, void*) { announce_exit(status); }, nullptr);
+AnnouncedRank::AnnouncedRank(const Address& own, bool survives_failures) {
+  static std::once_flag joined;
+  std::call_once(joined, [&] {
+    if (announcement().empty()) return;
+    own_address = own;
+    start_witness();
+    on_exit([](int status, void*) { announce_exit(status); }, nullptr);
+  });
+  ++open_endpoints;
+  tell_witness();
+  const char* const wrapper = std::getenv("FI_SENNIT_WRAPPER_NAME");
+  announce(fmt::format("joined {} {} {:d} {}", own_address.to_string(), own.to_string(), survives_failures,
+                       wrapper != nullptr ? wrapper : "-"));
 }
+
+AnnouncedRank::~AnnouncedRank() {
+  --open_endpoints;
+  tell_witness();
+}
+
+void announce_end_of_job() { announce("ended " + own_address.to_string()); }
+
+void announce_abort(int status) { announce(fmt::format("aborted {} {}", own_address.to_string(), status & 0xff)); }
+
+void announce_outage() { announce("outage " + own_address.to_string()); }
 
 void announce_failure(const Address& peer, std::string_view text) {
-  announce(fmt::format(" failed {} {}", peer.to_string(), text));
+  announce(fmt::format("failed {} {}", peer.to_string(), text));
 }
 
-// Later exit handlers may take any time to write the program's results. So a shell says it, once our end of its
-// standard input has closed.
 void announce_exit(int status) {
-  int ends[2];
-  if (member != getpid() || pipe2(ends, O_CLOEXEC) != 0) return;
-  const std::string line = fmt::format("{} exited {} {}", announcement(), own_address.to_string(), status & 0xff);
-  const char* const words[] = {"sh", "-c", R"(read -r nothing; printf '%s\n' "$0" >&2)", line.c_str(), nullptr};
-  char* const no_variables[] = {nullptr};
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, ends[0], STDIN_FILENO);
-  posix_spawn(nullptr, "/bin/sh", &actions, nullptr, const_cast<char* const*>(words), no_variables);
-  posix_spawn_file_actions_destroy(&actions);
+  exit_status = status & 0xff;
+  tell_witness();
 }
 
 }  // namespace sennit::plugin

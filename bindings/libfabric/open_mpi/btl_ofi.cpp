@@ -2,7 +2,6 @@
 
 #include <rdma/fi_atomic.h>
 
-#include <climits>
 #include <unordered_map>
 
 #include "bindings/libfabric/atomics.hpp"
@@ -10,6 +9,7 @@
 #include "bindings/libfabric/mpi/announcements.hpp"
 #include "bindings/libfabric/mpi/failure_detector.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
+#include "bindings/libfabric/open_mpi/imports.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/remote_memory.hpp"
 
@@ -208,7 +208,6 @@ void start_reporting(Endpoint& endpoint) {
   peers.insert = Call<&insert>::from_c;
   peers.remove = Call<&remove>::from_c;
   endpoint.peers().ops = &peers;
-  announce_membership(endpoint.native().address());
 }
 
 int control(Endpoint& endpoint, int command, void* argument) {
@@ -220,6 +219,11 @@ int control(Endpoint& endpoint, int command, void* argument) {
 int close(fid* endpoint) {
   delete std::exchange(reporter, nullptr);
   return provided_endpoint.close(endpoint);
+}
+
+int abort_job(int status, const char* message, void* processes, std::size_t count) {
+  if (processes == nullptr) announce_abort(status);
+  return function_of_mpi<decltype(abort_job)>("PMIx_Abort")(status, message, processes, count);
 }
 
 }  // namespace
@@ -234,9 +238,8 @@ bool prepare_fault_tolerance(const Version& version) {
   auto* const most_added_at_start = find_parameter<unsigned>("mpi_add_procs_cutoff");
   if (version < Version{5, 0, 10} || most_added_at_start == nullptr || find_in_mpi(kReportCall) == nullptr)
     end_rank("ULFM needs Open MPI 5.0.10 or later, since an earlier btl/ofi exits when an operation fails");
-  *most_added_at_start = UINT_MAX;  // A majority is one of all ranks, also of those that this one never talks to.
-  // The launcher's last barrier would wait for a lost machine. Under ULFM, MPI_Finalize has one of its own.
-  if (auto* const skips_barrier = static_cast<bool*>(find_in_mpi("ompi_async_mpi_finalize"))) *skips_barrier = true;
+  redirect_import(find_in_mpi(kReportCall), "PMIx_Abort", reinterpret_cast<void*>(&abort_job));
+  skip_launchers_barrier();  // Under ULFM, MPI_Finalize has one of its own.
   return true;
 }
 

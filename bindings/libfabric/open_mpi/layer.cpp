@@ -1,5 +1,7 @@
 #include "bindings/libfabric/open_mpi/layer.hpp"
 
+#include <climits>
+
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/open_mpi/btl_ofi.hpp"
 #include "bindings/libfabric/open_mpi/library.hpp"
@@ -32,6 +34,7 @@ constexpr Repair kRepairsOfPmlCm[] = {
     {kSeries4And5, lock_requests},
     {{{4, 0, 0}, {4, 1, 6}}, repair_send_offsets},
     {{{4, 0, 0}, {5, 0, 11}}, refuse_persistent_buffered_sends},
+    {{{5, 0, 11}, kSeries4And5.end}, repair_persistent_buffered_sends},
     {kSeries4And5, repair_blocking_sends},
     {kSeries4And5, repair_matched_receives},
     {kSeries4, watch_waits},
@@ -112,7 +115,18 @@ std::optional<Version> prepare_open_mpi() {
   Component *const mtl = calling_component("mtl"), *const btl = calling_component("btl");
   if (mtl == nullptr && btl == nullptr) return std::nullopt;
   const Version version = (mtl != nullptr ? mtl : btl)->project_version;
-  if (!kSeries4And5.contain(version)) return version;
+  if (!kSeries4And5.contain(version)) {
+    constexpr char kUnknown[] =
+        "Open MPI gives wrong answers unless the plug-in repairs some of its calls, which it can do only in versions 4 "
+        "and 5.0. Use one of those, or MPICH.";
+    show_once(kUnknown);
+    refuse(FI_ENOSYS, kUnknown);
+  }
+  // Version 5 looks a peer up at its first use, which waits for ever if its machine is lost. Under ULFM, a majority
+  // must also be one of all ranks, and not of those that this one talks to.
+  if (auto* const most_added_at_start = find_parameter<unsigned>("mpi_add_procs_cutoff");
+      most_added_at_start != nullptr && version[0] == 5)
+    *most_added_at_start = UINT_MAX;
   repair(version, mtl != nullptr);
   if (btl != nullptr && version[0] == 5) skip_sleep_at_close(*btl);
   return version;
@@ -123,10 +137,6 @@ int open_domain(fid_fabric* fabric, fi_info* info, fid_domain** opened, void* co
   const int error = Wrapped<fi_ops_fabric>::of(fabric->ops).inner.domain(fabric, info, opened, context);
   if (error != 0 || !version) return error;
   auto& domain = object_of<Domain>(*opened);
-  if (!kSeries4And5.contain(*version)) {
-    domain.set_client({.is_mpi = true});  // The provider cannot tell that, if it is linked statically.
-    return 0;
-  }
   domain.set_client({.is_mpi = true,
                      .survives_failures = prepare_fault_tolerance(*version),
                      .injects_may_wait = *version < Version{4, 1, 6}});

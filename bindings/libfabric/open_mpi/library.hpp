@@ -32,6 +32,11 @@ Signature* function_of_mpi(const char* name) {
   return reinterpret_cast<Signature*>(find_in_mpi(name));
 }
 
+/// Makes MPI_Finalize leave out the launcher's barrier, which would wait for a lost machine.
+inline void skip_launchers_barrier() {
+  if (auto* const skips = static_cast<bool*>(find_in_mpi("ompi_async_mpi_finalize"))) *skips = true;
+}
+
 /// Where Open MPI keeps the value of an MCA parameter, or null if it has no such parameter.
 template <class T>
 T* find_parameter(const char* name) {

@@ -21,6 +21,16 @@ bool pass_truncation_as_success(Completion& failure) {
   return true;
 }
 
+/// Open MPI 5 gives a failed receive the tag that it was posted with, which for MPI_ANY_TAG is 0.
+bool keep_tag_of_truncated(Completion& failure) {
+  constexpr std::size_t kLength = 18, kMatchBits = 21;  // In `ompi_mtl_ofi_request_t`, in words from its context.
+  auto* const request = static_cast<std::uint64_t*>(failure.context);
+  if (failure.operation == Operation::receive && failure.status == Errc::truncated && request != nullptr &&
+      request[kLength] == failure.size)
+    request[kMatchBits] = failure.tag;
+  return true;
+}
+
 /// Open MPI 4 follows each read that finds something with another, before it lets the program reply. If the first has
 /// emptied the queue, the second is answered at once.
 ssize_t read_for_version_4(fid_cq* queue, void* entries, std::size_t count) {
@@ -98,6 +108,7 @@ void wrap_queue_of_mtl(CompletionQueue& queue, const Version& version) {
     queue.screen_failures(pass_truncation_as_success);
   } else {
     table.read = Call<&read_for_version_5>::from_c;
+    queue.screen_failures(keep_tag_of_truncated);
   }
   queue.ops = &table;
 }

@@ -21,6 +21,23 @@ struct BufferedSendInit {
   static inline decltype(&repaired) original;
 };
 
+/// If MPI_Start finds the last message still under way, it makes a new request, and takes the size in bytes for the
+/// count of elements. That is right only for a send of bytes.
+struct BufferedSendInitOfBytes {
+  static int repaired(const char* buffer, std::size_t count, Datatype type, int to, int tag, int mode, void* group,
+                      void*** request) {
+    if (mode != kBufferedMode) return original(buffer, count, type, to, tag, mode, group, request);
+    const Layout layout(type);
+    const std::size_t size = count * layout.size;
+    if (size != 0 && (!layout.is_one_run() || (count > 1 && layout.extent != layout.size)))
+      return refuse_call(
+          "in this Open MPI, MPI_Bsend_init would send other memory unless the data is contiguous. Use MPI_Ibsend.");
+    const auto* const start = reinterpret_cast<const char*>(reinterpret_cast<Offset>(buffer) + layout.first_byte);
+    return original(start, size, mpi().packed, to, tag, mode, group, request);
+  }
+  static inline decltype(&repaired) original;
+};
+
 /// Makes the request of a persistent send. osc/pt2pt sends all its data by those.
 struct SendInit {
   // One run of bytes is sent from the buffer's address, wherever the datatype puts it.
@@ -93,6 +110,8 @@ struct StartMatchedReceive {
 void repair_send_offsets(void** table) { install<SendInit>(table[kSendInitSlot]); }
 
 void refuse_persistent_buffered_sends(void** table) { install<BufferedSendInit>(table[kSendInitSlot]); }
+
+void repair_persistent_buffered_sends(void** table) { install<BufferedSendInitOfBytes>(table[kSendInitSlot]); }
 
 void repair_blocking_sends(void** table) { install<Send>(table[kSendSlot]); }
 

@@ -72,6 +72,8 @@ struct LockedSend {
 void lock_requests(void** table) {
   if (!*mpi().thread_multiple) return;
   RequestLock::enable();
+  // A read of the queue needs room for the entry that releases the lock.
+  if (int* const room = find_parameter<int>("mtl_ofi_progress_event_cnt")) *room = std::max(*room, 2);
   install<MakeReceive<struct Persistent, int, int, void*>>(table[kRecvInitSlot]);
   install<MakeReceive<struct Immediate, int, int, void*>>(table[kIrecvSlot]);
   install<MakeReceive<struct Matched, void*>>(table[kImrecvSlot]);

@@ -11,6 +11,7 @@ namespace sennit::plugin::open_mpi {
 void lock_requests(void** table);
 void repair_send_offsets(void** table);
 void refuse_persistent_buffered_sends(void** table);
+void repair_persistent_buffered_sends(void** table);
 void repair_blocking_sends(void** table);
 void repair_matched_receives(void** table);
 void watch_waits(void** table);

@@ -11,6 +11,7 @@
 
 #include "base/job_key.hpp"
 #include "job/bootstrap/launch.hpp"
+#include "mpirun/relay.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/status.hpp"
 
@@ -85,6 +86,33 @@ bool wants_fault_tolerance(const Words& arguments) {
   return std::ranges::none_of(kOff, [&](const char* off) { return strcasecmp(off, value.c_str()) == 0; });
 }
 
+/// Whether a flag, parameter or variable of Open MPI is named that lets ranks run on after another has crashed.
+bool may_outlast_crashes(Words words) {
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (std::strstr(*entry, "_MCA_") != nullptr) words.emplace_back(*entry);
+  }
+  const std::string all = fmt::format("{}", fmt::join(words, " "));
+  constexpr std::array kNames{"enable-recovery", "enable_recovery", "recoverable", "continuous", "non_zero", "nonzero"};
+  return std::ranges::any_of(kNames, [&](const char* name) { return all.find(name) != std::string::npos; });
+}
+
+/// The flags that have Open MPI 5 start each rank under a shell, which reports its status. Under ULFM the launcher's
+/// own status does not tell a survivor's from a failed rank's. It also counts a rank that exits with a status other
+/// than 0 twice, and so ends the job before the last survivor. It counts a killed one once.
+Words wrap_ranks() {
+  // Signals reach the whole process group. mpirun looks for a program in the working folder last.
+  constexpr char kWrapper[] =
+      R"(trap : HUP INT QUIT ABRT USR1 USR2 ALRM TERM; export FI_SENNIT_WRAPPER_NAME="$PMIX_NAMESPACE.$PMIX_RANK"; )"
+      R"(command -v -- "$0" >/dev/null && set -- "$0" "$@" || set -- "./$0" "$@"; )"
+      R"((exec "$@"); set -- $?; )"
+      R"(set -- $1 "$FI_SENNIT_ANNOUNCE returned $FI_SENNIT_WRAPPER_NAME $1 ."; printf '%s\n%s\n' "$2" "$2" >&2; )"
+      R"([ $1 -eq 0 ] || kill -KILL $$)";
+  setenv("FI_SENNIT_WRAPPER", kWrapper, 1);
+  // Other shells drop bash's exported functions, such as `module`. Open MPI splits the command at blanks, not at tabs.
+  const char* const shell = access("/bin/bash", X_OK) == 0 ? "/bin/bash --posix -p" : "/bin/sh";
+  return {"--runtime-options", fmt::format("exec-agent={} -c eval\t\"$FI_SENNIT_WRAPPER\"", shell)};
+}
+
 std::vector<std::pair<const char*, const char*>> open_mpi_parameters(int version, const Words& arguments) {
   std::vector<std::pair<const char*, const char*>> parameters{
       {"opal_common_ofi_provider_include", "sennit"},
@@ -101,6 +129,7 @@ std::vector<std::pair<const char*, const char*>> open_mpi_parameters(int version
   parameters.emplace_back("btl", needs_btl ? "ofi,self" : "self");
   if (version >= 5 && wants_fault_tolerance(arguments)) {
     parameters.insert(parameters.end(), {{"pml", "ob1"}, {"btl_ofi_mode", "2"}});  // pml/cm knows nothing of ULFM.
+    parameters.emplace_back("coll", "^han");  // It drops the errors of its inner collectives.
   } else {
     // From version 5 on only `ob1` starts `btl/ofi`, which `osc/rdma` needs. So it must be tried, and `cm` then
     // outranks it. A list of both would be read as its first name.
@@ -138,6 +167,7 @@ Words for_open_mpi(int version, const Words& arguments) {
   constexpr char kKeepalive[] = "oob_tcp_keepalive_time";
   if (version >= 5 && wants_fault_tolerance(arguments) && !given_parameter(arguments, kKeepalive))
     words.insert(words.end(), {"--prtemca", kKeepalive, "0"});
+  if (version >= 5 && wants_fault_tolerance(arguments)) std::ranges::copy(wrap_ranks(), std::back_inserter(words));
   const Words flags = open_mpi_exports(arguments);
   // In version 5, the ranks that MPI_Comm_spawn starts get only the variables that this parameter lists.
   if (constexpr char kInherited[] = "pmdl_ompi_include_envars";
@@ -175,12 +205,13 @@ Words for_mpich(const Words& arguments) {
 
 }  // namespace
 
-Words command_line(const Words& arguments) {
+CommandLine command_line(const Words& arguments) {
   setenv(kMpirunKeyVariable, generate_key_text().c_str(), 1);  // Only Open MPI 4's mpirun draws one itself.
   const std::string version = version_line();
-  if (version.starts_with("HYDRA")) return for_mpich(arguments);
+  if (version.starts_with("HYDRA")) return {for_mpich(arguments), false};
   const char* const digits = std::strpbrk(version.c_str(), "123456789");
-  return for_open_mpi(digits != nullptr ? static_cast<int>(std::strtol(digits, nullptr, 10)) : 0, arguments);
+  return {for_open_mpi(digits != nullptr ? static_cast<int>(std::strtol(digits, nullptr, 10)) : 0, arguments),
+          !may_outlast_crashes(arguments)};
 }
 
 }  // namespace sennit::tool

@@ -5,8 +5,14 @@
 
 namespace sennit::tool {
 
+struct CommandLine {
+  std::vector<std::string> words;
+  /// Whether this launcher ends all ranks when one has crashed, unless they use ULFM.
+  bool ends_at_crash = false;
+};
+
 /// The command that runs these arguments on Sennit, with whichever mpirun is on the path. It also sets the variables
 /// that this mpirun must inherit. Throws `Error` if the job would send its key for encryption in the clear.
-std::vector<std::string> command_line(const std::vector<std::string>& arguments);
+CommandLine command_line(const std::vector<std::string>& arguments);
 
 }  // namespace sennit::tool

@@ -83,21 +83,29 @@ int run(std::vector<std::string> arguments) {
     arguments.erase(arguments.begin());
   }
   setenv("FI_PROVIDER_PATH", provider_path().c_str(), 1);
+  // By these a rank tells the processes of its script from the launcher's.
+  for (const char* name : {"OMPI_COMM_WORLD_RANK", "MPI_LOCALRANKID"}) unsetenv(name);
   setenv("FI_SENNIT_MPI", "1", 1);
   setenv("FI_SENNIT_ANNOUNCE", kAnnouncement, 1);
-  std::vector<std::string> words = command_line(arguments);
+  CommandLine command = command_line(arguments);
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) throw_system_error("open a pipe");
   const FileDescriptor errors(ends[0]);
-  const pid_t child = start(std::move(words), FileDescriptor(ends[1]));
+  const pid_t child = start(std::move(command.words), FileDescriptor(ends[1]));
   forward_signals(child);
-  const Relayed relayed = relay(errors);
-  if (relayed.mpirun_is_stuck) stop(child);
+  Roster roster(command.ends_at_crash);
+  const bool has_ended = relay(errors, roster);
+  if (!has_ended) stop(child);
 
   int ending = 0;
   if (waitpid(child, &ending, 0) < 0) throw_system_error("wait for mpirun");
   const int status = WIFEXITED(ending) ? WEXITSTATUS(ending) : 128 + WTERMSIG(ending);
-  if (relayed.announced) return relayed.status.value_or(status);
+  if (roster.uses_sennit()) {
+    const int launchers = has_ended ? status : 0, jobs = roster.status(launchers);
+    if (launchers == 0 && jobs != 0)
+      fmt::print(stderr, "sennit: some ranks have failed or are lost, so the job fails.\n");
+    return jobs;
+  }
   if (status != 0) {  // It may have refused to start, and has said why.
     fmt::print(stderr, "sennit: mpirun ended with status {}, and no rank had opened the plug-in.\n", status);
     return status;

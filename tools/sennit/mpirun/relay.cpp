@@ -1,74 +1,40 @@
 #include "mpirun/relay.hpp"
 
-#include <fmt/core.h>
 #include <poll.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
-#include <map>
-#include <set>
-#include <sstream>
+#include <chrono>
+#include <cstdio>
 #include <string>
 
 namespace sennit::tool {
 namespace {
 
-constexpr int kUnfinishedLineMs = 100;
-/// How long mpirun gets, once the job is over, to write the ranks' last output and to end by itself.
-constexpr int kLastOutputMs = 2000;
-
-/// Follows the announcements to see when the job is over. It knows ranks by their addresses.
-class Roster {
- public:
-  void take(std::string_view news) {
-    std::istringstream words{std::string(news)};
-    std::string event, address, text;
-    words >> event >> address;
-    is_ended_ |= event == "ended";
-    if (event == "joined") {
-      running_.insert(address);
-      return;
-    }
-    running_.erase(address);
-    if (event == "exited") words >> statuses_[address];
-    if (event == "failed" && failed_.insert(address).second && std::getline(words, text))
-      fmt::print(stderr, "sennit:{}\n", text);
-  }
-
-  std::optional<int> status() const {
-    if (is_ended_) return 1;
-    if (failed_.empty() || !running_.empty()) return std::nullopt;
-    std::optional<int> highest;
-    for (const auto& [address, each] : statuses_) {
-      if (!failed_.contains(address)) highest = std::max(highest.value_or(0), each);
-    }
-    return highest.value_or(1);
-  }
-
- private:
-  std::set<std::string> running_, failed_;
-  std::map<std::string, int> statuses_;
-  bool is_ended_ = false;
-};
+/// After so long a silence, an unfinished line is passed on and the roster is consulted.
+constexpr int kTickMs = 100;
+/// How long mpirun gets, once the job is over, to write the ranks' last output and to end by itself. Time in which it
+/// may be waiting for a slow reader does not count.
+constexpr std::chrono::seconds kTimeToEnd(2);
+/// Open MPI then kills ranks that have finalized too, which their witnesses cannot tell from an `_exit`.
+constexpr char kLostDaemon[] = "PRTE has lost communication with a remote daemon.\n";
 
 class AnnouncementFilter {
  public:
+  explicit AnnouncementFilter(Roster& roster) : roster_(roster) {}
+
   void add(std::string_view text) {
     pending_ += text;
     for (std::size_t end = 0; (end = pending_.find('\n')) != std::string::npos;) pass(end + 1);
   }
   void flush() { pass(pending_.size()); }
-  bool holds_text() const { return !pending_.empty(); }
-  bool announced() const { return announced_; }
-  const Roster& roster() const { return roster_; }
 
  private:
   void pass(std::size_t size) {
     std::string_view line(pending_.data(), size);
+    if (line.ends_with(kLostDaemon)) roster_.note_lost_daemon();
     if (const std::size_t at = line.find(kAnnouncement); at != std::string_view::npos) {
-      announced_ = true;
-      roster_.take(line.substr(at + std::string_view(kAnnouncement).size()));
+      roster_.take(line.substr(line.rfind(kAnnouncement) + std::string_view(kAnnouncement).size()));
       // What stands before it is the label of --tag-output or -prepend-rank, or else another rank's unfinished line.
       line = line.substr(0, at);
       if (line.ends_with("<stderr>:") || line.ends_with("<stderr>: ") ||
@@ -80,8 +46,7 @@ class AnnouncementFilter {
   }
 
   std::string pending_;
-  bool announced_ = false;
-  Roster roster_;
+  Roster& roster_;
 };
 
 /// If it is not, mpirun may be holding output for a slow reader.
@@ -92,13 +57,19 @@ bool is_output_drained() {
 
 }  // namespace
 
-Relayed relay(const FileDescriptor& errors) {
-  AnnouncementFilter filter;
-  for (std::array<char, 4096> chunk{};;) {
-    const std::optional<int> status = filter.holds_text() ? std::nullopt : filter.roster().status();
+bool relay(const FileDescriptor& errors, Roster& roster) {
+  using Clock = std::chrono::steady_clock;
+  AnnouncementFilter filter(roster);
+  Clock::duration since_look{}, since_over{};  // Both count only the time spent waiting for mpirun.
+  for (std::array<char, 4096> chunk{}; since_over < kTimeToEnd;) {
     pollfd readable{errors.get(), POLLIN, 0};
-    const int ready = poll(&readable, 1, filter.holds_text() ? kUnfinishedLineMs : status ? kLastOutputMs : -1);
-    if (ready == 0 && status && is_output_drained()) return {true, status, true};
+    const Clock::time_point began = Clock::now();
+    const int ready = poll(&readable, 1, kTickMs);
+    since_look += Clock::now() - began;
+    if (constexpr std::chrono::milliseconds kTick(kTickMs); since_look >= kTick) {
+      since_look = {};
+      since_over = roster.is_over() && is_output_drained() ? since_over + kTick : Clock::duration{};
+    }
     if (ready == 0) filter.flush();
     if (ready <= 0) continue;
     const ssize_t size = read(errors.get(), chunk.data(), chunk.size());
@@ -106,7 +77,7 @@ Relayed relay(const FileDescriptor& errors) {
     filter.add({chunk.data(), static_cast<std::size_t>(size)});
   }
   filter.flush();
-  return {filter.announced(), filter.roster().status()};
+  return since_over < kTimeToEnd;
 }
 
 }  // namespace sennit::tool

@@ -18,6 +18,23 @@ static const Scenarios kTable{
       control passes '^finished$' mpi 15 2 $program 30000 sends
       for first in sends receives; do passes '^finished$' mpi 15 2 $program 50000 $first; done
     )sh"},
+    {.name = "mpi_bsend_init_sends_other_memory", .versions = {kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile restarted_bsend
+      control passes ^right yielding 30 2 $program 10
+      passes ^right yielding 30 2 $program 5000
+    )sh"},
+    {.name = "open_mpi_5_truncated_receive_loses_tag", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile truncated_tag
+      passes "tag 7;tag 8;" yielding 30 2 $program
+    )sh"},
+    {.name = "later_open_mpi_loses_repairs", .script = R"sh(
+      . "$here/mpi.sh"
+      compile_client later_open_mpi
+      FI_PROVIDER=sennit passes ^refused $program
+      has 1 "only in versions 4 and 5.0"
+    )sh"},
     {.name = "mpi_local_copy_drops_tail", .script = R"sh(
       . "$here/mpi.sh"
       compile local_rows

@@ -21,6 +21,17 @@ static const Scenarios kTable{
       control trial 6 allocate
       each trial "7 allocate" "7 create" "6 dynamic"
     )sh"},
+    {.name = "open_mpi_4_osc_rdma_puts_reach_wrong_rank",
+     .cores = 4,
+     .open = "Open MPI 4's osc/rdma puts data into the wrong rank's window, and is not refused",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile puts
+      lab 3 clean
+      logged across 25 h0:3,h1:3,h2:3 --mca mpi_yield_when_idle 1 --mca osc rdma -np 7 $program allocate && fail "it ran"
+      has + "Use --mca osc pt2pt"
+      has 0 ' wrong$'
+    )sh"},
     // Somebody records the link of an encrypted job. The user's key must not be in the recording, and all that is
     // there, mpirun's own key included, must not be enough to join.
     {.name = "mpirun_sends_encryption_key", .seconds = 20, .cores = 2, .script = R"sh(

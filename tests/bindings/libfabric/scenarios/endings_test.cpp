@@ -1,0 +1,95 @@
+// However a job ends, `sennit mpirun` ends too, with a true status, and kills no work that is going on.
+#include "scenario/scenario.hpp"
+
+namespace sennit::test {
+
+static const Scenarios kTable{
+    {.name = "mpirun_ends_with_true_status",
+     .cases = {"finish", "quick", "script", "abort", "exit", "kill", "pause", "cut", "cut_and_kill"},
+     .versions = {kDebian, kOpenMpi5, kMpich},
+     .seconds = 10,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/endings.sh"
+      case $1 in
+        finish | quick) ends 0 $1; has 3 ^finished ;;
+        script) script=1 ends 0 finish; has 3 ^saved ;;
+        abort | exit) ends '[1-9]*' $1 ;;
+        kill) ends '[1-9]*' finish 'signal KILL 1' ;;
+        pause) ends '[1-9]*' finish 'signal STOP 1' ;;
+        cut) ends '[1-9]*' finish 'netlab cut 1' ;;
+        cut_and_kill) ends '[1-9]*' finish 'netlab cut 1; signal KILL 2' ;;
+      esac
+    )sh"},
+    {.name = "ulfm_job_ends_with_true_status",
+     .cases = {"finish", "quick", "abort", "exit", "giveup", "cut_and_giveup", "cut_and_full_disk", "daemon"},
+     .versions = {kOpenMpi5},
+     .seconds = 10,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/endings.sh"
+      ulfm=1
+      case $1 in
+        finish | quick) ends 0 $1; has 3 ^finished ;;
+        exit) ends 0 exit; has 2 ^finished ;;
+        abort) ends 5 abort; has 0 ^finished ;;
+        giveup) ends 5 giveup 'signal KILL 1' ;;
+        cut_and_giveup) ends 5 giveup 'netlab cut 1' ;;
+        cut_and_full_disk) script=1 ends 7 finish 'netlab cut 1; touch disk_is_full' ;;
+        daemon) ends '[1-9]*' finish 'kill_daemon; sleep 3' ;;
+      esac
+    )sh"},
+    {.name = "ulfm_mpirun_kills_scripts_and_succeeds",
+     .cases = {"signal KILL", "netlab cut"},
+     .versions = {kOpenMpi5},
+     .seconds = 15,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/endings.sh"
+      ulfm=1 script=1 ends 0 finish "$* 1"
+      has 2 ^saved
+    )sh"},
+    {.name = "mpirun_succeeds_after_lost_daemon",
+     .cases = {"computing", "saving"},
+     .versions = {kDebian, kOpenMpi5, kMpich},
+     .cores = 2,
+     .script = R"sh(
+      . "$here/endings.sh"
+      case $1 in
+        computing) ends '[1-9]*' finish 'kill_daemon; sleep 3' ;;
+        saving) script=1 ends '[1-9]*' finish 'touch go slow_disk; control await 20 3 ^finished; kill_daemon' ;;
+      esac
+    )sh"},
+    {.name = "ulfm_job_without_survivors_succeeds", .versions = {kOpenMpi5}, .seconds = 15, .cores = 2, .script = R"sh(
+      . "$here/endings.sh"
+      ulfm=1 ends '[1-9]*' finish 'signal STOP 2; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
+      has 0 ^finished
+    )sh"},
+    {.name = "mpirun_hangs_after_failed_recv",
+     .cases = {"recv", "save"},
+     .versions = {kDebian, kOpenMpi5},
+     .seconds = 20,
+     .script = R"sh(
+      . "$here/endings.sh"
+      ends 1 $1 'netlab cut 1'
+      [[ $1 == recv ]] || has 1 ^saved
+    )sh"},
+    {.name = "ulfm_allreduce_succeeds_with_wrong_sum",
+     .versions = {kOpenMpi5},
+     .seconds = 15,
+     .cores = 4,
+     .script = R"sh(
+      . "$here/endings.sh"
+      trial() { : >$log; ulfm=1 slots=2 ends 0 finish "signal KILL $1"; has 5 ^finished; }
+      each trial 0 1 2
+    )sh"},
+    // A script that waits for the filter of its program's errors, and one that hides its own.
+    {.name = "mpirun_hears_ranks_behind_filters", .script = R"sh(
+      . "$here/mpi.sh"
+      compile nothing
+      must yielding 30 2 sh -c '"$0" 2>&1 | cat >&2' $program
+      must yielding 30 2 sh -c '"$0" & wait 2>/dev/null' $program
+    )sh"},
+};
+
+}  // namespace sennit::test

@@ -1,0 +1,79 @@
+#include "mpirun/roster.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <sstream>
+#include <utility>
+
+namespace sennit::tool {
+
+void Roster::take(std::string_view news) {
+  const std::size_t end = news.rfind(" .");
+  if (end == std::string_view::npos) return;
+  std::istringstream words{std::string(news.substr(0, end))};
+  std::string event, name, text;
+  words >> event >> name;
+  uses_sennit_ |= event == "opened" || event == "joined";
+  if (int status = 0; event == "returned" && words >> status) returned_[name] = status;
+  if (int status = 0; event == "aborted" && words >> status) abort_status_ = abort_status_.value_or(status);
+  if (Rank rank; event == "joined" && words >> text >> rank.has_ulfm >> rank.wrapper) {
+    rank.is_declared_failed = ranks_[name].is_declared_failed && !ranks_[name].has_exited;
+    ranks_[name] = std::move(rank);
+    owners_[text] = name;
+  }
+  if (event == "failed" && std::getline(words, text)) {  // Its machine may be lost before its own news has left.
+    Rank& failed = ranks_[owners_.try_emplace(name, name).first->second];
+    if (!std::exchange(failed.is_declared_failed, true)) fmt::print(stderr, "sennit:{}\n", text);
+    failed.has_ulfm = true;
+  }
+  const auto found = ranks_.find(name);
+  if (found == ranks_.end()) return;
+  Rank& rank = found->second;
+  rank.ends_job |= event == "ended";
+  rank.saw_outage |= event == "outage";
+  rank.has_exited |= event == "exited" && words >> rank.has_finalized >> rank.exit_status;
+  rank.is_over |= event == "over";
+}
+
+bool Roster::is_fatal(const Rank& rank) const {
+  return rank.ends_job || rank.saw_outage || (ends_at_crash_ && !rank.has_ulfm && rank.has_crashed());
+}
+
+bool Roster::is_over() const {
+  if (abort_status_) return true;
+  bool has_failure = false, has_work = false;
+  for (const auto& [name, rank] : ranks_) {
+    if (rank.is_over && is_fatal(rank)) return true;
+    has_failure |= rank.has_failed();
+    const bool is_silent = rank.is_declared_failed && !rank.has_exited;
+    has_work |= !rank.is_over && !is_silent;
+  }
+  return has_failure && !has_work;
+}
+
+int Roster::status_of_survivor(const Rank& rank) const {
+  if (rank.wrapper == "-") return rank.exit_status < 0 ? 1 : rank.exit_status;
+  const auto found = returned_.find(rank.wrapper);
+  return found != returned_.end() ? found->second : 1;
+}
+
+int Roster::status(int launchers) const {
+  if (abort_status_) return std::max(*abort_status_, 1);
+  bool is_finished = !has_lost_daemon_, has_failure_under_ulfm = false;
+  std::optional<int> highest;
+  for (const auto& [name, rank] : ranks_) {
+    if (rank.ends_job) return 1;
+    if (rank.has_ulfm && rank.has_failed()) {
+      has_failure_under_ulfm = true;
+      continue;
+    }
+    is_finished &= rank.is_over && !is_fatal(rank);
+    if (rank.has_ulfm) highest = std::max(highest.value_or(0), status_of_survivor(rank));
+  }
+  if (has_failure_under_ulfm && is_finished && highest) return *highest;
+  if (launchers != 0) return launchers;
+  return is_finished && !has_failure_under_ulfm ? highest.value_or(0) : 1;
+}
+
+}  // namespace sennit::tool

@@ -1,0 +1,67 @@
+// The account of each rank's end, from which `sennit mpirun` knows whether the job is over and whether it has finished.
+// Launchers cannot be trusted with either: they wait for a lost machine, and Open MPI 5's exits with 0 after it has
+// lost a daemon, or under ULFM all ranks.
+//
+// The news comes in these forms. A RANK is the address of the process's first endpoint.
+//
+//     opened                              a client other than MPI uses the plug-in
+//     joined RANK ADDRESS ULFM WRAPPER    MPI has opened an endpoint; ULFM is 0 or 1
+//     ended RANK                          the rank has lost a message, and exits
+//     outage RANK                         its program has been told of a silent peer
+//     failed ADDRESS TEXT                 under ULFM, a rank has declared this one failed
+//     aborted RANK STATUS                 under ULFM, the rank has asked the launcher to kill all
+//     exited RANK FINALIZED STATUS        the process is gone; its status is -1 unless it has called `exit`
+//     over RANK                           so is the script that started it, if there was one
+//     returned WRAPPER STATUS             under ULFM, the status of the program or script that the launcher started
+//
+// Launchers cut a stream into chunks and mix those of all ranks. So each line ends in " ." and is written twice.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace sennit::tool {
+
+class Roster {
+ public:
+  /// `ends_at_crash`: whether the launcher ends all ranks when one has crashed.
+  explicit Roster(bool ends_at_crash) : ends_at_crash_(ends_at_crash) {}
+
+  void take(std::string_view news);
+  /// The launcher has said that it ends the job for want of a daemon.
+  void note_lost_daemon() { has_lost_daemon_ = true; }
+
+  /// Whether a rank uses Sennit. One is enough, since MPI ends a job whose ranks choose different transports.
+  bool uses_sennit() const { return uses_sennit_; }
+  /// Whether something has failed, and no work is left for which the launcher should wait.
+  bool is_over() const;
+  /// The job's status. `launchers` is that of the launcher, or 0 if it had to be stopped.
+  int status(int launchers) const;
+
+ private:
+  struct Rank {
+    std::string wrapper;
+    bool has_ulfm = false;
+    bool ends_job = false, saw_outage = false, is_declared_failed = false;
+    bool has_exited = false, is_over = false;
+    bool has_finalized = false;
+    int exit_status = -1;
+
+    bool has_crashed() const { return has_exited && !has_finalized && exit_status != 0; }
+    bool has_failed() const { return is_declared_failed || has_crashed(); }
+  };
+
+  bool is_fatal(const Rank& rank) const;
+  int status_of_survivor(const Rank& rank) const;
+
+  bool ends_at_crash_;
+  bool uses_sennit_ = false, has_lost_daemon_ = false;
+  std::optional<int> abort_status_;
+  std::map<std::string, Rank> ranks_;
+  std::map<std::string, std::string> owners_;  ///< The rank of each endpoint's address.
+  std::map<std::string, int> returned_;        ///< The status that each wrapper has reported.
+};
+
+}  // namespace sennit::tool
