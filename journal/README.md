@@ -39,6 +39,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it. [late-errors.md](late-errors.md) says what may count as an overload there, and who gets a scarce keepalive.
 - [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
 - [mpi-all-to-all.md](mpi-all-to-all.md): Open MPI's all-to-all in two stages, and up to what size that pays.
+- [mpirun-roster.md](mpirun-roster.md): how `sennit mpirun` knows that a job is over, and whether it has finished.
+- [fortran-descriptors.md](fortran-descriptors.md): which of gfortran's descriptors can be trusted.
 - [open-mpi-layer.md](open-mpi-layer.md): where the repairs of Open MPI live, and which versions get each.
 - [owned-regions.md](owned-regions.md): regions that own their memory, and memory that the CPU cannot touch.
 - [standstills.md](standstills.md): why healthy peers stood still during and after the faults of others.

@@ -375,11 +375,12 @@ contains
     integer(c_int), intent(out), optional :: error, part
     integer(c_int), allocatable, intent(out), optional :: inherited(:)
     integer(c_int), pointer :: parts(:)
-    integer(c_int) :: count
+    integer(c_int) :: count, failure
     type(c_ptr) :: first
     call sennit_c_checkpoint_restore(checkpoint, version, part, logical(present(inherited), c_bool), first, count, error)
     if (.not. present(inherited)) return
-    allocate (inherited(count))
+    allocate (inherited(count), stat=failure)  ! The compiler's own message would hold this file's path.
+    if (failure /= 0) error stop "sennit: out of memory"
     if (count == 0) return
     call c_f_pointer(first, parts, [count])
     inherited(:) = parts

@@ -13,13 +13,21 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |
 | [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
+| [fortran_component_moves_array](fortran_component_moves_array.md) | fixed | In Fortran, sending `cells%vx` moved the caller's array |
+| [fortran_pointer_section_sends_other_bytes](fortran_pointer_section_sends_other_bytes.md) | fixed | A section of a pointer to a component sent another component |
+| [fortran_request_sends_freed_expression](fortran_request_sends_freed_expression.md) | fixed | A Fortran send of an expression with a request sent freed memory |
+| [fortran_restore_drops_parts](fortran_restore_drops_parts.md) | fixed | In Fortran, a restore on fewer ranks dropped the other parts |
 | [four_byte_write_lands_twice](four_byte_write_lands_twice.md) | fixed | A write of four bytes could land twice |
 | [full_disk_refuses_saves_in_memory](full_disk_refuses_saves_in_memory.md) | fixed | A full disk refused saves in memory |
 | [interrupted_commit_fills_disk_for_good](interrupted_commit_fills_disk_for_good.md) | fixed | An interrupted commit kept a disk full |
 | [leavers_take_overlapped_save](leavers_take_overlapped_save.md) | fixed | Leavers took a save that was begun before `should_resize` |
 | [leaving_destroys_second_checkpoint](leaving_destroys_second_checkpoint.md) | fixed | Ranks that left on notice took a second checkpoint with them |
+| [later_open_mpi_loses_repairs](later_open_mpi_loses_repairs.md) | fixed | An Open MPI after 5.0 silently lost the repairs |
 | [lost_inject_blamed_on_successor](lost_inject_blamed_on_successor.md) | fixed | An inject that a restart lost was counted in the successor's later event |
+| [mpi_bsend_init_sends_other_memory](mpi_bsend_init_sends_other_memory.md) | fixed | A restarted `MPI_Bsend_init` sent many times its data on Open MPI 5.0.11 |
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
+| [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
+| [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | open | A later job restores a dead team's version |
 | [old_torch_commit_fills_wrong_tensor](old_torch_commit_fills_wrong_tensor.md) | fixed | An older commit was restored into the wrong tensor |
 | [notice_in_endless_wait_loses_state](notice_in_endless_wait_loses_state.md) | fixed | Two notices in a row lost the checkpoint |
@@ -27,6 +35,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [notice_leaves_version_on_one_disk](notice_leaves_version_on_one_disk.md) | fixed | A save under notice left parts on one disk |
 | [notice_reaches_other_container](notice_reaches_other_container.md) | fixed | Notice to one launcher made another container's ranks leave |
 | [own_folder_counts_as_foreign](own_folder_counts_as_foreign.md) | fixed | A job refused its own folder where owners are mapped |
+| [open_mpi_4_osc_rdma_puts_reach_wrong_rank](open_mpi_4_osc_rdma_puts_reach_wrong_rank.md) | open | Open MPI 4's `osc/rdma` put data into the wrong rank's window |
+| [open_mpi_5_truncated_receive_loses_tag](open_mpi_5_truncated_receive_loses_tag.md) | fixed | On Open MPI 5, a truncated receive of any tag reported tag 0 |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
 | [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
 | [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
@@ -61,6 +71,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
 | [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
+| [ulfm_allreduce_succeeds_with_wrong_sum](ulfm_allreduce_succeeds_with_wrong_sum.md) | fixed | Under ULFM, `MPI_Allreduce` succeeded with a wrong sum |
+| [ulfm_job_without_survivors_succeeds](ulfm_job_without_survivors_succeeds.md) | fixed | Under ULFM, `sennit mpirun` exited with 0 when no rank had survived |
+| [ulfm_mpirun_kills_scripts_and_succeeds](ulfm_mpirun_kills_scripts_and_succeeds.md) | fixed | After a survived failure, `sennit mpirun` killed the ranks' scripts and exited with 0 |
 | [unreadable_disk_gives_older_version](unreadable_disk_gives_older_version.md) | fixed | A stale disk stood in for an unreadable one |
 | [unreadable_part_is_deleted_as_lost](unreadable_part_is_deleted_as_lost.md) | fixed | A part that could not be opened was called lost, and deleted |
 | [verify_calls_live_folder_lost](verify_calls_live_folder_lost.md) | fixed | `verify` called a running job's checkpoint lost |

@@ -230,23 +230,9 @@ void link_open_mpi_statically(int version) {
   component.project_version[0] = version;
 }
 
-TEST_P(Incarnations, AStaticallyLinkedOpenMpiIsKnownWithoutTheVariable) {
-  OtherProcess other(take_one_message_and_idle);
-  other.pause();
-  const auto lose_a_message = [&] {
-    link_open_mpi_statically(6);
-    {
-      const Client client;
-      must(fi_tinject(client.ep(), "x", 1, client.insert(other.name()), 1));
-    }
-    std::_Exit(0);
-  };
-  EXPECT_EXIT(lose_a_message(), testing::ExitedWithCode(1), "past a lost message");
-}
-
 TEST_P(Incarnations, AnOpenMpiThatCannotBeRepairedGetsNoDomain) {
-  const auto open_a_domain = [] {
-    link_open_mpi_statically(4);
+  const auto open_a_domain = [](int version) {
+    link_open_mpi_statically(version);
     try {
       const Client client;
     } catch (const std::exception&) {
@@ -254,20 +240,8 @@ TEST_P(Incarnations, AnOpenMpiThatCannotBeRepairedGetsNoDomain) {
     }
     std::_Exit(0);
   };
-  EXPECT_EXIT(open_a_domain(), testing::ExitedWithCode(3), "Link it with the shared libmpi");
-}
-
-// From version 5 on, Open MPI exits if an ordinary entry is longer than its receive.
-TEST_P(Incarnations, ALaterOpenMpiGetsAnErrorEntryForAReceiveThatIsTooSmall) {
-  const auto receive_too_little = [] {
-    link_open_mpi_statically(6);
-    const Pair pair;
-    char got = 0;
-    must(fi_trecv(pair.b.ep(), &got, 1, nullptr, FI_ADDR_UNSPEC, 1, 0, &got));
-    must(fi_tinject(pair.a.ep(), "xy", 2, 0, 1));
-    std::_Exit(pair.b.next_failure().err == FI_ETRUNC ? 0 : 3);
-  };
-  EXPECT_EXIT(receive_too_little(), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(open_a_domain(4), testing::ExitedWithCode(3), "Link it with the shared libmpi");
+  EXPECT_EXIT(open_a_domain(6), testing::ExitedWithCode(3), "only in versions 4 and 5.0");
 }
 
 TEST_P(Incarnations, ClosingWaitsForAsLongAsALiveReceiverHasNoRoom) {
