@@ -61,7 +61,9 @@ int main(int argc, char** argv) {
   MPI_Finalize();
   dprintf(STDOUT_FILENO, "finished\n");
   if (is("quick") && freopen("/dev/null", "w", stderr) && freopen("/dev/null", "w", stdout)) {
+#ifndef MPICH  // Its launcher waits for such a child, on any transport.
     if (fork() == 0) sleep(60);
+#endif
     _exit(0);
   }
 }
