@@ -150,6 +150,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [owners.md](owners.md): each mechanism owns its state, and is handed only what it needs.
 - [layout.md](layout.md): ten folders, what a user builds, and the lines before and after.
 - [one-of-each.md](one-of-each.md): one benchmark driver and one checker of real processes.
+- [ways-of-leaving.md](ways-of-leaving.md): what a closed region and a destroyed job tell the others.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 
 The fixes since c69290e7 have two more pages: [disks that cannot be seen](unseen-disks.md), and [fixes that are unfinished](unfinished-fixes.md).

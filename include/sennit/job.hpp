@@ -148,9 +148,12 @@ class SENNIT_API Job {
   /// except during `recover`.
   void revoke();
   /// Waits until every rank has called it. Either it returns on all survivors, and the job is over, or it throws on
-  /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, and ignores a
-  /// failure.
+  /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, but may leave the
+  /// wait to the process's exit. If that `finish` fails, so does the process. See docs/recovery.md.
   void finish(const OnWait& on_wait = {});
+  /// Leaves a surviving job as a rank that has failed, as the destructor does while an exception is in flight. It is
+  /// `revoke`, but first lets the others end the collectives that this rank has ended. The regions close.
+  void abandon();
   /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does.
   /// Without `survive`, each restart counts too.
   std::uint32_t epoch() const;

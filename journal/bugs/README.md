@@ -10,7 +10,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
+| [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
+| [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
+| [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |
 | [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |
 | [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
 | [fortran_component_moves_array](fortran_component_moves_array.md) | fixed | In Fortran, sending `cells%vx` moved the caller's array |
@@ -38,6 +41,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [open_mpi_4_osc_rdma_puts_reach_wrong_rank](open_mpi_4_osc_rdma_puts_reach_wrong_rank.md) | open | Open MPI 4's `osc/rdma` put data into the wrong rank's window |
 | [open_mpi_5_truncated_receive_loses_tag](open_mpi_5_truncated_receive_loses_tag.md) | fixed | On Open MPI 5, a truncated receive of any tag reported tag 0 |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
+| [python_multiprocessing_exit_fails_others](python_multiprocessing_exit_fails_others.md) | fixed | A rank that was a `multiprocessing` child failed the others' last collective |
 | [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
 | [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
 | [python_view_of_fields_overwrites_others](python_view_of_fields_overwrites_others.md) | fixed | A view of some fields of a structured array had its other fields overwritten |
@@ -46,6 +50,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [recovery_drops_pending_write](recovery_drops_pending_write.md) | fixed | A recovery dropped the write that was under way |
 | [repeated_backup_verifies_old_version](repeated_backup_verifies_old_version.md) | fixed | A second backup by the guide's recipe gave the first |
 | [restart_hides_failure_after_finish](restart_hides_failure_after_finish.md) | fixed | `sennit run` exited with 0 although a rank had failed after `finish` |
+| [return_1_gives_readers_bad_key](return_1_gives_readers_bad_key.md) | fixed | One rank's `return 1` ended its readers, and the checkpoint with them |
+| [return_1_hangs_surviving_job](return_1_hangs_surviving_job.md) | fixed | A rank that returned 1 from `main` hung a surviving job |
 | [run_kills_ranks_after_notice](run_kills_ranks_after_notice.md) | fixed | After notice, `sennit run` killed ranks that were still computing |
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
 | [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |

@@ -26,6 +26,7 @@
 #include "job/bootstrap/pmix.hpp"
 #include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/registration.hpp"
+#include "job/recovery/exit_status.hpp"
 #include "job/recovery/notice.hpp"
 #include "job/recovery/refresh_loop.hpp"
 #include "job/recovery/survival.hpp"
@@ -125,7 +126,6 @@ struct Job::State : JobState {
   using JobState::JobState;
   ~State() {
     if (!survival || !world) return;
-    if (std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
     if (survival->has_finished()) {
       record.note_finish();
       return;
@@ -169,6 +169,9 @@ struct Job::State : JobState {
   Survival& surviving();
   recovery::Teams& teams();
   void close_at_exit();
+  /// Ends the rank's part in the job, when the program lets go of that.
+  static void leave(const std::shared_ptr<State>& state) noexcept;
+  void report_failed_finish();
 
   const int exceptions_in_flight = std::uncaught_exceptions();
   std::optional<Survival> survival;
@@ -197,6 +200,38 @@ void Job::State::close_at_exit() {
   endpoint.disown_buffers();
   collectives->close_at_exit();
   endpoint.close();
+}
+
+void Job::State::leave(const std::shared_ptr<State>& state) noexcept try {
+  if (!state || state->owner.inherited()) return;
+  const Uncancelable uncancelable;
+  const bool others_know = state->note_leaving();
+  // They will revoke the epoch, and answer no more. Only while the groups are open does that end the lingering.
+  if (others_know && !state->survival) state->endpoint.close();
+  if (!state->survival) return;
+  if (std::uncaught_exceptions() != state->exceptions_in_flight) return state->survival->abandon();
+  // A program that has been told of the failure chooses its own status.
+  const bool is_unaware = !state->program().knows_of_failure();
+  if (state->survival->leave()) return is_unaware ? state->report_failed_finish() : void();
+  recovery::finish_at_exit([state, is_unaware] {
+    try {
+      state->survival->finish({});
+    } catch (const std::exception&) {
+      if (is_unaware) state->report_failed_finish();
+    }
+  });
+} catch (const std::exception&) {
+  recovery::deny_success_at_exit();
+}
+
+void Job::State::report_failed_finish() {
+  if (survival->has_finished() || survival->has_left_on_notice()) return;
+  recovery::deny_success_at_exit();
+  Log(fabric.settings())
+      .write(LogLevel::warn,
+             "rank {} has left a job that could not finish, so it will not exit with status 0; to outlive such a "
+             "failure, call `finish` within the loop that recovers",
+             rank);
 }
 
 Survival& Job::State::surviving() {
@@ -271,7 +306,7 @@ void Job::State::adopt_address_table() {
   if (size > 1) list_guests();
   lay_out_ranks();
   start_collectives();
-  begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
+  begin_epoch_of_regions(false);
   world = world_of(address_table.epoch);
   restarts = address_table.epoch;
   listen_for_revocation();
@@ -392,6 +427,7 @@ void Job::State::take_back(const Address& old_address) {
 
 Job Job::join(const JoinOptions& options) {
   const Uncancelable uncancelable;
+  if (!options.manual) recovery::finish_earlier_jobs();
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   if (!options.manual) refuse_unknown_launcher(process_environment);
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
@@ -439,12 +475,19 @@ Job Job::join(const JoinOptions& options) {
 
 Job::Job(std::shared_ptr<State> state) : state_(std::move(state)) {}
 Job::Job(Job&&) noexcept = default;
-Job& Job::operator=(Job&&) noexcept = default;
-Job::~Job() = default;
+Job& Job::operator=(Job&& other) noexcept {
+  Job overwritten(std::move(other));
+  std::swap(state_, overwritten.state_);
+  return *this;
+}
+Job::~Job() { State::leave(state_); }
 
 int Job::rank() const { return static_cast<int>(state_->rank); }
 int Job::size() const { return static_cast<int>(state_->size); }
-std::shared_ptr<checkpoint::Ledger> Job::ledger() const { return state_->ledger; }
+std::shared_ptr<checkpoint::Ledger> Job::ledger() const {
+  state_->set_recoverable();  // Only a checkpoint asks.
+  return state_->ledger;
+}
 const Settings& Job::settings() const { return state_->fabric.settings(); }
 Domain& Job::domain() { return state_->domain; }
 Endpoint& Job::endpoint() { return state_->endpoint; }
@@ -480,18 +523,34 @@ void Job::close_groups() {
 
 void Job::revoke() {
   state_->owner.check();
+  state_->program().note_reported(Errc::revoked);
   state_->survival ? state_->survival->revoke() : state_->revoke_through_groups();
+}
+void Job::abandon() {
+  const Uncancelable uncancelable;
+  Survival& survival = state_->surviving();
+  state_->note_leaving();
+  survival.abandon();
+  revoke();
 }
 Recovery Job::recover(const RecoveryOptions& options) {
   const Uncancelable uncancelable;
   state_->owner.check();
   if (InOnWait::this_thread())  // The call that waits would return into a world that has been destroyed.
     throw Error(Errc::invalid_argument, "an `on_wait` cannot recover: call `revoke`, and recover outside it");
+  state_->program().note_reported(Errc::revoked);
   return state_->survival ? state_->survival->recover(options) : state_->recover_through_server(options);
 }
 void Job::finish(const std::function<void()>& on_wait) {
   const Uncancelable uncancelable;
-  state_->surviving().finish(on_wait);
+  Survival& survival = state_->surviving();
+  state_->program().lock_and_note_wait();
+  try {
+    survival.finish(on_wait);
+  } catch (const Error&) {
+    state_->program().note_reported(Errc::revoked);
+    throw;
+  }
   state_->record.note_finish();
 }
 std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->restarts.load(); }
@@ -571,7 +630,7 @@ void Job::State::revoke_through_groups() {
   for (const std::uint64_t restart : std::exchange(untold_restarts, {}))
     of_restarts.push_back(all_ranks_in(alarm_for(restart)));
   lock.unlock();
-  collectives->give_up_all();
+  collectives->give_up_all(Errc::revoked, collectives::Failure::Cause::gave_up);
   collectives->revoke_calls(Errc::revoked);
 }
 
@@ -662,7 +721,7 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   if (!ranks.empty()) abort_world(*world, ranks.back());
   // This rank makes no more calls in those groups, and may have been the only one to wait for the restarted rank.
   if (!old_members.empty()) collectives->fail_groups_of_restarted(old_members);
-  begin_epoch_of_regions(messaging::RegionTable::Revoking::by_exception);
+  begin_epoch_of_regions(ranks.empty());
   collectives->take_member_that_gave_up();
   take_owner_of_closed_region();
   refresh_loop = {};

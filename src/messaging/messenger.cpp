@@ -291,6 +291,8 @@ const std::set<PeerIndex>& Messenger::warned_of_restart() const { return parts_-
 
 std::optional<PeerIndex> Messenger::take_revoker() { return parts_->initiator.take_revoker(); }
 
+void Messenger::send_held_refusals() { parts_->responder.replies().refusals().send_held(); }
+
 void Messenger::forget_warning(PeerIndex peer) { parts_->warned_of_restart.erase(peer); }
 
 void Messenger::await_reading_of_restart(PeerIndex peer) { parts_->queued_failures[peer].has_restarted = true; }
@@ -527,7 +529,7 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
   if (reason == Errc::peer_restarted && parts_->peer_states.inspect(peer, Parts::has_accesses))
     parts_->warned_of_restart.insert(peer);
   parts_->pinned_accesses.erase(peer);
-  parts_->responder.forget_lost_bytes(peer);
+  parts_->responder.forget_peer(peer);
   parts_->requests.unbar_fences(peer);
   if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);
   if (PeerState* peer_state = parts_->peer_states.find(peer)) {

@@ -195,7 +195,7 @@ class BytesRequest(CollectiveRequest[bytes]):
 
 
 @atexit.register
-def _give_up_calls_under_way() -> None:
+def give_up_calls_under_way() -> None:
     """The library must not call into Python, or touch its arrays, while the interpreter shuts down."""
     for request in list(_under_way):
         with contextlib.suppress(Error):

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from . import _core
 from ._arrays import typed, unmasked, whole_records
 from ._core import Completion, Op, PeerEvent
+from ._exits import close_at_childs_end
 from ._loop import change_of, seconds, task_number
 from .counter import Counter, core_of
 from .errors import Closed, error_for
@@ -85,6 +86,7 @@ class Endpoint:
     def _adopt(self, core: _core.Endpoint) -> None:
         self._core = core
         self._close = weakref.finalize(self, core.close)  # also runs at exit
+        close_at_childs_end(self)
         self.peers = Peers(core)
 
     def _number(self, peer: Peer) -> int:

@@ -102,9 +102,9 @@ class Job(Endpoint):
         self._survives = survive
         self._checkpoints_on_disk: weakref.WeakSet[Any] = weakref.WeakSet()
         if survive:
-            # To the others, leaving without `finish` is a failure, and must not wait for them.
+            # To the others, leaving without `finish` is a failure.
             self._close.detach()
-            self._close = weakref.finalize(self, core.revoke)
+            self._close = weakref.finalize(self, core.abandon)
 
     def close(self) -> None:
         """Closes the endpoint and, unless the job survives failures, its groups. Then the process may exit in any

@@ -53,6 +53,12 @@ void revoke(EndpointHandle& self) {
   self.requests.release_garbage();
 }
 
+void abandon(EndpointHandle& self) {
+  if (self.inherited()) return;
+  if (const InUse use(self, InUse::even_in_recover); !self.in_recover) GilReleased(), self.job().abandon();
+  revoke(self);
+}
+
 /// While this exists, other threads' calls are refused, and they take no completions.
 class SoleUse {
  public:
@@ -201,6 +207,7 @@ void define_job(py::class_<EndpointHandle>& endpoint) {
       .def("barrier", &barrier)
       .def_property_readonly("epoch", [](EndpointHandle& self) { return place_of(self).epoch; })
       .def("revoke", &revoke)
+      .def("abandon", &abandon)
       .def("recover", &recover)
       .def("finish", &finish)
       .def_static("give_notice", &Job::give_notice)

@@ -40,6 +40,9 @@ inline std::size_t QueueState::take(std::span<Completion> out) {
   const std::size_t count = std::min(out.size(), size_ - lost_);
   const Completion* entry = entries_.data() + first_;
   for (Completion& completion : out.first(count)) completion = *entry++;
+  if (reports_to_job_) {
+    for (const Completion& completion : out.first(count)) domain().program.note_reported(completion.status);
+  }
   first_ += count;
   size_ -= count;
   if (size_ != lost_) return count;
@@ -102,11 +105,13 @@ CompletionQueue::~CompletionQueue() = default;
 
 [[gnu::flatten, gnu::hot]] std::size_t CompletionQueue::poll(std::span<Completion> out) {
   const auto locked = state_->lock();
+  state_->domain().program.note_wait();
   return state_->poll(out);
 }
 
 std::size_t CompletionQueue::wait(std::span<Completion> out, Duration timeout) {
   const auto locked = state_->lock();
+  state_->domain().program.note_wait();
   return state_->wait(out, timeout);
 }
 

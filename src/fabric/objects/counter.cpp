@@ -9,6 +9,7 @@ namespace {
 // A caller reads the two counts in turn and then sleeps. So reading one must not swallow the news of the other.
 void refresh(fabric::CounterState& counter, std::uint64_t fabric::CounterState::Counts::* other) {
   const std::uint64_t before = counter.successes + counter.errors;
+  counter.domain().program.note_wait();
   counter.progress().poll([&] { return counter.successes + counter.errors != before; });
   const fabric::CounterState::Counts now{counter.successes, counter.errors};
   if (std::exchange(counter.at_last_read, now).*other == now.*other) counter.changed.lower();
@@ -36,6 +37,7 @@ std::uint64_t Counter::errors() {
   const auto locked = state_->lock();
   refresh(*state_, &fabric::CounterState::Counts::successes);
   state_->failure_unseen = false;
+  if (state_->errors != 0) state_->domain().program.note_reported(state_->last_failure);
   return state_->errors;
 }
 
@@ -74,13 +76,16 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
     return counter.successes >= threshold || counter.has_failure_for(threshold) || counter.errors > errors_before ||
            cut_off();
   };
+  counter.domain().program.note_wait();
   const bool in_time = over() || counter.progress().wait(over, timeout, counter.changed.waiters());
   counter.at_last_read = {counter.successes, counter.errors};
   counter.changed.lower();
   if (!in_time) return Errc::timed_out;
   if (counter.successes >= threshold) return {};
   counter.failure_unseen = false;
-  return cut_off() ? remote_failure : counter.last_failure;
+  const Status failure = cut_off() ? remote_failure : counter.last_failure;
+  counter.domain().program.note_reported(failure);
+  return failure;
 }
 
 std::pair<std::uint64_t, Status> Counter::failures() const {

@@ -8,6 +8,7 @@ namespace sennit {
 void fabric::DomainState::disown(AddressRange gone) {
   const std::scoped_lock locked(progress);
   exit_guard.disown(gone);
+  program.leaves();
   progress.posted();
   progress.reconsider_hold();
 }
@@ -44,6 +45,7 @@ Domain::~Domain() = default;
 
 void Domain::progress() {
   const std::scoped_lock locked(state_->progress);
+  state_->program.note_wait();
   state_->progress.poll();
 }
 

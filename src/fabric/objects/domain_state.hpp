@@ -8,6 +8,7 @@
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/exit_guard.hpp"
 #include "fabric/objects/fabric_state.hpp"
+#include "fabric/objects/program_watch.hpp"
 #include "fabric/progress/progress.hpp"
 #include "fabric/stack/inspector.hpp"
 #include "lanes/thread_crew.hpp"
@@ -35,6 +36,7 @@ class DomainState final : public ReplacementListener {
   lanes::ThreadCrew crew{fabric->settings().lanes};
   Inspector inspector;
   ExitGuard exit_guard{*this};
+  ProgramWatch program{*this};
   Progress progress{inspector.side_task(), std::bind_front(&ExitGuard::held_until, &exit_guard),
                     [this] { abort_sessions_with_replaced(); }, regions};
 

@@ -129,6 +129,7 @@ class EndpointState : public InDomain {
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;
   }
   [[gnu::noinline]] Status refusal_of(const Counter* counter) const {
+    if (!port_.options().buffers_outlast_exit) domain().program.note_reported(health());
     return counter == nullptr || counter == RequestState::marker() || shares_domain_with(counter)
                ? health()
                : Errc::invalid_argument;

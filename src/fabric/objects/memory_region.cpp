@@ -77,6 +77,7 @@ class RegionState : public InDomain {
     }
     watch_all_threads_for_exit();  // The memory's owner may be a static object that is younger than the domain.
     const auto locked = lock();
+    domain().program.goes_on();
     if (!domain().regions.open(start_.key, memory, options, &is_accessible).ok()) {
       throw Error(Errc::invalid_argument,
                   fmt::format("cannot register memory: key {:#x} is in use, or base + size passes 2^64",
@@ -88,7 +89,9 @@ class RegionState : public InDomain {
 
   ~RegionState() {
     const auto locked = lock();
-    domain().regions.close(start_.key, std::uncaught_exceptions() != 0);
+    using Cause = messaging::ClosedKeys::Cause;
+    domain().regions.close(start_.key, std::uncaught_exceptions() != 0 ? Cause::exception : Cause::program);
+    domain().program.region_closed();
     tell_transports(&Transport::memory_deregistered);
   }
 

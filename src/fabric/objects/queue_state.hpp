@@ -37,6 +37,8 @@ class QueueState : public InDomain {
   bool has_unread_failure(const Address& peer) const;
   /// Needs no lock.
   void set_holding_failures(bool holding) { holding_failures_ = holding; }
+  /// Has the failures that are taken from here noted in the domain's `ProgramWatch`.
+  void report_to_job() { reports_to_job_ = true; }
 
  private:
   [[gnu::noinline]] void push_when_full(const Completion& completion) noexcept;
@@ -54,6 +56,7 @@ class QueueState : public InDomain {
   ReadyFlag ready_;
   std::uint32_t waiters_ = 0;
   std::uint32_t interrupts_ = 0;
+  bool reports_to_job_ = false;
   bool interrupt_next_ = false;
   std::atomic<bool> holding_failures_ = false;
 };

@@ -21,6 +21,22 @@ Completion pending_as(const RequestState& state, Errc code) {
   return pending;
 }
 
+inline Completion await(RequestState& state, Duration timeout, bool is_asked_for) {
+  if (state.inherited() && !state.ended()) return pending_as(state, Errc::closed);
+  if (state.advance) {
+    const Time deadline = deadline_after(now(), timeout);
+    for (bool in_time = true; in_time && !state.ended(); in_time = now() < deadline)
+      state.advance(time_until(deadline));
+    timeout = Duration::zero();
+  }
+  if (state.ended()) return state.result();
+  const auto locked = state.lock();
+  if (is_asked_for) state.domain().program.note_wait();
+  const auto ended = [&state] { return state.ended(); };
+  if (ended() || state.progress().wait(ended, timeout, state.waiters)) return state.result();
+  return pending_as(state, Errc::timed_out);
+}
+
 }  // namespace
 
 void RequestState::finish(const Completion& result) {
@@ -46,7 +62,7 @@ Request& Request::operator=(Request&& other) noexcept {
 Request::~Request() {
   if (!state_ || state_->ended()) return;
   cancel();
-  wait();
+  await(*state_, kForever, false);
 }
 
 bool Request::test() {
@@ -57,24 +73,16 @@ bool Request::test() {
     return state_->ended();
   }
   const auto locked = state_->lock();
+  state_->domain().program.note_wait();
   state_->progress().poll([this] { return state_->ended(); });
   return state_->ended();
 }
 
 Completion Request::wait(Duration timeout) {
   if (!state_) return {};
-  if (state_->inherited() && !state_->ended()) return pending_as(*state_, Errc::closed);
-  if (state_->advance) {
-    const Time deadline = deadline_after(now(), timeout);
-    for (bool in_time = true; in_time && !state_->ended(); in_time = now() < deadline)
-      state_->advance(time_until(deadline));
-    timeout = Duration::zero();
-  }
-  if (state_->ended()) return state_->result();
-  const auto locked = state_->lock();
-  const auto ended = [this] { return state_->ended(); };
-  if (ended() || state_->progress().wait(ended, timeout, state_->waiters)) return state_->result();
-  return pending_as(*state_, Errc::timed_out);
+  const Completion completion = await(*state_, timeout, true);
+  state_->domain().program.note_reported(completion.status);
+  return completion;
 }
 
 bool Request::cancel() {
@@ -116,6 +124,7 @@ std::optional<std::size_t> wait_any(std::span<Request> requests, Duration timeou
 
     for (fabric::DomainState* domain : domains) {
       const std::scoped_lock locked(domain->progress);
+      domain->program.note_wait();
       // The list is searched again only after some request of the domain has ended.
       std::optional<std::uint64_t> searched_at;
       bool found = false;

@@ -50,6 +50,7 @@ class Followers {
   /// Wakes those whose predicates are met, and an heir if the leader's post is vacant.
   void wake(bool post_vacant);
   void wake_all();
+  bool empty() const { return all_.empty(); }
   /// Whether the latest heir has not yet waited long.
   bool has_recent_heir(Time now) const { return !heirs_.empty() && now < heirs_.back()->long_after; }
 

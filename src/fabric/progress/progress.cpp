@@ -120,6 +120,17 @@ void Progress::reconsider_hold() {
   followers_.wake_all();
 }
 
+// A thread that sleeps already is not woken. It heeds the alarm once anything has arrived.
+void Progress::set_alarm(Time time, std::function<void()> ring) {
+  alarm_time_ = time;
+  alarm_ = std::move(ring);
+}
+
+void Progress::ring_alarm() {
+  alarm_time_ = kNever;
+  std::exchange(alarm_, {})();
+}
+
 void Progress::recall_watchers() {
   if (watchers_ == 0) return;
   if (leader_asleep_) leader_event_.raise();
@@ -150,6 +161,9 @@ inline Time Progress::held_until(Time now) const {
   if (const std::uint32_t replacements = unannounced_replacements; replacements != replacements_seen_) [[unlikely]] {
     replacements_seen_ = replacements;
     on_replacements_();
+  }
+  if (now >= alarm_time_) [[unlikely]] {
+    ring_alarm();
   }
   polled_since_sleep_ = true;
   const bool traffic = poller_.receive(now, idle);
@@ -211,7 +225,7 @@ bool Progress::sleep_as_leader(Time now, Time deadline) {
   polled_since_sleep_ = false;
   ++watchers_;
   lock_.unlock();
-  watched.sleep_until(std::min({*next_pass, deadline, note_call_at_exit(now)}));
+  watched.sleep_until(std::min({*next_pass, deadline, alarm_time_, note_call_at_exit(now)}));
   --watchers_;
   lock_.lock();
   leader_asleep_ = false;
@@ -272,7 +286,7 @@ bool Progress::take_over(PollList& watched) {
     ProgressThread::set_preempting(!regions_.empty() || !handoff_.caller_back_soon(now));
     if (!pass(now, kNeverMet).busy) {
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
-        handoff_.take_over(*next_pass);
+        handoff_.take_over(std::min(*next_pass, alarm_time_));
         return true;
       }
     }

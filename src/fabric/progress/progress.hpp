@@ -105,6 +105,10 @@ class Progress {
   /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a
   /// thread would keep a closed socket's port bound.
   void recall_watchers();
+  /// Has `ring` called before the first pass after this time. It replaces the last alarm.
+  void set_alarm(Time time, std::function<void()> ring);
+  bool has_alarm() const { return alarm_time_ != kNever; }
+  bool has_waiters() const { return leader_ != nullptr || !followers_.empty(); }
   /// Call when `ExitHold` may give another answer than last time.
   void reconsider_hold();
   /// How much of the time from `from` to `now` a caller is known to have spent in the library with nothing to do: in
@@ -122,6 +126,7 @@ class Progress {
   Time held_until(Time now) const;
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   [[gnu::noinline]] void rest(SpinPolicy::Step step);
+  [[gnu::noinline]] void ring_alarm();
   void leave(Time now);
   /// Waits as the leader. Returns whether the predicate was met in time, or nothing if it steps down because it is in
   /// other callers' way.
@@ -151,6 +156,8 @@ class Progress {
   /// How many callers have yielded their core inside the library, and will go on when they get it back.
   std::atomic<int> yielding_ = 0;
   Time last_offer_began_{}, last_offer_ended_{};
+  Time alarm_time_ = kNever;
+  std::function<void()> alarm_;
   bool stopping_ = false;
   const ExitHold exit_hold_;
   const std::function<void()> on_replacements_;

@@ -58,10 +58,28 @@ struct JobState {
     peers.insert(application, its_incarnation);
     control->peers().insert(collectives_address, its_incarnation);
   }
-  void begin_epoch_of_regions(messaging::RegionTable::Revoking revoking) const {
+  /// Returns `action(state)`, which is run under the domain's lock.
+  auto with_domain(auto action) const {
     fabric::DomainState& state = *fabric::Access::state(domain);
     const std::scoped_lock locked(state.progress);
-    state.regions.begin_epoch(revoking);
+    return action(state);
+  }
+  fabric::ProgramWatch& program() const { return fabric::Access::state(domain)->program; }
+  void begin_epoch_of_regions(bool nobody_was_lost) const {
+    with_domain([&](fabric::DomainState& state) {
+      state.regions.closed_keys().begin_epoch(nobody_was_lost);
+      state.program.goes_on();
+    });
+  }
+  void set_recoverable() const {
+    with_domain([](fabric::DomainState& state) { state.regions.closed_keys().set_recoverable(); });
+  }
+  /// Returns whether the refusal of a key has told another rank of this one's failure.
+  bool note_leaving() const {
+    return with_domain([](fabric::DomainState& state) {
+      state.program.leaves();
+      return state.regions.closed_keys().has_reported_failure();
+    });
   }
   /// Hands the control endpoint over to the collectives.
   void start_collectives() {

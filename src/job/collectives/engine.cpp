@@ -119,13 +119,10 @@ void Engine::fail_groups_of_restarted(const std::set<Address>& members) {
   tidy();
 }
 
-void Engine::give_up_all() {
+void Engine::give_up_all(Errc code, Failure::Cause cause) {
   for (auto& [context, group] : groups_) {
     if (group.failure()) continue;
-    group.fail({.sequence = group.oldest_sequence(),
-                .culprit = group.rank(),
-                .code = Errc::revoked,
-                .cause = Failure::Cause::gave_up});
+    group.fail({.sequence = group.oldest_sequence(), .culprit = group.rank(), .code = code, .cause = cause});
   }
   tidy();
 }

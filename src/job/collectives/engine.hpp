@@ -52,8 +52,8 @@ class Engine {
   void fail(Communicator& group, const Failure& failure);
   /// Fails every group that has one of these members, from the oldest call that this rank has not finished.
   void fail_groups_of_restarted(const std::set<Address>& members);
-  /// Fails every group, on all its members, because this rank has begun to recover.
-  void give_up_all();
+  /// Fails every group, on all its members, because this rank has begun to recover, or is leaving.
+  void give_up_all(Errc code, Failure::Cause cause);
   /// Has `ring` called when a member's `give_up_all` reaches one of these groups. They take no calls, and a restart
   /// leaves them alone, so nothing else fails them.
   void set_alarm(std::vector<Context> groups, std::function<void()> ring) {

@@ -9,6 +9,7 @@
 #include "base/on_wait.hpp"
 #include "base/try_allocating.hpp"
 #include "base/uncancelable.hpp"
+#include "fabric/objects/counter_state.hpp"
 
 namespace sennit::collectives {
 namespace {
@@ -118,12 +119,15 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
   while (!call->done()) advance_call(lock, group, *call, kForever);
   // The process may exit at once, and its last messages must have left by then.
   if (channel_.may_hold_sends()) advance(lock, Duration::zero());
-  if (call->failure()) wake_waiters();
+  if (!call->failure()) return call;
+  fabric::Access::state(stop_)->domain().program.note_reported(call->failure()->code);
+  wake_waiters();
   return call;
 }
 
 // A call that was half made may have posted transfers, and one that was not made leaves the other members waiting.
 std::shared_ptr<Call> Runtime::start_call(Communicator& group, const Collective& collective, CallOptions options) try {
+  fabric::Access::state(stop_)->domain().program.lock_and_note_wait();
   engine_.loose_sends().note_call(group.context());
   options.held = options.confirmed && engine_.loose_sends().of_several_groups;
   if (options.held) held_since_.reset();
@@ -275,9 +279,9 @@ void Runtime::fail_groups_of_restarted(const std::set<Address>& members) {
   wake_waiters();
 }
 
-void Runtime::give_up_all() {
+void Runtime::give_up_all(Errc code, Failure::Cause cause) {
   const Lock lock = enter();
-  engine_.give_up_all();
+  engine_.give_up_all(code, cause);
   wake_waiters();
 }
 

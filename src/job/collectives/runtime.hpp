@@ -67,7 +67,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   static Group duplicate(Group& group, const OnWait& on_wait);
   void fail(Communicator& group, const Failure& failure);
   void fail_groups_of_restarted(const std::set<Address>& members);
-  void give_up_all();
+  void give_up_all(Errc code, Failure::Cause cause);
   /// As `Engine::set_alarm`. `ring` may run on any thread, and must not call the runtime.
   void set_alarm(std::vector<Context> groups, std::function<void()> ring);
   std::optional<Address> take_member_that_gave_up();

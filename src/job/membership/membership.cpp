@@ -268,6 +268,8 @@ void Membership::enter(View view, Change change) {
     const SlotSet undecided = members_ - members_gone_on(*view_, last_change_);
     news_.leaving = before.leaving & undecided;
     news_.noticed = before.noticed & undecided;
+    news_.asked = before.asked;
+    news_.answered = before.answered;
     strike(before.struck);
     strike(news_.leaving);
   } else if (standing_ == Standing::candidate) {
@@ -341,6 +343,8 @@ void Membership::take_from_member(const Report& report) {
   news_.leaving |= report.news.leaving & members_;
   news_.spares |= report.news.spares - members_;
   news_.noticed |= report.news.noticed & members_;
+  news_.asked = std::max(news_.asked, report.news.asked);
+  answer(report.news.answered);
   if (report.tally.latest_proposal() == nullptr || is_allowed(report.tally.proposal)) tally_.merge(report.tally);
   for (const LastWords& last_words : report.last_words) take_last_words(last_words);
   silences_.merge(report.finders & members_, report.news.suspicions, news_.suspicions);

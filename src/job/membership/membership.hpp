@@ -75,6 +75,13 @@ class Membership {
   /// `checkpoints` is its `checkpoint::Ledger::saved`, which the next epoch's view passes on to replacements.
   /// A team of an elastic job grows up to `size`.
   void set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints = {}, std::uint32_t size = 0);
+  /// Asks the members whether any of their programs waits in the library. Returns the `News::answered` that says yes.
+  std::uint32_t ask_who_waits() { return news_.asked = news_.answered + 1; }
+  /// The number of such a question that this member is to answer if its program waits, or 0.
+  std::uint32_t open_question() const {
+    return news_.asked > news_.answered && wish_ != Wish::finish && !finished() ? news_.asked : 0;
+  }
+  void answer(std::uint32_t question) { news_.answered = std::max(news_.answered, question); }
 
   /// Ends this process's part, after an exception from any call. It allocates nothing.
   void break_down() noexcept;

@@ -148,7 +148,7 @@ struct Stream {
             report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
             tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack, news.leaving,
-            news.struck, news.spares, news.noticed, tally.demands);
+            news.struck, news.spares, news.noticed, news.asked, news.answered, tally.demands);
     sound = sound && report.lack <= Lack::view;
     report.last_words.resize(count(report.last_words.size()));
     for (LastWords& last_words : report.last_words) (*this)(last_words.slot, last_words.words);
@@ -194,6 +194,7 @@ std::uint64_t News::digest(const SlotSet& exits, const SlotSet& silences) const 
     digest = mix(digest + 1);
     for (const Slot bound : set->bounds) digest = mix(digest + bound);
   }
+  if (asked != 0) digest = mix(digest + (std::uint64_t{asked} << 32 | answered));
   return digest | 1;
 }
 

@@ -27,6 +27,8 @@ struct News {
   SlotSet struck{};   ///< In a job with teams, the first member of each running team whose epoch is over.
   SlotSet spares{};   ///< The spares that have been ready during this view. Some may have gone since.
   SlotSet noticed{};  ///< The members that have had notice, and are waiting for their team's next epoch.
+  /// The numbers of the latest question of a member that is leaving, whether any program waits, and of the latest yes.
+  std::uint32_t asked = 0, answered = 0;
 };
 
 /// What a receiver could not find of the tables that a report has named.

@@ -6,6 +6,7 @@
 
 #include "base/job_key.hpp"
 #include "base/library_thread.hpp"
+#include "base/on_wait.hpp"
 #include "base/secret.hpp"
 
 namespace sennit::recovery {
@@ -89,12 +90,16 @@ void Monitor::run() try {
   for (std::size_t count = 0;;) {
     std::unique_lock lock(mutex_);
     if (stopping_) return;
-    const Time next = take_turn(std::span(completions).first(count));
+    Time next = take_turn(std::span(completions).first(count));
     keep_record();
     const bool revoked = membership_.last_running_view() && membership_.revoked();
     const std::uint32_t epoch = revoked ? membership_.last_running_view()->epoch_of(options_.slot) : 0;
     const bool has_views = membership_.has_views();
+    const std::uint32_t question = membership_.open_question();
     lock.unlock();
+    if (question != 0 && options_.program_waits(question))
+      with_membership([question](Membership& membership) { membership.answer(question); });
+    if (question != 0) next = std::min(next, now() + kOnWaitPeriod);
     if (revoked) options_.on_revoked(epoch);
     if (has_views) options_.on_views({});
     changed_.notify_all();

@@ -30,6 +30,8 @@ class Monitor {
     std::function<void(std::uint32_t epoch)> on_revoked;
     /// Called on that thread when `Membership::take_views` has some, and with an error if the monitor has broken down.
     std::function<void(Status)> on_views;
+    /// Called on that thread, again and again, while `Membership::open_question` has one. Returns the answer.
+    std::function<bool(std::uint32_t question)> program_waits;
   };
   /// When this rank learned of each step of the latest recovery that has ended.
   struct Milestones {

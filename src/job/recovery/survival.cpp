@@ -5,6 +5,7 @@
 #include "base/interface.hpp"
 #include "base/on_wait.hpp"
 #include "base/replaced_incarnations.hpp"
+#include "fabric/objects/queue_state.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
 #include "job/recovery/leaving.hpp"
@@ -89,7 +90,11 @@ Survival::Survival(JobState& job)
                                     return;  // `recover` will try again, and can throw.
                                   }
                                 },
-                            .on_views = [this](Status status) { follow_views(status); }}) {}
+                            .on_views = [this](Status status) { follow_views(status); },
+                            .program_waits = [this](std::uint32_t question) { return program_waits(question); }}) {
+  job.set_recoverable();
+  fabric::Access::state(job.queue)->report_to_job();
+}
 
 // The others refuse a process that has not finished with them, so there is nothing to linger for.
 Survival::~Survival() {
@@ -328,7 +333,8 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   Table<membership::Member> ranks = view->ranks_with(slot_);
   const std::uint32_t epoch = view->epoch_of(slot_);
   if (epoch != 0) endpoints_.enter(epoch);
-  job_.begin_epoch_of_regions(messaging::RegionTable::Revoking::all);
+  job_.begin_epoch_of_regions(view_ && view->ranks_lost_since(*view_, slot_).empty());
+  job_.program().forget_failure();
   view_ = std::move(view);
   ranks_ = std::move(ranks);
   epoch_ = epoch;
@@ -353,9 +359,8 @@ void Survival::open_world() {
   for (const membership::Member& member : view_->members) monitors.push_back(member.monitor);
   monitor_.set_relays(std::move(monitors));
   job_.start_collectives();
-  job_.world = job_.collectives->make_group(
-      collectives::derive_context({}, epoch_, team()),
-      std::make_shared<const collectives::Layout>(std::move(controls), &job_.tables), job_.rank);
+  layout_ = std::make_shared<const collectives::Layout>(std::move(controls), &job_.tables);
+  job_.world = job_.collectives->make_group(collectives::derive_context({}, epoch_, team()), layout_, job_.rank);
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
   if (epoch_ != 0) all_entered_ = job_.world->async_barrier();
   entered_ = now();
@@ -591,8 +596,7 @@ void Survival::finish(const std::function<void()>& on_wait) {
   bool finished = false;
   const auto decided = [&](const Membership& membership) {
     finished = membership.finished();
-    return finished || membership.standing() != Standing::member || membership.is_halted() ||
-           membership.epoch() != epoch_;
+    return is_end_decided(membership);
   };
   wait(decided, kNever, on_wait);
   if (finished) {
@@ -606,16 +610,57 @@ void Survival::finish(const std::function<void()>& on_wait) {
   throw PeerFailed(Errc::revoked, "the job cannot finish: " + reason.describe(), reason.failed_rank());
 }
 
-// Closing first tells any rank that still waits for this one.
-void Survival::leave() noexcept try {
-  if (monitor_.wait_until([](const Membership& membership) { return membership.revoked() || membership.finished(); },
-                          now()))
-    return;
+bool Survival::is_end_decided(const Membership& membership) const {
+  return membership.finished() || membership.standing() != Standing::member || membership.is_halted() ||
+         membership.epoch() != epoch_;
+}
+
+bool Survival::is_epoch_over() {
+  return monitor_.ask([this](const Membership& each) { return each.revoked() || is_end_decided(each); });
+}
+
+bool Survival::program_waits(std::uint32_t question) {
+  return job_.with_domain([&](fabric::DomainState& domain) {
+    if (std::exchange(heard_question_, question) != question) domain.program.watch_for_waits();
+    return domain.program.has_waited();
+  });
+}
+
+// Closing tells the ranks whose operations name this one. A receive from any peer names nobody, and nor does a counter.
+bool Survival::leave() noexcept try {
+  if (is_epoch_over()) return true;
+  const Time asks_at = deadline_after(now(), job_.fabric.settings().peer_timeout / 2);
   job_.endpoint.close();
   job_.collectives->close();
-  finish({});
+  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, epoch_); });
+  const auto is_decided = [this](const Membership& membership) { return is_end_decided(membership); };
+  if (monitor_.wait_until(is_decided, asks_at)) return true;
+  const std::uint32_t question = monitor_.with_membership([](Membership& each) { return each.ask_who_waits(); });
+  monitor_.wait_until([&](const Membership& each) { return is_decided(each) || each.news().answered >= question; },
+                      kNever);
+  if (monitor_.ask(is_decided)) return true;
+  if (teams_) teams_->close(Errc::closed);
+  return false;
 } catch (const std::exception&) {
-  return;  // The others will take our leaving as a failure.
+  return true;  // The others will take our leaving as a failure.
+}
+
+// A revocation would overtake the last messages of a call, or the news of its failure, and those pass through other
+// ranks. So it waits until all have abandoned the job too, or one has met this rank's absence and has revoked.
+void Survival::abandon() noexcept try {
+  if (is_epoch_over() || !job_.collectives->idle()) return;
+  const Time deadline = deadline_after(now(), job_.fabric.settings().peer_timeout / 2);
+  job_.endpoint.disown_buffers();
+  job_.collectives->give_up_all(Errc::peer_closed, collectives::Failure::Cause::peer);
+  Group all = job_.collectives->make_group(collectives::derive_context({}, epoch_, ~team()), layout_, job_.rank);
+  sennit::Request all_have_left = all.async_barrier();
+  job_.endpoint.close(std::max(deadline - now(), Duration::zero()));
+  // A rank that leaves by `leave` fails the barrier, while others may still be in their last call.
+  if (!all_have_left.wait(std::max(deadline - now(), Duration::zero())).status.ok())
+    monitor_.wait_until(&Membership::revoked, deadline);
+  all_have_left.detach();
+} catch (const std::exception&) {
+  return;  // The others are told all the same.
 }
 
 bool Survival::wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait) {

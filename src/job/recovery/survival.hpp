@@ -39,8 +39,13 @@ class Survival {
   bool should_resize(std::optional<int> size, const OnWait& on_wait);
   void resize(std::optional<int> size, const OnWait& on_wait);
   void finish(const std::function<void()>& on_wait);
-  /// Closes the endpoints and finishes the job. Its destructor calls this, unless an exception is in flight.
-  void leave() noexcept;
+  // How a rank ends that has not called `finish`: see docs/internals/exits.md.
+  /// Closes the endpoints and waits for the job to finish or fail. Returns false if it has stopped waiting, because
+  /// another rank may be waiting to learn how this process ends.
+  bool leave() noexcept;
+  /// Leaves as a rank that has failed. The others first get the results of the calls that this one has completed.
+  void abandon() noexcept;
+  bool has_left_on_notice() const { return has_left_; }
   bool has_finished() { return monitor_.wait_until(&membership::Membership::finished, now()); }
   std::uint32_t epoch() const { return epoch_; }
   int team() const { return view_->has_teams() ? static_cast<int>(view_->roster.team_of(slot_)->number) : 0; }
@@ -95,6 +100,11 @@ class Survival {
   /// Says in the log what a long recovery is waiting for.
   void remind();
   bool wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait);
+  /// Whether the job has finished, or can no longer do so in this epoch.
+  bool is_end_decided(const membership::Membership& membership) const;
+  bool is_epoch_over();
+  /// Whether the program has waited in the library since this question was first heard.
+  bool program_waits(std::uint32_t question);
   void throw_if_broken();
   void throw_unless_member();
 
@@ -102,7 +112,8 @@ class Survival {
   const membership::Slot slot_ = job_.rank;  ///< The rank that the launcher gave this process.
   /// The view of the epoch that the application is in. Null until it has joined.
   std::shared_ptr<const membership::View> view_;
-  Table<membership::Member> ranks_;  ///< The members of this rank's team in that view.
+  Table<membership::Member> ranks_;                    ///< The members of this rank's team in that view.
+  std::shared_ptr<const collectives::Layout> layout_;  ///< That of those ranks.
   std::uint32_t epoch_ = 0;
   /// What `resize` has asked of the next recovery: a size, and whether this rank is to leave.
   std::uint32_t wanted_size_ = 0;
@@ -122,7 +133,8 @@ class Survival {
   std::optional<Time> called_;  ///< When `recover` was first called for the recovery that is under way.
   std::optional<bootstrap::Reminder> reminder_;          ///< Set while `called_` is.
   std::optional<membership::NoticeTimer> notice_timer_;  ///< Begun at `called_`.
-  std::optional<Time> entered_;  ///< When the group of all ranks was opened for the present epoch.
+  std::optional<Time> entered_;       ///< When the group of all ranks was opened for the present epoch.
+  std::uint32_t heard_question_ = 0;  ///< The last that `program_waits` was given.
 
   /// The thread that runs the membership protocol. It is the last member, because it uses the others.
   Monitor monitor_;

@@ -1,7 +1,6 @@
 #include "messaging/rma/region_table.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "messaging/memory/buffer.hpp"
@@ -45,14 +44,12 @@ Status RegionTable::open(RegionKey key, IoVec memory, const RegionOptions& optio
     region.size = std::min<std::uint64_t>(region.size, PTRDIFF_MAX);  // No object is larger, and no span may be.
   }
   if (region.base + region.size < region.base) return Errc::invalid_argument;
-  closed_.clear();
-  closed_.reserve(std::bit_ceil(regions_.size() + 1));
+  closed_keys_.region_opens(regions_.size() + 1);
   return regions_.try_emplace(key, std::move(region)).second ? Errc::ok : Errc::invalid_argument;
 }
 
-void RegionTable::close(RegionKey key, bool by_exception) {
-  if (regions_.erase(key) != 0 && revoking_ >= (by_exception ? Revoking::by_exception : Revoking::all))
-    closed_.push_back(key);
+void RegionTable::close(RegionKey key, ClosedKeys::Cause cause) {
+  if (regions_.erase(key) != 0) closed_keys_.add(key, cause);
 }
 
 void RegionTable::close_all_in(AddressRange range) {
@@ -60,18 +57,13 @@ void RegionTable::close_all_in(AddressRange range) {
     const bool closes = range.is_everything() || std::ranges::any_of(entry.second.pieces, [range](Bytes piece) {
                           return range.overlaps(piece);
                         });
-    if (closes && revoking_ == Revoking::all) closed_.push_back(entry.first);
+    if (closes) closed_keys_.add(entry.first, ClosedKeys::Cause::exit);
     return closes;
   });
 }
 
-void RegionTable::begin_epoch(Revoking revoking) {
-  revoking_ = revoking;
-  closed_.clear();
-}
-
 Errc RegionTable::refusal_of(RegionKey key) const {
-  return std::ranges::count(closed_, key) != 0 ? Errc::revoked : Errc::bad_key;
+  return suspended_ ? closed_keys_.refusal_at_exit() : closed_keys_.refusal_of(key);
 }
 
 void RegionTable::set_write_counter(RegionKey key, Counter* counter) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/memory_range.hpp"
+#include "messaging/rma/closed_keys.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/memory_region.hpp"
 #include "sennit/status.hpp"
@@ -71,8 +72,7 @@ class RegionTable {
   /// passes 2^64. A sparse region needs `probe`.
   Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
   /// Removes the region. No messenger or transport touches its memory afterwards.
-  /// `by_exception` says that an exception is destroying the region.
-  void close(RegionKey key, bool by_exception = false);
+  void close(RegionKey key, ClosedKeys::Cause cause = ClosedKeys::Cause::program);
   /// Removes the regions that have a piece in the range. A sparse region has none, and goes only with everything.
   void close_all_in(AddressRange range);
   bool empty() const { return regions_.empty(); }
@@ -96,11 +96,8 @@ class RegionTable {
     return region && region->serial == serial ? region : nullptr;
   }
 
-  /// The closings that are a sign of their rank's failure. A rank that leaves `main` closes its regions before its job.
-  enum class Revoking : std::uint8_t { none, by_exception, all };
-  /// Call as each epoch of a job begins. From then on the key of a region that was closed in that way, and after the
-  /// last was opened, is refused as `revoked`.
-  void begin_epoch(Revoking revoking);
+  ClosedKeys& closed_keys() { return closed_keys_; }
+  const ClosedKeys& closed_keys() const { return closed_keys_; }
   /// Why an access fails whose region `find` has not found.
   Errc refusal_of(RegionKey key) const;
 
@@ -112,9 +109,8 @@ class RegionTable {
 
  private:
   std::unordered_map<RegionKey, Region> regions_;
-  std::vector<RegionKey> closed_;  ///< See `begin_epoch`. It has room for every open region's key.
+  ClosedKeys closed_keys_;
   std::uint64_t opened_ = 0;
-  Revoking revoking_ = Revoking::none;
   bool suspended_ = false;
   mutable std::atomic<bool> has_been_accessed_ = false;
 };

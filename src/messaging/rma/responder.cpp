@@ -239,7 +239,7 @@ void Responder::finish_atomic(PeerState& peer_state, const IncomingRma& incoming
 
 void Responder::refuse(PeerState& peer_state, std::uint32_t id, Status status) {
   ++statistics_.rma_refused;
-  control_messages_.answer(peer_state, Failed{id, status.code(), status.outcome()});
+  replies_.refusals().send(peer_state, id, status);
 }
 
 void Responder::end(PeerState& peer_state) {
@@ -250,7 +250,7 @@ void Responder::end(PeerState& peer_state) {
 void Responder::session_ended(PeerState& peer_state) {
   if (peer_state.incoming) end(peer_state);
   replies_.drop_all(peer_state);
-  forget_lost_bytes(peer_state.peer);
+  forget_peer(peer_state.peer);
 }
 
 }  // namespace sennit::messaging

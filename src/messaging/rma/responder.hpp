@@ -81,7 +81,10 @@ class Responder {
   /// session, as `canceled`. One of those may be the flag which says that the data is there.
   void bytes_lost(const PeerState& peer_state);
   /// Call when any session ends, whether or not there is a `PeerState`.
-  void forget_lost_bytes(PeerIndex peer) { with_lost_bytes_.erase(peer); }
+  void forget_peer(PeerIndex peer) {
+    with_lost_bytes_.erase(peer);
+    replies_.refusals().session_ended(peer);
+  }
 
   Replies& replies() { return replies_; }
   void session_ended(PeerState& peer_state);

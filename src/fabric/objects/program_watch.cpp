@@ -1,0 +1,70 @@
+#include "fabric/objects/program_watch.hpp"
+
+#include "base/clock.hpp"
+#include "base/library_thread.hpp"
+#include "base/try_allocating.hpp"
+#include "fabric/objects/domain_state.hpp"
+#include "fabric/stack/stack.hpp"
+
+namespace sennit::fabric {
+
+void ProgramWatch::lock_and_note_wait() {
+  if (!is_watching_.load(std::memory_order_relaxed)) return;
+  const std::scoped_lock locked(domain_.progress);
+  take_wait();
+}
+
+void ProgramWatch::take_wait() {
+  if (is_library_thread()) return;
+  awaits_wait_ = false;
+  if (closer_ == std::this_thread::get_id()) goes_on();
+  is_watching_ = closer_ != std::thread::id();
+}
+
+void ProgramWatch::watch_for_waits() { is_watching_ = awaits_wait_ = true; }
+
+bool ProgramWatch::has_waited() const {
+  // An event loop sleeps outside the library.
+  const auto has_receives = [](Stack* stack) {
+    return !stack->port().options().buffers_outlast_exit && stack->messenger().caller_state().receives != 0;
+  };
+  return !awaits_wait_ || domain_.progress.has_waiters() ||
+         std::ranges::any_of(domain_.inspector.stacks(), has_receives);
+}
+
+void ProgramWatch::region_closed() {
+  if (!domain_.regions.closed_keys().in_doubt()) return;
+  closer_ = std::this_thread::get_id();
+  is_watching_ = true;
+  if (domain_.progress.has_alarm()) return;
+  domain_.progress.set_alarm(deadline_after(now(), domain_.fabric->settings().peer_timeout / 2), [this] {
+    domain_.regions.closed_keys().owner_stays_away();
+    end_doubt();
+  });
+}
+
+void ProgramWatch::goes_on() {
+  closer_ = {};
+  domain_.regions.closed_keys().owner_goes_on();
+  if (!domain_.progress.has_alarm()) return;
+  end_doubt();
+  domain_.progress.posted();
+}
+
+void ProgramWatch::leaves() {
+  domain_.regions.closed_keys().owner_leaves();
+  if (!domain_.progress.has_alarm()) return;
+  end_doubt();
+  domain_.progress.posted();
+}
+
+void ProgramWatch::end_doubt() {
+  domain_.progress.set_alarm(kNever, {});
+  // From the back, since a stack that stops leaves the list.
+  for (std::size_t index = domain_.inspector.stacks().size(); index-- > 0;) {
+    Stack* const stack = domain_.inspector.stacks()[index];
+    if (!try_allocating([stack] { stack->messenger().send_held_refusals(); })) stack->stop(Errc::out_of_resources);
+  }
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,57 @@
+// What the program is seen to do in a job's domain. A destructor is not told how its process will end, so the job
+// needs this in order to tell the other ranks, and the launcher, the truth. docs/internals/exits.md has the rules.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "sennit/status.hpp"
+
+namespace sennit::fabric {
+
+class DomainState;
+
+/// Its methods need the domain's lock, unless they say otherwise.
+class ProgramWatch {
+ public:
+  explicit ProgramWatch(DomainState& domain) : domain_(domain) {}
+
+  /// Call when a thread waits or polls, unless a destructor of ours makes it.
+  void note_wait() {
+    if (is_watching_.load(std::memory_order_relaxed)) [[unlikely]] {
+      take_wait();
+    }
+  }
+  /// The same, for a caller without the lock.
+  void lock_and_note_wait();
+  /// Makes `has_waited` count from now.
+  void watch_for_waits();
+  bool has_waited() const;
+
+  // These begin and end the doubt of `messaging::ClosedKeys`.
+  void region_closed();
+  void goes_on();
+  void leaves();
+
+  // These need no lock.
+  /// Call with a status that the program is being given.
+  void note_reported(Status status) {
+    if (!status.ok() && is_peer_failure(status.code())) [[unlikely]] {
+      knows_of_failure_ = true;
+    }
+  }
+  bool knows_of_failure() const { return knows_of_failure_; }
+  void forget_failure() { knows_of_failure_ = false; }
+
+ private:
+  [[gnu::noinline]] void take_wait();
+  void end_doubt();
+
+  DomainState& domain_;
+  std::thread::id closer_;                 ///< The thread that last closed a region, until it has waited again.
+  bool awaits_wait_ = false;               ///< From `watch_for_waits` until the program's next wait.
+  std::atomic<bool> is_watching_ = false;  ///< Whether either of those two may be set.
+  std::atomic<bool> knows_of_failure_ = false;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,118 @@
+// What a rank's end means to the other ranks, and to its launcher.
+#include "scenario/scenario.hpp"
+
+namespace {
+
+std::vector<std::string> languages_and_kinds() {
+  std::vector<std::string> cases;
+  for (const char* language : {"cpp ", "c ", "python "}) {
+    for (const char* kind : {"plain", "surviving", "elastic", "teams"}) cases.push_back(std::string(language) + kind);
+  }
+  return cases;
+}
+
+const std::string kToldInTime = R"sh(
+  told_in_time() {
+    local seconds=$(awk '$1 == "leaves" { left = $2 } $1 == "told" && $2 > told { told = $2 }
+                         END { if (left && told) printf "%.2f", told - left + 0.001 }' "$log")
+    echo "told after $seconds s"
+    holds "$seconds" '<=' 10
+  }
+)sh";
+
+}  // namespace
+
+static const sennit::test::Scenarios kTable{
+    {.name = "ways_of_leaving", .cases = languages_and_kinds(), .seconds = 20, .script = kToldInTime + R"sh(
+      kind=$2 ranks=4 others=3
+      [[ $kind != elastic ]] || ranks=5
+      [[ $kind != teams ]] || others=1
+      case $1 in
+        cpp) program=(leaving_rank) ways=(return throw exit _exit) ;;
+        c) program=(leaving_rank_in_c) ways=(return open exit _exit) ;;
+        python) program=("$python" "$here/leaving_rank.py") ways=(exit raise with _exit child) ;;
+      esac
+      trial() {
+        local restarts=1
+        [[ $kind != plain || $2 == before ]] || restarts=0   # It has no `finish`, after which none would be made.
+        logged job 60 -n $ranks --restart $restarts -- "${program[@]}" $kind "$@"
+        is $? "$([[ $2 == before ]] && echo 0 || echo $3)"
+        has 1 ^leaves; has 4 '^finished with 7'; has 0 '^has '
+        if [[ $2 == before ]]; then has $others ^told; told_in_time; else has 0 '^told|restarting'; fi
+      }
+      for way in "${ways[@]}"; do
+        each trial "$way before 1" "$way after 1"
+        [[ $way == raise || $way == with ]] || each trial "$way after 0"
+      done
+    )sh"},
+
+    {.name = "return_1_gives_readers_bad_key", .cases = {"shm", "udp"}, .seconds = 15, .script = R"sh(
+      trial() {
+        logged job 40 -n 4 --restart 1 --providers $1 -- leaving_rank plain $2 before 1
+        has 0 '^has '; has 4 '^finished with 7'
+      }
+      control trial $1 throw
+      each trial "$1 "return{,,,,} "$1 slow_return"
+    )sh"},
+
+    {.name = "return_1_hangs_surviving_job",
+     .cases = {"any_peer", "counter"},
+     .seconds = 15,
+     .script = kToldInTime + R"sh(
+      logged job 25 -n 3 --keep-going -- early_worker 3 $1
+      is $? 3
+      has 2 ^told; told_in_time
+      must logged job 40 -n 3 -- early_worker 0 $1
+      has 3 ^finished
+    )sh"},
+
+    {.name = "destructor_waits_for_ranks_that_compute", .seconds = 8, .script = R"sh(
+      must logged job 40 -n 3 -- early_worker 0 computes
+      has 3 ^finished
+      is "$(grep -m 1 -E '^(has computed|finished)' "$log")" 'has computed*'
+    )sh"},
+
+    {.name = "destructor_swallows_failed_finish", .script = R"sh(
+      trial() { logged job 40 -n 3 -- sh -c "dies_last $1; echo status \$?"; }
+      trial; control has 3 '^status 0'
+      trial killed; has 2 '^status 1$'; has 2 'could not finish'
+    )sh"},
+
+    // Only an owner that seems to have failed may cost a recovery, and only one.
+    {.name = "closed_region_recovers_for_ever", .cases = {"shm", "udp"}, .seconds = 15, .script = R"sh(
+      trial() { rm -f closed* answered*; must logged job 60 -n 2 --providers $1 -- stale_key $2 $3; has 1 "^bad_key in epoch $4"; }
+      each "trial $1" {plain,survive}" "{"barrier 0","throws 1"} "plain computes 0" "survive computes 1"
+    )sh"},
+
+    {.name = "first_to_throw_hides_error", .cases = {"data_lost", "invalid_argument"}, .seconds = 45, .script = R"sh(
+      lab 6
+      for run in {1..5}; do
+        : >"$log"
+        machines 6 $((7000 + run)) 60 --name errors$run -n 12 --keep-going -- shared_error $1 >>"$log" 2>&1
+        control await 30 1 "^has $1"
+        must await 12 "$([[ $1 == data_lost ]] && echo 10 || echo 12)" "^has $1"
+      done
+    )sh"},
+
+    {.name = "python_multiprocessing_exit_fails_others", .seconds = 60, .script = R"sh(
+      lab 4 wire
+      control netlab loss 20
+      cat >rank.py <<'END'
+import multiprocessing, os, sys, sennit
+def work():
+    global job
+    job = sennit.join()
+    os.write(1, f"sum {job.world.all_reduce(1)}\n".encode())
+child = multiprocessing.get_context("fork").Process(target=work)
+child.start()
+child.join()
+sys.exit(child.exitcode)
+END
+      trial() {
+        machines 4 $((7000 + $1)) 90 --name sum$1 -n 4 -- "$python" rank.py >>"$log" 2>&1
+        wait "${launchers[@]}"
+        has 4 '^sum 4'
+      }
+      for run in {1..10}; do together trial $run $((run + 10)); done
+    )sh"},
+};
