@@ -66,7 +66,8 @@ void Call::fail_with(std::exception_ptr exception) {
 }
 
 void Call::abort(const Failure& failure) {
-  if (done_ || (task_.done() && !stopped()) || std::exchange(aborted_, true)) return;
+  const bool has_result = task_.done() && !stopped() && (may_succeed_ || failure.sequence == sequence_);
+  if (done_ || has_result || std::exchange(aborted_, true)) return;
   failure_ = failure;
   if (pending_ != 0) communicator_.posts().cancel(*this);
 }
@@ -78,7 +79,7 @@ void Call::forget_transfers() {
 }
 
 void Call::finish_if_idle() {
-  if (done_ || pending_ != 0 || !(aborted_ || (task_.done() && !stopped()))) return;
+  if (done_ || pending_ != 0 || !(aborted_ || (task_.done() && !stopped() && may_succeed_))) return;
   SENNIT_ASSERT(
       std::ranges::all_of(batches_, [this](const BatchState& batch) { return stopped() || batch.pending == 0; }));
   task_ = {};
@@ -145,13 +146,14 @@ void Call::computed(std::uint32_t batch, std::exception_ptr exception) {
 }
 
 void Call::one_ended(std::uint32_t batch) {
+  const bool had_agreed = agreed_;
   SENNIT_ASSERT(pending_ != 0);
   --pending_;
   if (!stopped() && batch != kNoBatch) {
     BatchState& state = batches_[batch];
     if (--state.pending == 0 && state.waiter) std::exchange(state.waiter, {}).resume();
   }
-  if (stopped() || task_.done()) communicator_.settle();  // This may destroy the call.
+  if (stopped() || task_.done() || agreed_ != had_agreed) communicator_.settle();  // This may destroy the call.
 }
 
 // A receiver that truncates a message has failed the group, and says why. And a peer that lacks a message of the tree

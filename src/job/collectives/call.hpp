@@ -103,6 +103,11 @@ class Call final : public Listener {
   /// Stops the call, and cancels its unmatched receives. Its other transfers end when their peers learn of the failure.
   /// A call that has its result, and waits only to hear that its messages were delivered, goes on and succeeds.
   void abort(const Failure& failure);
+  /// Whether the ranks have been found to agree about this call.
+  bool agreed() const { return agreed_ || ((done_ || task_.done()) && !stopped()); }
+  /// Call once the ranks agree about all earlier calls. Until then this one may have met another call of the same
+  /// signature, and so does not succeed.
+  void allow_success() { may_succeed_ = true; }
   /// Marks the call as done, if its algorithm has finished or failed and no transfer is left.
   void finish_if_idle();
   /// Destroys the coroutines of a call that will never end, because its engine is going.
@@ -122,6 +127,8 @@ class Call final : public Listener {
   std::uint64_t number_for_slots() const { return number_for_slots_; }
   /// Whether the caller waits for this call, needs no proof of delivery, and has finished all earlier calls.
   bool may_spin() const;
+  /// Call when the signatures have been compared, if the data may take longer.
+  void note_agreement() { agreed_ = true; }
   bool stopped() const { return failure_.has_value(); }
   /// Stops the call. The communicator then fails the group.
   void fail(Failure failure);
@@ -156,7 +163,7 @@ class Call final : public Listener {
   Arguments arguments_;
   CallOptions options_;
   std::uint64_t number_for_slots_;
-  bool begun_ = false, aborted_ = false, done_ = false;
+  bool begun_ = false, aborted_ = false, done_ = false, agreed_ = false, may_succeed_ = false;
   std::size_t pending_ = 0, buffered_bytes_ = 0;
   std::size_t computations_ = 0;  ///< How many of `pending_` are deferred computations, and not transfers.
   PendingTransfers transfers_;

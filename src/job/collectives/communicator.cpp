@@ -100,11 +100,15 @@ void Communicator::abort_calls(std::size_t most) {
 }
 
 void Communicator::settle() {
+  bool all_agreed = true;  // About the calls before the one at hand.
   for (std::size_t i = 0; i < std::min(calls_.size(), kCallWindow);) {
     Call& call = *calls_[i];
     SENNIT_ASSERT(call.sequence() < oldest_sequence() + kCallWindow);
     if (!call.begun() && !call.held() && (i == 0 || !call.confirmed())) call.begin();
     if (call.stopped() && !call.done()) record(Failure(*call.failure()));
+    // An exchange may wait only for its neighbours, and an earlier call needs all ranks.
+    if (all_agreed || call.arguments().kind == Collective::Kind::exchange) call.allow_success();
+    all_agreed = all_agreed && call.agreed();
     call.finish_if_idle();
     if (i == 0 && call.done()) {
       calls_.pop_front();

@@ -181,8 +181,14 @@ Task move_large_data(Call& call) {
   }
 }
 
-Task run_beside_exchange(Call& call) {
+Task agree(Call& call) {
   const Task exchange = call.arguments().has_own_counts() ? compare_all_to_all_counts(call) : exchange_signatures(call);
+  co_await exchange;
+  call.note_agreement();
+}
+
+Task run_beside_exchange(Call& call) {
+  const Task exchange = agree(call);
   co_await move_large_data(call);
   co_await exchange;
 }
