@@ -9,6 +9,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 |---|---|---|
 | [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
+| [call_after_disagreement_succeeds](call_after_disagreement_succeeds.md) | fixed | A collective that overtook a disagreement succeeded with another call's data |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
@@ -42,6 +43,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [open_mpi_5_truncated_receive_loses_tag](open_mpi_5_truncated_receive_loses_tag.md) | fixed | On Open MPI 5, a truncated receive of any tag reported tag 0 |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
 | [python_multiprocessing_exit_fails_others](python_multiprocessing_exit_fails_others.md) | fixed | A rank that was a `multiprocessing` child failed the others' last collective |
+| [python_await_needs_free_executor](python_await_needs_free_executor.md) | fixed | An awaited collective waited for the event loop's executor |
+| [python_broadcast_skips_record](python_broadcast_skips_record.md) | fixed | `broadcast` left a record of an array unchanged, and refused strided arrays |
+| [python_list_changes_its_elements](python_list_changes_its_elements.md) | fixed | A list's elements were changed on their way into an array |
 | [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
 | [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
 | [python_view_of_fields_overwrites_others](python_view_of_fields_overwrites_others.md) | fixed | A view of some fields of a structured array had its other fields overwritten |
@@ -67,6 +71,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_keeps_draws_of_skipped_batches](survive_keeps_draws_of_skipped_batches.md) | fixed | Skipped batches moved the generators |
 | [survive_leaves_scaler_amid_step](survive_leaves_scaler_amid_step.md) | fixed | A scaler killed the survivors |
 | [survive_mixes_up_unordered_parameters](survive_mixes_up_unordered_parameters.md) | fixed | Parameters were swapped between layers |
+| [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [survive_repeats_model_changes_before_loop](survive_repeats_model_changes_before_loop.md) | fixed | Changes before the loop were repeated |
 | [survive_replacement_keeps_removed_hook](survive_replacement_keeps_removed_hook.md) | fixed | A replacement kept a removed hook |
 | [survive_scales_rate_in_each_job](survive_scales_rate_in_each_job.md) | fixed | Each later job scaled the rate again |
@@ -74,12 +79,17 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_splits_array_from_its_view](survive_splits_array_from_its_view.md) | fixed | A failure split an array from its view |
 | [survive_triples_commit_at_each_failure](survive_triples_commit_at_each_failure.md) | fixed | Each failure tripled the commit |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
-| [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
+| [torch_async_sparse_sum_blocks](torch_async_sparse_sum_blocks.md) | fixed | A sparse sum with `async_op=True` blocked |
+| [torch_cache_trusts_shared_parent](torch_cache_trusts_shared_parent.md) | fixed | Another user could replace the folder of the compiled back end |
+| [torch_callback_waits_for_ever](torch_callback_waits_for_ever.md) | fixed | A callback that waited for a later future hung |
+| [torch_gather_hides_change_from_autograd](torch_gather_hides_change_from_autograd.md) | fixed | An all-gather into a tensor that `backward` needed gave wrong gradients |
+| [torch_repeated_send_arrives_twice](torch_repeated_send_arrives_twice.md) | fixed | A send that had timed out arrived beside its repetition |
 | [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
 | [ulfm_allreduce_succeeds_with_wrong_sum](ulfm_allreduce_succeeds_with_wrong_sum.md) | fixed | Under ULFM, `MPI_Allreduce` succeeded with a wrong sum |
 | [ulfm_job_without_survivors_succeeds](ulfm_job_without_survivors_succeeds.md) | fixed | Under ULFM, `sennit mpirun` exited with 0 when no rank had survived |
 | [ulfm_mpirun_kills_scripts_and_succeeds](ulfm_mpirun_kills_scripts_and_succeeds.md) | fixed | After a survived failure, `sennit mpirun` killed the ranks' scripts and exited with 0 |
+| [torchrun_restart_joins_dead_root](torchrun_restart_joins_dead_root.md) | fixed | After an early crash, every restart by torchrun hung |
 | [unreadable_disk_gives_older_version](unreadable_disk_gives_older_version.md) | fixed | A stale disk stood in for an unreadable one |
 | [unreadable_part_is_deleted_as_lost](unreadable_part_is_deleted_as_lost.md) | fixed | A part that could not be opened was called lost, and deleted |
 | [verify_calls_live_folder_lost](verify_calls_live_folder_lost.md) | fixed | `verify` called a running job's checkpoint lost |

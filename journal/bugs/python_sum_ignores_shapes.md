@@ -9,3 +9,5 @@
 **Test.** The scenario `python_sum_ignores_shapes`.
 
 **Cost.** Ranks of other languages have no shapes, so Python ranks that reduce with them must give flat arrays.
+
+A model's test of that fix found that the other collectives still ignored shapes. All now compare them, in Python and in torch, and an output must fit its input. torch's `broadcast` sends the root's shape in a small broadcast of its own, so that a flat buffer may still receive any shape. torch's all-to-alls compare only a rank's own block, since each pair of ranks may have another shape.

@@ -9,3 +9,5 @@
 **Test.** The scenario `python_view_of_fields_overwrites_others`.
 
 **Cost.** One test for each call.
+
+A model's test of that fix got past it with a `memoryview`, and with records that view an array without fields. Gaps now count as padding only if `align=True` has made them, or if the owner of the memory has the same ones.

@@ -1,11 +1,11 @@
 # Notice that reached a loader's workers crashed their ranks
 
-**Found by** an independent test of c69290e7, made by a model. The ranks ended with status 1.
+Found by an independent test of c69290e7, made by a model. The ranks ended with status 1.
 
-**Cause:** A forked child ended on the signal, whoever had sent it.
+**Cause.** A forked child ended on the signal, whoever had sent it. PyTorch's workers also have a handler of their own for `TERM`.
 
-**Fix:** It does so only if its parent or its rank has sent it, or the rank is gone. PyTorch's workers have their own handler for `TERM`, which this does not change.
+**Fix.** A forked child ends only if its parent or its rank has sent the signal, or the rank is gone. Under `survive`, a loader's workers start with the signal blocked, and then get a handler that obeys only their rank.
 
-**Test:** the scenario `notice_kills_forked_workers`.
+**Test.** The scenarios `notice_kills_forked_workers` and of this name.
 
-**Cost:** Others cannot end such a child by that signal.
+**Cost.** Others cannot end such a child by that signal. A fork server's worker is protected only once it has started.

@@ -5,8 +5,12 @@ from __future__ import annotations
 import asyncio
 import atexit
 import contextlib
+import functools
+import os
+import threading
 import zlib
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -47,24 +51,20 @@ _OPERATIONS = {
     )
 }
 
-# An await blocks a thread of the loop's executor for so long at a time, so that it can be cancelled.
+# An await blocks a thread for so long at a time, so that it can be cancelled.
 _AWAIT_SLICE_SECONDS = 0.1
 
 _under_way: set[CollectiveRequest[Any]] = set()
 
 
+@functools.cache
+def _waiters(process: int) -> ThreadPoolExecutor:
+    """The program may keep the event loop's own executor busy. A forked child lacks its parent's threads."""
+    return ThreadPoolExecutor(thread_name_prefix="sennit-await")
+
+
 def _bytes_of(array: NDArray[Any] | None) -> Any:
-    if array is None:
-        return bytearray()
-    if not array.flags.c_contiguous:
-        raise ValueError("a collective writes only to C-contiguous arrays")
-    return array.reshape(-1).view(np.uint8)
-
-
-def _identity_of(array: NDArray[Any]) -> int:
-    """A hash of the shape without its dimensions of 1. It is 0 for a flat array, as in the other languages."""
-    lengths = [length for length in array.shape if length != 1]
-    return zlib.crc32(str(lengths).encode()) | 1 if len(lengths) > 1 and array.size else 0
+    return bytearray() if array is None else array.reshape(-1).view(np.uint8)
 
 
 def _element_of(dtype: np.dtype[Any], identity: int) -> tuple[int, int, int]:
@@ -100,9 +100,9 @@ class CollectiveRequest(Request[T]):
         root: int = 0,
         counts: Sequence[int] = (),
         receive_counts: Sequence[int] = (),
-        identity: int | None = None,
+        identity: int = 0,
     ):
-        """`identity` is a further number that the ranks must agree on. By default a reduction has one for its shape."""
+        """`identity` is a further number that the ranks must agree on."""
         self._tasks = {}
         self._group, self._out = group, out
         self._code: str | None = None
@@ -110,14 +110,18 @@ class CollectiveRequest(Request[T]):
         dtype = next((array.dtype for array in (data, out) if array is not None), np.dtype("u1"))
         if out is not None and out.dtype != dtype:
             raise TypeError(f"the input is {dtype}, and the output {out.dtype}")
-        if identity is None:
-            reduces = kind in ("reduce", "all_reduce", "reduce_scatter")
-            identity = _identity_of(data) if reduces and data is not None else 0
+        whole_records(out)
+        # The library writes only contiguous memory. The lock is held while a copy is put back into the output.
+        self._copy: tuple[NDArray[Any], threading.Lock] | None = None
+        if out is not None and not out.flags.c_contiguous:
+            if not out.flags.writeable:
+                raise ValueError("the output is read-only")
+            self._copy = (out := np.array(out, order="C")), threading.Lock()
         core_op: Any = _number_of(op) if isinstance(op, (str, Op)) else self._on_memory(op, dtype, self._raised)
         self._call = group.start(
             _KINDS.index(kind),
             _bytes_of(data),
-            _bytes_of(whole_records(out)),
+            _bytes_of(out),
             _element_of(dtype, identity),
             core_op,
             commutative,
@@ -158,6 +162,11 @@ class CollectiveRequest(Request[T]):
     def _ended_within(self, timeout: float | None) -> bool:
         # Another thread may see the end while this one's wait runs out.
         if self._code is None and (code := self._call.wait(seconds(timeout))) is not None:
+            if self._copy is not None and self._out is not None and code == "ok":
+                with self._copy[1]:
+                    if self._code is None:
+                        np.copyto(self._out, self._copy[0])
+                    self._code = code
             self._code = code
             _under_way.discard(self)
         return self._code is not None
@@ -176,7 +185,11 @@ class CollectiveRequest(Request[T]):
 
     async def _end(self) -> None:
         while not self.done():
-            await asyncio.to_thread(self._ended_within, _AWAIT_SLICE_SECONDS)
+            wait = asyncio.wrap_future(_waiters(os.getpid()).submit(self._ended_within, _AWAIT_SLICE_SECONDS))
+            try:
+                await asyncio.wait([wait], timeout=_AWAIT_SLICE_SECONDS)  # It may be queued behind other awaits.
+            finally:
+                wait.cancel()
 
     def _result(self) -> Any:
         if self._raised:

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _core
-from ._arrays import typed, unmasked, whole_records
+from ._arrays import array_of, typed, whole_records
 from ._core import Completion, Op, PeerEvent
 from ._exits import close_at_childs_end
 from ._loop import change_of, seconds, task_number
@@ -35,7 +35,7 @@ def setting_texts(settings: dict[str, object]) -> dict[str, str]:
 
 def _as_type(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """Refuses to cut off a fraction, an imaginary part or an integer's upper bits. Either sign will do."""
-    given, bits = np.asarray(unmasked(value)), 8 * dtype.itemsize
+    given, bits = array_of(value), 8 * dtype.itemsize
     if given.dtype.kind in "iu" and dtype.kind in "iu" and given.size:
         fits = -(1 << bits - 1) <= int(given.min()) and int(given.max()) < 1 << bits
     else:
@@ -236,7 +236,7 @@ class Endpoint:
         """A write of any size that combines its values with the target's, whose dtype must be the same. One that fails
         has been applied to some leading elements. `once` is a uint64 of that peer's, at first 0, which counts the
         elements that are done: accumulates that name it together update each at most once, so you may repeat them."""
-        data = np.asarray(unmasked(data))
+        data = array_of(data)
         place, strides = _place(remote, data)
         how = op, _element_type(data.dtype), None if once is None else (once.key, once.offset)
         core = self._core.write(self._number(to), place, strides, data, how, immediate, core_of(counter), fence)
@@ -259,7 +259,7 @@ class Endpoint:
         fence: bool = False,
     ) -> Request[Any]:
         """On a NumPy scalar or up to 4 KiB of array, whose dtype must be the target's. Gives the old values."""
-        operand = np.asarray(unmasked(operand), order="C")
+        operand = np.asarray(array_of(operand), order="C")
         element = _element_type(operand.dtype)
         compared = b"" if compare is None else np.full_like(operand, _as_type(compare, operand.dtype))
         fetched = np.empty_like(operand) if fetch else None

@@ -12,9 +12,10 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _core
-from ._arrays import view_of
+from ._arrays import array_of, view_of, whole_records
 from ._collective import BytesRequest, CollectiveRequest, Operation
 from ._guard import guarded
+from ._shapes import identity_of, require_fit
 from .errors import Error, PeerFailed, error_for
 from .request import Request
 
@@ -61,13 +62,7 @@ def _blocking(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[
 
 
 def _array(data: ArrayLike) -> NDArray[Any]:
-    view = view_of(data)
-    array = np.asarray(data if view is None else view, order="C")
-    if view is None and (array.dtype.kind == "S" or (isinstance(data, str) and data.endswith("\0"))):
-        raise error_for(
-            "invalid_argument", "NumPy would cut the zeros off the ends of these strings: give one buffer of bytes"
-        )
-    return array
+    return np.asarray(array_of(data), order="C")
 
 
 def _elements(counts: Counts, array: NDArray[Any]) -> list[int]:
@@ -89,8 +84,7 @@ class Group:
     its left operand comes from lower ranks. The result keeps the dtype, as with `np.add`: small integers wrap around,
     and the sum of booleans is their "or".
 
-    Ranks compare the type and the number of their elements, which lie in C's order. In a reduction they also compare
-    their shapes, apart from dimensions of 1.
+    Ranks compare the type of their elements, which lie in C's order, and their shapes, apart from dimensions of 1.
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
     Ctrl-C in a blocking call, or a call that cannot start, aborts the group or, if the job survives failures, revokes
     the epoch.
@@ -144,7 +138,7 @@ class Group:
         a list or `bytes`, stays as it is, and the result is the root's."""
         if isinstance(data, bytes):
             return BytesRequest(self._core, "broadcast", None, _array(data).copy(), root=root)
-        out = view_of(data)
+        out = view_of(whole_records(data))
         if out is None or not out.flags.writeable:
             holds_memory = out is not None or (hasattr(data, "__array__") and not isinstance(data, np.generic))
             if holds_memory and self.rank != root:
@@ -154,7 +148,7 @@ class Group:
                     "writable NumPy array or another buffer",
                 )
             out = _array(data).copy()
-        return CollectiveRequest(self._core, "broadcast", None, out, root=root)
+        return self._start("broadcast", None, out, root=root)
 
     @_starting
     def async_reduce(
@@ -169,7 +163,7 @@ class Group:
         """Combines all ranks' `data`, element by element. The root gets the result, and the others `None`."""
         data = _array(data)
         out = None if self.rank != root else np.empty_like(data) if out is None else out
-        return CollectiveRequest(self._core, "reduce", data, out, op=op, commutative=commutative, root=root)
+        return self._start("reduce", data, out, op=op, commutative=commutative, root=root)
 
     @_starting
     def async_all_reduce(
@@ -177,8 +171,8 @@ class Group:
     ) -> Request[Any]:
         """As `reduce`, but every rank gets the result. `out` may be `data` itself."""
         data = _array(data)
-        return CollectiveRequest(
-            self._core, "all_reduce", data, np.empty_like(data) if out is None else out, op=op, commutative=commutative
+        return self._start(
+            "all_reduce", data, np.empty_like(data) if out is None else out, op=op, commutative=commutative
         )
 
     @_starting
@@ -188,7 +182,7 @@ class Group:
         """The root gets all ranks' `data` stacked, or with `counts` concatenated. The others get `None`."""
         data = _array(data)
         out = self._gathered(data, counts, out) if self.rank == root else None
-        return CollectiveRequest(self._core, "gather", data, out, root=root, counts=_elements(counts, data))
+        return self._start("gather", data, out, root=root, counts=counts)
 
     @_starting
     def async_all_gather(
@@ -196,9 +190,7 @@ class Group:
     ) -> Request[Any]:
         """As `gather`, but every rank gets the result."""
         data = _array(data)
-        return CollectiveRequest(
-            self._core, "all_gather", data, self._gathered(data, counts, out), counts=_elements(counts, data)
-        )
+        return self._start("all_gather", data, self._gathered(data, counts, out), counts=counts)
 
     @_starting
     def async_scatter(
@@ -206,7 +198,7 @@ class Group:
     ) -> Request[Any]:
         """Fills each rank's `out` with its block of the root's `data`. The others' `data` is not looked at."""
         whole = self._divisible(data, counts) if self.rank == root else None  # type: ignore[arg-type]
-        return CollectiveRequest(self._core, "scatter", whole, out, root=root, counts=_elements(counts, out))
+        return self._start("scatter", whole, out, root=root, counts=counts)
 
     @_starting
     def async_reduce_scatter(
@@ -221,9 +213,7 @@ class Group:
         """Combines all ranks' `data`, and gives block r of the result to rank r."""
         data = _array(data)
         out = _rows_like(data, len(data) // self.size if counts is None else counts[self.rank], out)
-        return CollectiveRequest(
-            self._core, "reduce_scatter", data, out, op=op, commutative=commutative, counts=_elements(counts, data)
-        )
+        return self._start("reduce_scatter", data, out, op=op, commutative=commutative, counts=counts)
 
     @_starting
     def async_all_to_all(
@@ -237,13 +227,12 @@ class Group:
         """Block j of rank i's `data` becomes block i of rank j's result."""
         data = self._divisible(data, send_counts)
         out = _rows_like(data, len(data) if receive_counts is None else sum(receive_counts), out)
-        return CollectiveRequest(
-            self._core,
+        return self._start(
             "all_to_all",
             data,
             out,
-            counts=_elements(send_counts, data),
-            receive_counts=_elements(receive_counts, data),
+            counts=send_counts,
+            receive_counts=receive_counts,
         )
 
     barrier = _blocking(async_barrier)
@@ -255,6 +244,24 @@ class Group:
     scatter = _blocking(async_scatter)
     reduce_scatter = _blocking(async_reduce_scatter)
     all_to_all = _blocking(async_all_to_all)
+
+    def _start(
+        self, kind: str, data: Any, out: Any, counts: Counts = None, receive_counts: Counts = None, **options: Any
+    ) -> Request[Any]:
+        common = out if kind in ("broadcast", "scatter") else data  # The array that every rank gives.
+        has_own_rows = kind != "reduce_scatter" and (counts is not None or kind == "all_to_all")
+        if data is not None and out is not None:
+            require_fit(data.shape, out.shape, 0 if has_own_rows else None)
+        return CollectiveRequest(
+            self._core,
+            kind,
+            data,
+            out,
+            counts=_elements(counts, common),
+            receive_counts=_elements(receive_counts, common),
+            identity=identity_of(common.shape, has_own_rows),
+            **options,
+        )
 
     def _divisible(self, data: ArrayLike, counts: Counts) -> NDArray[Any]:
         """The library counts elements, and would cut through a row."""

@@ -31,6 +31,8 @@ class ManualLaunch(NamedTuple):
     """For rank 0: passes an address to the other ranks."""
     nonce: str = ""
     """Mixed into the key, to keep jobs apart. Every rank gives the same, and it need not be secret."""
+    on_wait: Callable[[], object] | None = None
+    """Called now and then while `join` waits, which it may end by raising."""
 
 
 def join(

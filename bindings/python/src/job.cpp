@@ -1,4 +1,7 @@
 // What only the endpoint of a job can do.
+#include <unistd.h>
+
+#include <csignal>
 #include <thread>
 
 #include "bindings.hpp"
@@ -7,7 +10,7 @@
 namespace sennit::python {
 namespace {
 
-using LaunchTuple = std::tuple<int, int, std::string, py::object, std::string>;
+using LaunchTuple = std::tuple<int, int, std::string, py::object, std::string, py::object>;
 
 std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout, bool survive,
                                      const std::optional<LaunchTuple>& place, int first_size, int team_size) {
@@ -25,15 +28,33 @@ std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeou
     if (std::get<3>(*place).is_none()) manual->announce = nullptr;
   }
   GilReleased released;
+  const auto on_wait = [&] {
+    released.check_signals();
+    if (!place || std::get<5>(*place).is_none()) return;
+    const py::gil_scoped_acquire gil;
+    std::get<5> (*place)();
+  };
   return std::make_unique<EndpointHandle>(Job::join({.settings = settings_from(settings),
                                                      .timeout = timeout_from_seconds(timeout),
-                                                     .on_wait = [&] { released.check_signals(); },
+                                                     .on_wait = on_wait,
                                                      .survive = survive,
                                                      .manual = manual,
                                                      .first_size = first_size,
                                                      .team_size = team_size,
                                                      .unneeded_spare_exits = false}),
                                           survive);
+}
+
+/// From now on the signal ends this process, with status 0, if `sender` sends it, and otherwise does nothing.
+void obey_only(int signal, pid_t sender) {
+  static volatile std::sig_atomic_t obeyed = 0;
+  obeyed = sender;
+  struct sigaction action{};
+  action.sa_sigaction = [](int, siginfo_t* facts, void*) {
+    if (facts->si_pid == obeyed) _exit(0);
+  };
+  action.sa_flags = SA_RESTART | SA_SIGINFO;
+  if (sigaction(signal, &action, nullptr) != 0) throw py::value_error("this signal cannot be handled");
 }
 
 EndpointHandle::Place place_of(EndpointHandle& self) {
@@ -210,6 +231,7 @@ void define_job(py::class_<EndpointHandle>& endpoint) {
       .def("abandon", &abandon)
       .def("recover", &recover)
       .def("finish", &finish)
+      .def_static("obey_only", &obey_only)
       .def_static("give_notice", &Job::give_notice)
       .def("should_resize", &should_resize)
       .def("leaving", [](EndpointHandle& self) { return InUse(self), std::vector(self.job().leaving()); })

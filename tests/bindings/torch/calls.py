@@ -43,6 +43,22 @@ class Results(unittest.TestCase):
             for lay_out in (torch.clone, strided):
                 self.check_collectives([of(member, dtype=dtype) for member in range(size)], lay_out)
 
+    def test_a_reduce_gives_every_rank_its_tensor(self):
+        equal(
+            dist.reduce(torch.ones(2), 1, async_op=True).get_future().wait(),
+            [torch.ones(2) * (size if rank == 1 else 1)],
+        )
+
+    def test_sparse_sums_go_on_while_their_rank_waits_for_something_else(self):
+        groups, tensors = [dist.new_group(), None], [torch.eye(3).to_sparse() for _ in range(2)]
+        for at in (0, 1) if rank else ():
+            dist.all_reduce(tensors[at], group=groups[at])
+        works = [dist.all_reduce(tensors[at], group=groups[at], async_op=True) for at in (1, 0) if rank == 0]
+        dist.barrier(dist.new_group())
+        for work in works:
+            work.wait()
+        equal([each.to_dense() for each in tensors], [size * torch.eye(3)] * 2)
+
     def check_collectives(self, everyone, lay_out):
         def blank(rows):
             return lay_out(torch.zeros(rows, 3, dtype=mine.dtype))
@@ -285,16 +301,51 @@ class Errors(unittest.TestCase):
             if rank == 1:
                 self.assertRaisesRegex(RuntimeError, text, dist.recv, into, 0)
 
-    def test_ranks_that_reduce_different_shapes_are_named(self):
+    def test_ranks_that_give_different_shapes_are_named(self):
         tensor = torch.ones((2, 3) if rank == 2 else (3, 2))
         for call in (
             lambda g: dist.all_reduce(tensor, group=g),
             lambda g: (dist.reduce(tensor, 0, group=g), dist.barrier(g)),
+            lambda g: dist.all_gather([tensor.clone() for _ in range(size)], tensor, g),
+            lambda g: dist.all_gather_into_tensor(torch.ones(18), tensor, g),
+            lambda g: dist.reduce_scatter_tensor(tensor, torch.ones(18), group=g),
+            lambda g: (dist.gather(tensor, list(torch.ones(size, 6)) if rank == 0 else None, 0, g), dist.barrier(g)),
+            lambda g: (dist.scatter(tensor, [tensor] * size if rank == 0 else None, 0, g), dist.barrier(g)),
             lambda g: dist.all_reduce_coalesced([torch.ones(length) for length in tensor.shape], group=g),
         ):
             self.assertRaisesRegex(
                 RuntimeError, r"ranks (2 and \d|\d and 2) gave different shapes", call, dist.new_group()
             )
+
+    def test_a_broadcast_fills_only_a_shape_that_fits(self):
+        dist.broadcast(tensor := of(0, 2) if rank == 0 else torch.zeros(6), 0)
+        equal(tensor.view(2, 3), of(0, 2))
+        work = dist.broadcast(torch.ones((2, 3) if rank == 2 else (3, 2)), 0, async_op=True)
+        self.assertRaisesRegex(
+            RuntimeError, "rank 0 sent rows that do not fit", work.wait
+        ) if rank == 2 else work.wait()
+
+    def test_backward_notices_that_a_gather_has_overwritten_what_it_needs(self):
+        for call in (
+            lambda out: dist.all_gather(list(out), torch.ones(2)),
+            lambda out: dist.all_gather_into_tensor(out, torch.ones(2)),
+            lambda out: dist.reduce_scatter_tensor(out, torch.ones(size * size, 2)),
+            lambda out: dist.all_to_all(list(out), list(torch.ones(size, 2))),
+            lambda out: dist.all_reduce_coalesced(list(out)),
+        ):
+            loss = (torch.ones(2, requires_grad=True) * (saved := torch.zeros(size, 2))).sum()
+            call(saved)
+            self.assertRaisesRegex(RuntimeError, "modified by an inplace operation", loss.backward)
+
+    def test_a_send_that_has_timed_out_cannot_be_repeated(self):
+        group = dist.new_group()
+        if rank == 0:
+            calls_of(group)._channel.timeout = 0.1
+            self.assertRaisesRegex(RuntimeError, "timeout", dist.send, torch.ones(1), 1, group)
+            self.assertRaisesRegex(RuntimeError, "may still arrive", dist.send, torch.ones(1), 1, group)
+        dist.barrier()
+        if rank == 1:
+            dist.recv(torch.ones(1), 0, group)
 
     def test_an_output_that_would_cut_rows_apart_fails_all(self):
         def shaped(rows, columns):

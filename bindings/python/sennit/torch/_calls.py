@@ -4,25 +4,25 @@ from __future__ import annotations
 
 import functools
 import weakref
-import zlib
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import Any
 
 import numpy as np
-import torch
 import torch.distributed as dist
 from torch import Tensor
 
 from .._collective import CollectiveRequest
 from .._core import ANY_PEER
+from .._shapes import require_fit
 from ..errors import Error, PeerFailed, error_for
 from ._channel import Channel
 from ._completer import Completer
 from ._errors import for_torch
-from ._operation import Collective, LastCollective, Operation, Receive, ReceiveFromAny
-from ._shapes import describe, identity_of, require_fit
-from ._tensors import Flat, SparseSum
+from ._operation import Collective, LastCollective, Operation, Receive, ReceiveFromAny, Send
+from ._shapes import Described, describe, identity_of
+from ._sparse_sum import SparseSum
+from ._tensors import Flat
 from ._work import Work
 
 _OPERATIONS = [
@@ -48,6 +48,12 @@ def _operation_of(options: Any) -> str:
 
 def _root_of(options: Any) -> int:
     return 0 if options is None else int(getattr(options, "rootRank", options))
+
+
+def _with_timeout(operation: Collective, options: Any) -> Collective:
+    if (timeout := getattr(options, "timeout", None)) is not None and (seconds := timeout.total_seconds()) > 0:
+        operation.timeout = seconds
+    return operation
 
 
 def _one(tensors: Tensor | Sequence[Tensor]) -> Sequence[Tensor]:
@@ -133,6 +139,7 @@ class Calls:
         out: Flat | None,
         options: Any,
         after: list[Operation] | None = None,
+        prelude: CollectiveRequest[Any] | None = None,
         **arguments: Any,
     ) -> Collective:
         source, target = (None if flat is None else flat.array for flat in (data, out))
@@ -146,11 +153,11 @@ class Calls:
         )
         channel = self._channel
         operation = (
-            LastCollective(channel, kind, request, out, after) if after else Collective(channel, kind, request, out)
+            LastCollective(channel, kind, request, out, after)
+            if after
+            else Collective(channel, kind, request, out, prelude)
         )
-        if (timeout := getattr(options, "timeout", None)) is not None and (seconds := timeout.total_seconds()) > 0:
-            operation.timeout = seconds
-        return operation
+        return _with_timeout(operation, options)
 
     def _blocks(self, tensors: Sequence[Any], like: Tensor | None = None) -> Sequence[Tensor]:
         """A tensor for each rank. If `like` is given, each has as many elements as that."""
@@ -170,7 +177,10 @@ class Calls:
     ) -> Collective:
         """Starts a call whose input and output are different tensors. `block` is as for `require_fit`."""
         if data is not None and out is not None:
-            require_fit(self._own_block(data), self._own_block(out), block)
+            require_fit(self._own_block(data).shape, self._own_block(out).shape, block)
+        if (own := out if "scatter" in kind else data) is not None and "identity" not in arguments:
+            whole = data if own is out else out  # Every rank has it if the blocks differ in size.
+            arguments["identity"] = identity_of((whole if whole and arguments.get("counts") else own).tensors)
         return self._start(kind, data, out, options, **arguments)
 
     def _move_each(
@@ -180,36 +190,12 @@ class Calls:
         if len(inputs) != len(outputs) or not inputs:
             raise error_for("invalid_argument", f"there are {len(inputs)} inputs and {len(outputs)} outputs")
         *first, last = [
-            (Flat([input], read=True), Flat([output], read=False)) for input, output in zip(inputs, outputs)
+            (Flat([input], read=True), Flat([output], read=False).as_changed())
+            for input, output in zip(inputs, outputs)
         ]
         earlier = [self._move(kind, *pair, options, **arguments) for pair in first]
         operation = self._move(kind, *last, options, after=earlier, **arguments)
         operation.outputs = list(outputs)
-        return operation
-
-    def _sum_sparse(self, tensor: Tensor, options: Any) -> Operation:
-        """Every rank gathers all entries, and adds them up in the ranks' order. It first waits to learn how many there
-        are, so that the later collectives start in the program's order."""
-        if _operation_of(options) != "sum":
-            raise error_for("unsupported", "the only operation for sparse tensors is SUM")
-        own = tensor.detach().coalesce()
-        indices, values = own.indices().T, own.values()
-        lengths = torch.empty(self.size, dtype=torch.int64, device="cpu")
-        identity = zlib.crc32(f"{tensor.shape} {tensor.sparse_dim()}".encode()) | 1
-        length = Flat([lengths.new_tensor([len(values)])], read=True)
-        counting = self._start("all_gather", length, Flat([lengths], read=False), options, identity=identity)
-        counting.finish()
-        rows = counting.result()[0].tolist()
-        all_indices, all_values = (part.new_empty((sum(rows), *part.shape[1:])) for part in (indices, values))
-
-        def gather(part: Tensor, out: Flat, *after: Operation) -> Operation:
-            counts = [count * part.shape[1:].numel() for count in rows]
-            return self._start("all_gather", Flat([part], read=True), out, options, list(after), counts=counts)
-
-        operation = gather(
-            values, SparseSum(all_indices, all_values, tensor), gather(indices, Flat([all_indices], read=False))
-        )
-        operation.outputs = [tensor]
         return operation
 
     @staticmethod
@@ -239,28 +225,35 @@ class Calls:
     @_collective
     def broadcast(self, tensors: Any, opts: Any = None) -> Operation:
         root = _root_of(opts)
-        flat = Flat(_one(tensors), read=root == self.rank)
-        flat.is_written = root != self.rank
-        return self._start("broadcast", None, flat, opts, root=root)
+        channel = self._channel
+        flat = Described(_one(tensors), channel.peer_for(root), root == self.rank)
+        # Apart from the data, since an identity would keep a flat buffer from standing for a shaped one.
+        request: CollectiveRequest[Any] = CollectiveRequest(
+            channel.group._core, "broadcast", None, flat.description, root=root
+        )
+        return self._start("broadcast", None, flat, opts, root=root, prelude=request)
 
     @_collective
     def allreduce(self, tensors: Any, opts: Any = None) -> Operation:
         (tensor,) = _one(tensors)
         if tensor.is_sparse:
-            return self._sum_sparse(tensor, opts)
+            if _operation_of(opts) != "sum":
+                raise error_for("unsupported", "the only operation for sparse tensors is SUM")
+            self._completer.add(operation := _with_timeout(SparseSum(self._channel, tensor), opts))
+            return operation
         flat = Flat([tensor], read=True)
         return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts), identity=identity_of(flat.tensors))
 
     @_collective
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Any = None) -> Operation:
-        flat = Flat(tensors, read=True)
+        flat = Flat(tensors, read=True).as_changed()
         return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts), identity=identity_of(flat.tensors))
 
     @_collective
     def reduce(self, tensors: Any, opts: Any = None, op: Any = None) -> Operation:
         flat, root = Flat(_one(tensors), read=True), _root_of(opts)
         op = _operation_of(op if isinstance(opts, int) else opts)
-        return self._start(
+        operation = self._start(
             "reduce",
             flat,
             flat if root == self.rank else None,
@@ -269,17 +262,23 @@ class Calls:
             root=root,
             identity=identity_of(flat.tensors),
         )
+        operation.outputs = flat.tensors
+        return operation
 
     @_collective
     def allgather(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
         blocks = self._blocks(outputs)
         return self._move(
-            "all_gather", Flat(_one(inputs), read=True), Flat(blocks, read=False), opts, counts=self._counts(blocks)
+            "all_gather",
+            Flat(_one(inputs), read=True),
+            Flat(blocks, read=False).as_changed(),
+            opts,
+            counts=self._counts(blocks),
         )
 
     @_collective
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Operation:
-        return self._move("all_gather", Flat([input], read=True), Flat([output], read=False), opts)
+        return self._move("all_gather", Flat([input], read=True), Flat([output], read=False).as_changed(), opts)
 
     @_collective
     def all_gather_single_coalesced(
@@ -294,21 +293,25 @@ class Calls:
         if len(outputs) != self.size or any(_sizes(each) != _sizes(inputs) for each in outputs):
             raise error_for("invalid_argument", "the output should have, for each rank, tensors of the inputs' sizes")
         for input, output in zip(inputs, outputs[self.rank]):
-            require_fit(input, output)
+            require_fit(input.shape, output.shape)
         return self._start(
-            "all_gather", Flat(inputs, read=True), Flat([t for each in outputs for t in each], read=False), opts
+            "all_gather",
+            Flat(inputs, read=True),
+            Flat([t for each in outputs for t in each], read=False).as_changed(),
+            opts,
+            identity=identity_of(inputs),
         )
 
     @_collective
     def gather(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
         own, root = _one(inputs), _root_of(opts)
-        out = Flat(self._blocks(outputs, own[0]), read=False) if root == self.rank else None
+        out = Flat(self._blocks(outputs, own[0]), read=False).as_changed() if root == self.rank else None
         return self._move("gather", Flat(own, read=True), out, opts, root=root)
 
     @_collective
     def gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Operation:
         root = _root_of(opts)
-        out = Flat([output], read=False) if root == self.rank else None
+        out = Flat([output], read=False).as_changed() if root == self.rank else None
         return self._move("gather", Flat([input], read=True), out, opts, root=root)
 
     @_collective
@@ -323,7 +326,7 @@ class Calls:
         return self._move(
             "reduce_scatter",
             Flat(blocks, read=True),
-            Flat(_one(outputs), read=False),
+            Flat(_one(outputs), read=False).as_changed(),
             opts,
             op=_operation_of(opts),
             counts=self._counts(blocks),
@@ -332,7 +335,11 @@ class Calls:
     @_collective
     def reduce_scatter_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Operation:
         return self._move(
-            "reduce_scatter", Flat([input], read=True), Flat([output], read=False), opts, op=_operation_of(opts)
+            "reduce_scatter",
+            Flat([input], read=True),
+            Flat([output], read=False).as_changed(),
+            opts,
+            op=_operation_of(opts),
         )
 
     @_collective
@@ -346,10 +353,11 @@ class Calls:
         return self._move(
             "all_to_all",
             Flat(self._blocks(inputs), read=True),
-            Flat(self._blocks(outputs), read=False),
+            Flat(self._blocks(outputs), read=False).as_changed(),
             opts,
             counts=_sizes(inputs),
             receive_counts=_sizes(outputs),
+            identity=0,  # Each pair of ranks may have a shape of its own.
         )
 
     @_collective
@@ -365,6 +373,7 @@ class Calls:
             counts[self.rank],
             counts=counts,
             receive_counts=self._split(output, output_rows),
+            identity=0,
         )
 
     @_message
@@ -372,11 +381,17 @@ class Calls:
         # A send that times out cannot be taken back, and its tensor is then the caller's again.
         channel, data = self._channel, Flat(_one(tensors), read=True, private=True)
         peer = channel.peer_for(to)
+        if (peer, tag) in channel.abandoned_sends:
+            raise error_for(
+                "canceled",
+                f"an earlier send to rank {peer} with this tag has timed out, but may still arrive, so this one could "
+                "be taken for the next: use another tag or group",
+            )
         request = channel.job.send(
             peer, channel.tag_for(tag), data.array.view("u1"), immediate=describe(data.tensors[0])
         )
         channel.count_sends(1)
-        return Operation(channel, f"send to rank {peer}", request)
+        return Send(channel, peer, tag, request)
 
     @_message
     def recv(self, tensors: Any, source: int, tag: int) -> Operation:

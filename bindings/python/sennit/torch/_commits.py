@@ -43,7 +43,7 @@ class Commits(Keeper):
         self._checkpoint, self._wrappers, self._may_shrink = checkpoint, wrappers, may_shrink
         self._state, self._keeps_end = state, keeps_end
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
-        self._lost_state = LostState(self._inventories.values())
+        self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
         self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
         self._first_draws: Any = None  # The generators' states as `train` was first called, packed.

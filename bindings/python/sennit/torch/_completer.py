@@ -1,8 +1,8 @@
-"""A thread for each process group, which ends the operations that nobody waits for, and runs their futures'
-callbacks."""
+"""A process group's threads: one ends the operations that nobody waits for, and others run their futures' callbacks."""
 
 from __future__ import annotations
 
+import contextlib
 import queue
 import threading
 import time
@@ -12,6 +12,7 @@ from typing import NamedTuple
 from ._operation import Operation
 
 # The oldest operation nearly always ends first. After so long a wait for it, the later ones get a look.
+# So do the callbacks behind one that is still running.
 _LOOK_PERIOD_SECONDS = 0.02
 
 
@@ -21,15 +22,52 @@ class _Entry(NamedTuple):
     deadline: float
 
 
+class _Callbacks:
+    """Runs reports in order, on one thread. A callback may wait for a later future, though, so those behind one that
+    does not return get a further thread. Only the completer's thread calls this."""
+
+    def __init__(self) -> None:
+        self.waiting: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self.threads: list[threading.Thread] = []
+        self._moved = 0.0  # When the first of those that wait became the first.
+
+    def add(self, report: Callable[[], None]) -> None:
+        if self.waiting.empty():
+            self._moved = time.monotonic()
+        self.waiting.put(report)
+
+    def keep_moving(self) -> None:
+        if not self.waiting.empty() and (not self.threads or time.monotonic() - self._moved >= _LOOK_PERIOD_SECONDS):
+            self._moved = time.monotonic()
+            thread = threading.Thread(target=self._run, args=[not self.threads], name="sennit-callbacks", daemon=True)
+            self.threads = [*(each for each in self.threads if each.is_alive()), thread]
+            thread.start()
+
+    def finish(self) -> None:
+        """Call once none is waiting."""
+        for _ in self.threads:
+            self.waiting.put(None)
+        for thread in self.threads:
+            thread.join()
+
+    def _run(self, stays: bool) -> None:
+        with contextlib.suppress(queue.Empty):
+            while (report := self.waiting.get(block=stays)) is not None:
+                self._moved = time.monotonic()
+                report()
+                del report  # It holds tensors.
+
+
 class Completer:
     def __init__(self) -> None:
         self._arrivals: queue.SimpleQueue[_Entry | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._run, name="sennit-futures", daemon=True)
         self._unstarted = threading.Lock()  # Taken for good by whoever starts the thread.
         self._stopping = False
+        self._callbacks = _Callbacks()
 
     def is_current_thread(self) -> bool:
-        return threading.current_thread() is self._thread
+        return threading.current_thread() in (self._thread, *self._callbacks.threads)
 
     def add(self, operation: Operation, report: Callable[[], None] | None = None) -> None:
         """Calls `report` once the operation has ended. A finalizer may call this, so it never blocks on a lock."""
@@ -51,14 +89,17 @@ class Completer:
     def _run(self) -> None:
         pending: list[_Entry] = []
         last = False
-        while pending or not last:
+        while (has_reports := not self._callbacks.waiting.empty()) or pending or not last:
+            self._callbacks.keep_moving()
             if pending and self._arrivals.empty():
                 self._advance(pending)
             else:
-                last |= self._take_arrival(pending)
+                with contextlib.suppress(queue.Empty):
+                    last |= self._take_arrival(pending, _LOOK_PERIOD_SECONDS if has_reports else None)
+        self._callbacks.finish()
 
-    def _take_arrival(self, pending: list[_Entry]) -> bool:
-        entry = self._arrivals.get()
+    def _take_arrival(self, pending: list[_Entry], seconds: float | None) -> bool:
+        entry = self._arrivals.get(timeout=seconds)
         if entry is not None:
             pending.append(entry)
         return entry is None
@@ -73,4 +114,4 @@ class Completer:
                 operation.give_up(operation.timeout - max(entry.deadline - time.monotonic(), 0))
             pending.remove(entry)
             if entry.report is not None:
-                entry.report()
+                self._callbacks.add(entry.report)

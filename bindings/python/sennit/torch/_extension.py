@@ -59,18 +59,22 @@ def _folders() -> Iterator[Path]:
     yield _SOURCE.with_name("__pycache__")
     cache = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
     for folder in cache / "sennit", Path(tempfile.gettempdir(), f"sennit-torch-{os.geteuid()}"):
-        if folder.is_absolute() and _make_private(folder):
-            yield folder
+        if folder.is_absolute() and _make_private(real := Path(os.path.realpath(folder.parent), folder.name)):
+            yield real
 
 
 def _make_private(folder: Path) -> bool:
-    """Whoever can write there can run code in this process."""
+    """Whoever can write there, or put another folder in its place, can run code in this process."""
     try:
         folder.mkdir(0o700, parents=True, exist_ok=True)
-        status = folder.lstat()
+        own, *parents = (each.lstat() for each in (folder, *folder.parents))
     except OSError:
         return False
-    return status.st_uid == os.geteuid() and not status.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
+    trusted, shared = (0, os.geteuid(), parents[-1].st_uid), stat.S_IWGRP | stat.S_IWOTH
+    are_safe = (
+        each.st_uid in trusted and (each.st_mode & stat.S_ISVTX or not each.st_mode & shared) for each in parents
+    )
+    return own.st_uid == os.geteuid() and not own.st_mode & shared and all(are_safe)
 
 
 def _build(name: str) -> Path:

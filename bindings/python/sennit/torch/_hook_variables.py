@@ -109,13 +109,13 @@ def _module_of(value: Any) -> str:
     return getattr(value if is_code else type(value), "__module__", None) or "builtins"
 
 
-def _is_library(module: str) -> bool:
+def is_library(module: str) -> bool:
     package, file = module.partition(".")[0], getattr(sys.modules.get(module), "__file__", None) or ""
     return package in _FRAMEWORKS or package in sys.stdlib_module_names or "-packages/" in file
 
 
 def is_of_a_library(value: Any) -> bool:
-    return _is_library(_module_of(value))
+    return is_library(_module_of(value))
 
 
 def is_of_a_framework(hook: Any) -> bool:
@@ -146,7 +146,7 @@ class _Search:
                 self._unread += () if is_leaf else (value,)
 
     def _is_own(self, module: str) -> bool:
-        return not _is_library(module) or (module == self._home and module not in sys.stdlib_module_names)
+        return not is_library(module) or (module == self._home and module not in sys.stdlib_module_names)
 
     def _read(self, value: Any) -> None:
         if isinstance(value, types.FunctionType):

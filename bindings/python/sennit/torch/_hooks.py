@@ -141,6 +141,10 @@ class Hooks:
         records = ((name, each.record()) for name, each in self._named())
         return _values.dumps(self._awaited | {name: packed for name, packed in records if packed is not None})
 
+    def kept(self) -> list[Any]:
+        """The values of the variables that commits hold."""
+        return [value for each in self._kept.values() if not self._is_foreign(value := each.variable.read())]
+
     def put_back(self, record: Any) -> None:
         self._awaited = _values.loads(record) if record else {}
         for name, each in self._named():

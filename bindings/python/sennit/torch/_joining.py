@@ -14,6 +14,7 @@ import multiprocessing.util
 import os
 import secrets
 import sys
+import time
 import weakref
 import zlib
 from datetime import timedelta
@@ -33,6 +34,10 @@ from ._stores import JobStore
 
 # A torch program has no way to wait for room, so the queues are as deep as they can be.
 SETTINGS: dict[str, Any] = {"send_queue": 1 << 24, "receive_queue": 1 << 24}
+
+_ENTRY = "sennit/root/1"  # The key under which the latest rank 0 has left its address and a nonce.
+_LOOK_PERIOD_SECONDS = 0.25  # How often a rank that waits for rank 0 reads that again.
+_used_entries: set[bytes] = set()  # Those of the jobs that this process has been in.
 
 
 class JoinedJob:
@@ -150,19 +155,56 @@ def meet_in_job(timeout: timedelta) -> None:
         raise for_torch(error, "making a process group") from None
 
 
-def _join_through(options: Any) -> Job:
-    store, rank, size, timeout = options.store, options.group_rank, options.group_size, options.timeout
-    # The store may outlive a default group, and still hold the entry of an earlier one.
-    entry = f"sennit/root/{store.add(f'sennit/joins/{rank}', 1)}"
-    if rank == 0:
-        nonce = secrets.token_hex(16)
-        manual = ManualLaunch(0, size, host_of(store), lambda root: store.set(entry, f"{root} {nonce}"), nonce)
-    else:
-        root, _, nonce = store.get(entry).decode().partition(" ")
+class _Superseded(Exception):
+    """Another rank 0 has written its entry."""
+
+
+def _join_rank_0(store: dist.Store, rank: int, size: int, timeout: float) -> Job:
+    """A store may outlive a default group, and under torchrun the processes too. So an entry may be a dead rank's, and
+    counts only until the next is written."""
+    deadline, next_look = time.monotonic() + timeout, 0.0
+
+    def look() -> None:
+        nonlocal next_look
+        if time.monotonic() >= next_look:
+            next_look = time.monotonic() + _LOOK_PERIOD_SECONDS
+            if store.get(_ENTRY) != entry:
+                raise _Superseded
+
+    while (seconds := deadline - time.monotonic()) > 0:
+        if (entry := store.get(_ENTRY)) in _used_entries:
+            time.sleep(_LOOK_PERIOD_SECONDS)
+            continue
+        root, _, nonce = entry.decode().partition(" ")
         if not nonce:  # The key itself would let this rank be led into any other job of the user's.
             raise error_for("protocol_error", "torch's store holds an entry that no rank 0 has written")
-        manual = ManualLaunch(rank, size, root, nonce=nonce)
-    job = join(timeout.total_seconds(), manual=manual, **SETTINGS)
+        next_look = time.monotonic() + _LOOK_PERIOD_SECONDS
+        try:
+            job = join(seconds, manual=ManualLaunch(rank, size, root, nonce=nonce, on_wait=look), **SETTINGS)
+            _used_entries.add(entry)
+            return job
+        except _Superseded:
+            pass
+        except Error:
+            with contextlib.suppress(RuntimeError):  # The store may have gone with rank 0.
+                if store.get(_ENTRY) != entry:
+                    continue
+            raise
+    raise error_for("timed_out", f"rank 0 has not made this group after {timeout:g} s")
+
+
+def _join_through(options: Any) -> Job:
+    store, rank, size, timeout = options.store, options.group_rank, options.group_size, options.timeout
+    if rank == 0:
+        nonce = secrets.token_hex(16)
+
+        def announce(root: str) -> None:
+            _used_entries.add(entry := f"{root} {nonce}".encode())
+            store.set(_ENTRY, entry)
+
+        job = join(timeout.total_seconds(), manual=ManualLaunch(0, size, host_of(store), announce, nonce), **SETTINGS)
+    else:
+        job = _join_rank_0(store, rank, size, timeout.total_seconds())
     try:
         require_same_store(job, store, timeout)
     except BaseException:

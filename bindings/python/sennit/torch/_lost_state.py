@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import gc
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -13,11 +13,11 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils.data import DataLoader
 from torch.utils.data.dataloader import _BaseDataLoaderIter
 
-from .. import _values
 from ._batches import Dealer
 from ._hook_variables import variables_of
 from ._inventory import Inventory
-from ._kinds import GENERATOR, GENERATOR_CLASSES, HOLDER, OPAQUE, SCALER, SCHEDULER, Fingerprint, kind_of
+from ._kinds import GENERATOR_CLASSES, HOLDER, OPAQUE, SCALER, SCHEDULER, Fingerprint, kind_of
+from ._outsiders import Outsiders, reached_from, state_of
 from ._wrappers import replaced
 
 _LOADER = """a DataLoader's iterator or its persistent workers cannot be committed: they are used on both sides of a \
@@ -55,16 +55,13 @@ def _generators_of(loader: Any) -> list[Any]:
     ]
 
 
-def _state_of(generator: Any) -> Any:
-    return _values.dumps(GENERATOR.read(generator))
-
-
 class LostState:
     """Serves one call of `train`. It watches the helpers whose only purpose is to carry something from one step to the
-    next. A module or a generator outside the state is not among them, since each round may set it afresh."""
+    next. `kept_by_hooks` gives what commits hold beside the inventories."""
 
-    def __init__(self, inventories: Iterable[Inventory]) -> None:
-        self._inventories = inventories
+    def __init__(self, inventories: Iterable[Inventory], kept_by_hooks: Callable[[], list[Any]] = list) -> None:
+        self._inventories, self._kept_by_hooks = inventories, kept_by_hooks
+        self._outsiders: Outsiders | None = None  # From when the loop begins.
         # The helpers that the state lacks, each with its progress at the last commit, or `None` if it is newer.
         self._outside: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
         self._loaders: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()  # Their `id`s, by iterator.
@@ -87,7 +84,7 @@ class LostState:
         def note_epoch(loader: Any) -> Any:
             for generator in _generators_of(loader):
                 if generator not in self._drawing and not self.restores(generator):
-                    self._drawing[generator] = _state_of(generator)
+                    self._drawing[generator] = state_of(generator)
             self._outside.setdefault(iterator := iterate(loader), None)  # Persistent workers keep their first iterator.
             self._loaders[iterator] = id(loader)
             return iterator
@@ -111,12 +108,12 @@ class LostState:
 
     def begin_loop(self) -> None:
         everything = gc.get_objects()
-        helpers = {torch.optim.Optimizer, SCALER, SCHEDULER, _BaseDataLoaderIter}
+        helpers = {torch.nn.Module, torch.optim.Optimizer, SCALER, SCHEDULER, _BaseDataLoaderIter}
         classes = {id(cls): cls for cls in map(type, everything)}
         wanted = {key for key, cls in classes.items() if any(type.__subclasscheck__(each, cls) for each in helpers)}
-        for each in everything:
-            if id(type(each)) in wanted and not self.restores(each):
-                self._outside[each] = _progress_of(each)
+        found = [each for each in everything if id(type(each)) in wanted and not self.restores(each)]
+        self._outside.update((each, _progress_of(each)) for each in found if not isinstance(each, torch.nn.Module))
+        self._outsiders = Outsiders([each for each in found if isinstance(each, torch.nn.Module)], self.restores)
 
     def check(self) -> None:
         if self._refusal:
@@ -128,12 +125,17 @@ class LostState:
                 if not self._is_answered_for(helper):
                     raise TypeError(_OUTSIDE.format(type(helper).__name__))
                 del self._outside[helper]
+        if self._outsiders and (changed := self._outsiders.newly_changed()):
+            held = set(map(id, reached_from([*(each.root for each in self._inventories), *self._kept_by_hooks()])))
+            for each in changed:
+                if id(each) not in held:
+                    raise TypeError(_OUTSIDE.format(type(each).__name__))
         if any(self._mark_of(hook) != mark for hook, mark in self._hooks):
             raise TypeError(_HOOK)
 
     def _check_generators(self) -> None:
         """One has carried something over if a loader has moved it on from where an earlier round's had left it."""
-        moved = {each: now for each, first in self._drawing.items() if (now := _state_of(each)) != first}
+        moved = {each: now for each, first in self._drawing.items() if (now := state_of(each)) != first}
         if any(self._left.get(each) == self._drawing[each] and not self._is_answered_for(each) for each in moved):
             raise TypeError(_CARRIED_OVER)
         self._left, self._drawing = moved or self._left, {}

@@ -9,6 +9,7 @@ from typing import Any
 
 import torch
 
+from .._collective import CollectiveRequest
 from .._core import Completion
 from ..errors import Canceled, Error, PeerFailed, TimedOut, error_for
 from ..request import Request
@@ -22,7 +23,7 @@ _WATCH_PERIOD_SECONDS = 0.5
 
 
 class Operation:
-    """As it is, this is a send. Any thread may wait for it."""
+    """Any thread may wait for it."""
 
     def __init__(self, channel: Channel, name: str, request: Request[Any], output: Flat | None = None):
         self.channel, self.name, self.request, self.output = channel, name, request, output
@@ -83,11 +84,36 @@ class Operation:
         return ""
 
 
+class Send(Operation):
+    def __init__(self, channel: Channel, peer: int, tag: int, request: Request[Any]):
+        super().__init__(channel, f"send to rank {peer}", request)
+        self._route = peer, tag
+
+    def give_up(self, waited: float) -> None:
+        self.channel.abandoned_sends.add(self._route)
+        super().give_up(waited)
+
+
 class Collective(Operation):
-    def __init__(self, channel: Channel, name: str, request: Request[Any], output: Flat | None):
+    """A `prelude` is a collective that was started just before, as a part of this call. If it fails, so does this."""
+
+    def __init__(
+        self,
+        channel: Channel,
+        name: str,
+        request: Request[Any],
+        output: Flat | None,
+        prelude: CollectiveRequest[Any] | None = None,
+    ):
         super().__init__(channel, name, request, output)
-        self._number = channel.count_call()
+        self.prelude, self._number = prelude, channel.count_call()
         channel.unfinished[self._number] = self
+
+    def ends_within(self, seconds: float) -> bool:
+        if self.prelude is None or self.ended:
+            return super().ends_within(seconds)
+        deadline = time.monotonic() + seconds
+        return self.prelude._ended_within(seconds) and super().ends_within(max(deadline - time.monotonic(), 0))
 
     def poll(self, seconds: float) -> bool:
         if not self.ends_within(seconds) and time.monotonic() - self.began >= self.timeout:

@@ -11,7 +11,6 @@ import torch
 
 from .._collective import bfloat16
 from ..errors import error_for
-from ._extension import TORCH_RELEASE
 
 _NUMBERS = "bool uint8 int8 int16 int32 int64 float16 float32 float64 complex64 complex128 uint16 uint32 uint64"
 # The bytes in an element of each type that can be moved, but not reduced.
@@ -22,7 +21,6 @@ _BY_NAME: dict[str, np.dtype[Any]] = {
     **{name: np.dtype([(name, f"u{size}")]) for name, size in _OPAQUE.items()},
 }
 DTYPES = {getattr(torch, name): dtype for name, dtype in _BY_NAME.items() if hasattr(torch, name)}
-_CHECK_INDICES: dict[str, Any] = {"check_invariants": True} if TORCH_RELEASE >= (2, 0) else {}
 
 
 class _Memory:
@@ -72,6 +70,13 @@ def _is_wrapper(tensor: torch.Tensor) -> bool:
     return type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__
 
 
+def _increment_version(tensor: torch.Tensor) -> None:
+    if hasattr(torch.autograd.graph, "increment_version"):
+        torch.autograd.graph.increment_version(tensor)
+    else:
+        tensor.detach().as_strided([0], [1]).zero_()
+
+
 class Flat:
     """`array` has the elements of these tensors end to end. It starts with their values only if `read`.
     A `private` one is always a copy."""
@@ -99,6 +104,14 @@ class Flat:
                 for tensor, part in self._parts():
                     part.copy_(tensor)
 
+    def as_changed(self) -> Flat:
+        """Makes a `backward` fail that needs the tensors' present values. It is for the calls in which gloo does so:
+        programs count on the others going unnoticed, as within their own autograd functions."""
+        for tensor in self.tensors:
+            if not tensor.is_inference():
+                _increment_version(tensor)
+        return self
+
     def write_back(self) -> None:
         """Gives the tensors the values that the array has now."""
         if self._copy is not None and self.is_written:
@@ -110,18 +123,3 @@ class Flat:
         assert self._copy is not None
         parts = self._copy.split([tensor.numel() for tensor in self.tensors])
         return [(tensor.data, part.view(tensor.shape)) for tensor, part in zip(self.tensors, parts)]
-
-
-class SparseSum(Flat):
-    """Takes the values of all ranks' sparse tensors. Once `indices` has theirs too, `total` gets the sum."""
-
-    __slots__ = ("_indices", "_total")
-
-    def __init__(self, indices: torch.Tensor, values: torch.Tensor, total: torch.Tensor):
-        super().__init__([values], read=False)
-        self._indices, self._total = indices, total
-
-    def write_back(self) -> None:
-        with torch.inference_mode(self._total.is_inference()), torch.no_grad():
-            entries = torch.sparse_coo_tensor(self._indices.T, self.tensors[0], self._total.shape, **_CHECK_INDICES)
-            self._total.copy_(entries.coalesce())

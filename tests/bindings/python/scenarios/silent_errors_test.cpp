@@ -5,6 +5,19 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_accumulate_adds_masked_values", .script = "job 60 -n 1 -- $python $here/silent_errors.py masks"},
     {.name = "python_scalar_write_ignores_dtype", .script = "job 60 -n 1 -- $python $here/silent_errors.py scalars"},
     {.name = "python_sum_ignores_shapes", .script = "job 60 -n 2 -- $python $here/silent_errors.py shapes"},
+    {.name = "python_list_changes_its_elements", .script = "job 60 -n 1 -- $python $here/silent_errors.py lists"},
+    {.name = "python_broadcast_skips_record", .script = "job 60 -n 2 -- $python $here/silent_errors.py views"},
+    {.name = "python_await_needs_free_executor",
+     .script = "job 60 -n 2 -- $python $here/silent_errors.py busy_executor"},
+    {.name = "call_after_disagreement_succeeds", .script = R"sh(
+      lab 2
+      trial() {
+        machines 2 $2 60 -n 4 -- $python $here/silent_errors.py overtaking $1
+        for launcher in ${launchers[@]}; do must wait $launcher; done
+      }
+      control trial built_in 7000
+      trial custom 7001
+    )sh"},
     {.name = "python_view_of_fields_overwrites_others",
      .script = "job 60 -n 1 -- $python $here/silent_errors.py fields"},
     {.name = "python_with_swallows_failed_finish",

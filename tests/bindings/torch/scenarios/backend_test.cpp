@@ -66,6 +66,34 @@ END
       has 4 "there is no compiler 'absent'"
     )sh"},
 
+    // In the first attempt, that rank crashes before or after `init_process_group`.
+    {.name = "torchrun_restart_joins_dead_root",
+     .cases = {"0", "1"},
+     .versions = {kLatestTorch},
+     .seconds = 40,
+     .script = R"sh(
+      . "$here/torch.sh"
+      trial() {
+        must logged timeout 150 "$python" -m torch.distributed.run --nproc_per_node 2 --max-restarts 1 \
+          --master-addr 127.0.0.1 --master-port $3 "$here/early_crash.py" $1 $2
+        has 2 '^attempt 1 has the sum 2.0'
+      }
+      control trial $1 after 29511
+      trial $1 before 29512
+    )sh"},
+
+    {.name = "torch_cache_trusts_shared_parent", .script = R"sh(
+      . "$here/torch.sh"
+      uses() {
+        must logged env XDG_CACHE_HOME=$tmp/$1/cache "$python" -c 'from sennit.torch import _extension; print(*_extension._folders())'
+        has $2 " $tmp/[a-z]*/cache/sennit "
+      }
+      umask 022
+      mkdir own theirs && chown 64001 theirs && mkdir -m 777 open && mkdir -m 775 group && mkdir -m 1777 sticky && ln -s open link
+      control each uses "own 1" "sticky 1"
+      each uses {theirs,open,group,link}" 0"
+    )sh"},
+
     {.name = "import_patches_nothing", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       "$python" "$here/untouched.py"
     )sh"},

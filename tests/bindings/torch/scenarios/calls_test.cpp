@@ -32,6 +32,20 @@ static const Scenarios kTable{
       trial second 'refused: .*must number all ranks as'
     )sh"},
 
+    {.name = "torch_async_sparse_sum_blocks", .versions = {kDebian, kLatestTorch}, .script = R"sh(
+      . "$here/torch.sh"
+      trial() { ranks 60 2 overlapping_calls.py "$@"; has 2 '^result 6.0'; }
+      control each trial "gloo sparse" "sennit dense"
+      trial sennit sparse
+    )sh"},
+
+    {.name = "torch_callback_waits_for_ever", .versions = {kDebian, kLatestTorch}, .script = R"sh(
+      . "$here/torch.sh"
+      trial() { ranks 60 2 overlapping_calls.py "$@"; has 2 '^result 6.0'; }
+      control each trial "gloo one_group" "sennit two_groups"
+      trial sennit one_group
+    )sh"},
+
     // The only other rank is killed.
     {.name = "torch_polled_receive_never_fails", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"

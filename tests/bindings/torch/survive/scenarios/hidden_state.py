@@ -391,6 +391,35 @@ class Outside(Trials):
 
         self.expect_refused("Adam cannot be committed.*`State` lacks it", train)
 
+    def test_a_module_is_refused_if_it_changes(self) -> None:
+        def with_teacher(change: Callable[[torch.Tensor], Any]) -> Code:
+            def train(state: State) -> None:
+                teacher = nn.Linear(4, 4).requires_grad_(False)
+                loop(state, lambda: (change(teacher.weight), teacher(noise()))[1])
+
+            return train
+
+        self.expect_exact(with_teacher(lambda weight: weight.mul_(1)))
+        for change in lambda weight: weight.mul_(0.9), lambda weight: weight.data.mul_(0.9):
+            self.expect_refused("Linear cannot be committed.*`State` lacks it", with_teacher(change))
+
+    def test_a_generator_is_refused_if_it_moves_on(self) -> None:
+        def drawing(make: Callable[[], Any], draw: Callable[[Any], float]) -> Code:
+            def train(state: State) -> None:
+                sources = {"dice": make()}
+                loop(state, lambda: noise() * draw(sources["dice"]))
+
+            return train
+
+        def from_torch(dice: torch.Generator) -> float:
+            return torch.rand((), generator=dice).item()
+
+        for make in random.Random, np.random.default_rng, np.random.RandomState:
+            self.expect_refused("`State` lacks it", drawing(make, lambda dice: dice.random()))
+        self.expect_refused("`State` lacks it", drawing(torch.Generator, from_torch))
+        self.expect_exact(drawing(random.Random, lambda dice: dice.seed(1) or dice.random()))
+        self.expect_exact(drawing(torch.Generator, lambda dice: from_torch(dice.manual_seed(random.getrandbits(32)))))
+
 
 class OnceUnseen(Trials):
     """The programs of journal/bugs/survive_misses_hidden_state.md."""

@@ -141,7 +141,6 @@ const Scenarios kTable{
      .cases = {"USR1", "TERM"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
-     .open = "Notice that reaches a loader's worker ends it, and so its rank",
      .script = R"sh(
       trial() {
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/noticed_workers.py folder$2 >$log 2>&1 &
