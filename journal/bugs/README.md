@@ -23,6 +23,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [fortran_restore_drops_parts](fortran_restore_drops_parts.md) | fixed | In Fortran, a restore on fewer ranks dropped the other parts |
 | [four_byte_write_lands_twice](four_byte_write_lands_twice.md) | fixed | A write of four bytes could land twice |
 | [full_disk_refuses_saves_in_memory](full_disk_refuses_saves_in_memory.md) | fixed | A full disk refused saves in memory |
+| [growing_recipe_ends_job](growing_recipe_ends_job.md) | fixed | The guide's recipe for growing ended the job |
 | [interrupted_commit_fills_disk_for_good](interrupted_commit_fills_disk_for_good.md) | fixed | An interrupted commit kept a disk full |
 | [leavers_take_overlapped_save](leavers_take_overlapped_save.md) | fixed | Leavers took a save that was begun before `should_resize` |
 | [leaving_destroys_second_checkpoint](leaving_destroys_second_checkpoint.md) | fixed | Ranks that left on notice took a second checkpoint with them |
@@ -32,7 +33,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
 | [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
-| [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | open | A later job restores a dead team's version |
+| [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | fixed | A later job restored a dead team's version |
 | [old_torch_commit_fills_wrong_tensor](old_torch_commit_fills_wrong_tensor.md) | fixed | An older commit was restored into the wrong tensor |
 | [notice_in_endless_wait_loses_state](notice_in_endless_wait_loses_state.md) | fixed | Two notices in a row lost the checkpoint |
 | [notice_leaves_copies_on_one_machine](notice_leaves_copies_on_one_machine.md) | fixed | A save under notice did not outlive one machine |
@@ -60,7 +61,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
 | [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
 | [shrinking_drops_committed_state](shrinking_drops_committed_state.md) | fixed | Shrinking dropped what rank 0 had committed |
-| [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | open | A job with spares deleted the version on their disks |
+| [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | fixed | A job with spares overlooked the version on their disks, and deleted it |
 | [split_notice_loses_state](split_notice_loses_state.md) | fixed | Notices on either side of `should_resize` lost the checkpoint |
 | [stalled_disk_blocks_restore_from_memory](stalled_disk_blocks_restore_from_memory.md) | fixed | A stalled disk held up a restore from memory |
 | [survive_breaks_torch_func](survive_breaks_torch_func.md) | fixed | `torch.func.grad` crashed |
@@ -85,6 +86,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [torch_callback_waits_for_ever](torch_callback_waits_for_ever.md) | fixed | A callback that waited for a later future hung |
 | [torch_gather_hides_change_from_autograd](torch_gather_hides_change_from_autograd.md) | fixed | An all-gather into a tensor that `backward` needed gave wrong gradients |
 | [torch_repeated_send_arrives_twice](torch_repeated_send_arrives_twice.md) | fixed | A send that had timed out arrived beside its repetition |
+| [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
+| [teams_miss_their_disks](teams_miss_their_disks.md) | fixed | Teams missed their versions when the machines came back in another order |
 | [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
 | [ulfm_allreduce_succeeds_with_wrong_sum](ulfm_allreduce_succeeds_with_wrong_sum.md) | fixed | Under ULFM, `MPI_Allreduce` succeeded with a wrong sum |
 | [ulfm_job_without_survivors_succeeds](ulfm_job_without_survivors_succeeds.md) | fixed | Under ULFM, `sennit mpirun` exited with 0 when no rank had survived |

@@ -1,11 +1,11 @@
-# A later job restores a dead team's version
+# A later job restored a dead team's version
 
 An independent test of c69290e7, made by a model, found it. Team 1 died and team 2 went on. The next job gave team 1 the dead team's version.
 
-**Cause.** Folders go by teams' numbers, which begin anew in each job.
+**Cause.** Folders went by teams' numbers, which begin anew in each job.
 
-**Fix.** None yet. [The design](../unseen-disks.md) has a plan.
+**Fix.** They go by a *berth*, which passes from a dead team to a new one with a restarted rank. See [the design](../unseen-disks.md#berths).
 
-**Test.** The scenario of this name, which is expected to fail.
+**Test.** The scenario of this name.
 
-**Cost.** None.
+**Cost.** The new team's first restore gives its predecessor's durable version, where it gave nothing.

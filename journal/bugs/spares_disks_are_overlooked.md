@@ -1,11 +1,11 @@
-# A job with spares deleted the version on their disks
+# A job with spares overlooked the version on their disks, and deleted it
 
 An independent test of c69290e7, made by a model, found it. A job began at step 20, grew onto the spares, and deleted their version 100.
 
-**Cause.** Any write of an earlier job counted as replaceable.
+**Cause.** A restore surveyed only its own ranks' disks, and any write of an earlier job counted as replaceable.
 
-**Fix.** In part. A write leaves such a disk alone and fails, and a restore that sees both histories refuses to choose. **Still open:** the first restore asks no spare, and so gives step 20. See [the design](../unseen-disks.md).
+**Fix.** A survey and a load [borrow the disks](../unseen-disks.md) of the job's other machines. If a spare comes later than that, a write leaves its disk alone and fails.
 
-**Test.** The scenario of this name. `spares_version_is_not_restored` is expected to fail.
+**Test.** The scenario of this name, `spares_version_is_not_restored`, `spares_disk_is_unreadable` and `chained_jobs`.
 
-**Cost.** Every rank lists the folder once in each write.
+**Cost.** While slots are empty, a restore that turns to the disk waits until its epoch is 2 s old.

@@ -1,4 +1,4 @@
-// Compiles and runs every snippet of the README and the tutorial, in order, in a folder that has the tree's files.
+// Compiles and runs the snippets of the README and the guides, in order, in a folder that has the tree's files.
 //
 //   cpp, c, python   A program, run on as many ranks as a comment "sennit run -n N" in it says, or on 2. C++ without
 //                    a `main` is the body of the tutorial's frame.
@@ -55,8 +55,8 @@ std::string script_for(const Snippet& snippet) {
   if (!builds.contains(snippet.language)) return "";
   const bool is_body = snippet.language == "cpp" && snippet.text.find("int main(") == std::string::npos;
   std::smatch launch;
-  const bool says_how =
-      std::regex_search(snippet.text, launch, std::regex(R"(sennit run (-n \d+( --keep-going| --restart \d+)?))"));
+  const bool says_how = std::regex_search(
+      snippet.text, launch, std::regex(R"(sennit run (-n \d+( --keep-going| --(restart|start-with) \d+)?))"));
   return fmt::format("cat >snippet <<'SNIPPET'\n{}SNIPPET\n{}\nsennit run {} -- ./program",
                      is_body ? framed(snippet.text) : snippet.text, builds.at(snippet.language),
                      says_how ? launch.str(1) : "-n 2");
@@ -90,6 +90,8 @@ void run_snippets(const std::string& document) {
 }
 
 TEST(Snippets, ThoseInTheTutorialCompileAndRun) { run_snippets("docs/tutorial.md"); }
+
+TEST(Snippets, TheRecipeForGrowingCompilesAndRuns) { run_snippets("docs/growing.md"); }
 
 TEST(Snippets, ThoseInTheReadmeCompileAndRun) {
   run_snippets("README.md");

@@ -108,6 +108,29 @@ class Epoch {
     throw;
   }
 
+  /// The disks of the job's other machines. The first call, and the first after `forget_borrowed`, is a collective.
+  std::span<BorrowedDisk> borrow(Lenders& lenders, const Path& named, const OnWait& on_wait) {
+    while_borrowing_ = [this, &on_wait] {
+      InOnWait::call(on_wait);
+      group_.check();
+    };
+    if (borrowed_) return *borrowed_;
+    const auto broadcast = [&](Bytes bytes) {
+      starter()({.kind = Collective::Kind::broadcast, .out = bytes});
+      await_collectives(on_wait);
+    };
+    if (seat.rank == 0) lenders_ = lenders.find(while_borrowing_);
+    lender_count_ = lenders_.size();
+    broadcast(bytes_of(lender_count_));
+    require_of_peers(lender_count_ <= kMostParts);
+    lenders_.resize(lender_count_);
+    broadcast(std::as_writable_bytes(std::span(lenders_)));
+    std::vector<BorrowedDisk>& disks = borrowed_.emplace();
+    for (const Lender& lender : lenders_) disks.emplace_back(lenders, lender, named, while_borrowing_);
+    return disks;
+  }
+  void forget_borrowed() { borrowed_.reset(); }
+
   /// A new group of all ranks, as a collective.
   Group another_group(const OnWait& on_wait) { return collectives::Runtime::duplicate(group_, on_wait); }
 
@@ -133,6 +156,10 @@ class Epoch {
     requests_.clear();
   }
 
+  std::uint64_t lender_count_ = 0;
+  std::vector<Lender> lenders_;
+  OnWait while_borrowing_;  ///< It is valid during the call that has last used `borrow`.
+  std::optional<std::vector<BorrowedDisk>> borrowed_;
   AbandonedWriters& abandoned_;
   Group group_;
   std::vector<Request> requests_;
@@ -147,7 +174,8 @@ struct Checkpoint::State {
         store(its_job.ledger(), options.name, options.folder.empty() ? 0 : options.disk_every),
         named(named_folder(options)) {
     if (named.empty()) return;
-    folder.emplace((job.team() == 0 ? named : named / folder_name_of_team(job.team())) / folder_name_of(options.name));
+    const std::uint32_t berth = store.ledger().team.berth;
+    folder.emplace((berth == 0 ? named : named / folder_name_of_team(berth)) / folder_name_of(options.name));
   }
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
@@ -173,9 +201,12 @@ struct Checkpoint::State {
     throw_error(refusal->code(), refusal->what(), {});
   }
 
-  Site site() {
+  Site site(const OnWait& on_wait) {
     note_writes();
-    return {files, *folder, epoch->seat, epoch->starter()};
+    Site made{files, *folder, epoch->seat, epoch->starter()};
+    if (Lenders* lenders = store.ledger().team.lenders)
+      made.borrow = [this, lenders, &on_wait] { return epoch->borrow(*lenders, named, on_wait); };
+    return made;
   }
 
   void note_writes() {
@@ -198,7 +229,7 @@ struct Checkpoint::State {
   /// it returns the error, and the next call tries again.
   std::optional<Error> start_writer(const NamedBuffers& buffers, const OnWait& on_wait) {
     if (!folder || epoch->writer) return std::nullopt;
-    Takeover takeover(site(), store, buffers, read_clock(CLOCK_REALTIME).count());
+    Takeover takeover(site(on_wait), store, buffers, read_clock(CLOCK_REALTIME).count());
     epoch->run(takeover, on_wait);
     const std::optional<Log> log = job.rank() == 0 ? std::optional(Log(job.settings())) : std::nullopt;
     if (takeover.spares_memory()) {
@@ -234,7 +265,7 @@ struct Checkpoint::State {
   /// such, and must be written anew.
   bool mend(const OnWait& on_wait) {
     if (folder->job != 0 || store.committed().number != folder->base_version) return false;
-    Mending mending(site(), store.committed(), unguessable_number());
+    Mending mending(site(on_wait), store.committed(), unguessable_number());
     epoch->run(mending, on_wait);
     if (mending.refusal()) throw Error(*mending.refusal());
     if (!mending.is_gone()) flushed_base = folder->base_version;
@@ -415,7 +446,8 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
     Restore restore(state_->store, epoch.seat, epoch.starter(), buffers);
     return state_->restore(restore, restore, on_wait);
   }
-  TwoLevelRestore restore(state_->site(), state_->store, buffers);
+  epoch.forget_borrowed();  // Further spares may have come.
+  TwoLevelRestore restore(state_->site(on_wait), state_->store, buffers);
   epoch.run(restore, on_wait, [&] { return restore.needs_disk(); });
   if (restore.needs_disk() && epoch.writer) {
     epoch.await_writer([&](BackgroundWriter& writer) { writer.await_rest(on_wait); });

@@ -20,6 +20,7 @@ namespace sennit::checkpoint {
 
 using membership::SavedNames;
 
+class Lenders;
 class Store;
 
 class Ledger {
@@ -77,6 +78,12 @@ class Ledger {
   /// The job notes each rank's `MachineId` here, for the placement of copies.
   void note_machine(std::uint32_t rank, std::uint32_t machine);
   std::uint32_t machine_id_of(std::uint32_t rank) const;
+
+  /// What a checkpoint on disk must know of an elastic job. It is set before `join` returns.
+  struct Team {
+    std::uint32_t berth = 0;  ///< As in `membership::Team`.
+    Lenders* lenders = nullptr;
+  } team;
 
   /// Has `keep` called with `saved` whenever a save or a restore has changed that.
   void keep_with(std::function<void(const SavedNames&)> keep);

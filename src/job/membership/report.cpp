@@ -86,7 +86,7 @@ struct Stream {
       list.resize(count(list.size(), sizeof list[0]));
       for (auto& element : list) transfer(element);
     };
-    (*this)(roster.team_size, roster.teams_made);
+    (*this)(roster.team_size, roster.teams_made, roster.berths_made);
     transfer_table(roster.teams, each);
     transfer_table(roster.seats, each);
     sound = sound && std::ranges::all_of(roster.seats, [this](const Seat& seat) { return seat.slot < slots; });

@@ -24,7 +24,9 @@ bool has_occupant_among(std::span<const Seat> seats, const SlotSet& slots) {
 }  // namespace
 
 std::uint64_t hash_of(const Seat& seat) { return hash_of_words(seat.team, seat.place, seat.slot, seat.is_vacant); }
-std::uint64_t hash_of(const Team& team) { return hash_of_words(team.number, team.epoch, team.places, team.is_halted); }
+std::uint64_t hash_of(const Team& team) {
+  return hash_of_words(team.number, team.epoch, team.places, team.berth << 1 | team.is_halted);
+}
 
 Roster Roster::found(Shape shape) {
   if (shape.first_size == 0) return {};
@@ -32,11 +34,11 @@ Roster Roster::found(Shape shape) {
   std::vector<Team> teams;
   std::vector<Seat> seats;
   for (Slot slot = 0; slot < shape.first_size; ++slot) {
-    if (slot % each == 0) teams.push_back({.number = slot / each});
+    if (slot % each == 0) teams.push_back({.number = slot / each, .berth = slot / each});
     seats.push_back({slot / each, teams.back().places++, slot});
   }
   const auto made = static_cast<std::uint32_t>(teams.size());
-  return {shape.team_size, made, std::move(teams), std::move(seats)};
+  return {shape.team_size, made, made, std::move(teams), std::move(seats)};
 }
 
 bool Roster::is_valid(const SlotSet& members) const {
@@ -44,7 +46,7 @@ bool Roster::is_valid(const SlotSet& members) const {
   const auto position = [](const Seat& seat) { return std::pair(seat.team, seat.place); };
   if (std::ranges::adjacent_find(teams, std::greater_equal(), &Team::number) != teams.end() ||
       std::ranges::adjacent_find(seats, std::greater_equal(), position) != seats.end() ||
-      teams.back().number >= teams_made || (team_size == 0 && teams.size() != 1))
+      teams.back().number >= teams_made || berths_made == 0 || (team_size == 0 && teams.size() != 1))
     return false;
   std::size_t seated = 0, occupied = 0;
   for (const Team& team : teams) {
@@ -105,10 +107,20 @@ void Roster::halt(const SlotSet& lost, const SlotSet& struck, TableStore* store)
   seats = Table(std::move(next_seats)).kept_in(store);
 }
 
-void Roster::resume(Slot member, std::vector<Slot> newcomers, TableStore* store) {
+std::uint32_t Roster::take_berth(Slot first, bool is_successor) {
+  std::vector<std::uint32_t> taken(teams.size());
+  std::ranges::transform(teams, taken.begin(), &Team::berth);
+  const SlotSet vacant = SlotSet{{0, berths_made}} - SlotSet::of_all(std::move(taken));
+  if (!is_successor || vacant.empty()) return berths_made++;
+  return vacant.contains(first / team_size) ? first / team_size : vacant.bounds.front();
+}
+
+void Roster::resume(Slot member, std::vector<Slot> newcomers, bool is_successor, TableStore* store) {
   std::vector<Team> next_teams(teams.begin(), teams.end());
-  Team& team = member == kNoSlot ? next_teams.emplace_back(Team{.number = teams_made++})
-                                 : next_teams[team_of(member) - teams.begin()];
+  Team& team =
+      member == kNoSlot
+          ? next_teams.emplace_back(Team{.number = teams_made++, .berth = take_berth(newcomers.at(0), is_successor)})
+          : next_teams[team_of(member) - teams.begin()];
   team.epoch += std::exchange(team.is_halted, 0) != 0 ? 1 : 0;
   const std::span<const Seat> before = seats_of(team);
   std::vector<Seat> own(before.begin(), before.end());

@@ -35,6 +35,9 @@ struct Team {
   std::uint32_t epoch = 0;   ///< How many recoveries the team has had.
   std::uint32_t places = 0;  ///< How many places it has ever used.
   std::uint32_t is_halted = 0;
+  /// The number of its folder of checkpoints. No two teams have one berth at once, but it passes on to a successor, so
+  /// the teams of a later job of the same shape have all of them between them.
+  std::uint32_t berth = 0;
 
   bool operator==(const Team&) const = default;
 };
@@ -64,12 +67,16 @@ struct Roster {
   void halt(const SlotSet& lost, const SlotSet& struck, TableStore* store);
   /// Begins the next epoch of this member's team, or with `kNoSlot` the first of a new one. A newcomer takes the seat
   /// that its slot had, else the first vacant one, else a new one. Seats that stay vacant are dropped.
-  void resume(Slot member, std::vector<Slot> newcomers, TableStore* store);
+  /// A new team `is_successor` if the job has had and lost one of its slots.
+  void resume(Slot member, std::vector<Slot> newcomers, bool is_successor, TableStore* store);
+  /// A successor gets the berth of a team that is gone, if there is one, and preferably that of its own first slot.
+  std::uint32_t take_berth(Slot first, bool is_successor);
 
   std::uint32_t team_size = 0;   ///< As in `Shape`.
   std::uint32_t teams_made = 0;  ///< The number that the next new team gets.
-  Table<Team> teams{};           ///< In ascending order of number.
-  Table<Seat> seats{};           ///< In ascending order of team and place.
+  std::uint32_t berths_made = 0;
+  Table<Team> teams{};  ///< In ascending order of number.
+  Table<Seat> seats{};  ///< In ascending order of team and place.
 
   bool operator==(const Roster&) const = default;
 };

@@ -57,8 +57,9 @@ void admit(View& view, const Table<Member>& admitted, TableStore* store) {
 void reseat(View& view, const Change& change, TableStore* store) {
   Roster& roster = view.roster;
   if (change.phase == Phase::running) {
+    const auto is_back = [&](const Member& lost) { return std::ranges::binary_search(view.admitted, lost.slot); };
     roster.resume(change.teams.empty() ? kNoSlot : change.teams.bounds.front(),
-                  {view.admitted.begin(), view.admitted.end()}, store);
+                  {view.admitted.begin(), view.admitted.end()}, std::ranges::any_of(view.former, is_back), store);
   } else {
     roster.halt(SlotSet::of_all({change.lost.begin(), change.lost.end()}), change.teams, store);
     close_vacancies(view, {view.former.begin(), view.former.end()}, store);

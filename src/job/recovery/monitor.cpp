@@ -38,8 +38,11 @@ Monitor::Monitor(Fabric& fabric, Options options)
       records_(job_key(fabric.settings()), options_.job_name),
       contacts_(channel_, membership_, options_.slots, [this](std::uint64_t words) { keep_on_disk(words); }) {
   records_.publish_ended();
-  if (options_.contact_points) contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);
-  if (options_.contact_points) hand_over_.emplace(mailbox_, membership_, *options_.ledger);
+  if (options_.contact_points) {
+    contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);
+    hand_over_.emplace(mailbox_, membership_, *options_.ledger);
+    disk_loans_.emplace(mailbox_, membership_, options_.slots, [this] { wake_.add(1); });
+  }
   mailbox_.queue().descriptor();  // Opening these can fail, which the thread could not report.
   wake_.descriptor();
   thread_ = start_library_thread("sennit-monitor", [this] { run(); });
@@ -169,9 +172,10 @@ Time Monitor::take_turn(std::span<const Completion> completions) {
   while (const auto transfer = mailbox_.next_ended()) {
     contact_points_->take(*transfer);
     hand_over_->take(*transfer);
+    disk_loans_->take(*transfer);
   }
   const Time next = contacts_.run(now());
-  return std::min(next, contact_points_->run(now()));
+  return std::min({next, contact_points_->run(now()), disk_loans_->run(now())});
 }
 
 }  // namespace sennit::recovery

@@ -11,6 +11,7 @@
 #include "job/collectives/endpoint_channel.hpp"
 #include "job/membership/contacts.hpp"
 #include "job/recovery/contact_points.hpp"
+#include "job/recovery/disk_loans.hpp"
 #include "job/recovery/hand_over.hpp"
 #include "job/recovery/view_records.hpp"
 
@@ -57,6 +58,11 @@ class Monitor {
   template <class Action>
   auto with_hand_over(Action action) {
     return with_membership([&](membership::Membership&) { return action(*hand_over_); });
+  }
+  /// The same, for `action(disk_loans)`.
+  template <class Action>
+  auto with_disk_loans(Action action) {
+    return with_membership([&](membership::Membership&) { return action(*disk_loans_); });
   }
   /// Only for use in a `Condition`.
   bool is_handing_over() const { return hand_over_ && hand_over_->is_sending(); }
@@ -107,6 +113,7 @@ class Monitor {
   membership::Contacts contacts_;
   std::optional<ContactPoints> contact_points_;
   std::optional<HandOver> hand_over_;
+  std::optional<DiskLoans> disk_loans_;
   std::uint32_t recorded_step_ = 0;
   Milestones milestones_, under_way_;
   bool stopping_ = false;

@@ -11,6 +11,7 @@
 
 #include "job/bootstrap/join_wait.hpp"
 #include "job/membership/notice_timer.hpp"
+#include "job/recovery/borrower.hpp"
 #include "job/recovery/epoch_endpoints.hpp"
 #include "job/recovery/monitor.hpp"
 #include "job/recovery/teams.hpp"
@@ -136,8 +137,9 @@ class Survival {
   std::optional<Time> entered_;       ///< When the group of all ranks was opened for the present epoch.
   std::uint32_t heard_question_ = 0;  ///< The last that `program_waits` was given.
 
-  /// The thread that runs the membership protocol. It is the last member, because it uses the others.
+  /// The thread that runs the membership protocol. It uses the members above.
   Monitor monitor_;
+  Borrower borrower_{monitor_, job_.launch.size, job_.fabric.settings().peer_timeout};
 };
 
 }  // namespace sennit::recovery

@@ -226,6 +226,13 @@ TEST(OnDisk, AFlushAfterARestoreMakesUpForLostAndDamagedFiles) {
   expect_count(result, "restored 1 from disk", 16);
 }
 
+TEST(OnDisk, AFlushAfterARestoreCompletesACommitThatReachedOneDisk) {
+  const ShellResult result = run(R"(job 01 m@ save; cp -r m1 old; job 01 m@ restore,save
+    id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
+    job 01 m@ restore,flush; rm -r m0; job 01 m@ restore)");
+  expect_count(result, "restored 2 from disk", 4);
+}
+
 TEST(OnDisk, AReaderThatMendsADiskLeavesTheFolderToItsWriter) {
   const ShellResult result = run(R"(
     { while [ ! -e read ]; do sleep 0.02; done; job 12 m@ restore,flush; rm read; } &

@@ -27,12 +27,20 @@ class OpenFile {
   virtual void read(std::uint64_t offset, Bytes into) = 0;
 };
 
-/// Every call throws `std::system_error` if it fails. A change to a folder's names outlives a power cut only after
-/// `sync` of that folder.
-class FileSystem {
+/// Every call throws `std::system_error` if it fails.
+class ReadableFiles {
  public:
-  virtual ~FileSystem() = default;
+  virtual ~ReadableFiles() = default;
 
+  /// The names in a folder. There are none if it does not exist.
+  virtual std::vector<std::string> list(const Path& folder) = 0;
+  /// Returns null if the file does not exist.
+  virtual std::unique_ptr<OpenFile> open(const Path& path) = 0;
+};
+
+/// A change to a folder's names outlives a power cut only after `sync` of that folder.
+class FileSystem : public ReadableFiles {
+ public:
   /// Each of these two returns false if the name exists. Of processes that race, exactly one gets true.
   virtual bool make_folder(const Path& path) = 0;
   virtual bool make_file(const Path& path) = 0;
@@ -44,10 +52,6 @@ class FileSystem {
   /// Removes a file, or a folder with all that it holds. It need not exist.
   virtual void remove(const Path& path) = 0;
 
-  /// The names in a folder. There are none if it does not exist.
-  virtual std::vector<std::string> list(const Path& folder) = 0;
-  /// Returns null if the file does not exist.
-  virtual std::unique_ptr<OpenFile> open(const Path& path) = 0;
   /// A number that differs between any two folders of one machine.
   virtual std::uint64_t identity(const Path& folder) = 0;
 };

@@ -71,11 +71,10 @@ std::optional<Entry> Entry::parse(const std::string& name) {
   return std::nullopt;
 }
 
-Listing::Listing(FileSystem& files, const Path& folder) {
+void Listing::add(ReadableFiles& files, const Path& folder) {
   for (const std::string& name : files.list(folder)) {
     if (const std::optional<Entry> entry = Entry::parse(name)) entries.push_back(*entry);
-    if (const std::uint64_t format = number_after(name, ".format-"); format > kFormat)
-      later_format = std::max(later_format, format);
+    if (const std::uint64_t format = format_in(name); format > kFormat) later_format = std::max(later_format, format);
   }
 }
 
@@ -119,6 +118,8 @@ std::string folder_name_of(std::string_view checkpoint_name) {
   return name;
 }
 
+std::uint64_t format_in(std::string_view name) { return number_after(name, ".format-"); }
+
 std::string file_name_of(Part part) { return fmt::format("part-{}", part); }
 
 void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy) {
@@ -126,7 +127,7 @@ void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstByt
   files.write(file, copy, bytes_of(trailer));
 }
 
-StoredPart::StoredPart(FileSystem& files, const Path& folder, const WriteId& id, Part part) : id_(id), part_(part) {
+StoredPart::StoredPart(ReadableFiles& files, const Path& folder, const WriteId& id, Part part) : id_(id), part_(part) {
   // This is the order in which a folder is renamed, so no file slips past.
   for (const Kind kind : {Kind::written, Kind::discarded, Kind::committed}) {
     try {
@@ -151,7 +152,8 @@ std::optional<Copy> StoredPart::read() const {
   throw std::system_error(failure ? failure : std::make_error_code(std::errc::bad_message));
 }
 
-void for_each_stored(FileSystem& files, std::span<const Path> folders, const WriteId& id, std::span<const Part> parts,
+void for_each_stored(ReadableFiles& files, std::span<const Path> folders, const WriteId& id,
+                     std::span<const Part> parts,
                      const std::function<void(const Path&, Part, const StoredPart&)>& use) {
   const std::size_t count = parts.size() * folders.size(), most_open = quarter_of_descriptors();
   std::deque<StoredPart> open;

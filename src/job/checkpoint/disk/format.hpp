@@ -43,11 +43,12 @@ struct Entry {
   Kind kind;
 };
 
-/// The entries of one checkpoint's folder, on one disk.
+/// The entries of one checkpoint's folder, on one disk or several.
 struct Listing {
   Listing() = default;
-  Listing(FileSystem& files, const Path& folder);
+  Listing(ReadableFiles& files, const Path& folder) { add(files, folder); }
 
+  void add(ReadableFiles& files, const Path& folder);
   WriteId latest_committed() const;
   std::uint64_t latest_job() const;
   /// The highest version here of any job before the write's, if that is higher than the write's version.
@@ -61,6 +62,8 @@ struct Listing {
 /// The name of the folder that the checkpoint of this name has within the user's.
 std::string folder_name_of(std::string_view checkpoint_name);
 std::string file_name_of(Part part);
+/// The number of the format that the name of an entry gives, or 0.
+std::uint64_t format_in(std::string_view name);
 std::string folder_name_of_team(std::uint64_t team);
 std::optional<std::uint64_t> team_of_folder(std::string_view name);
 
@@ -70,7 +73,7 @@ void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstByt
 /// A part on one disk. Its files are opened at once, so it can be read even after a running job has removed them.
 class StoredPart {
  public:
-  StoredPart(FileSystem& files, const Path& folder, const WriteId& id, Part part);
+  StoredPart(ReadableFiles& files, const Path& folder, const WriteId& id, Part part);
 
   /// Returns nothing if the disk has no file of it. Throws `std::system_error` if none can be read, with `bad_message`
   /// only if each is shown to be torn, corrupt or of another write.
@@ -84,7 +87,7 @@ class StoredPart {
 };
 
 /// Calls `use` with each of these parts in each folder. All are opened first, as far as the descriptors allow.
-void for_each_stored(FileSystem& files, std::span<const Path> folders, const WriteId& id, std::span<const Part> parts,
-                     const std::function<void(const Path&, Part, const StoredPart&)>& use);
+void for_each_stored(ReadableFiles& files, std::span<const Path> folders, const WriteId& id,
+                     std::span<const Part> parts, const std::function<void(const Path&, Part, const StoredPart&)>& use);
 
 }  // namespace sennit::checkpoint

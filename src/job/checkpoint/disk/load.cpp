@@ -8,24 +8,22 @@ namespace sennit::checkpoint {
 
 using Kind = Collective::Kind;
 
-void Load::read(std::span<const Part> parts) {
-  for_each_stored(site_.files, {&site_.folder.path, 1}, id_, parts,
-                  [this](const Path&, Part part, const StoredPart& stored) {
-                    const std::uint64_t before = std::exchange(failure_, 0);
-                    attempt([&] {
-                      std::optional<Copy> copy = stored.read();
-                      if (!copy) return;
-                      copies_[part] = *std::move(copy);
-                      found_[part] = kIntact;
-                    });
-                    if (failure_ != 0)
-                      damage_ = failure_to(fmt::format("read part {} of version {} in", part, id_.version));
-                    if (failure_ != 0 && failure_code() != EBADMSG) {
-                      found_[part] = kUnreadable;
-                      hindrance_ = failure_;
-                    }
-                    failure_ = std::max(failure_, before);
-                  });
+void Load::read(ReadableFiles& files, std::span<const Part> parts) {
+  for_each_stored(files, {&site_.folder.path, 1}, id_, parts, [this](const Path&, Part part, const StoredPart& stored) {
+    const std::uint64_t before = std::exchange(failure_, 0);
+    attempt([&] {
+      std::optional<Copy> copy = stored.read();
+      if (!copy) return;
+      copies_[part] = *std::move(copy);
+      found_[part] = kIntact;
+    });
+    if (failure_ != 0) damage_ = failure_to(fmt::format("read part {} of version {} in", part, id_.version));
+    if (failure_ != 0 && failure_code() != EBADMSG) {
+      found_[part] = kUnreadable;
+      hindrance_ = failure_;
+    }
+    failure_ = std::max(failure_, before);
+  });
 }
 
 std::vector<Part> Load::missing() const {
@@ -45,7 +43,7 @@ void Load::read_own_share() {
   found_.resize(id_.parts);
   std::vector<Part> share;
   for (Part part = site_.seat.rank; part < id_.parts; part += site_.seat.placement.size()) share.push_back(part);
-  read(share);
+  read(site_.files, share);
   count(&Load::forget, &Load::find_neighbours);
 }
 
@@ -68,7 +66,16 @@ void Load::read_missing() {
   const std::vector<Part> parts = missing();
   std::vector<Part> share;
   for (std::size_t index = own_index; index < parts.size(); index += neighbours) share.push_back(parts[index]);
-  read(share);
+  read(site_.files, share);
+  count(&Load::forget, borrowed().empty() ? &Load::refuse_for_loss : &Load::read_borrowed);
+}
+
+void Load::read_borrowed() {
+  for_each_borrowed([this](ReadableFiles& files, std::size_t) {
+    bool may_have_it = true;
+    attempt([&] { may_have_it = std::ranges::count(Listing(files, site_.folder.path).entries, id_, &Entry::id) != 0; });
+    if (may_have_it) read(files, missing());
+  });
   count(&Load::forget, &Load::refuse_for_loss);
 }
 

@@ -3,6 +3,7 @@
 //   1. Rank r reads part r, and every n-th after it. That is all, if the folder is shared or each rank has its old
 //   disk.
 //   2. Otherwise the ranks that see one folder on one machine divide the missing parts, and each reads those it finds.
+//      What is still missing is looked for on the borrowed disks.
 //   3. Every rank forgets what its store had. Only then does any take in the new copies, so no two versions meet.
 #pragma once
 
@@ -26,11 +27,12 @@ class Load final : public DiskSteps {
   void read_own_share();
   void find_neighbours();
   void read_missing();
+  void read_borrowed();
   void refuse_for_loss();
   void forget();
   void take_in();
 
-  void read(std::span<const Part> parts);
+  void read(ReadableFiles& files, std::span<const Part> parts);
   /// Takes one step if every part has been found by some rank, and otherwise the other.
   void count(void (Load::*if_complete)(), void (Load::*otherwise)());
   std::vector<Part> missing() const;

@@ -16,6 +16,9 @@ void Mending::begin() {
     for (const auto& [part, copy] : version_.copies) {
       if (!has_intact_file(part)) add_file(part, copy.bytes());
     }
+    // The commit may have been interrupted, or this disk be new.
+    if (!version_.copies.empty() && Listing(site_.files, site_.folder.path).latest_committed() < before_.latest())
+      mark();
   });
   after_largest(failure_, [this] {
     if (failure_ != 0) after_all_of(after_, [this] { conclude(); });
@@ -46,8 +49,12 @@ void Mending::add_file(Part part, ConstBytes copy) const {
     throw;
   }
   files.sync(folder);
-  files.make_file(path_of({id, Kind::mark}));
-  files.sync(site_.folder.path);
+  mark();
+}
+
+void Mending::mark() const {
+  site_.files.make_file(path_of({before_.latest(), Kind::mark}));
+  site_.files.sync(site_.folder.path);
   sync_folders_above();
 }
 

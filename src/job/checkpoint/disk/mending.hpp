@@ -23,6 +23,7 @@ class Mending final : public DiskSteps {
   void begin();
   bool has_intact_file(Part part) const;
   void add_file(Part part, ConstBytes copy) const;
+  void mark() const;
   void conclude();
 
   const Version& version_;

@@ -25,9 +25,23 @@ void DiskSteps::recall(Step next) {
   });
 }
 
+// The shares are spread over the team's machines, since a rank keeps in memory all that it reads.
+void DiskSteps::for_each_borrowed(const std::function<void(ReadableFiles&, std::size_t)>& use) {
+  const std::span<BorrowedDisk> disks = borrowed();
+  const std::size_t ranks = site_.seat.placement.size();
+  for (std::size_t index = 0; index < disks.size(); ++index) {
+    disk_ = ranks + index;
+    if (index * ranks / disks.size() == site_.seat.rank) use(disks[index], disk_);
+  }
+  disk_ = site_.seat.rank;
+}
+
 std::string DiskSteps::failure_to(std::string_view what) const {
-  return fmt::format("rank {} cannot {} {}: {}", (failure_ >> 32) - 1, what, site_.folder.path.string(),
-                     cause_of(failure_code()));
+  const std::size_t disk = (failure_ >> 32) - 1, ranks = site_.seat.placement.size();
+  const std::string who = disk >= ranks && disk - ranks < borrowed().size()
+                              ? "the job's process at " + borrowed()[disk - ranks].address().to_string()
+                              : fmt::format("rank {}", disk);
+  return fmt::format("{} cannot {} {}: {}", who, what, site_.folder.path.string(), cause_of(failure_code()));
 }
 
 void DiskSteps::make_folders(const Path& path) const {

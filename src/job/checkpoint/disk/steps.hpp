@@ -6,6 +6,7 @@
 #include <system_error>
 #include <utility>
 
+#include "job/checkpoint/disk/borrowed_disk.hpp"
 #include "job/checkpoint/disk/folder.hpp"
 #include "job/checkpoint/procedure.hpp"
 
@@ -17,6 +18,8 @@ struct Site {
   Folder& folder;
   const Seat& seat;
   StartCollective start;
+  /// If set, it gives every rank the same disks of the job's other machines. All ranks call it in the same step.
+  std::function<std::span<BorrowedDisk>()> borrow{};
 };
 
 class DiskSteps {
@@ -63,8 +66,12 @@ class DiskSteps {
   void attempt(Work work) try {
     work();
   } catch (const std::system_error& error) {
-    failure_ = (std::uint64_t{site_.seat.rank} + 1) << 32 | static_cast<std::uint32_t>(error.code().value());
+    failure_ = (disk_ + 1) << 32 | static_cast<std::uint32_t>(error.code().value());
   }
+  /// Calls `use` with this rank's share of the borrowed disks, and their numbers, which follow those of the ranks. A
+  /// failure is noted under that number.
+  void for_each_borrowed(const std::function<void(ReadableFiles&, std::size_t)>& use);
+  std::span<BorrowedDisk> borrowed() const { return site_.borrow ? site_.borrow() : std::span<BorrowedDisk>(); }
   int failure_code() const { return static_cast<int>(failure_ & INT32_MAX); }
   /// The failure in words: "rank 3 cannot <what> <the folder>: <cause>".
   std::string failure_to(std::string_view what) const;
@@ -74,11 +81,12 @@ class DiskSteps {
   Path path_of(const Entry& entry) const { return site_.folder.path / entry.name(); }
 
   const Site site_;
-  std::uint64_t failure_ = 0;  ///< 0, or a rank's number plus one in the upper half and its `errno` in the lower.
+  std::uint64_t failure_ = 0;  ///< 0, or a disk's number plus one in the upper half and its `errno` in the lower.
   std::optional<Error> refusal_;
 
  private:
   Step next_;
+  std::uint64_t disk_ = site_.seat.rank;  ///< The number of the disk that is in use.
   std::array<std::uint64_t, 6> recalled_{};
 };
 

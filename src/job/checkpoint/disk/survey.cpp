@@ -13,7 +13,16 @@ constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &W
 }  // namespace
 
 void Survey::list() {
-  attempt([&] { listing_ = Listing(site_.files, site_.folder.path); });
+  is_unreadable_.resize(site_.seat.placement.size() + borrowed().size());
+  const auto add = [this](ReadableFiles& files, std::size_t disk) {
+    is_unreadable_[disk] = 1;
+    attempt([&] {
+      listing_.add(files, site_.folder.path);
+      is_unreadable_[disk] = 0;
+    });
+  };
+  add(site_.files, site_.seat.rank);
+  for_each_borrowed(add);
   own_latest_ = listing_.latest_committed();
   first_vote_ = {failure_, listing_.later_format, std::max(listing_.latest_job(), site_.folder.latest_job)};
   after_largest(first_vote_, [this] { agree_from(0); });
@@ -37,9 +46,12 @@ void Survey::judge() {
     site_.folder.latest_job = first_vote_.latest_job;
     if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
     if (first_vote_.failure == 0) return;
-    is_unreadable_.resize(site_.seat.placement.size());
-    is_unreadable_[site_.seat.rank] = std::exchange(failure_, first_vote_.failure) != 0;
-    after({Collective::Kind::all_reduce, is_unreadable_, is_unreadable_, ReduceOp::max}, [] {});
+    failure_ = first_vote_.failure;
+    after({Collective::Kind::all_reduce, is_unreadable_, is_unreadable_, ReduceOp::max}, [this] {
+      // The team does not write to a borrowed disk, so one that it can spare is in nobody's way.
+      const auto own = std::span(is_unreadable_).first(site_.seat.placement.size());
+      if (std::ranges::max(own) == 0 && can_spare_unreadable()) failure_ = 0;
+    });
   });
 }
 
@@ -50,11 +62,13 @@ bool Survey::can_spare_unreadable() const {
     if (std::ranges::none_of(machines, [&](Rank other) { return placement.share_machine(rank, other); }))
       machines.push_back(rank);
   };
-  for (Rank rank = 0; rank < is_unreadable_.size(); ++rank) {
+  for (Rank rank = 0; rank < placement.size(); ++rank) {
     add(all, rank);
     if (is_unreadable_[rank] != 0) add(unreadable, rank);
   }
-  return std::cmp_less_equal(unreadable.size(), placement.copies()) && 2 * unreadable.size() < all.size();
+  const auto lent = std::span(is_unreadable_).subspan(placement.size());
+  const std::size_t count = unreadable.size() + std::ranges::count(lent, 1);
+  return std::cmp_less_equal(count, placement.protection().machines) && 2 * count < all.size() + lent.size();
 }
 
 std::optional<Error> Survey::fork() const {

@@ -1,5 +1,6 @@
-// Finds the latest version that is committed on any of the ranks' disks. The `Folder` must have been recalled.
-// It changes no file, and never refuses: a disk that cannot be read counts as an empty one until `obstacle` is asked.
+// Finds the latest version that is committed on any disk, the borrowed ones included. The `Folder` must have been
+// recalled. It changes no file, and never refuses: a disk that cannot be read counts as an empty one until `obstacle`
+// is asked.
 #pragma once
 
 #include "job/checkpoint/disk/steps.hpp"
@@ -40,7 +41,7 @@ class Survey final : public DiskSteps {
   } last_vote_;
   Listing listing_;
   WriteId own_latest_, latest_;
-  std::vector<std::uint8_t> is_unreadable_;  ///< For each rank's disk. It is empty if all can be read.
+  std::vector<std::uint8_t> is_unreadable_;  ///< For each rank's disk, and then each borrowed one.
 };
 
 }  // namespace sennit::checkpoint

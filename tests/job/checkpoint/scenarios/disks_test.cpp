@@ -9,6 +9,20 @@ static constexpr const char* kCrashBesideStalledDisk = R"sh(
   must $sennit checkpoint verify a
 )sh";
 
+/// `on_machines ORDER OPTIONS WORD...` runs on_disks.py with a process on each of those hosts, and their own disks.
+static const std::string kOwnDisks = R"sh(
+  lab 4; mkdir own
+  for host in 0 1 2 3; do mkdir disk$host; control netlab on $host mount --bind $tmp/disk$host $tmp/own; done
+  on_machines() {
+    local order=$1 node options=$2
+    for ((node = 0; node < ${#order}; node++)); do
+      netlab on ${order:node:1} timeout 60 $sennit run --name job-$((jobs)) -n ${#order} --nodes ${#order} --node-rank $node --begin \
+        --root h${order:0:1}:7000 $options -- $python $here/on_disks.py $tmp/own/a 0000 "${@:3}" &
+    done >$log 2>&1
+    wait; ((++jobs))
+  }
+)sh";
+
 static const sennit::test::Scenarios kTable{
     {.name = "stalled_disk_blocks_restore_from_memory", .script = kCrashBesideStalledDisk},
     {.name = "spares_disks_are_overlooked", .script = R"sh(
@@ -45,22 +59,32 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 -- $python $here/on_disks.py format-1-own-disks/@ 10
       has 2 'restored 9 in team 0'
     )sh"},
-    {.name = "spares_version_is_not_restored", .open = "A restore does not see the disks of spares", .script = R"sh(
-      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 9
-      logged job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow
-      has 0 'restored nothing'
+    {.name = "spares_version_is_not_restored", .script = kOwnDisks + R"sh(
+      on_machines 23 '' 8 9 flush
+      on_machines 0123 '--start-with 2' 10 flush; has 2 'restored 9'
+      on_machines 2301 '--start-with 2' flush; has 2 'restored 10'
+      on_machines 3 ''; has 1 'restored 10'
     )sh"},
-    {.name = "teams_miss_their_disks", .open = "A restore does not see the disks of other teams", .script = R"sh(
-      control job 40 -n 2 -- $python $here/on_disks.py m@ 01 teams 9 flush
-      logged job 40 -n 2 -- $python $here/on_disks.py m@ 10 teams
-      has 0 'restored nothing'
+    {.name = "spares_disk_is_unreadable", .script = kOwnDisks + R"sh(
+      on_machines 01 '' 8 flush; on_machines 1 '' 9 flush
+      mv disk1/a kept; touch disk1/a
+      on_machines 01 '--start-with 1'; has 0 '^restored'; has + "process at $(netlab addr 1):.* cannot read"
+      mv kept disk2/a
+      on_machines 0312 '--start-with 2' 10 flush; has 1 'restored 9'
+      must test -s disk3/a/checkpoint/version-3.*/part-0
     )sh"},
-    {.name = "new_teams_work_is_never_restored", .open = "A later job restores a dead team's version", .script = R"sh(
-      job 40 -n 2 --restart 1 -- $python $here/on_disks.py a 00 teams 1 lose_team 9 flush
-      control $sennit checkpoint verify a/team-2
+    {.name = "teams_miss_their_disks", .script = kOwnDisks + R"sh(
+      on_machines 012 '' teams 8 flush
+      on_machines 120 '' teams 9 flush; has 3 'restored 8'
+      on_machines 012 '' teams; has 3 'restored 9'
+    )sh"},
+    {.name = "new_teams_work_is_never_restored", .script = R"sh(
+      logged job 40 -n 2 --restart 1 -- $python $here/on_disks.py a 00 teams 1 lose_team 9 flush
+      control has 1 'in team 2'
       logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams
-      has 0 'restored 1 '
+      has 2 'restored 9 '
     )sh"},
+    {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .seconds = 30, .script = kOwnDisks + ". $here/chained_jobs.sh"},
     {.name = "saves_in_other_order_hang", .open = "Ranks that disagree about a later save hang", .script = R"sh(
       logged job 10 -n 2 -- $python $here/on_disks.py a 00 1 disagree
       holds $? '<' 124

@@ -34,8 +34,10 @@ for word in words:
         checkpoint.flush()
         os.kill(os.getpid(), signal.SIGKILL)
     elif word == "lose_team" and job.team == 0:
-        while not os.path.exists(f"{folder}/team-2"):
+        while not os.path.exists("team-2-has-begun"):
             time.sleep(0.05)
+    elif word == "lose_team":
+        os.mkdir("team-2-has-begun")
     elif word == "crash":
         while not os.path.exists("stalled"):
             time.sleep(0.05)

@@ -1,0 +1,131 @@
+// A question is followed by the named folder, a zero and the path. An answer ends with an `errno`, or 0.
+#include "job/checkpoint/disk/borrowed_disk.hpp"
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/byte_order.hpp"
+#include "job/checkpoint/disk/format.hpp"
+
+namespace sennit::checkpoint {
+namespace {
+
+using bootstrap::Message;
+using Question = BorrowedDisk::Question;
+
+constexpr std::size_t kMostAnswerBytes = 8 << 20, kMostListingBytes = 256 << 10;
+
+void require(bool holds, std::errc otherwise) {
+  if (!holds) throw std::system_error(std::make_error_code(otherwise));
+}
+
+void append(Message& message, ConstBytes bytes) { std::ranges::copy(bytes, std::back_inserter(message)); }
+
+void append_name(Message& message, const std::string& name) {
+  append(message, std::as_bytes(std::span(name.c_str(), name.size() + 1)));
+}
+
+std::vector<std::string> names_in(ConstBytes bytes) {
+  std::istringstream text(std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
+  std::vector<std::string> names;
+  for (std::string name; std::getline(text, name, '\0');) names.push_back(name);
+  return names;
+}
+
+Message look_up(ConstBytes bytes) {
+  require(bytes.size() > sizeof(Question), std::errc::protocol_error);
+  const auto question = load<Question>(bytes.data());
+  const std::vector<std::string> paths = names_in(bytes.subspan(sizeof question));
+  require(paths.size() == 2 && question.size_bytes <= kMostAnswerBytes, std::errc::protocol_error);
+  KernelFileSystem files(paths[0]);
+  const Path path = paths[1];
+  Message answer;
+  if (question.kind == Question::Kind::names) {
+    for (const std::string& name : files.list(path)) {
+      if (format_in(name) != 0) append_name(answer, name);
+    }
+    require(answer.size() <= question.size_bytes, std::errc::value_too_large);
+    return answer;
+  }
+  require(Entry::parse(path.parent_path().filename()).has_value(), std::errc::protocol_error);
+  const std::unique_ptr<OpenFile> file = files.open(path);
+  require(file != nullptr, std::errc::no_such_file_or_directory);
+  if (question.kind == Question::Kind::size) {
+    const std::uint64_t size_bytes = file->size_bytes();
+    append(answer, bytes_of(size_bytes));
+  } else {
+    answer.reserve(question.size_bytes + sizeof(int));
+    answer.resize(question.size_bytes);
+    file->read(question.offset, answer);
+  }
+  return answer;
+}
+
+}  // namespace
+
+Message answer_from_disk(ConstBytes question) {
+  Message answer;
+  int failure = 0;
+  try {
+    answer = look_up(question);
+  } catch (const std::system_error& error) {
+    failure = error.code().value();
+  } catch (const std::bad_alloc&) {
+    failure = ENOMEM;
+  }
+  append(answer, bytes_of(failure));
+  return answer;
+}
+
+class BorrowedDisk::File final : public OpenFile {
+ public:
+  File(BorrowedDisk& disk, Path path, std::uint64_t size_bytes)
+      : disk_(disk), path_(std::move(path)), size_bytes_(size_bytes) {}
+
+  std::uint64_t size_bytes() override { return size_bytes_; }
+  void read(std::uint64_t offset, Bytes into) override {
+    for (std::size_t done = 0; done < into.size(); done += kMostAnswerBytes) {
+      const std::size_t count = std::min(into.size() - done, kMostAnswerBytes);
+      const Message piece = disk_.ask({Question::Kind::bytes, count, offset + done}, path_).value_or(Message());
+      require(piece.size() == count, std::errc::no_such_device_or_address);
+      std::copy_n(piece.data(), count, into.data() + done);
+    }
+  }
+
+ private:
+  BorrowedDisk& disk_;
+  const Path path_;
+  const std::uint64_t size_bytes_;
+};
+
+std::optional<Message> BorrowedDisk::ask(const Question& question, const Path& path) {
+  Message message;
+  append(message, bytes_of(question));
+  append_name(message, named_);
+  append_name(message, path);
+  require(message.size() <= kMostQuestionBytes, std::errc::filename_too_long);
+  std::optional<Message> answer;
+  if (!is_lost_) answer = lenders_.ask(lender_, message, question.size_bytes + sizeof(int), on_wait_);
+  is_lost_ = !answer;
+  if (!answer) return std::nullopt;
+  require(answer->size() >= sizeof(int), std::errc::protocol_error);
+  const int failure = load<int>(answer->data() + answer->size() - sizeof(int));
+  if (failure == ENOENT) return std::nullopt;
+  if (failure != 0) throw std::system_error(failure, std::generic_category());
+  answer->resize(answer->size() - sizeof failure);
+  return answer;
+}
+
+std::vector<std::string> BorrowedDisk::list(const Path& folder) {
+  const std::optional<Message> answer = ask({Question::Kind::names, kMostListingBytes}, folder);
+  return answer && !answer->empty() ? names_in(*answer) : std::vector<std::string>();
+}
+
+std::unique_ptr<OpenFile> BorrowedDisk::open(const Path& path) {
+  const std::optional<Message> answer = ask({Question::Kind::size, sizeof(std::uint64_t)}, path);
+  if (!answer) return nullptr;
+  require(answer->size() == sizeof(std::uint64_t), std::errc::protocol_error);
+  return std::make_unique<File>(*this, path, load<std::uint64_t>(answer->data()));
+}
+
+}  // namespace sennit::checkpoint

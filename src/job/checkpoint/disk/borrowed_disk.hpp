@@ -1,0 +1,65 @@
+// The latest version may lie on a machine that has no rank of the team, but a spare or a rank of another team. Such a
+// process *lends* its disk: it lists and reads checkpoints' files for the team, under the path that the asker names.
+#pragma once
+
+#include "base/machine_id.hpp"
+#include "job/bootstrap/messages.hpp"
+#include "job/checkpoint/disk/file_system.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::checkpoint {
+
+struct Lender {
+  Address monitor;
+  std::uint16_t unused = 0;
+  MachineId machine = 0;
+};
+
+/// A rank's way to the lenders. Both calls wait, and call `on_wait` meanwhile, which throws if the epoch is over.
+class Lenders {
+ public:
+  virtual ~Lenders() = default;
+  /// One for each of the job's machines that has no rank of this team.
+  virtual std::vector<Lender> find(const OnWait& on_wait) = 0;
+  /// Returns `answer_from_disk(question)` as of the lender's machine, or nothing if the job has lost that. It may turn
+  /// to another lender there.
+  virtual std::optional<bootstrap::Message> ask(Lender& lender, ConstBytes question, std::size_t most_bytes,
+                                                const OnWait& on_wait) = 0;
+};
+
+inline constexpr std::size_t kMostQuestionBytes = 16 << 10;
+
+/// What a lender does. It changes nothing, and reveals only names and files that belong to checkpoints.
+bootstrap::Message answer_from_disk(ConstBytes question);
+
+/// The disk of a machine that the job has lost is empty.
+class BorrowedDisk final : public ReadableFiles {
+ public:
+  /// `named` is as in `KernelFileSystem`. The references must outlast this.
+  BorrowedDisk(Lenders& lenders, const Lender& lender, const Path& named, const OnWait& on_wait)
+      : lenders_(lenders), lender_(lender), named_(named), on_wait_(on_wait) {}
+
+  std::vector<std::string> list(const Path& folder) override;
+  std::unique_ptr<OpenFile> open(const Path& path) override;
+  const Address& address() const { return lender_.monitor; }
+
+  struct Question {
+    enum class Kind : std::uint64_t { names, size, bytes } kind;
+    std::uint64_t size_bytes;  ///< The most that the answer may have.
+    std::uint64_t offset = 0;
+  };
+
+ private:
+  class File;
+
+  /// Returns nothing if the file or the machine is gone.
+  std::optional<bootstrap::Message> ask(const Question& question, const Path& path);
+
+  Lenders& lenders_;
+  Lender lender_;
+  const Path& named_;
+  const OnWait& on_wait_;
+  bool is_lost_ = false;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,90 @@
+#include "job/recovery/disk_loans.hpp"
+
+#include "base/byte_order.hpp"
+#include "job/checkpoint/disk/borrowed_disk.hpp"
+
+namespace sennit::recovery {
+namespace {
+
+using bootstrap::Message;
+using bootstrap::TransferResult;
+
+// These follow the tags of `HandOver`.
+constexpr Tag kQuestionTag = bootstrap::kWatchTag + 3;
+constexpr Tag answer_tag(std::uint32_t serial) { return Tag{serial} << 32 | (kQuestionTag + 1); }
+
+}  // namespace
+
+DiskLoans::DiskLoans(bootstrap::Mailbox& mailbox, const membership::Membership& membership, std::uint32_t slots,
+                     std::function<void()> wake)
+    : mailbox_(mailbox), membership_(membership), slots_(slots), errands_("sennit-lender", std::move(wake)) {
+  listen();
+}
+
+void DiskLoans::listen() {
+  mailbox_.expect(std::nullopt, kQuestionTag, sizeof(Header) + checkpoint::kMostQuestionBytes);
+}
+
+std::future<TransferResult> DiskLoans::ask(const Address& monitor, Topic topic, ConstBytes question,
+                                           std::size_t most_bytes) {
+  const Header header{topic, ++serial_};
+  Message message(sizeof header + question.size());
+  store(message.data(), header);
+  std::copy_n(question.data(), question.size(), message.data() + sizeof header);
+  mailbox_.expect(monitor, answer_tag(serial_), most_bytes);
+  mailbox_.send(monitor, kQuestionTag, std::move(message));
+  return open_[serial_].get_future();
+}
+
+void DiskLoans::take(const TransferResult& transfer) {
+  const auto close = [&](std::uint32_t serial) {
+    if (const auto question = open_.extract(serial)) question.mapped().set_value(transfer);
+  };
+  if (transfer.received(answer_tag(transfer.tag >> 32))) close(transfer.tag >> 32);
+  if (transfer.sent(kQuestionTag) && !transfer.status.ok()) close(load<Header>(transfer.message->data()).serial);
+  if (!transfer.received(kQuestionTag) || !mailbox_.endpoint().is_open()) return;
+  listen();
+  if (transfer.message->size() >= sizeof(Header)) answer(transfer.sender, transfer.message);
+}
+
+void DiskLoans::answer(const Address& asker, const std::shared_ptr<Message>& message) {
+  const auto [topic, serial] = load<Header>(message->data());
+  const ConstBytes question = ConstBytes(*message).subspan(sizeof(Header));
+  if (topic == Topic::disk) {
+    const auto look = [message, question] { return checkpoint::answer_from_disk(question); };
+    return owed_.push_back({asker, answer_tag(serial), errands_.post(look)});
+  }
+  Message reply;
+  if (topic == Topic::spares) {
+    for (const auto& [slot, spare] : enlisted_) std::ranges::copy(bytes_of(spare), std::back_inserter(reply));
+  } else if (question.size() == sizeof(membership::Member)) {
+    if (const auto spare = load<membership::Member>(question.data()); spare.slot < slots_)
+      enlisted_[spare.slot] = spare;
+  }
+  mailbox_.send(asker, answer_tag(serial), std::move(reply));
+}
+
+Time DiskLoans::run(Time now) {
+  for (; !owed_.empty() && is_ready(owed_.front().answer); owed_.pop_front())
+    mailbox_.send(owed_.front().asker, owed_.front().tag, owed_.front().answer.get());
+  return enlist(now);
+}
+
+Time DiskLoans::enlist(Time now) {
+  const membership::View* view = membership_.view().get();
+  if (membership_.standing() != membership::Membership::Standing::candidate || view == nullptr || !view->is_elastic() ||
+      view->members.empty())
+    return kNever;
+  if (is_ready(enlisting_) && !enlisting_.get().status.ok()) {
+    enlisted_with_.reset();
+    next_enlisting_ = now + kOnWaitPeriod;
+  }
+  const membership::Member& first = view->members.front();
+  if (enlisted_with_ == first) return kNever;
+  if (now < next_enlisting_) return next_enlisting_;
+  enlisting_ = ask(first.monitor, Topic::enlisting, bytes_of(membership_.self()), 0);
+  enlisted_with_ = first;
+  return kNever;
+}
+
+}  // namespace sennit::recovery
