@@ -8,6 +8,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | bug | state | what happened |
 |---|---|---|
 | [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
+| [added_rank_repeats_counts](added_rank_repeats_counts.md) | open | An added rank repeats rank 0's counts |
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
 | [call_after_disagreement_succeeds](call_after_disagreement_succeeds.md) | fixed | A collective that overtook a disagreement succeeded with another call's data |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
@@ -84,7 +85,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [torch_async_sparse_sum_blocks](torch_async_sparse_sum_blocks.md) | fixed | A sparse sum with `async_op=True` blocked |
 | [torch_cache_trusts_shared_parent](torch_cache_trusts_shared_parent.md) | fixed | Another user could replace the folder of the compiled back end |
 | [torch_callback_waits_for_ever](torch_callback_waits_for_ever.md) | fixed | A callback that waited for a later future hung |
+| [torch_failed_exit_passes_for_finished](torch_failed_exit_passes_for_finished.md) | fixed | A rank that ended by `sys.exit(1)` counted as finished |
 | [torch_gather_hides_change_from_autograd](torch_gather_hides_change_from_autograd.md) | fixed | An all-gather into a tensor that `backward` needed gave wrong gradients |
+| [torch_outage_hides_finished_rank](torch_outage_hides_finished_rank.md) | fixed | A short outage made a finished rank pass for dead |
 | [torch_repeated_send_arrives_twice](torch_repeated_send_arrives_twice.md) | fixed | A send that had timed out arrived beside its repetition |
 | [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | fixed | Teams missed their versions when the machines came back in another order |

@@ -10,4 +10,4 @@ A torch rank died of an uncaught exception. A `recv` from any rank did not fail,
 
 **Cost.** If it was the job's last process on its machine, a receive learns of it after the peer timeout, as of a rank that was killed, and no longer at once.
 
-**What is left.** Python does not show its exit handlers the status of a `sys.exit`, so that counts as finishing, except in a process of `multiprocessing`'s.
+**What is left.** Python does not show its exit handlers the status of a `sys.exit`, so that counts as finishing, except in a process of `multiprocessing`'s. [That has since been fixed](torch_failed_exit_passes_for_finished.md).

@@ -12,7 +12,7 @@ Both use a second endpoint, with a peer timeout of 1 s, so that no exit waits lo
 **Test.** The scenario `torch_unmet_worker_fails_recv`. It now also has word that must be passed on twice, and a rank that is killed, which must still fail the receive.
 
 **Cost.** A rank's exit takes a round trip more, and up to 1.1 s if it tries a rank whose machine is empty by then. Of 12 ranks on 12 hosts, 3 to 5 took that long. A silence costs the receiver a message to each rank.
-If the only rank that knows is out of reach in just that second, the receiver still takes the finished rank for dead.
+If the only rank that knows is out of reach in just that second, the receiver still takes the finished rank for dead. [That has since been fixed](torch_outage_hides_finished_rank.md).
 
 A review found [torch_inquiries_put_error_off](torch_inquiries_put_error_off.md) and [torch_crashed_rank_passes_for_finished](torch_crashed_rank_passes_for_finished.md).
 

@@ -1,6 +1,9 @@
 // Opening and closing an endpoint, its address vector, and its events.
 #include <fcntl.h>
+#include <unistd.h>
 
+#include <cstdio>
+#include <cstdlib>
 #include <future>
 
 #include "bindings.hpp"
@@ -140,19 +143,58 @@ void close_groups(EndpointHandle& self) {
   (GilReleased(), job.close_groups());
 }
 
-/// Whether a peer that something waits for has used up half of its timeout.
+/// Whether a peer that something waits for has used up a third of its timeout. The rest outlasts an outage of 5 s.
 bool is_silent(EndpointHandle& self, int peer) {
   const InUse use(self);
-  return self.endpoint().silence_of(Peer(peer)) > self.settings().peer_timeout / 2;
+  return self.endpoint().silence_of(Peer(peer)) > self.settings().peer_timeout / 3;
 }
 
-/// An endpoint that stands alone, on a free port, and has this one's key and other settings.
-std::unique_ptr<EndpointHandle> open_sibling(EndpointHandle& self, double peer_timeout) {
+/// For an endpoint that stands alone, on a free port, and has this one's key and other settings.
+std::pair<Settings, EndpointOptions> sibling_of(EndpointHandle& self, double peer_timeout) {
   const InUse use(self);
   Settings settings = self.settings();
   settings.peer_timeout = timeout_from_seconds(peer_timeout);
-  const EndpointOptions options{.address = Address{self.endpoint().address().ip}, .peers_have_started = true};
+  return {settings, {.address = Address{self.endpoint().address().ip}, .peers_have_started = true}};
+}
+
+std::unique_ptr<EndpointHandle> open_sibling(EndpointHandle& self, double peer_timeout) {
+  const auto [settings, options] = sibling_of(self, peer_timeout);
   return std::make_unique<EndpointHandle>(settings, options);
+}
+
+/// If this process exits with a status other than 0, a sibling sets that byte of these peers to 1. Python's own exit
+/// handlers are not shown the status.
+void report_failed_exit(EndpointHandle& self, double peer_timeout, const std::vector<std::string>& peers,
+                        std::uint64_t key, std::uint64_t offset) {
+  struct Report {
+    std::pair<Settings, EndpointOptions> sibling;
+    std::vector<Address> peers;
+    RemoteAddress flag;
+    pid_t process = getpid();
+  };
+  const auto send = [](int status, void* argument) {
+    const std::unique_ptr<Report> report(static_cast<Report*>(argument));
+    if (static_cast<std::uint8_t>(status) == 0 || report->process != getpid()) return;
+    try {
+      static constexpr std::uint8_t kOne = 1;
+      Fabric fabric(report->sibling.first);
+      Domain domain(fabric);
+      AddressVector addresses(domain);
+      CompletionQueue queue(domain);
+      Endpoint endpoint(domain, addresses, queue, report->sibling.second);
+      std::vector<Request> writes;
+      writes.reserve(report->peers.size());
+      for (const Address& peer : report->peers)
+        writes.push_back(endpoint.async_write(addresses.insert(peer), report->flag, bytes_of(kOne)));
+      (void)wait_all(writes);
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "sennit: the other ranks could not be told that this one has failed: %s\n", error.what());
+    }
+  };
+  auto report = std::make_unique<Report>(Report{sibling_of(self, peer_timeout), {}, {RegionKey{key}, offset}});
+  report->sibling.second.buffers_outlast_exit = true;
+  for (const std::string& peer : peers) report->peers.push_back(address_from(peer));
+  (void)on_exit(send, report.release());
 }
 
 }  // namespace
@@ -208,6 +250,7 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
       .def("peer_count", [](Self& self) { return InUse(self), self.peers().size(); })
       .def("route", [](Self& self, int peer) { return InUse(self), self.endpoint().route(Peer(peer)); })
       .def("is_silent", &is_silent)
+      .def("report_failed_exit", &report_failed_exit)
       .def("sibling", &open_sibling)
       .def("count_remote_accesses",
            [](Self& self, py::handle reads, py::handle writes) {

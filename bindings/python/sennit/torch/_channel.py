@@ -119,6 +119,9 @@ class Channel:
 
     def failure_of_a_sender(self) -> Error | None:
         """A rank that has merely finished is no failure, unless it was the last."""
+        for rank in self.ranks:
+            if self._finishers is not None and self._finishers.failed[rank]:
+                return error_for("peer_unreachable", f"peer {rank} has exited with a status other than 0", rank)
         failures = {
             rank: failure for rank in self.ranks if rank != self.job.rank and (failure := self._failure_of(rank))
         }

@@ -3,7 +3,7 @@
 A rank's close reaches only the peers that it has sessions with, and the others cannot tell it from a machine that has
 died. So a rank that finishes leaves word, of itself and of all that have left word with it, with one that is still
 running. Whoever finds a rank silent asks all the others. A session for each pair of ranks would do too, but no large
-job could afford it."""
+job could afford it. A rank that then exits with another status than 0 takes its word back, with all the others."""
 
 from __future__ import annotations
 
@@ -22,6 +22,7 @@ from ..memory import RemoteAddress
 from ..request import Request
 
 _TABLE = RemoteAddress(1 << 32)  # The keys below it are the groups' labels.
+_FAILURES_KEY = _TABLE.key + 1
 # How long a rank waits for another that may have gone. The job's own endpoint would wait for its whole peer timeout.
 _PEER_TIMEOUT_SECONDS = 1.0
 # How long a rank that leaves word waits for an answer, before it tries twice as many others.
@@ -33,9 +34,11 @@ class Finishers:
         self._job = job
         self._table = np.zeros(-(-job.size // 8), np.uint8)  # A bit for each rank. Only atomics change it.
         self._region = job.register(self._table, key=_TABLE.key)
+        self.failed = np.zeros(job.size, np.bool_)  # Each rank sets its own as it exits.
+        self._failures_region = job.register(self.failed, key=_FAILURES_KEY)
         self._known = self._table.copy()  # With what other ranks have answered.
         self._messenger: Endpoint | None = None
-        self._inquiries: dict[Request[Any], set[int]] = {}  # With the silent ranks that each was made for.
+        self._inquiries: dict[Request[Any], tuple[int, set[int]]] = {}  # Who is asked, and whose verdicts wait for it.
         self._suspects: set[int] = set()  # The silent ranks that the inquiries so far were made for.
         self._lock = threading.Lock()
 
@@ -50,13 +53,15 @@ class Finishers:
             if new := suspects - self._suspects:
                 others = set(range(self._job.size)) - suspects - {self._job.rank}
                 self._inquiries |= {
-                    self._exchange(rank, np.zeros_like(self._table)): new for rank in others if rank not in self
+                    self._exchange(rank, np.zeros_like(self._table)): (rank, new) for rank in others if rank not in self
                 }
             self._suspects = self._suspects.difference(ranks) | suspects
             for inquiry in [each for each in self._inquiries if each.done()]:
-                del self._inquiries[inquiry]
-                self._learn(inquiry, 0)
-            return set().union(*self._inquiries.values())
+                asked, _ = self._inquiries.pop(inquiry)
+                if not self._learn(inquiry, 0) and self._suspects and asked not in self:
+                    # It may be the only one that knows. No verdict waits for a repetition, or none might ever come.
+                    self._inquiries[self._exchange(asked, np.zeros_like(self._table))] = asked, set()
+            return set().union(*(waiting for _, waiting in self._inquiries.values()))
         return set()
 
     def leave_word(self) -> None:
@@ -80,6 +85,13 @@ class Finishers:
                     break
         if self._messenger is not None:
             self._messenger.close()
+
+    def report_failed_exit(self) -> None:
+        """Call as the process exits, after `leave_word`."""
+        job = self._job
+        with contextlib.suppress(Error):
+            if others := [str(job.peers.address_of(rank)) for rank in range(job.size) if rank not in self]:
+                job._core.report_failed_exit(_PEER_TIMEOUT_SECONDS, others, _FAILURES_KEY, job.rank)
 
     def _exchange(self, rank: int, word: Any) -> Request[Any]:
         if self._messenger is None:

@@ -84,22 +84,23 @@ class JoinedJob:
         self._made.clear()
 
     def _exit(self) -> None:
-        self.close(has_crashed=_exits_by_error())
+        self.close(exits=True)
 
-    def close(self, has_crashed: bool = False) -> None:
+    def close(self, exits: bool = False) -> None:
         if os.getpid() == self.process:
             atexit.unregister(self._exit)
             self._finalizer.cancel()
             if self._survives:  # Closing a group amid a call aborts it, and the others would not outlive that.
                 self.revoke()
             self.close_groups()
-            if (
-                has_crashed and not self._survives
-            ):  # An orderly close would tell the others that this rank has finished.
+            if exits and _exits_by_error() and not self._survives:
+                # An orderly close would tell the others that this rank has finished.
                 with contextlib.suppress(Error):
                     self.job._core.abort_job()
             elif self._finishers is not None:
                 self._finishers.leave_word()
+                if exits:
+                    self._finishers.report_failed_exit()
             self.job.close()
 
 

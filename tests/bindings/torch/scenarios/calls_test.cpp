@@ -46,6 +46,27 @@ static const Scenarios kTable{
       trial sennit one_group
     )sh"},
 
+    {.name = "torch_failed_exit_passes_for_finished", .seconds = 15, .cores = 2, .script = R"sh(
+      . "$here/torch.sh"
+      lab 3
+      for delay in 0 2; do
+        for rank in 0 1 2; do by_variables $rank $rank 3 h0 2950$delay 90 crashing_worker.py $delay $tmp/verdict$delay exit &>>$log & done
+      done
+      wait
+      has 2 '^PeerFailed.*peer 1 ' verdict*
+    )sh"},
+
+    // Only rank 2 knows that rank 1 has finished, and it is cut off as rank 0 begins to ask.
+    {.name = "torch_outage_hides_finished_rank", .cases = {"2.2", "3.7"}, .seconds = 20, .script = R"sh(
+      . "$here/torch.sh"
+      lab 3
+      for rank in 0 1 2; do by_variables $rank $rank 3 h0 29500 120 lone_workers.py silent &>>$log & done
+      control await 100 1 ^waits
+      sleep $1; netlab cut 2; sleep 2.8; netlab heal
+      wait
+      has 1 'a result from rank 2'
+    )sh"},
+
     // The only other rank is killed.
     {.name = "torch_polled_receive_never_fails", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"

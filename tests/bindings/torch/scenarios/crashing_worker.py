@@ -15,7 +15,7 @@ def main(delay: float, verdict: str) -> object:
     dist.init_process_group("sennit", timeout=datetime.timedelta(seconds=30))
     if dist.get_rank() == 1:
         time.sleep(delay)
-        raise KeyError("a bug in the program")
+        raise SystemExit(3) if "exit" in sys.argv else KeyError("a bug in the program")
     if dist.get_rank() == 2:
         return dist.recv(torch.zeros(1), 0)
     time.sleep(2 - delay)
@@ -27,7 +27,7 @@ def main(delay: float, verdict: str) -> object:
 
 
 arguments = float(sys.argv[1]), sys.argv[2]
-if sys.argv[3:]:
+if "forked" in sys.argv:
     (child := multiprocessing.Process(target=main, args=arguments)).start()
     child.join()
 else:

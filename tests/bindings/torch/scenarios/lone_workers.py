@@ -15,6 +15,7 @@ if dist.get_rank() == 0:
     if way != "silent":
         dist.recv(tensor, None if way == "any" else 1)
     time.sleep(2)
+    print("waits", flush=True)
     print("a result from rank", dist.recv(tensor))
 elif dist.get_rank() == 2:
     time.sleep(13)

@@ -33,6 +33,29 @@ const Scenarios kTable{
     exact("survive_unties_weight_views", "Tied", {"each_time", "kept"}),
     exact("frozen_parameters_may_have_any_dtype", "Masked", {"float32", "bool", "float8_e4m3fn"}, {kLatestTorch}),
 
+    {.name = "common_recipes_keep_every_bit",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 60,
+     .cores = 2,
+     .script = R"sh(
+      train() {
+        OMP_NUM_THREADS=1 must logged job 250 -n 3 --restart $(($# - 2)) -- $python $here/recipes.py "$@"
+        has $(($# - 2)) 'restarting it'
+        has 126 '^weights'
+        grep '^weights' $log | sort >$1.weights
+      }
+      control train calm 14
+      each train "killed 14 4 9" "resumed 5" "resumed 14"
+      must diff calm.weights killed.weights
+      must diff calm.weights resumed.weights
+    )sh"},
+    {.name = "added_rank_repeats_counts",
+     .open = "An added rank has rank 0's counts, so their sum is too large",
+     .script = R"sh(
+      trial() { FIRST_SPARE=$1 control logged job 100 -n 3 --start-with $1 -- $python $here/counting.py; control has 3 '^counted'; has 3 '^counted 0 too many'; }
+      control trial 3
+      trial 2
+    )sh"},
     {.name = "survive_hangs_with_tensor_rate", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
       source $here/compare.sh
       control compare tensor_rate float+{steps,epochs}" 1"
