@@ -30,6 +30,20 @@ struct PortRange {
   constexpr bool contains(std::uint16_t port) const { return !empty() && first <= port && port <= last; }
 };
 
+/// A switch that is used like a `bool`, and that remembers whether somebody has set it.
+class OnByDefault {
+ public:
+  constexpr OnByDefault() = default;
+  constexpr OnByDefault(bool on) : is_on_(on), is_demanded_(on) {}  // NOLINT(*-explicit-*)
+
+  constexpr operator bool() const { return is_on_; }  // NOLINT(*-explicit-*)
+  /// Whether it was turned on, and not just left so.
+  constexpr bool is_demanded() const { return is_demanded_; }
+
+ private:
+  bool is_on_ = true, is_demanded_ = false;
+};
+
 /// Everything that can be tuned. Each field is also a variable: `unexpected_bytes` is `SENNIT_UNEXPECTED_BYTES`.
 struct SENNIT_API Settings {
   /// The providers that may be used, with commas: `shm`, and at most one of `udp`, `tcp` and `direct`.
@@ -44,11 +58,10 @@ struct SENNIT_API Settings {
   std::uint16_t port = 0;  ///< The port of the application's endpoint, or 0 for any free one.
   PortRange port_range;    ///< Where free ports are taken from. `SENNIT_PORT=20000-20099` sets this, and not `port`.
   std::string key;         ///< The job's secret. If empty, the launcher's is used, or else the user's key file.
-  /// Whether every packet is encrypted with AES-GCM. Both ends must agree.
-  /// It gains secrecy and integrity against those who can read or alter packets. It is off for its cost: the night can
-  /// take about twice as long (docs/performance.md has the figure), and a packet costs five times as much without
-  /// ipsec-mb. Turn it on wherever you do not trust the network. See journal/encryption.md.
-  bool encrypt = false;
+  /// Whether every packet is encrypted with AES-GCM. Both ends must agree. Turn it off only if the machines and the
+  /// network are all your own: docs/performance.md has what that gains. If it is set to true, and not just left so, the
+  /// job also relies on no key that mpirun has sent in the clear. See SECURITY.md.
+  OnByDefault encrypt{};
   /// The silence after which a peer is given up. The default outlasts a pause of 5 s, and reports a death within 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
 
@@ -70,7 +83,7 @@ struct SENNIT_API Settings {
       true;            ///< Send small packets for several processes of one machine to one of them, which hands them on.
   bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< How many descriptors each ring of the `direct` adapter holds.
-  /// The most connections that one endpoint of `tcp` keeps open. It also keeps within a quarter of `ulimit -n`.
+  /// The most connections that one endpoint of `tcp` keeps open. A process's share a quarter of `ulimit -n`.
   std::size_t tcp_connections = 1024;
   /// Percent of outgoing packets dropped on purpose, for trials.
   /// It shows how a program fares under loss, and gains no speed. It is off because it only does harm. Turn it on for a

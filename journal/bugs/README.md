@@ -14,6 +14,11 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
+| [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
+| [tcp_stranger_gets_live_ranks_packets](tcp_stranger_gets_live_ranks_packets.md) | fixed | Over `tcp`, a caller without the key took a live endpoint's packets |
+| [idle_connections_use_up_descriptors](idle_connections_use_up_descriptors.md) | fixed | Over `tcp`, idle connections without the key used up a rank's descriptors |
+| [tcp_fails_at_mtu_black_hole](tcp_fails_at_mtu_black_hole.md) | fixed | Over `tcp`, a path that silently dropped large packets failed live peers |
+| [top_listener_grows_without_bound](top_listener_grows_without_bound.md) | fixed | One client that read no answers filled the memory of `sennit top --listen` |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |
 | [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |

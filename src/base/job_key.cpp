@@ -71,14 +71,14 @@ const char* key_from_mpirun() {
 }  // namespace
 
 Secret job_key(const Settings& settings) {
-  if (settings.encrypt && !settings.key.empty() && secure_getenv(kKeyExportedVariable) != nullptr) {
+  if (settings.encrypt.is_demanded() && !settings.key.empty() && secure_getenv(kKeyExportedVariable) != nullptr) {
     throw Error(Errc::bad_setting,
                 "mpirun has sent SENNIT_KEY in the clear, so it cannot encrypt this job. Choose a new key, and set "
                 "SENNIT_ENCRYPT=1 for `sennit mpirun` itself, which then does not pass it on");
   }
   if (!settings.key.empty()) return Secret::from_text(settings.key);
   const char* const of_mpirun = key_from_mpirun();
-  if (of_mpirun != nullptr && !settings.encrypt) return Secret::from_text(of_mpirun);
+  if (of_mpirun != nullptr && !settings.encrypt.is_demanded()) return Secret::from_text(of_mpirun);
   const Secret of_user = Secret::from_text(read_or_make_key_file(key_file_path()));
   if (of_mpirun == nullptr) return of_user;
   // mpirun has sent its key in the clear, so against those who can read packets it serves only to keep jobs apart.

@@ -8,13 +8,13 @@
 
 namespace sennit {
 
-/// Set for the ranks by `sennit mpirun` if it passes SENNIT_KEY on. It cannot know whether they will encrypt.
+/// Set for the ranks by `sennit mpirun` if it passes SENNIT_KEY on. It cannot know whether they will demand encryption.
 inline constexpr const char* kKeyExportedVariable = "SENNIT_MPIRUN_EXPORTED_KEY";
 /// The key that `sennit mpirun` draws for each job.
 inline constexpr const char* kMpirunKeyVariable = "SENNIT_MPIRUN_KEY";
 
-/// The job's secret: `Settings::key`, else the key that mpirun drew for the job, else the user's key file. With
-/// encryption mpirun's key is not enough, and is mixed with the file's. Throws `Error`.
+/// The job's secret: `Settings::key`, else the key that mpirun drew for the job, else the user's key file. Where
+/// encryption is demanded, mpirun's key is not enough, and is mixed with the file's. Throws `Error`.
 Secret job_key(const Settings& settings);
 
 /// ~/.sennit/key, which a shared home makes the same on every machine. Without a home, a place in /tmp.

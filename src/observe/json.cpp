@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/utf8.hpp"
 #include "observe/fields.hpp"
 
 namespace sennit {
@@ -15,7 +16,7 @@ class JsonWriter {
 
   void write(const std::string& string) {
     text += '"';
-    for (const unsigned char letter : string) {
+    for (const unsigned char letter : valid_utf8(string)) {
       const bool plain = letter >= ' ' && letter != '"' && letter != '\\';
       text += plain ? std::string(1, static_cast<char>(letter)) : fmt::format("\\u{:04x}", letter);
     }

@@ -6,11 +6,13 @@
 #include <map>
 #include <string>
 
+#include "base/utf8.hpp"
+
 namespace sennit::observe {
 
 inline std::string label(std::string_view name, std::string_view value) {
   std::string text = std::string(name) + "=\"";
-  for (const char letter : value) {
+  for (const char letter : valid_utf8(value)) {
     if (letter == '"' || letter == '\\' || letter == '\n') text += '\\';
     text += letter == '\n' ? 'n' : letter;
   }

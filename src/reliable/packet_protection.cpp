@@ -12,18 +12,18 @@ PacketProtection::PacketProtection(bool encrypt, const Secret& job_key, std::uin
       incarnation_(incarnation),
       statistics_(statistics) {}
 
-PacketProtection::Numbers PacketProtection::resume(PeerIndex peer) {
+PacketProtection::Numbers PacketProtection::resume(const Session& session) {
   if (!cipher_) return {};
-  return {cipher_->first_unused_number(), wire::ReplayWindow(replay_floors_[peer])};
+  return {cipher_->first_unused_number(), wire::ReplayWindow(session.active.replay_floor())};
 }
 
-void PacketProtection::suspend(PeerIndex peer, const Numbers& numbers) {
-  if (cipher_) replay_floors_[peer] = numbers.received.next();
+void PacketProtection::suspend(Session& session, const Numbers& numbers) {
+  session.active = ActiveLink::idle(numbers.received.next());
 }
 
-void PacketProtection::restart(PeerIndex peer, Numbers* numbers) {
-  if (cipher_) replay_floors_[peer] = 0;
-  if (numbers != nullptr) numbers->received = {};
+void PacketProtection::restart(Session& session, Numbers* numbers) {
+  if (numbers == nullptr) return suspend(session, {});
+  numbers->received = {};
 }
 
 void PacketProtection::seal(PacketBuilder& packet_builder, SendStream& stream, wire::Range range, bool with_ack,

@@ -29,11 +29,11 @@ class PacketProtection {
   std::size_t overhead_bytes() const { return wire::Header::kBytes + (cipher_ ? wire::Cipher::kTrailerBytes : 0); }
 
   /// Returns the numbers with which a session goes on after it has been idle.
-  Numbers resume(PeerIndex peer);
-  /// Keeps what is needed to refuse replays while the session is idle.
-  void suspend(PeerIndex peer, const Numbers& numbers);
+  Numbers resume(const Session& session);
+  /// Makes the session idle, and keeps in it what is needed to refuse replays.
+  static void suspend(Session& session, const Numbers& numbers);
   /// Call when a new session opens, in which the peer's numbers may start again. `numbers` is null if it is idle.
-  void restart(PeerIndex peer, Numbers* numbers);
+  static void restart(Session& session, Numbers* numbers);
 
   /// Adds a range of the stream to the packet that is being built, and ends that packet.
   void seal(PacketBuilder& packet_builder, SendStream& stream, wire::Range range, bool with_ack, const Session& session,
@@ -58,8 +58,6 @@ class PacketProtection {
   std::optional<wire::Cipher> cipher_;
   std::uint64_t incarnation_;
   Statistics& statistics_;
-  /// For each idle session, the lowest packet number that is not a replay. It takes no memory without encryption.
-  PerPeer<std::uint64_t> replay_floors_;
 };
 
 }  // namespace sennit::reliable

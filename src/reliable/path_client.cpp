@@ -45,7 +45,7 @@ void PathClient::rerouted(const Address& peer, const paths::Path& path, Time /*n
   if (!index) return;
   // The answer to a probe on the new path shows at once what the old one lost.
   const Session* session = sessions_.find(*index);
-  ActiveSession* active = session != nullptr && session->usable() ? session->active : nullptr;
+  ActiveSession* active = session != nullptr && session->usable() ? session->active : ActiveLink();
   if (active != nullptr && !active->out.idle()) {
     active->out.request_immediate_ack();
     ready_list_.mark_ready(*active);

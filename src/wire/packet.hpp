@@ -60,6 +60,8 @@ inline std::array<std::byte, kPrefixBytes> make_rejection(Kind kind, std::uint64
   return packet;
 }
 
+inline bool is_rejection(ConstBytes packet) { return packet.size() == kPrefixBytes; }
+
 /// The sender's clock in ticks of 256 ns. Each transmission of a session has a higher one, so it also orders them.
 using Timestamp = std::uint64_t;
 inline constexpr int kTimestampBytes = 5;

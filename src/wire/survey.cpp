@@ -1,6 +1,9 @@
 #include "wire/survey.hpp"
 
+#include <openssl/evp.h>
+
 #include <algorithm>
+#include <memory>
 
 #include "wire/cursor.hpp"
 
@@ -18,6 +21,21 @@ static_assert(kHeaderBytes + kSignatureBytes +
 
 Digest signature_of(ConstBytes unsigned_packet, const Address& to, const Secret& key) {
   return key.sign("sennit survey", {bytes_of(kWireVersion), bytes_of(to), unsigned_packet.subspan(kChecksumBytes)});
+}
+
+/// Encrypts or decrypts all between the prefix and the signature. The signature is that of the plain text, and serves
+/// as the counter, as in RFC 5297. So no sender needs a nonce of its own.
+void apply_cipher(Bytes packet, const Secret& survey_key) {
+  const Digest key = survey_key.sign("sennit survey cipher", {});
+  const Bytes text = packet.subspan(kPrefixBytes, packet.size() - kPrefixBytes - kSignatureBytes);
+  auto* const start = reinterpret_cast<unsigned char*>(text.data());
+  const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context(EVP_CIPHER_CTX_new(), &EVP_CIPHER_CTX_free);
+  int written = 0;
+  if (!context ||
+      EVP_EncryptInit_ex(context.get(), EVP_aes_256_ctr(), nullptr, reinterpret_cast<const unsigned char*>(key.data()),
+                         start + text.size()) != 1 ||
+      EVP_EncryptUpdate(context.get(), start, &written, start, static_cast<int>(text.size())) != 1)
+    throw std::bad_alloc();
 }
 
 template <class Item>
@@ -52,8 +70,13 @@ std::vector<std::byte> sign(const Survey& survey, const Address& to, const Secre
   append(packet, survey.ports);
   append(packet, survey.samples);
   append(packet, survey.contacts);
+  return seal_survey(std::move(packet), to, survey_key);
+}
+
+std::vector<std::byte> seal_survey(std::vector<std::byte> packet, const Address& to, const Secret& survey_key) {
   const Digest signature = signature_of(packet, to, survey_key);
   packet.insert(packet.end(), signature.begin(), signature.begin() + kSignatureBytes);
+  apply_cipher(packet, survey_key);
   add_checksum(packet);
   return packet;
 }
@@ -61,11 +84,14 @@ std::vector<std::byte> sign(const Survey& survey, const Address& to, const Secre
 std::optional<Survey> verify_survey(ConstBytes packet, const Address& to, const Secret& survey_key) {
   if (packet.size() < kHeaderBytes + kSignatureBytes || packet.size() > Survey::kMostBytes || !checksum_holds(packet))
     return std::nullopt;
-  const ConstBytes covered = packet.first(packet.size() - kSignatureBytes);
+  std::array<std::byte, Survey::kMostBytes> plain{};
+  std::copy_n(packet.begin(), packet.size(), plain.begin());
+  apply_cipher(std::span(plain).first(packet.size()), survey_key);
+  const ConstBytes covered = std::span(plain).first(packet.size() - kSignatureBytes);
   const Digest expected = signature_of(covered, to, survey_key);
   if (!same_signature(packet.last(kSignatureBytes), std::span(expected).first(kSignatureBytes))) return std::nullopt;
 
-  Reader reader(&packet[kChecksumBytes]);
+  Reader reader(&plain[kChecksumBytes]);
   Survey survey{.round = static_cast<std::uint16_t>(reader.get<2>())};
   const std::array counts{reader.get<2>(), reader.get<2>(), reader.get<2>()};
   survey.purpose = Survey::Purpose(reader.get<1>() >> kPurposeShift);

@@ -59,10 +59,12 @@ struct Survey {
 
 inline bool is_survey(ConstBytes packet) { return packet.size() >= kPrefixBytes && kind_of(packet) == Kind::survey; }
 
-/// The key that signs surveys. It is the same in every epoch, and lets its holder do nothing else.
+/// The key that signs and encrypts surveys. It is the same in every epoch, and lets its holder do nothing else.
 Secret survey_key_of(const Secret& job_key);
 /// Encodes a survey that only the endpoint at `to` accepts.
 std::vector<std::byte> sign(const Survey& survey, const Address& to, const Secret& survey_key);
+/// The last step of `sign`, which signs and encrypts bytes that begin with a prefix.
+std::vector<std::byte> seal_survey(std::vector<std::byte> packet, const Address& to, const Secret& survey_key);
 /// Returns nothing unless the packet is a survey of this version, and was signed for `to` with this key.
 std::optional<Survey> verify_survey(ConstBytes packet, const Address& to, const Secret& survey_key);
 

@@ -14,7 +14,10 @@ const Network kNetworks[] = {
     {.name = "udp", .providers = {"udp"}, .settings = {kEthernet}, .carries_gigabytes = true},
     {.name = "udp_ipv6", .providers = {"udp"}, .settings = {{"interface", "::1"}}, .carries_gigabytes = true},
     {.name = "udp_no_offload", .providers = {"udp"}, .settings = {kEthernet, {"offload", "off"}}},
-    {.name = "udp_encrypted", .providers = {"udp"}, .settings = {kEthernet, {"encrypt", "on"}}},
+    {.name = "udp_encrypted",
+     .providers = {"udp"},
+     .settings = {kEthernet, {"encrypt", "on"}},
+     .carries_gigabytes = true},
     {.name = "direct_encrypted_loss_5",
      .providers = {"direct", "udp"},
      .settings = {kEthernet, {"encrypt", "on"}, {"inject_loss", "5"}}},
@@ -59,6 +62,7 @@ void Conformance::SetUp() {
     SENNIT_SKIP_WITHOUT_NETLAB();
   }
   settings = private_settings("");
+  settings.encrypt = false;  // Each network that encrypts says so in its name.
   for (const auto& [name, value] : GetParam().settings) settings.set(name, value);
   if (settings.interface == "::1" && !has_ipv6_loopback()) GTEST_SKIP() << "this machine has no IPv6";
 }

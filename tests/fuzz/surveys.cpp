@@ -11,7 +11,6 @@ using wire::Survey;
 
 const Secret kKey = Secret::from_text("key");
 const Address kOwn = Address::ipv4(0x0a000000, 1);
-constexpr std::size_t kSignatureBytes = 16;
 
 struct Ranks final : paths::Directory {
   std::size_t count() const override { return 60; }
@@ -35,10 +34,7 @@ void attack(Input input) {
     wire::add_checksum(packet);
     require(!wire::verify_survey(packet, kOwn, kKey), "nothing is taken without the key");
 
-    const Digest signature = kKey.sign(
-        "sennit survey", {bytes_of(kWireVersion), bytes_of(kOwn), std::span(packet).subspan(wire::kChecksumBytes)});
-    packet.insert(packet.end(), signature.begin(), signature.begin() + kSignatureBytes);
-    wire::add_checksum(packet);
+    packet = wire::seal_survey(packet, kOwn, kKey);
     const std::optional<Survey> survey = wire::verify_survey(packet, kOwn, kKey);
     if (!survey) continue;
     const auto check = [&](const Survey& reply, const Address& to) {

@@ -41,7 +41,7 @@ std::map<std::string, int> count_frames(const std::string& variables, const std:
 void expect_decoded(const std::string& variables, std::vector<std::string> filters) {
   const std::string wrong = "!sennit || _ws.malformed || _ws.lua.error || sennit.malformed || sennit.bad_checksum";
   filters.push_back(wrong);
-  for (const auto& [filter, frames] : count_frames(variables, filters)) {
+  for (const auto& [filter, frames] : count_frames("SENNIT_ENCRYPT=off " + variables, filters)) {
     EXPECT_EQ(frames == 0, filter == wrong) << frames << " frames match " << filter;
   }
 }

@@ -79,7 +79,7 @@ class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
     Mesh& mesh_;
   };
 
-  explicit Mesh(std::size_t machines, const Settings& settings = {}) {
+  explicit Mesh(std::size_t machines, const Settings& settings = {.encrypt = false}) {
     for (std::size_t number = 0; number < machines; ++number) machines_.emplace_back(*this, number, settings);
   }
 

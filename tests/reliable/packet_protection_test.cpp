@@ -14,19 +14,18 @@ struct EncryptedSession : testing::Test {
     return protection.unseal(packet, session, numbers);
   }
 
-  static constexpr PeerIndex kPeer{0};
   const Secret key = Secret::from_text("a job's key");
-  const Session session{.nonce = 10, .peer_nonce = 20, .peer_incarnation = 2, .state = Session::State::open};
+  Session session{.nonce = 10, .peer_nonce = 20, .peer_incarnation = 2, .state = Session::State::open};
   Statistics statistics;
   PacketProtection protection{true, key, 1, statistics};
-  PacketProtection::Numbers numbers = protection.resume(kPeer);
+  PacketProtection::Numbers numbers = protection.resume(session);
 };
 
 TEST_F(EncryptedSession, AReplayIsRefusedEvenAfterTheSessionHasBeenIdle) {
   EXPECT_TRUE(accepts(5));
   EXPECT_FALSE(accepts(5));
-  protection.suspend(kPeer, numbers);
-  numbers = protection.resume(kPeer);
+  PacketProtection::suspend(session, numbers);
+  numbers = protection.resume(session);
   EXPECT_FALSE(accepts(5));
   EXPECT_TRUE(accepts(6));
   EXPECT_EQ(statistics.dropped_replayed, 2U);
@@ -34,9 +33,9 @@ TEST_F(EncryptedSession, AReplayIsRefusedEvenAfterTheSessionHasBeenIdle) {
 
 TEST_F(EncryptedSession, ThePeersPacketNumbersMayStartAgainInANewSession) {
   ASSERT_TRUE(accepts(5));
-  protection.suspend(kPeer, numbers);
-  protection.restart(kPeer, nullptr);
-  numbers = protection.resume(kPeer);
+  PacketProtection::suspend(session, numbers);
+  PacketProtection::restart(session, nullptr);
+  numbers = protection.resume(session);
   EXPECT_TRUE(accepts(0));
 }
 

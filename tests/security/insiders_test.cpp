@@ -50,6 +50,7 @@ TEST(Insider, NonsenseWithValidChecksumsReachesOnlyWhatItHasRightsTo) {
 TEST(Insider, CannotCreateUnboundedStateByInventingPeers) {
   Settings settings = private_settings("udp");
   settings.unlisted_peers = 100;
+  settings.encrypt = false;  // As the forged hellos say.
   Victim victim(settings);
   Process([&](const Channel&) {
     bench::Attacker socket(victim.address());

@@ -73,6 +73,7 @@ bool shows_secret(ConstBytes packet) { return !std::ranges::search(packet, bytes
 
 TEST(Wiretap, ReadsWhatIsNotEncrypted) {
   Settings settings = private_settings("udp");
+  settings.encrypt = false;
   Victim victim(settings);
   Process([&](const Channel&) {
     settings.providers = "tap";

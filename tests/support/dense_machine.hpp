@@ -122,7 +122,8 @@ class DenseMachine final : public VirtualNetwork<Flight> {
   }
 
   /// Member 0 is the sender. The receivers from `first_apart` on have the same IP address, but other memory.
-  explicit DenseMachine(std::size_t receivers, const Settings& settings = {}, std::size_t first_apart = 1000) {
+  explicit DenseMachine(std::size_t receivers, const Settings& settings = {.encrypt = false},
+                        std::size_t first_apart = 1000) {
     for (std::size_t number = 0; number <= receivers; ++number)
       members_.emplace_back(*this, number, settings, hosts_[number == 0 ? 0 : number < first_apart ? 1 : 2]);
   }

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <atomic>
 #include <map>
 #include <unordered_map>
 
@@ -30,10 +31,16 @@ struct Connection {
 };
 
 /// An endpoint's connections, of which there are never more than a limit. The one that was used longest ago makes way.
+///
+/// A process's endpoints share a quarter of its descriptors. Each may also have its equal share of that while the
+/// others hold more than theirs. Callers that have not shown the key get a small part of an endpoint's share.
 class Connections {
  public:
   /// The poll descriptor also reports `listener`.
   Connections(std::size_t limit, int listener);
+  Connections(const Connections&) = delete;
+  Connections& operator=(const Connections&) = delete;
+  ~Connections();
 
   int poll_descriptor() const { return poll_.get(); }
   /// Fills in the descriptors that can be read or flushed, and returns those entries.
@@ -42,6 +49,8 @@ class Connections {
   Connection* with_descriptor(int descriptor);
   /// The connection that carries packets for this address, or null.
   Connection* to(const Address& peer);
+  /// The connection that a caller without the key has made from this address, or null.
+  Connection* of_stranger(const Address& caller);
 
   /// Whether one can be added without closing another that has had no time to carry anything.
   bool has_room(Time now);
@@ -55,9 +64,14 @@ class Connections {
   void close_least_used();
 
  private:
+  std::size_t share() const;
+  bool is_full() const;
+  /// The one that was used longest ago of those that have not shown the key, and how many of them there are.
+  std::pair<Connection*, std::size_t> strangers();
   Connection* least_used();
 
-  std::size_t limit_;
+  static inline std::atomic<std::size_t> endpoints_of_process_, connections_of_process_;
+  std::size_t limit_, limit_of_process_ = quarter_of_descriptors();
   FileDescriptor poll_;
   std::unordered_map<int, Connection> by_descriptor_;
   std::map<Address, Connection*> by_peer_;

@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 // tried at once, also takes another flow, and is new to a firewall that has forgotten the old one.
 constexpr int kStallsInPeerTimeout = 8;
 constexpr Duration kShortestStall = 250ms, kLongestStall = 4s;
+// The size from which RFC 4821, section 7.2, starts on a path that may drop large packets.
+constexpr int kSmallSegmentBytes = 1024;
 
 void set_option(const FileDescriptor& socket, int level, int name, int value = 1) {
   ::setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -47,6 +49,9 @@ Listener::Listener(const Settings& settings)
   if (from_range ? !take_any_port(port_range_, PortUse::endpoint, take) : !take(settings.port))
     throw_bind_error({address_.ip, settings.port}, port_range_);
   address_ = local_address(socket_);
+  // A caller takes no descriptor of ours until it has something to show.
+  set_option(socket_, IPPROTO_TCP, TCP_DEFER_ACCEPT,
+             static_cast<int>(std::chrono::ceil<std::chrono::seconds>(settings.peer_timeout).count()));
   // Connections may leave from this port too, so listeners cannot use a range up. Set before, it would admit a
   // listener.
   if (!port_range_.empty()) set_option(socket_, SOL_SOCKET, SO_REUSEPORT);
@@ -77,21 +82,22 @@ Link Listener::accept() const {
   return {std::move(socket), to_address(caller.generic)};
 }
 
-Link Listener::dial(const Address& to) const {
+Link Listener::dial(const Address& to, Segments segments) const {
   const Uncancelable uncancelable;
-  if (port_range_.empty()) return dial_from(0, to);
+  if (port_range_.empty()) return dial_from(0, to, segments);
   Link link;
   take_any_port(port_range_, PortUse::flow, [&](std::uint16_t port) {
     if (to == Address{address_.ip, port}) return false;  // TCP would connect the socket to itself.
-    link = dial_from(port, to);
+    link = dial_from(port, to, segments);
     return link.socket || (errno != EADDRINUSE && errno != EADDRNOTAVAIL);
   });
   return link;
 }
 
-Link Listener::dial_from(std::uint16_t port, const Address& to) const {
+Link Listener::dial_from(std::uint16_t port, const Address& to, Segments segments) const {
   FileDescriptor socket = open_socket();
   if (!socket) return {};
+  if (segments == Segments::small) set_option(socket, IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentBytes);
   // Either option lets connections to different peers share a port.
   if (port == 0) set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
   if (port != 0) set_option(socket, SOL_SOCKET, SO_REUSEPORT);

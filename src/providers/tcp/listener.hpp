@@ -13,6 +13,9 @@ struct Link {
   Address caller;  ///< The address and port that the connection was made from.
 };
 
+/// How large a connection's segments are, in both directions.
+enum class Segments : std::uint8_t { full, small };
+
 /// An endpoint's listening socket, and the maker of its connections in both directions.
 class Listener {
  public:
@@ -24,12 +27,12 @@ class Listener {
 
   Link accept() const;
   /// Starts to connect. Bytes can be written once that has succeeded.
-  Link dial(const Address& to) const;
+  Link dial(const Address& to, Segments segments) const;
 
  private:
   FileDescriptor open_socket() const;
   bool listen_at(std::uint16_t port);
-  Link dial_from(std::uint16_t port, const Address& to) const;
+  Link dial_from(std::uint16_t port, const Address& to, Segments segments) const;
 
   PortRange port_range_;
   /// How long data may stay unacknowledged by the peer's kernel before the connection is given up.

@@ -65,6 +65,7 @@ std::size_t PacketStream::send(std::span<iovec> pieces) {
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   const ssize_t sent = ::syscall(SYS_sendmsg, descriptor(), &message, MSG_NOSIGNAL);
   if (sent < 0 && errno != EAGAIN) error_ = errno;
+  has_written_ = has_written_ || sent > 0;
   return std::max<ssize_t>(sent, 0);
 }
 

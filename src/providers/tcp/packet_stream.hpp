@@ -26,6 +26,9 @@ class PacketStream {
   /// The `errno` that ended the stream, which is EPIPE if the peer closed it. 0 while it is open.
   int error() const { return error_; }
 
+  /// Whether the kernel has taken any bytes, which it does only once the connection stands.
+  bool has_written() const { return has_written_; }
+
   /// Keeps a burst for the next `write` or `flush`.
   void queue(const Burst& burst);
   /// Writes bursts, and keeps what the kernel does not take for `flush`.
@@ -52,6 +55,7 @@ class PacketStream {
 
   FileDescriptor socket_;
   int error_ = 0;
+  bool has_written_ = false;
   std::vector<std::byte> unsent_;
   std::size_t flushed_ = 0;          ///< How many bytes at the front of `unsent_` the kernel has taken since.
   std::vector<std::byte> leftover_;  ///< The start of the header or packet in which the last read ended.

@@ -12,6 +12,7 @@
 #include "base/typed_text.hpp"
 #include "providers/tcp/connections.hpp"
 #include "providers/tcp/listener.hpp"
+#include "wire/packet.hpp"
 
 namespace sennit::tcp {
 namespace {
@@ -31,12 +32,12 @@ struct Preface {
   std::uint16_t port;  ///< Where the caller listens.
 };
 
+bool is_rejection(const Burst& burst) { return burst.pieces.size() == 1 && wire::is_rejection(burst.pieces[0].bytes); }
+
 class TcpProvider final : public DatagramProvider {
  public:
   explicit TcpProvider(const Settings& settings)
-      : key_(job_key(settings)),
-        listener_(settings),
-        connections_(std::min(settings.tcp_connections, quarter_of_descriptors()), listener_.descriptor()) {}
+      : key_(job_key(settings)), listener_(settings), connections_(settings.tcp_connections, listener_.descriptor()) {}
 
   Address address() const override { return listener_.address(); }
   ProviderLimits limits() const override {
@@ -76,8 +77,10 @@ class TcpProvider final : public DatagramProvider {
   /// Sends or drops bursts that have one destination. Returns false if they must wait for room among the connections.
   bool send_to_one(std::span<const Burst> bursts) {
     Connection* connection = connections_.to(bursts[0].to);
+    if (connection == nullptr && std::ranges::all_of(bursts, is_rejection))
+      connection = connections_.of_stranger(bursts[0].to);
     if (connection == nullptr && !connections_.has_room(now())) return false;
-    if (connection == nullptr) connection = dial(bursts[0]);
+    if (connection == nullptr) connection = dial(bursts[0], Segments::full);
     if (connection == nullptr || connection->stream.unsent_bytes() > kWindowBytes) return true;
     connection->stream.write(bursts);
     connections_.used(*connection);
@@ -86,8 +89,8 @@ class TcpProvider final : public DatagramProvider {
     return true;
   }
 
-  Connection* dial(const Burst& first) {
-    Link link = listener_.dial(first.to);
+  Connection* dial(const Burst& first, Segments segments) {
+    Link link = listener_.dial(first.to, segments);
     if (!link.socket) {
       const int error = errno;
       if (error != ECONNREFUSED) note_send_error(address(), first.to, error);
@@ -166,10 +169,11 @@ class TcpProvider final : public DatagramProvider {
   void take_preface(Connection& connection, const Preface& preface) {
     const bool is_signed = same_signature(preface.signature, signature(connection.peer, preface.port, address()));
     connection.origin = is_signed ? Origin::verified : Origin::stranger;
-    if (is_signed) connection.peer.port = preface.port;
+    if (!is_signed) return;
+    connection.peer.port = preface.port;
     const Connection* rival = connections_.to(connection.peer);
     const bool crossed = rival != nullptr && rival->origin == Origin::dialed && !rival->heard;
-    if (rival == nullptr || (is_signed && (!crossed || connection.peer < address()))) connections_.prefer(connection);
+    if (rival == nullptr || !crossed || connection.peer < address()) connections_.prefer(connection);
   }
 
   void end(Connection& connection) {
@@ -182,7 +186,13 @@ class TcpProvider final : public DatagramProvider {
     } else if (error == EHOSTUNREACH || error == ENETUNREACH || error == EACCES) {
       note_rejection(address(), connection.peer, error);
     }
+    // If the handshake got through and the data does not, the path may drop large packets without saying so.
+    const Address peer = connection.peer;
+    const bool has_stalled =
+        error == ETIMEDOUT && connection.stream.has_written() && connections_.to(peer) == &connection;
     connections_.close(connection);
+    if (!has_stalled) return;
+    if (Connection* fresh = dial({.to = peer}, Segments::small)) connections_.used(*fresh);
   }
 
   const Secret key_;

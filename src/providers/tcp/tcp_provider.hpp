@@ -6,7 +6,8 @@
 //
 // A connection begins with a preface, in which the caller signs both ends' addresses and its own listening port with
 // the job's key. Only then does it carry packets for that port. One without a valid signature is known by the address
-// that it came from, as a stranger's datagram would be.
+// that it came from, as a stranger's datagram would be. It gets nothing but rejections, since somebody else may be
+// listening at that address.
 #pragma once
 
 #include <memory>

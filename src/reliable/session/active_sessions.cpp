@@ -33,7 +33,7 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
   active.session = &session;
   active.ids = sessions_.ids_of(session);
   active.note_packet(now);
-  active.packet_numbers = protection_.resume(peer);
+  active.packet_numbers = protection_.resume(session);
   session.active = &active;
   rewind(active, now);
   active.out.set_withheld(dormant(peer, now) && fixed_policy_ == nullptr);
@@ -44,7 +44,7 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
 ActiveSession& ActiveSessions::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   sessions_.open(peer, hello);
   ActiveSession* lent = sessions_[peer].active;
-  protection_.restart(peer, lent != nullptr ? &lent->packet_numbers : nullptr);
+  PacketProtection::restart(sessions_[peer], lent != nullptr ? &lent->packet_numbers : nullptr);
   return of(peer, now);
 }
 
@@ -109,7 +109,6 @@ bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
   SENNIT_ASSERT(active.out.stream.record_count() == 0 && active.out.loss_detector.empty());
   active.session->sent = active.out.sent();
   active.session->received = active.in.reassembly.in_order();
-  protection_.suspend(active.peer, active.packet_numbers);
   give_back(active);
   pool_.trim();
   return true;
@@ -120,7 +119,7 @@ void ActiveSessions::give_back(ActiveSession& active) {
   ready_list_.forget(active);
   grants_.forget(active.in.credit);
   active.in.reassembly.drop_waiting(pages_);
-  active.session->active = nullptr;
+  PacketProtection::suspend(*active.session, active.packet_numbers);
   active = {};
   pool_.give_back(active);
 }

@@ -31,6 +31,7 @@
 #include "base/sip_hash.hpp"
 #include "reliable/congestion/queueing_delay.hpp"
 #include "reliable/options.hpp"
+#include "reliable/session/active_link.hpp"
 #include "reliable/session/peer_clock.hpp"
 #include "sennit/status.hpp"
 #include "transport/peer_table.hpp"
@@ -38,8 +39,6 @@
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
-
-class ActiveSession;
 
 /// All that this layer keeps for good about a peer.
 struct Session {
@@ -52,7 +51,7 @@ struct Session {
   /// The offset at which our stream resumes. It is up to date only while there is no active session, as `received` is.
   wire::Offset sent = 0;
   wire::Offset received = 0;
-  ActiveSession* active = nullptr;
+  ActiveLink active;
   QueueingDelay queueing_delay;
   /// How often a session with this peer, or an attempt at one, has opened or ended. Our next nonce depends on it.
   std::uint32_t epoch : 28 = 0;

@@ -30,7 +30,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Packets from a restarted peer's old life are rejected.
-    {.name = "old_life_packet_applied", .cases = {"met", "late"}, .script = "py 40 held_packet.py $1"},
+    {.name = "old_life_packet_applied", .cases = {"met", "late"}, .script = "SENNIT_ENCRYPT=0 py 40 held_packet.py $1"},
 
     // What a dead life left in a ring of shared memory takes no effect once it is older than the peer timeout.
     {.name = "old_life_ring_applied", .cases = {"udp", "shm,udp"}, .script = "py 40 old_ring.py $1"},

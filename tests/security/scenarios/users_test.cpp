@@ -9,6 +9,7 @@ static const std::string kSetUserId = R"sh(
 )sh";
 // Host 2 relays between the others. `stranger` runs a program there as another user.
 static const std::string kRelay = R"sh(
+  export SENNIT_ENCRYPT=0  # Only then could a stranger make anything of the packets.
   lab 3 clean
   netlab cut 0 1
   relay() { netlab on 2 sh -c 'echo $$ >relay; exec "$@"' - "$@" & }

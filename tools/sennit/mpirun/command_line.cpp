@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 #include <optional>
+#include <regex>
 
 #include "base/job_key.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -22,7 +23,8 @@ using Words = std::vector<std::string>;
 
 constexpr char kKeyVariable[] = "SENNIT_KEY";
 constexpr char kKeyRemedy[] =
-    "with encryption, mpirun must not pass SENNIT_KEY on, since it sends it in the clear. Set it on each machine by "
+    "with SENNIT_ENCRYPT=1, mpirun must not pass SENNIT_KEY on, since it sends it in the clear. Set it on each machine "
+    "by "
     "other means, or unset it and give all machines the same ~/.sennit/key";
 
 /// The first line of `mpirun --version`.
@@ -46,12 +48,18 @@ bool exports_key(const Words& arguments) {
   return std::ranges::adjacent_find(arguments, exports) != arguments.end();
 }
 
-bool encrypts(const Words& arguments) {
-  const auto names_encryption = [](const std::string& flag, const std::string& word) {
-    return word.find("SENNIT_ENCRYPT=") != word.npos || (flag.ends_with("env") && word == "SENNIT_ENCRYPT");
+/// Whether our environment, or one that the arguments give to some ranks, turns encryption on explicitly.
+bool demands_encryption(const Words& arguments) {
+  const std::string all = fmt::format("{}", fmt::join(arguments, " "));
+  const std::regex assignment(R"((?:SENNIT_ENCRYPT=|env SENNIT_ENCRYPT )["' ]*(\w*))");
+  const auto demands = [](const std::smatch& match) {
+    if (match.length(1) == 0) return true;  // A shell may fill the value in.
+    Settings settings;
+    settings.set("encrypt", match.str(1));
+    return settings.encrypt.is_demanded();
   };
-  return Settings::from_environment().encrypt ||
-         std::ranges::adjacent_find(arguments, names_encryption) != arguments.end();
+  return Settings::from_environment().encrypt.is_demanded() ||
+         std::any_of(std::sregex_iterator(all.begin(), all.end(), assignment), {}, demands);
 }
 
 /// The names of our variables and libfabric's.
@@ -140,7 +148,7 @@ std::vector<std::pair<const char*, const char*>> open_mpi_parameters(int version
 
 /// The flags that pass our variables on to the ranks. Open MPI sends them in the clear.
 Words open_mpi_exports(const Words& arguments) {
-  const bool withholds_key = encrypts(arguments);
+  const bool withholds_key = demands_encryption(arguments);
   if (withholds_key && exports_key(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
   if (withholds_key && std::getenv(kKeyVariable) != nullptr) fmt::print(stderr, "sennit: {}.\n", kKeyRemedy);
   Words flags;
@@ -189,7 +197,7 @@ Words for_open_mpi(int version, const Words& arguments) {
 /// MPICH's launcher sends its whole environment to the ranks, in the clear, unless it is told not to.
 Words for_mpich(const Words& arguments) {
   const bool sends_key = exports_key(arguments) || std::ranges::any_of(own_variables(), holds_key);
-  if (sends_key && encrypts(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
+  if (sends_key && demands_encryption(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
   if (sends_key) setenv(kKeyExportedVariable, "1", 1);
   setenv("FI_PROVIDER", "sennit", 1);
   // An MPICH that is built with both prefers UCX.

@@ -1,6 +1,7 @@
 #include "top/metrics_server.hpp"
 
 #include <event2/buffer.h>
+#include <event2/bufferevent.h>
 #include <event2/event.h>
 #include <event2/http.h>
 #include <fmt/core.h>
@@ -16,6 +17,7 @@ namespace sennit::tool {
 namespace {
 
 constexpr int kPatienceSeconds = 30, kMostRequestBytes = 16 << 10;
+constexpr std::size_t kMostClients = 64;
 
 Address parse_place(std::string_view where) {
   const std::string text(trimmed(where));
@@ -55,6 +57,22 @@ MetricsServer::MetricsServer(const std::string& where, std::function<std::string
   evhttp_set_max_headers_size(http_.get(), kMostRequestBytes);
   evhttp_set_max_body_size(http_.get(), 0);
   evhttp_set_cb(http_.get(), "/metrics", &reply, &metrics_);
+  evhttp_set_bevcb(
+      http_.get(), [](event_base*, void* self) { return static_cast<MetricsServer*>(self)->admit(); }, this);
+}
+
+// libevent limits neither the number of clients, nor what it reads ahead from one. The oldest client makes way, so that
+// idle ones keep nobody out. One that has gone already ignores the error.
+bufferevent* MetricsServer::admit() {
+  if (clients_.size() == kMostClients) {
+    bufferevent_trigger_event(clients_.front().get(), BEV_EVENT_ERROR, 0);
+    clients_.pop_front();
+  }
+  bufferevent* const client = bufferevent_socket_new(events_.get(), -1, 0);
+  if (client == nullptr) return nullptr;
+  bufferevent_setwatermark(client, EV_READ, 0, std::size_t{2} * kMostRequestBytes);
+  bufferevent_incref(client);
+  return clients_.emplace_back(client, &bufferevent_decref).get();
 }
 
 void MetricsServer::serve_what_is_ready() { event_base_loop(events_.get(), EVLOOP_NONBLOCK); }

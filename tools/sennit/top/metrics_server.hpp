@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 
+struct bufferevent;
 struct event_base;
 struct evhttp;
 
@@ -20,8 +22,11 @@ class MetricsServer {
   void serve_what_is_ready();
 
  private:
+  bufferevent* admit();
+
   std::function<std::string()> metrics_;
   std::unique_ptr<event_base, void (*)(event_base*)> events_;
+  std::deque<std::unique_ptr<bufferevent, int (*)(bufferevent*)>> clients_;  ///< The latest, of which some have gone.
   std::unique_ptr<evhttp, void (*)(evhttp*)> http_;
 };
 

@@ -306,6 +306,11 @@ TEST(SennitMpirun, NeverExportsTheKeyOfAnEncryptedJob) {
   }
 }
 
+TEST(SennitMpirun, PassesTheKeyOnIfItsArgumentsDoNotDemandEncryption) {
+  for (const char* arguments : {"-x SENNIT_ENCRYPT=0", "-x SENNIT_ENCRYPT=auto"})
+    EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_KEY=k", arguments).output, HasSubstr("-x SENNIT_KEY"));
+}
+
 TEST(SennitMpirun, NeverExportsTheKeyThatSennitRunGaveAnEncryptedJob) {
   EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_JOB_KEY=k SENNIT_ENCRYPT=1").output,
               Not(HasSubstr("-x SENNIT_JOB_KEY")));

@@ -1,0 +1,34 @@
+# Encryption by default
+
+**Problem.** With default settings another user of a machine [read a job's messages](bugs/dead_ranks_port_leaks_payloads.md) by binding a dead rank's port.
+
+| option | verdict |
+|---|---|
+| Hold the port | A witness does that already, and dies with the rest of its machine's processes. |
+| Stop sending to a silent peer sooner | The first packets after the death still leak. |
+| Mask payloads with something cheaper than AES-GCM | That is a cipher of our own, and leaves forgery open (K24). |
+| Encrypt | Taken. |
+
+**Three values.** `SENNIT_ENCRYPT=1` has always refused a key that `mpirun` sent in the clear, and so needs the same key file on all machines. As the default, that would stop every
+MPI job without a shared home. So the default, `auto`, encrypts with whichever key the launcher gives. A plain `bool` could not tell a program's `settings.encrypt = true` from the
+default, and would have weakened such programs silently. `std::optional<bool>` would have made `if (settings.encrypt)` true for `false`. Hence the class `OnByDefault`.
+
+**What the new default uncovered.**
+
+- An idle peer took 130 bytes, against the promised 128, because its replay floor had an array of its own. The floor is needed only while the session is idle, and its pointer
+  to an active session only while it is not, so they now share a word (`ActiveLink`). A floor of 40 bits would have wrapped within days.
+- A simulated incast of 999 messages of 4 KiB takes 2.25 times the ideal time, against 1.12 without encryption. The first guess was an allowance counted in the wrong bytes. In fact the
+  999 first requests, each 24 bytes longer, overflow a switch's queue of 128 KiB, and 2% of the packets are dropped. That is recorded as a cost, and nothing was tuned. The test of that limit
+  keeps the mode in which it was written.
+- Tests that read or forge packets, the simulated meshes, and the conformance suite's plain networks also keep their mode, so that the short path is still tested.
+
+**Verdicts on the other recorded weaknesses,** model-labelled:
+
+| row | verdict |
+|---|---|
+| K24, K25, K30 | Fixed. A replayed survey still draws its answers, but they are encrypted, and go only to the first asker. |
+| K26 | Open by default, and closed by `SENNIT_ENCRYPT=1`. Machines that share no secret beforehand have only the launcher's channel, and whoever controls that channel can start programs as the user anyway. |
+| K27, K29, K32 | Beyond one shared key: its holders are the job. Jobs that must be kept from each other need keys of their own. |
+| K28 | Open. It takes the key, and overloaded cores. |
+| K31 | No key can reserve a port or a name in the kernel. The job gets an error, and nothing is read. |
+| K33 | Unpickling is torch's, or is asked for. A raw `clone` runs no handler by which the library could learn of it. |
