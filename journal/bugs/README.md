@@ -49,6 +49,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [open_mpi_4_osc_rdma_puts_reach_wrong_rank](open_mpi_4_osc_rdma_puts_reach_wrong_rank.md) | open | Open MPI 4's `osc/rdma` put data into the wrong rank's window |
 | [open_mpi_5_truncated_receive_loses_tag](open_mpi_5_truncated_receive_loses_tag.md) | fixed | On Open MPI 5, a truncated receive of any tag reported tag 0 |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
+| [python_exit_drops_last_write](python_exit_drops_last_write.md) | fixed | Python's exit dropped a checkpoint's last write |
 | [python_multiprocessing_exit_fails_others](python_multiprocessing_exit_fails_others.md) | fixed | A rank that was a `multiprocessing` child failed the others' last collective |
 | [python_await_needs_free_executor](python_await_needs_free_executor.md) | fixed | An awaited collective waited for the event loop's executor |
 | [python_broadcast_skips_record](python_broadcast_skips_record.md) | fixed | `broadcast` left a record of an array unchanged, and refused strided arrays |
@@ -70,6 +71,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | fixed | A job with spares overlooked the version on their disks, and deleted it |
 | [split_notice_loses_state](split_notice_loses_state.md) | fixed | Notices on either side of `should_resize` lost the checkpoint |
 | [stalled_disk_blocks_restore_from_memory](stalled_disk_blocks_restore_from_memory.md) | fixed | A stalled disk held up a restore from memory |
+| [stalled_var_tmp_stops_recovery](stalled_var_tmp_stops_recovery.md) | fixed | A stalled /var/tmp held up the whole job's recovery |
 | [survive_breaks_torch_func](survive_breaks_torch_func.md) | fixed | `torch.func.grad` crashed |
 | [survive_drops_accumulator_hooks](survive_drops_accumulator_hooks.md) | fixed | Survivors lost hooks on autograd's nodes |
 | [survive_forgets_bucket_layout](survive_forgets_bucket_layout.md) | fixed | A communication hook got other buckets after a failure |

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import sys
 import weakref
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
@@ -92,6 +93,18 @@ class Team(NamedTuple):
     """Its members in the order of their ranks, as peers of `Job.wide`. It is empty once the team is gone."""
 
 
+def _close_all(checkpoints: weakref.WeakSet[Any]) -> None:
+    for checkpoint in list(checkpoints):
+        with contextlib.suppress(Error):  # Another thread is using it, or this is a forked child.
+            checkpoint.close()
+
+
+def _close_at_exit(checkpoints: weakref.WeakSet[Any]) -> None:
+    """After an uncaught exception, no disk may keep that news from the other ranks."""
+    if not hasattr(sys, "last_value"):
+        _close_all(checkpoints)
+
+
 class Job(Endpoint):
     """From `join`: an endpoint whose peers are the job's ranks. `world` is their `Group`, for collectives."""
 
@@ -107,13 +120,12 @@ class Job(Endpoint):
             # To the others, leaving without `finish` is a failure.
             self._close.detach()
             self._close = weakref.finalize(self, core.abandon)
+        weakref.finalize(self, _close_at_exit, self._checkpoints_on_disk)  # An exit runs the latest first.
 
     def close(self) -> None:
         """Closes the endpoint and, unless the job survives failures, its groups. Then the process may exit in any
         way. Checkpoints with a folder are closed first, so that their last version is written."""
-        for checkpoint in list(self._checkpoints_on_disk):
-            with contextlib.suppress(Error):  # Another thread is using it, or this is a forked child.
-                checkpoint.close()
+        _close_all(self._checkpoints_on_disk)
         was_open = self._close.alive
         super().close()
         if self._wide is not None:

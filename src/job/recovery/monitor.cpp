@@ -35,9 +35,9 @@ Monitor::Monitor(Fabric& fabric, Options options)
       mailbox_(domain_, Address{options_.rank_address.address.ip}),
       membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout, membership::Overlay::kRadix,
                   options_.tables),
-      records_(job_key(fabric.settings()), options_.job_name),
+      records_(std::make_shared<ViewRecords>(job_key(fabric.settings()), options_.job_name)),
       contacts_(channel_, membership_, options_.slots, [this](std::uint64_t words) { keep_on_disk(words); }) {
-  records_.publish_ended();
+  records_->publish_ended();
   if (options_.contact_points) {
     contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);
     hand_over_.emplace(mailbox_, membership_, *options_.ledger);
@@ -56,7 +56,8 @@ Monitor::~Monitor() {
   wait_until(told, now() + kFarewellTimeout);
   with_membership([this](Membership&) { stopping_ = true; });
   thread_.join();
-  if (membership_.finished() && membership_.view()->former.empty() && !contacts_.missed_one()) records_.withdraw();
+  if (membership_.finished() && membership_.view()->former.empty() && !contacts_.missed_one())
+    recorder_.post([records = records_] { records->withdraw(); }).wait_for(kPeerTimeout);
   mailbox_.endpoint().close(kLinger);
   while (mailbox_.queue().next(Duration::zero())) continue;
 }
@@ -71,7 +72,7 @@ bool Monitor::wait_until(const Condition& condition, Time deadline) {
 
 bool Monitor::had_predecessor_here() {
   const std::scoped_lock lock(mutex_);
-  return !records_.final_records(options_.slot).empty();
+  return !records_->final_records(options_.slot).empty();
 }
 
 Monitor::Milestones Monitor::milestones() {
@@ -126,10 +127,18 @@ void Monitor::break_down() noexcept {
 
 void Monitor::keep_on_disk(std::uint64_t last_words) {
   if (options_.slots == 1) return;
-  records_.keep({incarnation_, last_words, options_.slot, membership_.self().monitor});
+  const ViewRecords::Record record{incarnation_, last_words, options_.slot, membership_.self().monitor};
   // The job has agreed that this slot's earlier processes are gone, so their words decide nothing more.
-  if (membership_.standing() == Membership::Standing::member && std::exchange(has_earlier_records_, false))
-    records_.remove_ended(options_.slot);
+  const bool tidies =
+      membership_.standing() == Membership::Standing::member && std::exchange(has_earlier_records_, false);
+  records_->expect(last_words);
+  const auto keep = [records = records_, record, tidies] {
+    records->keep(record);
+    if (tidies) records->remove_ended(record.slot);
+  };
+  // With a slower disk, this process is without a record until that has caught up.
+  recorder_.post(keep).wait_for(kOnWaitPeriod);
+  records_->void_stale();
 }
 
 void Monitor::keep_record() {
@@ -165,7 +174,7 @@ Time Monitor::take_turn(std::span<const Completion> completions) {
   }
   // No witness can speak for it if its port has a new owner.
   if (membership_.unheard_predecessor() != nullptr) {
-    for (const ViewRecords::Record& record : records_.final_records(options_.slot))
+    for (const ViewRecords::Record& record : records_->final_records(options_.slot))
       membership_.take_last_words({record.slot, record.last_words});
   }
   if (!contact_points_) return contacts_.run(now());

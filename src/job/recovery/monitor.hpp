@@ -106,10 +106,11 @@ class Monitor {
   std::mutex mutex_;
   std::condition_variable changed_;
   membership::Membership membership_;
-  ViewRecords records_;
+  const std::shared_ptr<ViewRecords> records_;
+  Errands recorder_{"sennit-record"};  ///< It makes all changes to this process's record.
   const std::uint64_t incarnation_ = mailbox_.endpoint().incarnation();
   /// Found out before the job starts. All monitors of a machine would otherwise list the folder together, just then.
-  bool has_earlier_records_ = records_.has_other_of(options_.slot);
+  bool has_earlier_records_ = records_->has_other_of(options_.slot);
   membership::Contacts contacts_;
   std::optional<ContactPoints> contact_points_;
   std::optional<HandOver> hand_over_;

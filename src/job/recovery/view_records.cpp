@@ -112,24 +112,49 @@ void ViewRecords::make_own_file() {
   if (mkdir(folder_.c_str(), S_IRWXU) == 0) remove_old_jobs();
   std::string path = folder_ / "new-XXXXXX";
   own_file_ = FileDescriptor::not_inherited([&] { return mkostemp(path.data(), O_CLOEXEC); });
+  std::unique_lock lock(mutex_);
   own_path_ = path;
+  lock.unlock();
   if (own_file_ && flock(own_file_.get(), LOCK_EX | LOCK_NB) != 0) withdraw();
+}
+
+bool ViewRecords::is_own(const fs::path& path) const {
+  const std::scoped_lock lock(mutex_);
+  return path == own_path_;
+}
+
+void ViewRecords::expect(std::uint64_t last_words) {
+  const std::scoped_lock lock(mutex_);
+  expected_words_ = last_words;
+}
+
+void ViewRecords::void_stale() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(marks_, [this](const auto& entry) {
+    const auto& [words, mark] = entry;
+    if (words == expected_words_) return false;
+    if (unlink(mark.c_str()) != 0 && errno != ENOENT) throw_system_error("remove " + mark.string());
+    return true;
+  });
 }
 
 void ViewRecords::keep(const Record& record) {
   if (!own_file_) make_own_file();
   if (!own_file_) return;
-  fs::path path = path_of(record, own_file_), mark = mark_of(path);
-  if (path == own_path_) return;
-  const bool is_kept = mknod(mark.c_str(), S_IFREG, 0) == 0 && std::rename(own_path_.c_str(), path.c_str()) == 0;
-  if (unlink(own_mark_.c_str()) != 0 && errno != ENOENT) throw_system_error("remove " + own_mark_.string());
-  own_mark_.swap(mark);
-  is_kept ? own_path_.swap(path) : withdraw();
+  fs::path path = path_of(record, own_file_);
+  std::unique_lock lock(mutex_);
+  if (record.last_words != expected_words_ || marks_.contains(record.last_words)) return;
+  const bool is_marked = mknod((marks_[record.last_words] = mark_of(path)).c_str(), S_IFREG, 0) == 0;
+  lock.unlock();
+  if (!is_marked || std::rename(own_path_.c_str(), path.c_str()) != 0) return withdraw();
+  lock.lock();
+  own_path_.swap(path);
 }
 
 void ViewRecords::withdraw() noexcept {
-  unlink(own_mark_.c_str());
-  own_mark_.clear();
+  std::unique_lock lock(mutex_);
+  for (const auto& [words, mark] : marks_) unlink(mark.c_str());
+  lock.unlock();
   if (std::exchange(own_file_, {})) unlink(own_path_.c_str());
   rmdir(folder_.c_str());
 }
@@ -140,7 +165,7 @@ std::vector<ViewRecords::Ended> ViewRecords::ended(std::optional<membership::Slo
   std::map<decltype(Address::ip), bool> is_local;  // Asking the kernel takes long.
   for_each_in(folder_, [&](const fs::path& path) {
     const Record record = parse(path.filename());
-    if ((slot && record.slot != slot) || (own_file_ && path == own_path_)) return;
+    if ((slot && record.slot != slot) || is_own(path)) return;
     const auto [machine, is_new] = is_local.try_emplace(record.monitor.ip);
     if (is_new) machine->second = bootstrap::is_this_machine(record.monitor);
     if (!machine->second) return;
@@ -166,8 +191,7 @@ std::vector<Record> ViewRecords::final_records(std::optional<membership::Slot> s
 
 bool ViewRecords::has_other_of(membership::Slot slot) const {
   bool found = false;
-  for_each_in(folder_,
-              [&](const fs::path& path) { found |= path != own_path_ && parse(path.filename()).slot == slot; });
+  for_each_in(folder_, [&](const fs::path& path) { found |= !is_own(path) && parse(path.filename()).slot == slot; });
   return found;
 }
 

@@ -12,6 +12,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <mutex>
 
 #include "base/file_descriptor.hpp"
 #include "base/secret.hpp"
@@ -32,7 +34,13 @@ class ViewRecords {
 
   ViewRecords(const Secret& job_key, std::string_view job_name);
 
-  /// Makes or replaces this process's record. If it cannot, it removes the old one, or else throws `Error`.
+  // These two touch no disk, so they return even while another thread is stuck in `keep`.
+  /// From now on, only a record with these words is kept.
+  void expect(std::uint64_t last_words);
+  /// Sees to it that no record of this process with other words counts, or else throws `Error`.
+  void void_stale();
+
+  /// Makes or replaces this process's record. If it cannot, it removes the old one.
   void keep(const Record& record);
   /// Removes this process's record, when nobody can need it.
   void withdraw() noexcept;
@@ -54,12 +62,16 @@ class ViewRecords {
   std::vector<Ended> ended(std::optional<membership::Slot> slot = {}) const;
   std::filesystem::path path_of(const Record& record, const FileDescriptor& file) const;
   void make_own_file();
+  bool is_own(const std::filesystem::path& path) const;
 
   const Secret key_;
   const std::filesystem::path folder_;
   const std::string boot_;  ///< The id of this boot of the machine or container, or empty if there is none.
   FileDescriptor own_file_;
-  std::filesystem::path own_path_, own_mark_;
+  mutable std::mutex mutex_;  ///< Guards the rest. It is never held during a call to the disk.
+  std::filesystem::path own_path_;
+  std::uint64_t expected_words_ = 0;
+  std::map<std::uint64_t, std::filesystem::path> marks_;  ///< Those of this process, by their words.
 };
 
 }  // namespace sennit::recovery

@@ -25,6 +25,22 @@ static const std::string kOwnDisks = R"sh(
 
 static const sennit::test::Scenarios kTable{
     {.name = "stalled_disk_blocks_restore_from_memory", .script = kCrashBesideStalledDisk},
+    {.name = "stalled_var_tmp_stops_recovery", .script = R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' fcntl stdio string unistd) -o stall.so -x c - <<<'
+        int rename(const char* from, const char* to) {
+          while (strstr(to, "/var/tmp/") == to && !access("a", F_OK) && access("mended", F_OK)) usleep(10000);
+          return renameat(AT_FDCWD, from, AT_FDCWD, to);
+        }'
+      mkdir stalled
+      logged job 40 -n 3 --keep-going -- env LD_PRELOAD=$tmp/stall.so $python $here/on_disks.py a 000 7 crash
+      has 2 'restored 7'
+    )sh"},
+    {.name = "last_write_outlasts_finish", .script = R"sh(
+      control cc -shared -fPIC -include unistd.h -o slow.so -x c - <<<'int fsync(int file) { usleep(300000); return fdatasync(file); }'
+      logged job 40 -n 3 -- env LD_PRELOAD=$tmp/slow.so $python $here/on_disks.py a 000 6 7
+      logged job 40 -n 3 -- $python $here/on_disks.py a 000
+      has 3 'restored 7'
+    )sh"},
     {.name = "spares_disks_are_overlooked", .script = R"sh(
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 7 8 9
       logged job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow 2 flush
