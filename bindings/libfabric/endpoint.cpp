@@ -38,7 +38,8 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, 
                           .unlimited_copies = tagged && !domain.client().injects_may_wait,
                           .halts_at_lost_message = domain.serves_mpi() && !domain.client().survives_failures,
                           .reads_no_events = true,
-                          .draws_keys = domain.provider_keys()};
+                          .draws_keys = domain.provider_keys(),
+                          .only_named_incarnations = domain.serves_mpi()};
   require(options.address || name == nullptr, FI_EINVAL, "the endpoint's name is no IP socket address");
   if (options.address && is_wildcard(*options.address)) options.address->ip = domain.default_address().ip;
   // A port that the client chose may see many incarnations, which one name serves. But keys that it chooses may serve

@@ -17,8 +17,13 @@ struct Network {
   Domain domain{fabric};
   AddressVector peers{domain};
   CompletionQueue queue{domain};
-  Endpoint endpoint{
-      domain, peers, queue, {.peers_have_started = true, .deepest_queues = true, .halts_at_lost_message = true}};
+  Endpoint endpoint{domain,
+                    peers,
+                    queue,
+                    {.peers_have_started = true,
+                     .deepest_queues = true,
+                     .halts_at_lost_message = true,
+                     .only_named_incarnations = true}};
   std::atomic<Tag> next_tag = 0;
 };
 

@@ -67,6 +67,10 @@ struct EndpointOptions {
   /// know what will be registered later. The plug-in turns it on with `FI_MR_PROV_KEY`. See
   /// journal/bugs/marked_chosen_key_reaches_successor.md.
   bool draws_keys = false;
+  /// Whether a peer that is listed with an identity is only that incarnation. Anybody else at its address is ignored,
+  /// and not taken for its restart. That keeps sends out of other jobs; it gains no speed. It is off because a restart
+  /// is then unreachable until it is named. The plug-ins turn it on for MPI and NCCL. See journal/seats.md.
+  bool only_named_incarnations = false;
   /// Whether no exit handler or static destructor frees the buffers of its operations. Those of any other endpoint are
   /// disowned once these have run: see `Endpoint::disown_buffers`.
   /// It lets the endpoint go on working throughout an exit; no gain in speed was measured. It is off because peers
@@ -161,7 +165,7 @@ class SENNIT_API Endpoint {
   void cease_outlasting(void* context);
   /// For a tagged receive that succeeded although you wanted to withdraw it: copies its message back, to its place in
   /// the order of arrival, for a receive or peek to match again. The message stays whatever becomes of its sender,
-  /// until you call `AddressVector::restarted` for that. After that call it is refused, as it is if it came to another
+  /// and follows a sender that `AddressVector::restarted` moves to another address. It is refused if it came to another
   /// endpoint or epoch, or if the completion has no address and its peer has been removed or replaced since.
   /// Give that receive's `ignore`, so that another like it gets the message at once even under backpressure.
   /// A receive or peek that failed in the place of a lost message goes back too, without bytes, and fails the next.

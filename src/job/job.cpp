@@ -271,6 +271,7 @@ void Job::State::find_root(Pmix* pmix, const JoinOptions& options, const JoinWai
 
 void Job::State::register_rank(const JoinWait& wait) {
   address_table = Registration(*this, self(), {}).run(wait);
+  take_seats(address_table.job);
   rejoined = address_table.rank_addresses[rank] != self().rank_address;
   if (rejoined) {
     // No save can succeed between the end of a rank's last process and its restart.

@@ -8,7 +8,7 @@
 namespace sennit::wire {
 namespace {
 
-constexpr std::size_t kEpochBytes = 4, kSignatureBytes = 16;
+constexpr std::size_t kEpochBytes = 4, kSeatBytes = 8, kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
@@ -42,7 +42,8 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put(hello.from)
       .put(hello.to)
       .put<2>((hello.packet_bytes & ~kDrawsKeys) | (hello.draws_keys ? kDrawsKeys : 0))
-      .put<kEpochBytes>(hello.epoch);
+      .put<kEpochBytes>(hello.epoch)
+      .put<kSeatBytes>(hello.seat);
   std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
   add_checksum(packet);
   return packet;
@@ -76,12 +77,13 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.packet_bytes = static_cast<std::uint16_t>(size_and_flag & ~kDrawsKeys);
   hello.draws_keys = (size_and_flag & kDrawsKeys) != 0;
   hello.epoch = static_cast<std::uint32_t>(reader.get<kEpochBytes>());
+  hello.seat = reader.get<kSeatBytes>();
   return hello;
 }
 
 std::optional<std::uint32_t> claimed_epoch(ConstBytes packet) {
   if (packet.size() != Hello::kBytes && !is_padded(packet)) return std::nullopt;
-  return static_cast<std::uint32_t>(Reader(&packet[kSignedEnd - kEpochBytes]).get<kEpochBytes>());
+  return static_cast<std::uint32_t>(Reader(&packet[kSignedEnd - kSeatBytes - kEpochBytes]).get<kEpochBytes>());
 }
 
 }  // namespace sennit::wire

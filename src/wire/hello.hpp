@@ -12,7 +12,7 @@
 namespace sennit::wire {
 
 struct Hello {
-  static constexpr std::size_t kBytes = 105;
+  static constexpr std::size_t kBytes = 113;
   /// The size of a padded hello, which is filled with zeros up to the least size in which data can travel.
   static constexpr std::size_t kPaddedBytes = 512;
 
@@ -21,6 +21,7 @@ struct Hello {
   /// If the sender holds this session open, its nonce for the session that would replace it. Otherwise 0.
   std::uint64_t next_nonce = 0;
   std::uint64_t incarnation = 0;
+  std::uint64_t seat = 0;  ///< The sender's place in its job, or 0. See fabric/objects/admission.hpp.
   Timestamp timestamp = 0;
   /// The timestamp of the receiver's hello that this one answers. In an introduction, the ticks for which the sender
   /// has known the receiver's incarnation.

@@ -320,6 +320,12 @@ std::optional<Address> AddressVectorState::at(std::size_t index) const {
   return peer ? std::optional(table_.address_of(*peer)) : std::nullopt;
 }
 
+void set_admission(AddressVector& peers, const Admission& admission) {
+  AddressVectorState& state = *Access::state(peers);
+  const auto locked = state.lock();
+  state.set_admission(admission);
+}
+
 }  // namespace sennit::fabric
 
 namespace sennit {

@@ -10,9 +10,11 @@
 #include <vector>
 
 #include "base/replaced_incarnations.hpp"
+#include "fabric/objects/admission.hpp"
 #include "fabric/objects/domain_state.hpp"
 #include "messaging/messenger.hpp"
 #include "paths/directory.hpp"
+#include "sennit/address_vector.hpp"
 #include "transport/peer_table.hpp"
 
 namespace sennit::fabric {
@@ -98,6 +100,13 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void note_met(PeerIndex index, std::uint64_t incarnation);
   /// Call before an endpoint forgets an incarnation that it has met.
   void keep_first_met(PeerIndex index, std::uint64_t incarnation);
+  void set_admission(const Admission& admission) { admission_ = admission; }
+  std::uint64_t own_seat() const { return admission_.own_seat; }
+  /// Whether a process that shows this incarnation and seat may open a session from the address, if that has an index.
+  bool admits(std::optional<PeerIndex> index, std::uint64_t incarnation, std::uint64_t seat) const {
+    return admission_.admits(index ? number_of(*index) : kUnlistedPeer, index ? incarnation_of(*index) : 0, incarnation,
+                             seat);
+  }
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
 
@@ -156,6 +165,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   bool is_named(std::uint64_t incarnation) const;
 
   PeerTable table_;
+  Admission admission_;
   /// How many peers have a number equal to their index, and so need no entry in the two arrays. It grows while peers
   /// are inserted before any stranger calls, and falls to 0 for good when a number is replaced or removed.
   std::uint32_t in_order_ = 0;
@@ -181,5 +191,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
   mutable bool relays_sorted_ = false;
   std::unique_ptr<const paths::Guests> guests_;
 };
+
+/// Says who counts as a peer of this vector. It takes the lock.
+void set_admission(AddressVector& peers, const Admission& admission);
 
 }  // namespace sennit::fabric

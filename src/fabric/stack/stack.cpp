@@ -98,10 +98,19 @@ std::string Stack::name_of(PeerIndex peer) const {
   return sennit::name_of(number, peers_->table().address_of(peer));
 }
 
+bool Stack::admits(std::optional<PeerIndex> peer, std::uint64_t incarnation, std::uint64_t seat) const {
+  const std::uint64_t only = peer && port_.options().only_named_incarnations ? peers_->incarnation_of(*peer) : 0;
+  return only != 0 ? incarnation == only : peers_->admits(peer, incarnation, seat);
+}
+
 void Stack::open_shm() {
   if (const shm::Listener* listener = port_.listener()) {
+    const shm::Door door{[this] { return peers_->own_seat(); },
+                         [this](const Address& address, std::uint64_t incarnation, std::uint64_t seat) {
+                           return admits(peers_->table().find(address), incarnation, seat);
+                         }};
     shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys);
+                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys, door);
     return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   }
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
@@ -128,6 +137,8 @@ void Stack::open_datagrams() {
       .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer) != 0 ? meant_at(peer) : 0; },
       .named_by = [this] { return peers_->named_by(); },
       .is_replaced = is_replaced,
+      .seat = [this] { return peers_->own_seat(); },
+      .admits = std::bind_front(&Stack::admits, this),
       .time_suspended = [this] { return port_.time_suspended(); },
       .time_reached = coarse_now,
       .draws_keys = port_.options().draws_keys,

@@ -6,6 +6,7 @@
 #include "base/library_epoch.hpp"
 #include "base/machine_id.hpp"
 #include "fabric/objects/access.hpp"
+#include "fabric/objects/address_vector_state.hpp"
 #include "fabric/objects/domain_state.hpp"
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -57,6 +58,16 @@ struct JobState {
   void list_rank(const Address& application, const Address& collectives_address, std::uint64_t its_incarnation) {
     peers.insert(application, its_incarnation);
     control->peers().insert(collectives_address, its_incarnation);
+    if (is_seated) return;
+    for (AddressVector* each : {&peers, &control->peers()})
+      fabric::set_admission(*each, {fabric::Admission::Rule::nobody, static_cast<std::uint32_t>(each->size())});
+  }
+  /// For a job in which a restart has the rank of its predecessor, and is reachable before anybody has named it.
+  void take_seats(std::uint64_t job) {
+    using enum fabric::Admission::Rule;
+    fabric::set_admission(peers, {.rule = same_rank, .ranks = size, .own_seat = job + rank, .first_seat = job});
+    fabric::set_admission(control->peers(), {.rule = same_seat, .own_seat = job + size});
+    is_seated = true;
   }
   /// Returns `action(state)`, which is run under the domain's lock.
   auto with_domain(auto action) const {
@@ -115,7 +126,8 @@ struct JobState {
   Address address = endpoint.address();
   const std::uint64_t incarnation = endpoint.incarnation();
   const MachineId machine = own_machine_id(address);
-  Address root;  ///< The bootstrap server. It has only a port if its name did not resolve.
+  bool is_seated = false;  ///< Whether `take_seats` was called. If not, a rank is only the incarnation that is listed.
+  Address root;            ///< The bootstrap server. It has only a port if its name did not resolve.
 };
 
 }  // namespace sennit::bootstrap

@@ -10,7 +10,8 @@
 namespace sennit::bootstrap {
 
 /// Whether a live endpoint is at `other`.
-bool answers(Domain& domain, const Address& own, const Address& other, const JoinWait& wait);
+bool answers(Domain& domain, const Address& own, const Address& other, const JoinWait& wait,
+             std::uint64_t incarnation = 0);
 
 /// Throws `Error` if the process at `holder` is alive.
 void refuse_if_held(Domain& domain, const Member& claimant, const RankAddress& holder, const JoinWait& wait);

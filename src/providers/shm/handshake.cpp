@@ -80,7 +80,9 @@ Handshake::Step Handshake::advance() {
   result_.endpoint_incarnation = message.endpoint_incarnation;
   result_.draws_keys = message.draws_keys != 0;
   if (message.kind == Kind::dismissal) return Step::dismissed;
-  return is_replaced(message.endpoint_incarnation) ? dismiss() : answer(message, files);
+  if (is_replaced(message.endpoint_incarnation)) return dismiss();
+  if (!self_.door.admits(message.from, message.endpoint_incarnation, message.seat)) return Step::broken;
+  return answer(message, files);
 }
 
 // If it was we who called, we go on calling until the deadline, since a new incarnation may yet take the address.
@@ -149,7 +151,8 @@ Handshake::Step Handshake::send_message(Kind kind, std::initializer_list<int> fi
                   .user = user_,
                   .incarnation = self_.incarnation,
                   .endpoint_incarnation = self_.endpoint_incarnation,
-                  .draws_keys = self_.draws_keys};
+                  .draws_keys = self_.draws_keys,
+                  .seat = self_.door.seat()};
   std::copy_n(Secret::generate().bytes().begin(), message.nonce.size(), message.nonce.begin());
   if (files.size() != 0 && self_.may_attach) message.incarnation_address = self_.page.address();
   message.signature = signature_of(message);

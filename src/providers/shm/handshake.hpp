@@ -17,6 +17,7 @@
 #include <cstdint>
 
 #include "base/wire_version.hpp"
+#include "providers/shm/door.hpp"
 #include "providers/shm/doorbell.hpp"
 #include "providers/shm/layout.hpp"
 #include "providers/shm/local_socket.hpp"
@@ -39,6 +40,7 @@ struct Identity {
   const FileDescriptor& bitmap_file;
   const FileDescriptor& bounce_pool_file;
   uid_t listening_user = geteuid();  ///< See `Listener::user`.
+  Door door{};
   /// Where those who read our memory find `incarnation`.
   IncarnationPage page{incarnation};
 };
@@ -133,7 +135,8 @@ class Handshake {
         0;
     std::uint64_t endpoint_incarnation = 0;
     std::uint8_t draws_keys = 0;
-    std::array<std::byte, 23> nonce{};
+    std::array<std::byte, 15> nonce{};
+    std::uint64_t seat = 0;
     Digest signature{};
   };
 

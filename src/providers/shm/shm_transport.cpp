@@ -50,7 +50,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
  public:
   ShmTransport(const Listener& listener, TransportClient& client, PeerTable& peers, Statistics& statistics,
                const Settings& settings, const Secret& key, std::uint32_t epoch, std::uint64_t endpoint_incarnation,
-               bool draws_keys, Incarnation incarnation = draw_incarnation())
+               bool draws_keys, const Door& door, Incarnation incarnation = draw_incarnation())
       : client_(client),
         peers_(peers),
         statistics_(statistics),
@@ -61,7 +61,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         doorbell_(incarnation, doorbell_token(key, incarnation)),
         self_{
             listener.address(),      incarnation,         endpoint_incarnation, draws_keys, key, epoch, settings.attach,
-            doorbell_.bitmap_file(), bounce_pool_.file(), listener.user()},
+            doorbell_.bitmap_file(), bounce_pool_.file(), listener.user(),      door},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
@@ -655,10 +655,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
-                                               std::uint32_t epoch, std::uint64_t endpoint_incarnation,
-                                               bool draws_keys) {
+                                               std::uint32_t epoch, std::uint64_t endpoint_incarnation, bool draws_keys,
+                                               const Door& door) {
   return std::make_unique<ShmTransport>(listener, client, peers, statistics, settings, key, epoch, endpoint_incarnation,
-                                        draws_keys);
+                                        draws_keys, door);
 }
 
 std::optional<std::string> obstacle() {

@@ -125,6 +125,10 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
     ++statistics_.dropped_stale_hello;
     return hellos_.dismiss(peer, hello.nonce, now);
   }
+  if (!options_.admits(peer, hello.incarnation, hello.seat)) {
+    ++statistics_.dropped_stale_hello;
+    return;
+  }
   const Session& session = sessions_[peer];
   if (session.close_reason != Errc::ok) teardown_.end_session(peer, session.close_reason, now);
   if (closing_ && session.state == Session::State::closed) return;

@@ -222,6 +222,7 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .echo = open ? session.peer_nonce : 0,
           .next_nonce = open ? next_nonce(peer, session) : 0,
           .incarnation = incarnation(),
+          .seat = options_.seat(),
           .timestamp = wire::Hello::stamp(now, false),
           .echo_timestamp = introduces ? wire::timestamp_of(Time(known_for)) : peer_timestamp,
           .from = own_address_,
