@@ -43,7 +43,6 @@ struct Messenger::Parts : Mechanisms {
     const bool was_old = was_pinged && (reason == Errc::peer_restarted || !successor_met.contains(peer));
     if (was_old && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
     if (was_old || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
-    if (was_pinged) matcher.returned().fence(peer);
     const std::uint64_t lost_injects = forget_session(peer_state);
     // The next session may be with an incarnation that has died too, if its handshake was delayed.
     const bool may_be_stale = reason == Errc::peer_restarted || reason == Errc::session_reset;
@@ -234,16 +233,15 @@ bool Messenger::is_overtaken(void* context, PeerIndex from, Claim place) {
 
 Claim Messenger::next_claim() const { return parts_->matcher.receives().next_claim(); }
 
-void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_successor) {
-  if (!may_have_met_successor) parts_->matcher.returned().note_restart(peer);
-  parts_->matcher.returned().fence(peer);
-}
+void Messenger::messages_precede_restart(PeerIndex peer) { parts_->matcher.returned().note_restart(peer); }
+
+void Messenger::move_returned_messages(PeerIndex from, PeerIndex to) { parts_->matcher.returned().move(from, to); }
 
 bool Messenger::keeps_messages_of(PeerIndex peer) const {
   const auto has_unexpected = [](const PeerState& peer_state) {
     return !peer_state.unexpected.unclaimed.empty() || !peer_state.unexpected.claimed.empty();
   };
-  return parts_->peer_states.inspect(peer, has_unexpected) || parts_->matcher.returned().has_any_of(peer);
+  return parts_->peer_states.inspect(peer, has_unexpected);
 }
 
 void Messenger::restart_suspected(PeerIndex peer) {
@@ -500,10 +498,8 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
   if (parts_->queued_failures.contains(peer)) await_reading_of_restart(peer);
   if (was_unseen) parts_->fail_accesses_to_old_incarnation(parts_->just_restarted.emplace(peer));
   parts_->matcher.returned().note_restart(peer);
-  if (parts_->requests.is_pinging(peer)) {
-    parts_->matcher.returned().fence(peer);
-    if (parts_->successor_met.erase(peer) != 0) parts_->matcher.drop_orphans(*parts_->peer_states.find(peer));
-  }
+  if (parts_->requests.is_pinging(peer) && parts_->successor_met.erase(peer) != 0)
+    parts_->matcher.drop_orphans(*parts_->peer_states.find(peer));
   parts_->report_restart(peer);
 }
 

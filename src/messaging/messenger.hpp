@@ -65,10 +65,11 @@ class Messenger final : public TransportClient {
   bool is_overtaken(void* context, PeerIndex from, Claim place);
   /// A claim that is higher than that of every message that has arrived so far.
   Claim next_claim() const;
-  /// Call when the application says that the peer has restarted. No message of its earlier incarnations is given back
-  /// afterwards. If the endpoint may have met the new one, whose messages must stay, `ping` has to follow.
-  void fence_returned_messages(PeerIndex peer, bool may_have_met_successor);
-  /// Whether any message of the peer's waits for its receive, or has been put back.
+  /// Call when the application says that the peer has restarted, if the endpoint cannot have met the new incarnation.
+  void messages_precede_restart(PeerIndex peer);
+  /// Call when it has restarted at another address, so that its number still finds the messages that were put back.
+  void move_returned_messages(PeerIndex from, PeerIndex to);
+  /// Whether any message of the peer's has yet to match for the first time.
   bool keeps_messages_of(PeerIndex peer) const;
   /// Which incarnation of a restarted peer the endpoint has last met. One that is `unidentified` may be the old or the
   /// new. Its messages stay, like a successor's, unless another answers the `ping` that must follow.

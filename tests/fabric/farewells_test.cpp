@@ -57,12 +57,15 @@ class PutBackUnderANumber : public testing::Test {
   const Peer peer = receiver.peers.insert(first.endpoint.address());
 };
 
-TEST_F(PutBackUnderANumber, AnOldIncarnationsMessageIsRefusedThoughTheNewOneHasCalledFromElsewhere) {
-  const Completion old_message = message_from(first), new_message = message_from(second);
+TEST_F(PutBackUnderANumber, AnOldIncarnationsMessagesFollowItsNumberToTheNewAddress) {
+  const Completion early = message_from(first), late = message_from(first), new_message = message_from(second);
+  receiver.endpoint.put_back(early, {}).check();
   receiver.peers.restarted(peer, second.endpoint.address()).check();
-  EXPECT_FALSE(receiver.endpoint.put_back(old_message, {}).ok());
+  ASSERT_TRUE(receiver.endpoint.put_back(late, {}).ok());
+  ASSERT_TRUE(receiver.endpoint.put_back(new_message, {}).ok());
+  for (const Completion& each : {early, late, new_message})
+    EXPECT_EQ(receiver.finish(receiver.endpoint.receive(peer, 1, {})).claim, each.claim);
   EXPECT_FALSE(has_message());
-  EXPECT_TRUE(receiver.endpoint.put_back(new_message, {}).ok());
 }
 
 TEST_F(PutBackUnderANumber, AMessageIsNotAscribedToTheNextPeerThatGetsItsSendersNumber) {

@@ -225,7 +225,7 @@ TEST_F(PutBack, AWithdrawnReceiveHasNoCompletionAndTakesNoMessage) {
   EXPECT_EQ(got, 1);
 }
 
-TEST_F(PutBack, AFenceKeepsTheMessagesOfAnIncarnationThatWasMetBeforeIt) {
+TEST_F(PutBack, TheMessagesOfTwoIncarnationsKeepTheirOrder) {
   send(1);
   ASSERT_OK(put_back(receive()));
   world().cut(kA, kB, Errc::peer_exited);
@@ -234,12 +234,13 @@ TEST_F(PutBack, AFenceKeepsTheMessagesOfAnIncarnationThatWasMetBeforeIt) {
   const Completion old_message = receive(), new_message = receive();
   ASSERT_OK(put_back(old_message));
   ASSERT_OK(put_back(new_message));
-  b()->fence_returned_messages(kA, true);
+  b()->told_of_restart(kA);
+  EXPECT_EQ(receive().data, 1);
   EXPECT_EQ(receive().data, 2);
   EXPECT_TRUE(nothing_is_left());
 }
 
-TEST_F(PutBack, NothingOutlivesTheApplicationsWordThatItsSenderHasRestarted) {
+TEST_F(PutBack, EveryMessageOutlivesTheApplicationsWordThatItsSenderHasRestarted) {
   for (const std::uint64_t value : {1, 2, 3}) send(value);
   const Completion claimed = receive(), waiting = receive(), late = receive();
   ASSERT_OK(put_back(claimed));
@@ -247,11 +248,15 @@ TEST_F(PutBack, NothingOutlivesTheApplicationsWordThatItsSenderHasRestarted) {
   ASSERT_OK(b()->peek(kA, 1, PeekAction::claim, {.context = context(2)}));
   const Claim claim = outcome(b(), 2).claim;
   world().cut(kA, kB, Errc::peer_exited);
-  b()->fence_returned_messages(kA, false);
+  b()->messages_precede_restart(kA);
+  b()->told_of_restart(kA);
 
-  EXPECT_EQ(put_back(late), Errc::peer_restarted);
+  ASSERT_OK(put_back(late));
   ASSERT_OK(b()->receive_claimed(claim, bytes_of(got), {.context = context(3)}));
-  EXPECT_STATUS(outcome(b(), 3).status, peer_restarted, did_not_happen);
+  ASSERT_OK(outcome(b(), 3).status);
+  EXPECT_EQ(got, 1);
+  EXPECT_EQ(receive().data, 2);
+  EXPECT_EQ(receive().data, 3);
   EXPECT_TRUE(nothing_is_left());
   send(4);
   ASSERT_OK(put_back(receive()));

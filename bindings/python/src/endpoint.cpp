@@ -60,8 +60,6 @@ void restarted(EndpointHandle& self, int number, const std::string& at, std::uin
   const Identity successor(address_from(at), incarnation);
   const std::optional<Address> former = (InUse(self), self.peers().address_of(peer));
   renumber(self, peer, [&] { return GilReleased(), self.peers().restarted(peer, successor); });
-  self.receives.note_discarded(
-      [&](const Completion& message) { return message.peer == peer && message.address != successor.address; });
   self.receives.note_restart(peer, former);
 }
 

@@ -202,9 +202,6 @@ std::vector<int> refresh(EndpointHandle& self) {
   for (const int rank : ask()) {
     self.unreported_restarts.insert(rank);
     self.polled_peers.forget(Peer(rank));
-    self.receives.note_discarded([&](const Completion& message) {
-      return message.peer == Peer(rank) && message.address != self.peers().address_of(message.peer);
-    });
     self.receives.note_restart(Peer(rank));
   }
   check_signals();  // As in `recover`.

@@ -82,7 +82,7 @@ auto receive_claimed(Self& self, const Completion& claimed, py::object buffer) {
 }
 
 auto discard(Self& self, const Completion& claimed) {
-  self.receives.note_discarded([&](const Completion& message) { return message.claim == claimed.claim; });
+  self.receives.note_discarded(claimed.claim);
   return start(self, {}, Buffer::read, py::none(), [&](void* context, const Buffer*, Counter*) {
     return self.endpoint().discard(claimed.claim, {.context = context});
   });

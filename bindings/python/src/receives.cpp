@@ -198,7 +198,7 @@ bool Receives::match_after_closing(Receive& receive) {
                              ? receive.claimed.value().claim == message.claim
                              : receive.pattern.overlaps(exact) && (source == kAnyPeer || source == message.peer) &&
                                    !claimed_.contains(message.claim);
-    if (!matches || before_restart_.contains(message.claim)) continue;
+    if (!matches) continue;
     bool is_taken = false;
     for (const auto& [order, other] : unseen_) {
       if (other == &receive) continue;
@@ -478,7 +478,6 @@ void Receives::accept(Receive& receive) {
   ++shown_;
   if (!receive.is_peek()) {
     uncut_.erase(receive.result.value().claim);
-    before_restart_.erase(receive.result.value().claim);
     claimed_.erase(receive.result.value().claim);
   } else if (receive.kind == Kind::claiming_peek && has_gone_back(receive.result.value())) {
     claimed_.insert(receive.result.value().claim);
@@ -702,8 +701,7 @@ bool Receives::put_back(Receive& receive) {
   // No message may vanish in silence. This is what the library does when a pass runs out of memory.
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
   claimed_.erase(received.claim);
-  const bool copy_serves = !has_lost_message(receive) && !before_restart_.contains(received.claim);
-  if (!status.ok() && (status != Errc::closed || !copy_serves)) {
+  if (!status.ok() && (status != Errc::closed || has_lost_message(receive))) {
     uncut_.erase(received.claim);
     return false;
   }
@@ -711,25 +709,16 @@ bool Receives::put_back(Receive& receive) {
   return true;
 }
 
-void Receives::note_discarded(const std::function<bool(const Completion&)>& is_discarded) {
-  std::erase_if(uncut_, [&](const auto& each) { return is_discarded(each.second.first); });
-}
-
 void Receives::note_restart(Peer peer, std::optional<Address> former) {
-  const auto note = [&](const Completion& message) {
-    const std::optional<Peer> sender = owner_.peers().find(message.address);
-    if (sender ? sender == peer : !former || former == message.address) before_restart_.insert(message.claim);
-  };
-  owner_.requests.record_now();
-  for (const auto& each : uncut_) note(each.second.first);
-  for (const auto& [order, receive] : unseen_) {
-    if (has_something_to_return(*receive)) note(receive->completion.value());
+  for (auto& [claim, copy] : uncut_) {
+    Completion& message = copy.first;
+    if (former ? message.address == former : message.peer == peer)
+      message.address = owner_.peers().address_of(peer).value_or(message.address);
   }
 }
 
 void Receives::end_epoch() {
   uncut_.clear();
-  before_restart_.clear();
   claimed_.clear();
 }
 

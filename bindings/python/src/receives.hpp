@@ -113,10 +113,10 @@ class Receives {
   void count(Receive& receive, const CounterReader& reader);
   /// Now and then counts the dropped receives that pass no other, or a counter that is never read would keep them all.
   void count_dropped();
-  /// Call when the program has had the library discard messages, some of which may have gone back.
-  void note_discarded(const std::function<bool(const Completion&)>& is_discarded);
-  /// Call when the program has said that the peer has restarted, after `note_discarded`.
-  /// Without its `former` address, any unlisted sender may have been that peer.
+  /// Call when the program has had the library discard a message, which may have gone back.
+  void note_discarded(Claim claim) { uncut_.erase(claim); }
+  /// Call when the program has said that the peer has restarted, so that its messages follow it to its new address.
+  /// A rank's number never changes hands, and so needs no `former` address.
   void note_restart(Peer peer, std::optional<Address> former = {});
   void end_epoch();
   /// Whether this is of a message that an earlier receive has had and given back.
@@ -182,8 +182,6 @@ class Receives {
   /// Copies of the messages that have gone back, by their places, until they are shown or discarded. A receive that
   /// cuts one short may be given up in turn, and must then give back all of it.
   std::map<Claim, std::pair<Completion, std::vector<std::byte>>> uncut_;
-  /// The places of messages that may be of a replaced incarnation. Only an open endpoint can tell.
-  std::set<Claim> before_restart_;
   std::set<Claim> claimed_;  ///< Those in `uncut_` that a peek has reserved.
   /// The unseen receives that land in the program's own buffers, by where those start. None overlaps another.
   std::map<const std::byte*, Receive*> occupants_;

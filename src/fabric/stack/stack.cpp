@@ -193,7 +193,9 @@ std::optional<PeerIndex> Stack::sender_of(const Completion& received) {
 }
 
 Status Stack::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
-  const std::optional<PeerIndex> from = sender_of(received);
+  std::optional<PeerIndex> from = sender_of(received);
+  const auto moved = restarted_from_.find(received.peer);
+  if (moved != restarted_from_.end() && moved->second == from) from = peers_->index_of(received.peer);
   return from ? messenger_.put_back(*from, received, bytes, ignore) : Errc::unknown_peer;
 }
 
@@ -389,11 +391,15 @@ void Stack::fence_old_incarnation(const Restart& restart) {
   if (last_met == LastMet::unidentified && !pings) last_met = LastMet::unknown;
   successors_.erase(now_at);
   if (!restart.is_only_suspected) successors_.emplace(now_at, restart.successor);
-  if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
+  if (was_at != now_at) {
+    restarted_from_[peers_->number_of(now_at)] = was_at;
+    router_.abort(was_at, Errc::peer_restarted);
+    messenger_.move_returned_messages(was_at, now_at);
+  }
   if (!calls) router_.forget_close(now_at);
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
-    messenger_.fence_returned_messages(peer, peer == now_at && (last_met == LastMet::successor || pings));
+    if (peer != now_at || (last_met != LastMet::successor && !pings)) messenger_.messages_precede_restart(peer);
     if (restart.is_only_suspected) {
       messenger_.restart_suspected(peer);
     } else {

@@ -61,7 +61,10 @@ class Stack {
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
 
   /// Call when a peer number is given to another address, so that it no longer names the sender of any earlier message.
-  void renumbered(Peer peer) { reporter_.renumbered(renumbered_[peer] = messenger_.next_claim()); }
+  void renumbered(Peer peer) {
+    restarted_from_.erase(peer);
+    reporter_.renumbered(renumbered_[peer] = messenger_.next_claim());
+  }
 
   // As on `Endpoint`.
   Status put_back(const Completion& received, ConstBytes bytes, Tag ignore);
@@ -139,6 +142,7 @@ class Stack {
   messaging::Messenger messenger_;
   Router router_;
   std::map<Peer, Claim> renumbered_;
+  std::map<Peer, PeerIndex> restarted_from_;  ///< The former addresses of the numbers that a restart moved last.
   /// The peers for which another incarnation may be meant than was last met, and which have not been found to have it.
   std::set<PeerIndex> renamed_;
   std::map<PeerIndex, KnownRestart> known_restarts_;  ///< As of when this endpoint was enabled.

@@ -15,7 +15,6 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
       messages_.contains(received.claim)) {
     return Errc::invalid_argument;
   }
-  if (is_fenced(from, received.claim)) return Errc::peer_restarted;
   const bool was_cut_off = is_lost && received.status.outcome() != Outcome::did_not_happen;
   if (was_cut_off && !is_followed(from, received.claim)) return Errc::no_message;
 
@@ -61,34 +60,27 @@ void ReturnedMessages::give_claimed(Receive& receive, Claim claim) {
   const auto entry = messages_.find(claim);
   const Envelope envelope = entry->second.header.envelope;
   receive.pattern = Pattern::of(envelope, {});
-  if (!is_fenced(envelope.peer, claim)) return void(give(receive, entry));
-  messages_.erase(entry);
-  receives_.fail(receive, Errc::peer_restarted);
+  give(receive, entry);
+}
+
+void ReturnedMessages::move(PeerIndex from, PeerIndex to) {
+  for (auto& [claim, message] : messages_) {
+    if (message.header.envelope.peer == from) message.header.envelope.peer = to;
+  }
+  if (PeerState* peer_state = peer_states_.find(to)) {
+    offer_all(*peer_state);
+    peer_states_.tidy(*peer_state);
+  }
 }
 
 void ReturnedMessages::note_restart(PeerIndex peer) {
   const Claim next = receives_.next_claim();
-  if (!try_allocating([&] { restarts_[peer].first_after = next; })) restart_of_all_.first_after = next;
+  if (!try_allocating([&] { restarts_[peer] = next; })) restart_of_all_ = next;
 }
 
 Claim ReturnedMessages::first_of_latest(PeerIndex peer) const {
   const auto entry = restarts_.find(peer);
-  return std::max(restart_of_all_.first_after, entry != restarts_.end() ? entry->second.first_after : Claim{});
-}
-
-void ReturnedMessages::fence(PeerIndex peer) {
-  if (const auto entry = restarts_.find(peer); entry != restarts_.end()) {
-    entry->second.fence = entry->second.first_after;
-  }
-  restart_of_all_.fence = restart_of_all_.first_after;
-  std::erase_if(messages_, [this](const auto& entry) {
-    return !entry.second.claimed && is_fenced(entry.second.header.envelope.peer, entry.first);
-  });
-}
-
-bool ReturnedMessages::is_fenced(PeerIndex peer, Claim claim) const {
-  const auto entry = restarts_.find(peer);
-  return claim < restart_of_all_.fence || (entry != restarts_.end() && claim < entry->second.fence);
+  return std::max(restart_of_all_, entry != restarts_.end() ? entry->second : Claim{});
 }
 
 bool ReturnedMessages::is_behind_held(PeerIndex peer, Claim place) const {

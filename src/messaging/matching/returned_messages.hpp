@@ -3,7 +3,7 @@
 // Their senders have been told of success, so each is kept whole, outside every budget. Each goes back to its
 // place in the order of arrival, among the others and the unexpected messages: the application sees what it would have
 // seen had it never given up. It was delivered while its sender lived, so it outlives that sender's closing, failure
-// or restart. Only the application's own word that the sender has restarted drops it.
+// or restart, and the application's word of that.
 #pragma once
 
 #include <algorithm>
@@ -24,9 +24,6 @@ class ReturnedMessages {
   /// Keeps a copy of a message that has been received, so that it matches again. See `Endpoint::put_back`.
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes, Tag ignore);
   bool empty() const { return messages_.empty(); }
-  bool has_any_of(PeerIndex peer) const {
-    return std::ranges::any_of(messages_, [&](const auto& each) { return each.second.header.envelope.peer == peer; });
-  }
   /// Completes a receive or peek with the earliest returned message that it matches and for which
   /// `is_next(sender, place)` holds. Returns false if there is none.
   template <class IsNext>
@@ -55,8 +52,8 @@ class ReturnedMessages {
   void note_restart(PeerIndex peer);
   /// The first claim that can belong to the peer's latest incarnation.
   Claim first_of_latest(PeerIndex peer) const;
-  /// Drops the returned messages of the peer's earlier incarnations, and refuses those that are put back later.
-  void fence(PeerIndex peer);
+  /// Ascribes the messages of a peer that has restarted at another address to that address.
+  void move(PeerIndex from, PeerIndex to);
 
  private:
   struct Message {
@@ -68,13 +65,6 @@ class ReturnedMessages {
   };
   using Messages = std::map<Claim, Message>;
 
-  /// Of a peer that has restarted.
-  struct Restart {
-    Claim first_after{};  ///< The first claim that can belong to its latest incarnation.
-    Claim fence{};        ///< What `first_after` was at the last `fence`.
-  };
-
-  bool is_fenced(PeerIndex peer, Claim claim) const;
   /// Whether a message waits that the same incarnation sent after the one at this place.
   bool is_followed(PeerIndex from, Claim place) const;
   /// Gives the message to the earliest posted receive that matches, unless its sender may hold an older match.
@@ -86,9 +76,9 @@ class ReturnedMessages {
   Completions& completions_;
   Receives& receives_;
   Messages messages_;
-  std::map<PeerIndex, Restart> restarts_;
+  std::map<PeerIndex, Claim> restarts_;  ///< See `first_of_latest`.
   /// Applies to every peer. It is raised when there is no memory for an entry in `restarts_`.
-  Restart restart_of_all_;
+  Claim restart_of_all_{};
 };
 
 }  // namespace sennit::messaging
