@@ -61,8 +61,9 @@ struct StandingQueueState {
 struct GrantClock {
   Relaxed<std::int64_t> drawn;   ///< The bytes of all tickets ever drawn.
   Relaxed<std::int64_t> served;  ///< The clock's reading in bytes. A ticket is valid once this has reached its start.
-  SharedTime advanced_at;        ///< The time that `served` stands for.
-  SharedTime limited_at;         ///< When a process last got less than it wanted.
+  Relaxed<std::int64_t> debt;  ///< The bytes that take the link without a ticket. The clock stands until they are paid.
+  SharedTime advanced_at;      ///< The time that `served` stands for.
+  SharedTime limited_at;       ///< When a process last got less than it wanted.
 
   Relaxed<double> window;        ///< The bytes that are granted in a round trip, or 0 before the first change.
   Relaxed<double> reduced_from;  ///< The window before its last reduction, or 0 during slow start.

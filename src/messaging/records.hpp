@@ -62,7 +62,7 @@ inline constexpr std::uint8_t kUntagged = 0x20;
 /// Flag of a message: it is a held one, offered in answer to a match request or to `ResendHeaders`. Its 64-bit ordinal
 /// follows the other fields: see `HeldPlaces`.
 inline constexpr std::uint8_t kCandidate = 0x40;
-/// Flag of a message: its eager part is left out, as the receiver advised.
+/// Flag of a message: its sender has been advised to leave eager parts out. A quiet message may still have one.
 inline constexpr std::uint8_t kHeaderOnly = 0x80;
 /// Flag of an `eager`, `rendezvous_data`, `write` or `rma_more` record without payload: the rest will never come. See
 /// `Disowning`.

@@ -59,6 +59,12 @@ TEST_F(MachinePacer, ProcessesThatStopWithATicketHoldNobodyUp) {
   EXPECT_GT(total_of(1, 20ms), 0.95 * undisturbed);
 }
 
+TEST_F(MachinePacer, TheLossesOfAnOutageStopNobodyForLong) {
+  const double before = total_of(8, 20ms);
+  observer_.on_arrival({.packets = 1, .missing = 100'000, .path_rtt = 50us}, false, 0, now_, now_);
+  EXPECT_GT(total_of(8, 20ms), 0.95 * before);
+}
+
 TEST_F(MachinePacer, OneProcessThatSeesAnOverflowSlowsAll) {
   arrive(100us, false);
   const double before = total_of(8, 20ms);

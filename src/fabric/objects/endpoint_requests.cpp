@@ -19,6 +19,7 @@ Request start(const std::shared_ptr<fabric::EndpointState>& endpoint, const Comp
   state->counter = std::exchange(options.counter, RequestState::marker());
   state->self = state;
   bool valid = endpoint->shares_domain_with(state->counter);
+  if (!valid) state->counter = nullptr;  // It has another lock.
   if constexpr (std::is_same_v<Options, ReceiveOptions>) {
     state->receiver = endpoint;
     valid = valid && !options.multi_min_free;  // A multi-receive has many completions.
@@ -30,6 +31,7 @@ Request start(const std::shared_ptr<fabric::EndpointState>& endpoint, const Comp
     refusal.status = status;
     if (state->inherited()) state->self.reset();  // In a forked child the next line throws.
     const auto locked = state->lock();
+    if (state->counter != nullptr) fabric::Access::state(*state->counter)->count(status);
     state->finish(refusal);
   }
   return fabric::make_request(state);

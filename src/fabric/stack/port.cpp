@@ -49,16 +49,12 @@ Port::Port(FabricState& fabric, const EndpointOptions& options)
   sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
   // The kernel may give out the port of an endpoint that has just died, before a witness has passed on its last words.
   const bool may_draw_again = settings_.port == 0 && selection_.datagrams && binds_kernel_port();
-  std::vector<std::unique_ptr<Sockets>> passed_over;
-  while (may_draw_again && fabric.neighbourhood().keeps_last_words_at(sockets_->address())) {
-    passed_over.push_back(std::move(sockets_));
-    try {
-      sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
-    } catch (const Error&) {
-      if (settings_.port_range.empty()) throw;
-      sockets_ = std::move(passed_over.back());  // Last words have no term, and must not use a range up.
-      break;
-    }
+  // Last words have no term, so a whole range may have some. A port that is passed over is left to the neighbours at
+  // once.
+  std::uint64_t draws_left = settings_.port_range.empty() ? UINT16_MAX : settings_.port_range.size();
+  while (may_draw_again && draws_left-- != 0 && fabric.neighbourhood().keeps_last_words_at(sockets_->address())) {
+    sockets_.reset();
+    sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
   }
   address_ = sockets_->address();
 }

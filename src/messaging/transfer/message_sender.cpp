@@ -192,9 +192,11 @@ bool MessageSender::next_any_message(PeerState& peer_state, std::size_t room, Ou
   Request* request = peer_state.requests[Stage::queued].front();
   if (request == nullptr) return false;
   peer_state.requests.queued_bytes -= kTypicalHeader + request->until;
-  const bool header_only = (peer_state.header_only || peer_state.held) && request->buffer.size > kInlineBytes;
+  const bool advised = (peer_state.header_only || peer_state.held) && request->buffer.size > kInlineBytes;
+  // The advice may be out of date, and an inject can be adopted only if it has come with its bytes.
+  const bool header_only = advised && (request->is_signaled() || peer_state.held);
   if (header_only || request->disowned) request->until = 0;
-  announce(*request, header_only ? kHeaderOnly : 0, room, record);
+  announce(*request, advised ? kHeaderOnly : 0, room, record);
   if (peer_state.held) {
     HeldSends::add(peer_state, *request);
   } else {

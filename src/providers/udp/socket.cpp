@@ -178,6 +178,8 @@ FileDescriptor Socket::open_flow() const {
   const sock_fprog filter{1, &drop_all};
   const bool opened = ::setsockopt(flow.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0 &&
                       bind_to_free_port(flow.get(), address_, port_range_, PortUse::flow);
+  // A range is shared with other users, whose roots cannot choose their ports. Only this option lets them bind here.
+  if (!port_range_.empty()) set_option(flow.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(flow.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
   return opened && forbid_fragments(flow.get(), address_) ? std::move(flow) : FileDescriptor();
 }

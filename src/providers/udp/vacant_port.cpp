@@ -145,8 +145,13 @@ bool bind_over_vacant_port(int socket, const Address& address, const PortRange& 
   if (bind_to(socket, address)) return true;
   if (errno != EADDRINUSE) return false;
   FileDescriptor taken = lock_address(address);
-  const bool bound = taken && set_option(socket, SOL_SOCKET, SO_REUSEPORT) && bind_to(socket, address);
-  set_option(socket, SOL_SOCKET, SO_REUSEPORT, 0);
+  const auto bind_with = [&](int option) {
+    const bool shared = set_option(socket, SOL_SOCKET, option) && bind_to(socket, address);
+    set_option(socket, SOL_SOCKET, option, 0);
+    return shared;
+  };
+  const bool may_be_a_flows = range.contains(address.port) && use_of(address.port) == PortUse::flow;
+  const bool bound = taken && (bind_with(SO_REUSEPORT) || (may_be_a_flows && bind_with(SO_REUSEADDR)));
   if (bound) lock = std::move(taken);
   errno = EADDRINUSE;
   return bound;

@@ -62,6 +62,7 @@ bool bind_to_free_port(int socket, const Address& host, const PortRange& range, 
 /// Binds the socket, also where a `VacantPort` of the same user stands in. It then sets `lock`, which must be kept with
 /// the socket, because the kernel may judge the next comer by the stand-in alone. Fails as `bind` does, with `errno`.
 /// Port 0 stands for a free one, or else for any of the range that a flow or a stand-in has.
+/// Within the range, the flows of other users give way too.
 bool bind_over_vacant_port(int socket, const Address& address, const PortRange& range, FileDescriptor& lock);
 
 }  // namespace sennit::udp

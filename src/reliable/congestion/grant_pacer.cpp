@@ -54,7 +54,13 @@ Duration time_for(const GrantClock& clock, double bytes) {
 void advance(GrantClock& clock, double most_saved, Time now) {
   const Time last = clock.advanced_at.get();
   const double bytes = std::min(bytes_in(clock, now - last), kMostWindow);
-  const std::int64_t step = bytes >= 1 && clock.advanced_at.replace(last, now) ? std::llround(bytes) : 0;
+  std::int64_t step = bytes >= 1 && clock.advanced_at.replace(last, now) ? std::llround(bytes) : 0;
+  // No more than a window was meant to be in flight. A larger debt is of an outage, or of a window that has since
+  // shrunk, and its repairs will have passed long before it is paid.
+  const std::int64_t most_debt = std::llround(std::max(window_of(clock), kInitialWindowNearby));
+  const std::int64_t debt =
+      clock.debt.update([&](std::int64_t owed) { return std::max<std::int64_t>(std::min(owed, most_debt) - step, 0); });
+  step -= std::min({debt, most_debt, step});
   // `drawn` is read anew in each try, or a process that was paused here would take back all that others drew meanwhile.
   const std::int64_t lead = std::llround(most_saved);
   clock.served.update([&](std::int64_t served) { return std::min(served + step, clock.drawn.get() + lead); });
@@ -151,7 +157,8 @@ void GrantPacer::on_arrival(const CongestionSample& sample, bool congested, std:
   if (sample.new_bytes == 0 && sample.missing == 0) return;
   GrantClock& clock = clock_of(distance_of(sample));
   lateness_ = std::max(now - arrived, lateness_ - lateness_ / 16);
-  if (clock.drawn.get() - clock.served.get() > std::llround(2 * quantum(clock))) clock.limited_at.raise(now);
+  if (clock.drawn.get() + clock.debt.get() - clock.served.get() > std::llround(2 * quantum(clock)))
+    clock.limited_at.raise(now);
   const bool queued = arrived - clock.queued_at.get() <= round_trip(clock);
   if (congested && (sample.ecn_marked || queued)) {
     reduce(clock, arrived, now);
@@ -164,9 +171,9 @@ void GrantPacer::on_arrival(const CongestionSample& sample, bool congested, std:
     clock.reduced_from.set(*cut / kReduction);
   }
   if (Policer(clock.policer).on_arrival(sample, queued || !sample.queueing_delay, arrived))
-    clock.drawn.add(static_cast<std::int64_t>(in_flight));
+    clock.debt.add(static_cast<std::int64_t>(in_flight));
   // Repairs need no grant, but they take their part of the link.
-  if (sample.missing != 0) clock.drawn.add(std::llround(static_cast<double>(sample.missing) * packet_));
+  if (sample.missing != 0) clock.debt.add(std::llround(static_cast<double>(sample.missing) * packet_));
 }
 
 void GrantPacer::restart_slow_start(Distance distance) const {

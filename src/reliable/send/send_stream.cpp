@@ -39,6 +39,7 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   record.lent = record.lost = record.on_lanes = false;
   records_.push_back(record);
   ++record_count_;
+  if (record.changing) ++copy_count_;
   end_ = record.end();
 }
 

@@ -58,6 +58,8 @@ class SendStream {
   wire::Offset end() const { return end_; }
   /// How many records the stream holds that are not yet acknowledged.
   std::size_t record_count() const { return record_count_; }
+  /// Whether the payload of any of them is `changing`, and so is held as a copy.
+  bool holds_copies() const { return copy_count_ != 0; }
 
   /// Asks the client for a record and appends it. Null if it has none.
   SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool);
@@ -110,6 +112,7 @@ class SendStream {
       if (cursor_ == &record) cursor_ = nullptr;
       SENNIT_ASSERT(record_count_ != 0 && record.end() <= end_);
       --record_count_;
+      if (record.changing) --copy_count_;
       retire(record);
       pool.give_back(record);
     }
@@ -134,7 +137,8 @@ class SendStream {
   wire::Offset acknowledged_;
   wire::Offset end_;
   wire::Offset filler_end_ = 0;
-  std::size_t record_count_ = 0;
+  std::uint32_t record_count_ = 0;
+  std::uint32_t copy_count_ = 0;
 };
 
 }  // namespace sennit::reliable

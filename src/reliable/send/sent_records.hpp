@@ -16,11 +16,15 @@ class SentRecords {
 
   /// Whether the stream may take another record. Past the endpoint's cap, each stream still gets a few.
   bool has_room_in(const SendStream& stream) const {
-    return stream.record_count() < (pool_.lent() < kMostRecords ? kMostRecordsOfStream : kFewRecords);
+    return stream.record_count() < (pool_.lent() < kMostRecords ? kMostRecordsOfStream : kFewRecords) &&
+           room_for_copy(stream) != 0;
   }
   /// Asks the client for a record and appends it to the stream. Returns null if the client has none.
   SentRecord* pull(SendStream& stream, TransportClient& client, PeerIndex peer, std::size_t payload_room) {
-    return stream.pull(client, peer, payload_room, pool_);
+    // Whether a payload must be copied is known only once it has been pulled.
+    SentRecord* record = stream.pull(client, peer, std::min(payload_room, room_for_copy(stream)), pool_);
+    if (record != nullptr && record->changing) copied_bytes_ += record->payload.size();
+    return record;
   }
   /// Lets the device read the record's payload in place, if that lies in registered memory and does not change.
   void lend_to_device(SentRecord& record) const {
@@ -33,6 +37,7 @@ class SentRecords {
   void acknowledge(SendStream& stream, wire::Offset offset) {
     stream.acknowledge(offset, pool_, [&](SentRecord& record) {
       if (record.on_lanes) lanes_.withdraw(record);
+      if (record.changing) copied_bytes_ -= record.payload.size();
       device_buffers_.retire(record);
       if (record.snapshot) snapshots_.give_back(std::move(record.snapshot));
     });
@@ -46,11 +51,23 @@ class SentRecords {
   static constexpr std::size_t kMostRecordsOfStream = 2048;
   static constexpr std::size_t kMostRecords = 8192;
   static constexpr std::size_t kFewRecords = 4;
+  static constexpr std::size_t kMostCopiedBytes = 32 << 20;
+  static constexpr std::size_t kFewCopiedBytes = 32 << 10;
+  static constexpr std::size_t kLeastCopiedBytes = 1 << 10;
+
+  /// The second half of the cap is only for streams that hold no copy, and even past it each of those may fill a
+  /// packet. So silent peers stop nobody, and a stream that must wait is woken by its own acknowledgement.
+  std::size_t room_for_copy(const SendStream& stream) const {
+    if (copied_bytes_ < kMostCopiedBytes / 2) return kMaxRecordPayload;
+    if (stream.holds_copies()) return 0;
+    return copied_bytes_ < kMostCopiedBytes ? kFewCopiedBytes : kLeastCopiedBytes;
+  }
 
   LaneOutput& lanes_;
   Snapshots snapshots_;
   DeviceBuffers device_buffers_;
   Pool<SentRecord> pool_;
+  std::size_t copied_bytes_ = 0;  ///< Those of all payloads in flight that are `changing`.
 };
 
 }  // namespace sennit::reliable

@@ -62,4 +62,14 @@ static const sennit::test::Scenarios kTable{
       SENNIT_PORT=20000-20001 logged under_$1 surviving_rank
       has + 'every port of SENNIT_PORT=20000-20001 is in use .* widen the range'
     )sh"},
+
+    {.name = "other_users_flows_take_root_port", .script = "SENNIT_PORT=20000-20003 ports_of_flows"},
+
+    // A long job keeps the last words of all the short ones.
+    {.name = "last_words_use_up_port_range", .seconds = 20, .cores = 2, .script = R"sh(
+      export SENNIT_PORT=20000-20099
+      quiet_job 500 -n 2 -- finisher stays >long &
+      control await 60 2 joined long
+      for short in {1..15}; do must logged quiet_job 60 -n 16 -- finisher; done
+    )sh"},
 };
