@@ -8,9 +8,10 @@
 namespace sennit::wire {
 namespace {
 
-constexpr std::size_t kEpochBytes = 4, kSeatBytes = 8, kSignatureBytes = 16;
+constexpr std::size_t kEpochBytes = 4, kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
+constexpr std::size_t kSeatAt = 65;  // In the bytes that shortening frees of the receiver's address.
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kNothingTaken = 0x20;
 constexpr unsigned kPadded = 0x40;
@@ -27,6 +28,16 @@ Digest signature_of(ConstBytes packet, const Secret& job_key) {
 
 }  // namespace
 
+Address shortened(Address address) {
+  constexpr std::uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+  std::byte* const ip = std::as_writable_bytes(std::span(address.ip)).data();
+  Reader halves(ip);
+  const std::uint64_t first = halves.get<8>() * kOddMultiplier;
+  const std::uint64_t folded = halves.get<8>() ^ (first ^ first >> 32) * kOddMultiplier;
+  Writer(ip).put<8>(0).put<8>(folded);
+  return address;
+}
+
 std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope) {
   std::vector<std::byte> packet(hello.padded ? (in_envelope ? kPaddedInEnvelope : Hello::kPaddedBytes) : Hello::kBytes);
   Writer(&packet[kChecksumBytes])
@@ -40,10 +51,10 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put<kTimestampBytes>(hello.timestamp)
       .put<kTimestampBytes>(hello.echo_timestamp)
       .put(hello.from)
-      .put(hello.to)
+      .put(shortened(hello.to))
       .put<2>((hello.packet_bytes & ~kDrawsKeys) | (hello.draws_keys ? kDrawsKeys : 0))
-      .put<kEpochBytes>(hello.epoch)
-      .put<kSeatBytes>(hello.seat);
+      .put<kEpochBytes>(hello.epoch);
+  Writer(&packet[kSeatAt]).put<8>(hello.seat);
   std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
   add_checksum(packet);
   return packet;
@@ -72,18 +83,19 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.timestamp = reader.get<kTimestampBytes>();
   hello.echo_timestamp = reader.get<kTimestampBytes>();
   hello.from = reader.get_address();
+  hello.seat = Reader(&packet[kSeatAt]).get<8>();
   hello.to = reader.get_address();
+  std::fill_n(hello.to.ip.begin(), sizeof hello.seat, 0);
   const auto size_and_flag = reader.get<2>();
   hello.packet_bytes = static_cast<std::uint16_t>(size_and_flag & ~kDrawsKeys);
   hello.draws_keys = (size_and_flag & kDrawsKeys) != 0;
   hello.epoch = static_cast<std::uint32_t>(reader.get<kEpochBytes>());
-  hello.seat = reader.get<kSeatBytes>();
   return hello;
 }
 
 std::optional<std::uint32_t> claimed_epoch(ConstBytes packet) {
   if (packet.size() != Hello::kBytes && !is_padded(packet)) return std::nullopt;
-  return static_cast<std::uint32_t>(Reader(&packet[kSignedEnd - kSeatBytes - kEpochBytes]).get<kEpochBytes>());
+  return static_cast<std::uint32_t>(Reader(&packet[kSignedEnd - kEpochBytes]).get<kEpochBytes>());
 }
 
 }  // namespace sennit::wire

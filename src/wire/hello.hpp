@@ -12,7 +12,7 @@
 namespace sennit::wire {
 
 struct Hello {
-  static constexpr std::size_t kBytes = 113;
+  static constexpr std::size_t kBytes = 105;
   /// The size of a padded hello, which is filled with zeros up to the least size in which data can travel.
   static constexpr std::size_t kPaddedBytes = 512;
 
@@ -27,7 +27,7 @@ struct Hello {
   /// has known the receiver's incarnation.
   Timestamp echo_timestamp = 0;
   Address from;
-  Address to;
+  Address to;  ///< It travels `shortened`.
   std::uint16_t packet_bytes = 0;  ///< The largest packet that the sender can take. It travels as an even number.
   std::uint32_t epoch = 0;         ///< The job's epoch, which each recovery raises. Each epoch has a key of its own.
   bool encrypted = false;
@@ -50,6 +50,10 @@ struct Hello {
   /// reasons of its own, which does not show that large packets reach it.
   bool padded_both_ways() const { return padded && !introduction && (echo_timestamp & 1) != 0; }
 };
+
+/// Folds the first eight bytes of the IP address into the rest, which leaves an IPv4 address as it is. That is enough
+/// for a receiver to tell whether it is meant.
+Address shortened(Address address);
 
 /// Encodes and signs a hello. If it will travel `in_envelope`, that counts towards its padding.
 std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope = false);

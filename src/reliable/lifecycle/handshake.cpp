@@ -87,10 +87,11 @@ void Handshake::take_hello(const Address& from, ConstBytes packet, std::size_t a
     hellos_.reject(from, Kind::auth_reject, wire::id_of(packet), arrived_bytes, now);
     return;
   }
+  const bool is_for_another = hello->to != wire::shortened(sessions_.own_address());
   // Our answer goes to the address that is signed. Behind NAT that never arrives, and only this tells its sender why.
-  if (from.ip != hello->from.ip || hello->to != sessions_.own_address())
+  if (from.ip != hello->from.ip || is_for_another)
     hellos_.reject(from, Kind::translated, hello->nonce, arrived_bytes, now);
-  if (hello->to != sessions_.own_address()) {
+  if (is_for_another) {
     ++statistics_.dropped_stale_hello;
   } else if (hello->dismissal) {
     take_dismissal(*hello);

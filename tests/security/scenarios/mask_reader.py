@@ -88,7 +88,7 @@ while time.time() < end:
     ):  # A keepalive for the dead relay. "No session" draws a hello.
         port.sendto(sealed(struct.unpack_from("<Q", data, 4)[0], b"\x02"), source)
     elif source == TARGET and kind in (0, 1):
-        hello = data if kind == 1 else data[-113:]
+        hello = data if kind == 1 else data[-105:]
         seed = (struct.unpack_from("<Q", hello, 4)[0] ^ short_hash(wire(*RELAY))) & 0xFFFFFF
     elif data[12] == 0x18 and len(data) >= 61 + 24 and data[33:51] == wire(*TARGET):  # To be forwarded to the target.
         sender, packet = data[15:33], data[61:]
