@@ -11,8 +11,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [added_rank_repeats_counts](added_rank_repeats_counts.md) | open | An added rank repeats rank 0's counts |
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
 | [call_after_disagreement_succeeds](call_after_disagreement_succeeds.md) | fixed | A collective that overtook a disagreement succeeded with another call's data |
+| [c_counter_misses_refused_request](c_counter_misses_refused_request.md) | fixed | A counter did not count a request that was refused |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
+| [dead_ranks_sends_reach_another_job](dead_ranks_sends_reach_another_job.md) | fixed | Sends to a dead rank succeeded in another job |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
 | [tcp_stranger_gets_live_ranks_packets](tcp_stranger_gets_live_ranks_packets.md) | fixed | Over `tcp`, a caller without the key took a live endpoint's packets |
@@ -30,21 +32,26 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [four_byte_write_lands_twice](four_byte_write_lands_twice.md) | fixed | A write of four bytes could land twice |
 | [full_disk_refuses_saves_in_memory](full_disk_refuses_saves_in_memory.md) | fixed | A full disk refused saves in memory |
 | [growing_recipe_ends_job](growing_recipe_ends_job.md) | fixed | The guide's recipe for growing ended the job |
+| [hand_over_hangs_after_past_flood](hand_over_hangs_after_past_flood.md) | fixed | `hand_over` hung after a flood that was long over |
 | [interrupted_commit_fills_disk_for_good](interrupted_commit_fills_disk_for_good.md) | fixed | An interrupted commit kept a disk full |
+| [last_words_use_up_port_range](last_words_use_up_port_range.md) | fixed | Ports with last words made a wide enough range seem full |
 | [leavers_take_overlapped_save](leavers_take_overlapped_save.md) | fixed | Leavers took a save that was begun before `should_resize` |
 | [leaving_destroys_second_checkpoint](leaving_destroys_second_checkpoint.md) | fixed | Ranks that left on notice took a second checkpoint with them |
 | [later_open_mpi_loses_repairs](later_open_mpi_loses_repairs.md) | fixed | An Open MPI after 5.0 silently lost the repairs |
 | [lost_inject_blamed_on_successor](lost_inject_blamed_on_successor.md) | fixed | An inject that a restart lost was counted in the successor's later event |
+| [lost_members_number_reaches_new_team](lost_members_number_reaches_new_team.md) | fixed | A send to a lost member succeeded in another team |
 | [mpi_bsend_init_sends_other_memory](mpi_bsend_init_sends_other_memory.md) | fixed | A restarted `MPI_Bsend_init` sent many times its data on Open MPI 5.0.11 |
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
 | [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | fixed | A later job restored a dead team's version |
+| [new_teams_message_has_no_sender](new_teams_message_has_no_sender.md) | fixed | A new team's first message came from `kUnlistedPeer` |
 | [old_torch_commit_fills_wrong_tensor](old_torch_commit_fills_wrong_tensor.md) | fixed | An older commit was restored into the wrong tensor |
 | [notice_in_endless_wait_loses_state](notice_in_endless_wait_loses_state.md) | fixed | Two notices in a row lost the checkpoint |
 | [notice_leaves_copies_on_one_machine](notice_leaves_copies_on_one_machine.md) | fixed | A save under notice did not outlive one machine |
 | [notice_leaves_version_on_one_disk](notice_leaves_version_on_one_disk.md) | fixed | A save under notice left parts on one disk |
 | [notice_reaches_other_container](notice_reaches_other_container.md) | fixed | Notice to one launcher made another container's ranks leave |
+| [other_users_flows_take_root_port](other_users_flows_take_root_port.md) | fixed | Another user's flows kept a job's root from its port |
 | [own_folder_counts_as_foreign](own_folder_counts_as_foreign.md) | fixed | A job refused its own folder where owners are mapped |
 | [open_mpi_4_osc_rdma_puts_reach_wrong_rank](open_mpi_4_osc_rdma_puts_reach_wrong_rank.md) | open | Open MPI 4's `osc/rdma` put data into the wrong rank's window |
 | [open_mpi_5_truncated_receive_loses_tag](open_mpi_5_truncated_receive_loses_tag.md) | fixed | On Open MPI 5, a truncated receive of any tag reported tag 0 |
@@ -54,19 +61,23 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [python_await_needs_free_executor](python_await_needs_free_executor.md) | fixed | An awaited collective waited for the event loop's executor |
 | [python_broadcast_skips_record](python_broadcast_skips_record.md) | fixed | `broadcast` left a record of an array unchanged, and refused strided arrays |
 | [python_list_changes_its_elements](python_list_changes_its_elements.md) | fixed | A list's elements were changed on their way into an array |
+| [python_restarted_drops_confirmed_message](python_restarted_drops_confirmed_message.md) | fixed | `restarted` discarded a message whose send had succeeded |
 | [python_scalar_write_ignores_dtype](python_scalar_write_ignores_dtype.md) | fixed | A NumPy scalar of another dtype was written to a remote array as raw bits |
 | [python_sum_ignores_shapes](python_sum_ignores_shapes.md) | fixed | Python's `all_reduce` added arrays of different shapes |
 | [python_view_of_fields_overwrites_others](python_view_of_fields_overwrites_others.md) | fixed | A view of some fields of a structured array had its other fields overwritten |
 | [python_with_swallows_failed_finish](python_with_swallows_failed_finish.md) | fixed | Leaving `with sennit.join(survive=True)` hid a failed `finish` |
 | [reader_starves_beside_writer](reader_starves_beside_writer.md) | fixed | A reader starved beside a writer |
+| [readers_fill_owners_memory](readers_fill_owners_memory.md) | fixed | A region's owner took 7 MiB for each reader |
 | [recovery_drops_pending_write](recovery_drops_pending_write.md) | fixed | A recovery dropped the write that was under way |
 | [repeated_backup_verifies_old_version](repeated_backup_verifies_old_version.md) | fixed | A second backup by the guide's recipe gave the first |
 | [restart_hides_failure_after_finish](restart_hides_failure_after_finish.md) | fixed | `sennit run` exited with 0 although a rank had failed after `finish` |
+| [restarts_swap_ports_in_range](restarts_swap_ports_in_range.md) | fixed | Restarted ranks got each other's messages |
 | [return_1_gives_readers_bad_key](return_1_gives_readers_bad_key.md) | fixed | One rank's `return 1` ended its readers, and the checkpoint with them |
 | [return_1_hangs_surviving_job](return_1_hangs_surviving_job.md) | fixed | A rank that returned 1 from `main` hung a surviving job |
 | [run_kills_ranks_after_notice](run_kills_ranks_after_notice.md) | fixed | After notice, `sennit run` killed ranks that were still computing |
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
 | [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
+| [short_outage_stops_whole_machine](short_outage_stops_whole_machine.md) | fixed | An outage of a second stopped all large messages to a machine |
 | [shrinking_drops_committed_state](shrinking_drops_committed_state.md) | fixed | Shrinking dropped what rank 0 had committed |
 | [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | fixed | A job with spares overlooked the version on their disks, and deleted it |
 | [split_notice_loses_state](split_notice_loses_state.md) | fixed | Notices on either side of `should_resize` lost the checkpoint |

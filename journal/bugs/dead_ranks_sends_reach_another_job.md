@@ -6,8 +6,8 @@
 
 **Cause.** Any holder of the key at a listed address counted as that rank's restart.
 
-**Fix.** Handshakes carry a signed seat, which stands for the job's name, the rank and the endpoint's purpose. At a rank's address, only the named incarnation or a holder of that rank's seat opens a session. See [seats](../seats.md).
+**Fix.** Handshakes carry a signed seat, which stands for the job, the rank and the endpoint's purpose. At a rank's address, only the named incarnation or a holder of that rank's seat opens a session. See [seats](../seats.md).
 
 **Test.** The scenario of this name.
 
-**Cost.** A hello has 8 more bytes. An operation that finds a stranger fails only at the peer timeout.
+**Cost.** The wire version is 6. An operation that finds a stranger fails only at the peer timeout.

@@ -8,6 +8,6 @@
 
 **Fix.** The wide endpoint admits only the listed incarnation. When a new member has a lost one's port, the lost one's number moves to an address that nobody can have.
 
-**Test.** The project has no test of this case yet.
+**Test.** The scenario `lost_members_number_reaches_new_team`.
 
 **Cost.** Messages that the lost member had left are dropped at that point.

@@ -8,6 +8,6 @@
 
 **Fix.** It ignores the handshakes of callers that are not listed. They repeat them until they are.
 
-**Test.** The project has no test of this case yet.
+**Test.** The scenario `lost_members_number_reaches_new_team`.
 
 **Cost.** Such a message waits for a repeated handshake. An endpoint outside the job must be inserted before it can call.

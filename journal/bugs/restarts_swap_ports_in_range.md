@@ -6,8 +6,8 @@
 
 **Cause.** Whoever answered at a rank's old address passed for that rank.
 
-**Fix.** Handshakes carry a signed seat, which stands for the job's name, the rank and the endpoint's purpose. At a rank's address, only the named incarnation or a holder of that rank's seat opens a session. See [seats](../seats.md). A restart is refused only if the last holder's own incarnation answers.
+**Fix.** Handshakes carry a signed seat, which stands for the job, the rank and the endpoint's purpose. At a rank's address, only the named incarnation or a holder of that rank's seat opens a session. See [seats](../seats.md). A restart is refused only if the last holder's own incarnation answers.
 
-**Test.** The scenario `dead_ranks_sends_reach_another_job` has a stranger at a rank's port. None swaps the ports of ranks.
+**Test.** The scenario of this name.
 
-**Cost.** A hello has 8 more bytes. An operation that finds a stranger fails only at the peer timeout.
+**Cost.** The wire version is 6. An operation that finds a stranger fails only at the peer timeout.

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kEpochBytes = 4, kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
-constexpr std::size_t kSeatAt = 65;  // In the bytes that shortening frees of the receiver's address.
+constexpr std::size_t kSeatAt = 65;    // In the bytes that shortening frees of the receiver's address.
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kNothingTaken = 0x20;
 constexpr unsigned kPadded = 0x40;

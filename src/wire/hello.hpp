@@ -27,7 +27,7 @@ struct Hello {
   /// has known the receiver's incarnation.
   Timestamp echo_timestamp = 0;
   Address from;
-  Address to;  ///< It travels `shortened`.
+  Address to;                      ///< It travels `shortened`.
   std::uint16_t packet_bytes = 0;  ///< The largest packet that the sender can take. It travels as an even number.
   std::uint32_t epoch = 0;         ///< The job's epoch, which each recovery raises. Each epoch has a key of its own.
   bool encrypted = false;

@@ -188,14 +188,16 @@ void Stack::register_with_witnesses() {
 std::optional<PeerIndex> Stack::sender_of(const Completion& received) {
   if (received.address != Address{}) return peers_->table().find(received.address);
   const auto since = renumbered_.find(received.peer);
-  if (since != renumbered_.end() && received.claim < since->second) return std::nullopt;
+  if (since != renumbered_.end() && received.claim < since->second.at) return std::nullopt;
   return peers_->index_of(received.peer);
 }
 
 Status Stack::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
   std::optional<PeerIndex> from = sender_of(received);
-  const auto moved = restarted_from_.find(received.peer);
-  if (moved != restarted_from_.end() && moved->second == from) from = peers_->index_of(received.peer);
+  if (const auto last = renumbered_.find(received.peer); last != renumbered_.end() && last->second.restarted_from) {
+    const bool has_moved = from ? from == last->second.restarted_from : received.claim >= last->second.previous;
+    if (has_moved) from = peers_->index_of(received.peer);
+  }
   return from ? messenger_.put_back(*from, received, bytes, ignore) : Errc::unknown_peer;
 }
 
@@ -392,7 +394,7 @@ void Stack::fence_old_incarnation(const Restart& restart) {
   successors_.erase(now_at);
   if (!restart.is_only_suspected) successors_.emplace(now_at, restart.successor);
   if (was_at != now_at) {
-    restarted_from_[peers_->number_of(now_at)] = was_at;
+    renumbered_[peers_->number_of(now_at)].restarted_from = was_at;
     router_.abort(was_at, Errc::peer_restarted);
     messenger_.move_returned_messages(was_at, now_at);
   }

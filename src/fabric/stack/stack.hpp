@@ -62,8 +62,9 @@ class Stack {
 
   /// Call when a peer number is given to another address, so that it no longer names the sender of any earlier message.
   void renumbered(Peer peer) {
-    restarted_from_.erase(peer);
-    reporter_.renumbered(renumbered_[peer] = messenger_.next_claim());
+    Renumbering& last = renumbered_[peer];
+    last = {.at = messenger_.next_claim(), .previous = last.at};
+    reporter_.renumbered(last.at);
   }
 
   // As on `Endpoint`.
@@ -141,8 +142,11 @@ class Stack {
   Reporter reporter_;
   messaging::Messenger messenger_;
   Router router_;
-  std::map<Peer, Claim> renumbered_;
-  std::map<Peer, PeerIndex> restarted_from_;  ///< The former addresses of the numbers that a restart moved last.
+  struct Renumbering {
+    Claim at{}, previous{};  ///< The first claims after this change of the number's address, and after the one before.
+    std::optional<PeerIndex> restarted_from{};  ///< The former address, if the change was a restart.
+  };
+  std::map<Peer, Renumbering> renumbered_;
   /// The peers for which another incarnation may be meant than was last met, and which have not been found to have it.
   std::set<PeerIndex> renamed_;
   std::map<PeerIndex, KnownRestart> known_restarts_;  ///< As of when this endpoint was enabled.

@@ -256,8 +256,8 @@ def first_asked(life, received):
 def fresh(record, life, verdict):
     """Nothing of a dead life is delivered or applied after any sign of its death, nor by a receive posted 10 s later.
 
-    Two kinds of message are kept, until the program itself tells of the restart: an inject or buffered send whose
-    sender closed in good order, and one that had matched in time a Python receive which was then given up."""
+    Two kinds of message are kept: an inject or buffered send whose sender closed in good order, until the program
+    tells of the restart, and one that had matched in time a Python receive which was then given up."""
     rows, got = life.rows, life.where(RECEIVE, ok=True)
     senders = rows.value[got] >> 32
     for old in record.lives:
