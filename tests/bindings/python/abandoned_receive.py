@@ -1,4 +1,4 @@
-"""The message of a receive that was given up crosses neither a recovery ("epoch") nor a `refresh` ("restart").
+"""The message of a receive that was given up outlives a `refresh` ("restart"), but no recovery ("epoch").
 
 It is tried with a request that is dropped before that, with one that is dropped after, with one whose buffer is reused,
 and with one that was kept posted after a timeout, whose completion no wait has taken.
@@ -52,6 +52,10 @@ if job.rank == 0:
     job.barrier()
     for request in fresh:
         request.wait()
+    if not by_recovery:
+        assert buffers == [b"old"] * 4, buffers
+        for tag in TAGS:
+            job.receive(1, tag, buffers[tag]).wait()
     assert buffers == [b"new"] * 4, buffers
 else:
     job.barrier()

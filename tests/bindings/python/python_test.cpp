@@ -115,7 +115,7 @@ TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotCrossARecovery) {
   expect_all_ok(python("-n 2", "tests/bindings/python/abandoned_receive.py epoch"), 2);
 }
 
-TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotOutliveARefresh) {
+TEST(Python, TheMessageOfAnAbandonedReceiveOutlivesARefresh) {
   for (const std::string providers : {"shm", "udp"}) {
     expect_all_ok(
         python("-n 2 --restart 1 --providers " + providers, "tests/bindings/python/abandoned_receive.py restart"), 2);

@@ -70,7 +70,8 @@ SENNIT_PROGRAM(stream_source) {
   std::ofstream("source") << node.endpoint.identity().to_string();
   while (true) {
     const Completion asked = node.endpoint.async_receive(kAnyPeer, 1, {}).wait();
-    (void)node.endpoint.send(node.peers.insert(asked.address), 2, block, {.quiet = true});
+    const Peer asker = asked.peer == kUnlistedPeer ? node.peers.insert(asked.address) : asked.peer;
+    (void)node.endpoint.send(asker, 2, block, {.quiet = true});
   }
 }
 

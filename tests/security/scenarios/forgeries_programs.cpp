@@ -23,7 +23,7 @@ void lie(Job& job, bool absurd) {
   job.close_groups();
   AddressVector peers(job.domain());
   CompletionQueue queue(job.domain());
-  Endpoint endpoint(job.domain(), peers, queue, {.address = address});
+  Endpoint endpoint(job.domain(), peers, queue, {.address = address, .incarnation = job.endpoint().incarnation()});
   std::uint64_t size = 0;
   for (Completion got;
        (got = endpoint.async_receive(kAnyPeer, 0, bytes_of(size), {.ignore = ~Tag{0}}).wait(5s)).status !=
@@ -60,7 +60,7 @@ void lie(Job& job, bool wrong) {
   job.close_groups();
   AddressVector peers(job.domain());
   CompletionQueue queue(job.domain());
-  Endpoint endpoint(job.domain(), peers, queue, {.address = address});
+  Endpoint endpoint(job.domain(), peers, queue, {.address = address, .incarnation = job.endpoint().incarnation()});
   struct Choice {
     int colour, key;
   } own;
@@ -226,7 +226,7 @@ SENNIT_PROGRAM(many_notices) {
 // in the mode `reads`. It has them sent to itself (`deaf`), to `many` endpoints of its own, or to `absent` ones.
 namespace many_requests {
 struct [[gnu::packed]] Question {  // bootstrap::Request, with members of a job of another size.
-  std::uint8_t version = 5, kind = 0;
+  std::uint8_t version = 6, kind = 0;
   std::uint32_t epoch = 0;
   std::uint64_t job = 0, name = 0xb495cf1171d8bd46;  // `hash_of_name("flood")`
   std::uint8_t reply_to[18]{}, shape[8]{}, adapters = 0;
