@@ -14,14 +14,14 @@ That also caused a bug. Open MPI 5 builds `mtl/ofi` and `btl/ofi` into its libra
 
 **The design.** `bindings/libfabric/open_mpi` is named only by the entry point. When Open MPI opens a domain, the layer reads its version, applies the repairs that `layer.cpp` lists for it,
 and gives that domain's queues and endpoints wrapped tables. The two components are told apart by what they ask for, since only `mtl/ofi` uses tags. Other clients get the provider's own tables.
-A series whose source nobody has read, from 5.1 on, gets no repair, since its tables may differ. What any MPI needs is in `bindings/libfabric/mpi`.
+A series whose source nobody has read, from 5.1 on, is refused, since its tables may differ. What any MPI needs is in `bindings/libfabric/mpi`.
 
 | repair | versions |
 |---|---|
 | A lock round requests under threads; blocking sends; matched receives; local copies | 4, 5.0 |
 | Sends from a datatype's offset | before 4.1.6 |
 | Refusing persistent buffered sends | before 5.0.11 |
-| Waits for a finalized rank; `osc/pt2pt` | 4 |
+| Waits for a finalized rank; `osc/pt2pt`; refusing some windows of `osc/rdma`; cancelled sends; answers from `MPI_Mrecv` | 4 |
 | The second that `btl/ofi` sleeps as it closes | 5.0 |
 
 The endpoint that only serves windows takes any free port. It used to ask for `SENNIT_PORT` too, and Open MPI crashed when that was refused.

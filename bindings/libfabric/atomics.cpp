@@ -128,6 +128,9 @@ ssize_t post_described(Endpoint& endpoint, Family family, const fi_msg_atomic& m
   check_flags(flags);
   require((flags & (FI_TAGGED | FI_REMOTE_CQ_DATA)) == 0, FI_EBADFLAGS, "atomics carry no tag and no completion data");
   require(message.rma_iov_count == 1, FI_EINVAL, "rma_iov_limit is 1");
+  require(message.rma_iov->count >=
+              count_of_elements(message.op == FI_ATOMIC_READ ? result : Elements(message.msg_iov, message.iov_count)),
+          FI_EINVAL, "the remote range is shorter than the local buffers");
   const Request request{message.addr,
                         message.rma_iov->addr,
                         message.rma_iov->key,

@@ -8,6 +8,7 @@
 #include "bindings/libfabric/mpi/client.hpp"
 #include "bindings/libfabric/mpi/probed_peers.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
+#include "bindings/libfabric/open_endpoints.hpp"
 #include "bindings/libfabric/open_mpi/library.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/waiting.hpp"
@@ -252,7 +253,7 @@ void CompletionQueue::held_changed() {
 
 ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flags*/) {
   if (!holding_) hold_a_batch();  // A client that learns of failures from a counter comes here first.
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
   const Completion failure = held_.front();
   held_.pop_front();
@@ -268,6 +269,8 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
     std::memcpy(reinterpret_cast<std::byte*>(entry) + offsetof(fi_cq_err_entry, err_data_size) + sizeof(std::size_t),
                 &source, sizeof source);
   }
+  lock.unlock();
+  if (failure.operation != Operation::peek) OpenEndpoints::of_process().note_error_entry(failure);  // No peek counts.
   return 1;
 }
 

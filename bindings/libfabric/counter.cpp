@@ -17,9 +17,8 @@ int add_errors(Counter& counter, std::uint64_t count) {
   return 0;
 }
 
-template <void (sennit::Counter::*kSet)(std::uint64_t)>
-int set(Counter& counter, std::uint64_t count) {
-  (counter.native().*kSet)(count);
+int set_value(Counter& counter, std::uint64_t count) {
+  counter.native().set_value(count);
   return 0;
 }
 
@@ -34,10 +33,10 @@ fi_ops_cntr table = {
     .read = Call<&Counter::read_value>::from_c,
     .readerr = Call<&Counter::read_errors>::from_c,
     .add = Call<&add_value>::from_c,
-    .set = Call<&set<&sennit::Counter::set_value>>::from_c,
+    .set = Call<&set_value>::from_c,
     .wait = Call<&wait_for>::from_c,
     .adderr = Call<&add_errors>::from_c,
-    .seterr = Call<&set<&sennit::Counter::set_errors>>::from_c,
+    .seterr = Call<&Counter::set_errors>::from_c,
 };
 
 }  // namespace
@@ -49,6 +48,17 @@ Counter::Counter(Domain& domain, const fi_cntr_attr& attributes, void* context)
   require(std::bit_cast<int>(attributes.events) == FI_CNTR_EVENTS_COMP, FI_ENOSYS,
           "a counter can count only completions");
   require(attributes.flags == 0, FI_EBADFLAGS, "a counter takes no flags");
+}
+
+void Counter::note_error_entry() {
+  const std::lock_guard lock(mutex_);
+  known_errors_ = native_.mark_errors_seen(known_errors_ + 1);
+}
+
+int Counter::set_errors(std::uint64_t count) {
+  const std::lock_guard lock(mutex_);
+  native_.set_errors(known_errors_ = count);
+  return 0;
 }
 
 bool Counter::prepare_to_sleep() {

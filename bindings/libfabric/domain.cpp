@@ -9,6 +9,7 @@
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/memory_region.hpp"
 #include "bindings/libfabric/mpi/client.hpp"
+#include "bindings/libfabric/mpi/mpich.hpp"
 #include "bindings/libfabric/poll_set.hpp"
 #include "bindings/libfabric/socket_address.hpp"
 
@@ -73,6 +74,7 @@ Domain::Domain(Fabric& fabric, const fi_info& info, void* context)
       client_{.is_mpi = is_called_by_mpi()} {
   ops = &table;
   mr = &registration_table;
+  if (serves_mpi()) configure_mpich();
 }
 
 // A raw key is the key itself.

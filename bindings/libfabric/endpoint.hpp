@@ -8,6 +8,7 @@
 #include "bindings/libfabric/label.hpp"
 #include "bindings/libfabric/mpi/announcements.hpp"
 #include "bindings/libfabric/mpi/client.hpp"
+#include "bindings/libfabric/mpi/excess_copies.hpp"
 #include "bindings/libfabric/mpi/probed_peers.hpp"
 #include "sennit/endpoint.hpp"
 
@@ -40,16 +41,22 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     return native_;
   }
 
+  ssize_t post_send(fi_addr_t to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+    const Status status = native().send(to_peer(to), tag, data, options);
+    if (status == Errc::try_again && options.copy && has_excess_copies()) [[unlikely]]
+      return posted(excess_copies_.send(native_, to_peer(to), tag, data, options));
+    return posted(status);
+  }
+
   /// The flags of the calls that take none.
   std::uint64_t transmit_flags() const { return transmit_.default_flags; }
   std::uint64_t receive_flags() const { return receive_.default_flags; }
 
   /// `kind` is the completion's flags: FI_TAGGED | FI_SEND, FI_RMA | FI_READ and so on.
   SendOptions send_options(std::uint32_t kind, void* context, std::uint64_t flags, std::uint64_t data = 0) const {
-    const Use<Counter>& counter = (kind & FI_SEND) != 0 ? sends_ : (kind & FI_READ) != 0 ? reads_ : writes_;
     return {.context = context,
             .data = (flags & FI_REMOTE_CQ_DATA) != 0 ? std::optional(data) : std::nullopt,
-            .counter = native_of(counter),
+            .counter = native_of(counter_of(kind)),
             .label = label_ | kind,
             .untagged = (kind & FI_MSG) != 0,
             .quiet = transmit_.is_quiet(flags),
@@ -90,6 +97,12 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     if (serves_mpi() && from != kAnyPeer) probed_.note_peek(native(), from, label_);
   }
 
+  /// Call when the client has read the error entry of any endpoint's operation.
+  void note_error_entry(const Completion& failure) {
+    if (!label::same_endpoint(failure.label, label_)) return;
+    if (const Use<Counter>& counter = counter_of(failure.label)) counter->note_error_entry();
+  }
+
   // These two need an endpoint that has them bound.
   CompletionQueue& transmit_queue() const { return *transmit_.queue.get(); }
   AddressVector& peers() const { return *peers_.get(); }
@@ -112,6 +125,14 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
     return bound ? &bound->native() : nullptr;
   }
 
+  bool has_excess_copies() const {
+    return serves_mpi() && (caps_ & FI_TAGGED) != 0 && !domain_->client().injects_may_wait;
+  }
+  const Use<Counter>& counter_of(std::uint32_t kind) const {
+    if ((kind & (FI_SEND | FI_RECV)) != 0) return (kind & FI_SEND) != 0 ? sends_ : receives_;
+    return (kind & FI_READ) != 0 ? reads_ : writes_;
+  }
+
   void bind_queue(CompletionQueue& queue, std::uint64_t flags);
   void bind_counter(Counter& counter, std::uint64_t flags);
   void enable();
@@ -132,6 +153,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   Use<Counter> sends_, receives_, reads_, writes_, remote_reads_, remote_writes_;
   std::uint64_t caps_;
   ProbedPeers probed_;
+  ExcessCopies excess_copies_;
   sennit::Endpoint native_;
   std::uint32_t label_;
   std::size_t multi_min_free_;

@@ -11,12 +11,23 @@
 namespace sennit::plugin {
 
 /// A claim waits in the `fi_context` that the client must provide from the peek until the receive.
-inline void store_claim(void* context, Claim claim) { std::memcpy(context, &claim, sizeof(claim)); }
-
-inline Claim stored_claim(const void* context) {
+struct Claimed {
   Claim claim;
-  std::memcpy(&claim, context, sizeof(claim));
-  return claim;
+  Tag tag;
+  Peer sender;
+  bool has_data;
+};
+static_assert(sizeof(Claimed) <= sizeof(fi_context));
+
+inline void store_claim(const Completion& peek) {
+  const Claimed claimed{peek.claim, peek.tag, peek.peer, peek.has_data};
+  std::memcpy(peek.context, &claimed, sizeof(claimed));
+}
+
+inline Claimed stored_claim(const void* context) {
+  Claimed claimed{};
+  std::memcpy(&claimed, context, sizeof(claimed));
+  return claimed;
 }
 
 inline std::uint64_t flags_of(const Completion& completion) {
@@ -29,7 +40,7 @@ inline std::uint64_t flags_of(const Completion& completion) {
 template <class Entry>
 void fill(Entry& entry, const Completion& completion) {
   const bool peeked = completion.operation == Operation::peek;
-  if (peeked && (completion.label & label::kClaiming) != 0) store_claim(completion.context, completion.claim);
+  if (peeked && (completion.label & label::kClaiming) != 0) store_claim(completion);
   entry.op_context = completion.context;
   if constexpr (requires { entry.flags; }) {
     entry.flags = flags_of(completion);

@@ -1,8 +1,11 @@
 #include "bindings/libfabric/memory_region.hpp"
 
+#include <algorithm>
 #include <cstring>
 
 #include "bindings/libfabric/io_vector.hpp"
+#include "src/base/memory_range.hpp"
+#include "src/fabric/objects/page_probe.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -19,6 +22,25 @@ std::uint64_t base_of(const Domain& domain, const fi_mr_attr& attributes) {
              : 0;
 }
 
+/// Without FI_MR_ALLOCATED, a range needs its pages only when they are accessed. Open MPI also asks for the right to
+/// write in every registration, even of constants. So a range that lacks some right now is checked at each access.
+sennit::MemoryRegion open_region(Domain& domain, const IoVec& memory, RegionOptions options) {
+  try {
+    return {domain.native(), memory, options};
+  } catch (const Error& error) {
+    const auto pieces = memory.pieces();
+    const auto is_absurd = [&](Bytes piece) { return !options.sparse && is_impossible(piece); };
+    if (error.code() != Errc::invalid_argument || std::ranges::any_of(pieces, is_absurd)) throw;
+    const bool for_writing = options.rights == Rights::write || options.rights == Rights::read_write;
+    if (options.sparse ||
+        std::ranges::all_of(pieces, [&](Bytes piece) { return fabric::is_mapped_for(piece, for_writing); }))
+      throw Refusal(options.key ? FI_ENOKEY : FI_EINVAL, error.what());
+    if (pieces.size() != 1) throw;
+  }
+  options.sparse = true;
+  return open_region(domain, memory, options);
+}
+
 sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attributes) {
   const ScatterVector memory(attributes.mr_iov, attributes.iov_count);
   RegionOptions options{.rights = to_rights(attributes.access)};
@@ -28,12 +50,7 @@ sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attribu
   // The requested key means nothing without remote access, and clients then pass the same one for every region.
   const bool is_chosen = !domain.provider_keys() && options.rights != Rights::none;
   if (is_chosen) options.key = RegionKey{attributes.requested_key};
-  try {
-    return {domain.native(), memory.list(), options};
-  } catch (const Error& error) {
-    if (is_chosen && error.code() == Errc::invalid_argument) throw Refusal(FI_ENOKEY, error.what());
-    throw;
-  }
+  return open_region(domain, memory.list(), options);
 }
 
 // Only the fields that `fi_mr_attr` had in API 1.0 are read: an older client's struct ends there.

@@ -16,10 +16,6 @@ constexpr Tag tag_among(Tag tag, Tag /*ignore*/ = 0) { return tag; }
 constexpr Tag ignore_among() { return 0; }
 constexpr Tag ignore_among(Tag /*tag*/, Tag ignore) { return ignore; }
 
-ssize_t post_send(Endpoint& endpoint, fi_addr_t to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
-  return posted(endpoint.native().send(to_peer(to), tag, data, options));
-}
-
 ssize_t post_receive(Endpoint& endpoint, fi_addr_t from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
   return posted(endpoint.native().receive(endpoint.source(from), tag, buffer, options));
 }
@@ -31,30 +27,30 @@ struct Sends {
   static ssize_t plain(Endpoint& endpoint, const void* start, std::size_t size, void* /*descriptor*/, fi_addr_t to,
                        Tags... tag, void* context) {
     const SendOptions options = endpoint.send_options(kSend, context, endpoint.transmit_flags());
-    return post_send(endpoint, to, tag_among(tag...), {start, size}, options);
+    return endpoint.post_send(to, tag_among(tag...), {start, size}, options);
   }
 
   static ssize_t vector(Endpoint& endpoint, const iovec* pieces, void** /*descriptors*/, std::size_t count,
                         fi_addr_t to, Tags... tag, void* context) {
     const SendOptions options = endpoint.send_options(kSend, context, endpoint.transmit_flags());
-    return post_send(endpoint, to, tag_among(tag...), GatherVector(pieces, count).list(), options);
+    return endpoint.post_send(to, tag_among(tag...), GatherVector(pieces, count).list(), options);
   }
 
   static ssize_t with_data(Endpoint& endpoint, const void* start, std::size_t size, void* /*descriptor*/,
                            std::uint64_t data, fi_addr_t to, Tags... tag, void* context) {
     const SendOptions options =
         endpoint.send_options(kSend, context, endpoint.transmit_flags() | FI_REMOTE_CQ_DATA, data);
-    return post_send(endpoint, to, tag_among(tag...), {start, size}, options);
+    return endpoint.post_send(to, tag_among(tag...), {start, size}, options);
   }
 
   static ssize_t inject(Endpoint& endpoint, const void* start, std::size_t size, fi_addr_t to, Tags... tag) {
-    return post_send(endpoint, to, tag_among(tag...), {start, size}, endpoint.inject_options(kSend));
+    return endpoint.post_send(to, tag_among(tag...), {start, size}, endpoint.inject_options(kSend));
   }
 
   static ssize_t inject_with_data(Endpoint& endpoint, const void* start, std::size_t size, std::uint64_t data,
                                   fi_addr_t to, Tags... tag) {
     const SendOptions options = endpoint.inject_options(kSend, FI_REMOTE_CQ_DATA, data);
-    return post_send(endpoint, to, tag_among(tag...), {start, size}, options);
+    return endpoint.post_send(to, tag_among(tag...), {start, size}, options);
   }
 
   template <class Message>
@@ -62,8 +58,8 @@ struct Sends {
     check_flags(flags);
     Tag tag = 0;
     if constexpr (kKind == FI_TAGGED) tag = message->tag;
-    return post_send(endpoint, message->addr, tag, GatherVector(message->msg_iov, message->iov_count).list(),
-                     endpoint.send_options(kSend, message->context, flags, message->data));
+    return endpoint.post_send(message->addr, tag, GatherVector(message->msg_iov, message->iov_count).list(),
+                              endpoint.send_options(kSend, message->context, flags, message->data));
   }
 };
 
@@ -112,12 +108,13 @@ ssize_t receive_described_tagged(Endpoint& endpoint, const fi_msg_tagged* messag
   if ((flags & FI_PEEK) != 0) return peek(endpoint, *message, flags, options);
   if ((flags & FI_DISCARD) != 0) {
     require(claim, FI_EBADFLAGS, "FI_DISCARD goes with FI_PEEK or FI_CLAIM");
-    return posted(endpoint.native().discard(stored_claim(message->context), options));
+    options.counter = nullptr;  // Nothing is received.
+    return posted(endpoint.native().discard(stored_claim(message->context).claim, options));
   }
   const ScatterVector buffer(message->msg_iov, message->iov_count);
   if (!claim) return post_receive(endpoint, message->addr, message->tag, buffer.list(), options);
   options.label |= label::kClaiming;
-  return posted(endpoint.native().receive_claimed(stored_claim(message->context), buffer.list(), options));
+  return posted(endpoint.native().receive_claimed(stored_claim(message->context).claim, buffer.list(), options));
 }
 
 template <class Table, class Send, class Receive, auto kSendDescribed, auto kReceiveDescribed>

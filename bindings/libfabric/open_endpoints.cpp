@@ -51,6 +51,11 @@ void OpenEndpoints::cease_outlasting(void* context) {
   }
 }
 
+void OpenEndpoints::note_error_entry(const Completion& failure) {
+  const std::lock_guard lock(mutex_);
+  for (const Entry& entry : entries_) entry.endpoint->note_error_entry(failure);
+}
+
 // A signal handler may have called `exit` while this thread held a domain's lock. So another thread does the work, and
 // we do not wait for it beyond its time, unless it has had the locks and waits for a live receiver.
 void OpenEndpoints::at_exit() {

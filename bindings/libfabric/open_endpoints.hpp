@@ -6,6 +6,8 @@
 #include <mutex>
 #include <vector>
 
+#include "sennit/completion.hpp"
+
 namespace sennit::plugin {
 
 class Endpoint;
@@ -21,6 +23,8 @@ class OpenEndpoints {
   bool remove(Endpoint& endpoint);
   /// Tells the endpoints of MPI that the program can no longer cancel the receive with this context.
   void cease_outlasting(void* context);
+  /// Tells the endpoints that the client has read this entry.
+  void note_error_entry(const Completion& failure);
   /// For libfabric to call as it shuts down, which is after the client's own exit handlers: those may still send.
   static void at_exit();
 

@@ -22,7 +22,9 @@ Connection::Connection(std::shared_ptr<Network> network, const Identity& peer, T
 
 void Connection::introduce() {
   const Identity own = network_->endpoint.identity();
-  network_->endpoint.inject(peer_, tag_, bytes_of(own)).check();
+  network_->endpoint
+      .send(peer_, tag_, bytes_of(own), {.counter = &network_->introductions, .quiet = true, .copy = true})
+      .check();
 }
 
 Connection::Transfer& Connection::send(ConstBytes data, const void* region) {
@@ -73,7 +75,10 @@ Listener::Listener(std::shared_ptr<Network> network)
       introduction_(network_->endpoint.async_receive(kAnyPeer, tag_, bytes_of(sender_))) {}
 
 std::unique_ptr<Connection> Listener::accept() {
-  if (!introduction_.test()) return nullptr;
+  if (!introduction_.test()) {
+    network_->introductions.failures().second.check();
+    return nullptr;
+  }
   introduction_.wait().check();
   return std::make_unique<Connection>(network_, sender_, tag_);
 }

@@ -17,6 +17,7 @@ struct Network {
   Domain domain{fabric};
   AddressVector peers{domain};
   CompletionQueue queue{domain};
+  Counter introductions{domain};  ///< Counts the ends of what `Connection::introduce` has sent.
   Endpoint endpoint{domain,
                     peers,
                     queue,
@@ -75,7 +76,8 @@ class Listener {
   Listener& operator=(const Listener&) = delete;
 
   Handle handle() const { return {network_->endpoint.identity(), tag_}; }
-  /// Returns null until the sender has connected.
+  /// Returns null until the sender has connected. NCCL does not say who that is, so this throws once any rank to which
+  /// the communicator was connecting is lost.
   std::unique_ptr<Connection> accept();
 
  private:

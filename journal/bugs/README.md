@@ -38,22 +38,33 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [leavers_take_overlapped_save](leavers_take_overlapped_save.md) | fixed | Leavers took a save that was begun before `should_resize` |
 | [leaving_destroys_second_checkpoint](leaving_destroys_second_checkpoint.md) | fixed | Ranks that left on notice took a second checkpoint with them |
 | [later_open_mpi_loses_repairs](later_open_mpi_loses_repairs.md) | fixed | An Open MPI after 5.0 silently lost the repairs |
+| [libfabric_departs_from_manual](libfabric_departs_from_manual.md) | fixed | Atomics, counters and discards departed from libfabric's manual |
+| [libfabric_refuses_reserved_range](libfabric_refuses_reserved_range.md) | fixed | `fi_mr_reg` refused a reserved range, and blamed the key |
 | [lost_inject_blamed_on_successor](lost_inject_blamed_on_successor.md) | fixed | An inject that a restart lost was counted in the successor's later event |
 | [lost_members_number_reaches_new_team](lost_members_number_reaches_new_team.md) | fixed | A send to a lost member succeeded in another team |
 | [mpi_bsend_init_sends_other_memory](mpi_bsend_init_sends_other_memory.md) | fixed | A restarted `MPI_Bsend_init` sent many times its data on Open MPI 5.0.11 |
+| [mpi_put_of_constant_data_hangs](mpi_put_of_constant_data_hangs.md) | fixed | On Open MPI 5, an `MPI_Put` of read-only data never returned |
+| [mpi_small_sends_exhaust_memory](mpi_small_sends_exhaust_memory.md) | fixed | Early small `MPI_Send`s grew the sender without a bound |
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
+| [mpich_rget_completes_early](mpich_rget_completes_early.md) | fixed | On MPICH, an `MPI_Rget` into a sparse datatype completed without its data |
 | [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | fixed | A later job restored a dead team's version |
 | [new_teams_message_has_no_sender](new_teams_message_has_no_sender.md) | fixed | A new team's first message came from `kUnlistedPeer` |
+| [nccl_accept_outlasts_lost_rank](nccl_accept_outlasts_lost_rank.md) | fixed | NCCL waited for ever for a rank that was lost while it connected |
+| [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | open | A later job restores a dead team's version |
 | [old_torch_commit_fills_wrong_tensor](old_torch_commit_fills_wrong_tensor.md) | fixed | An older commit was restored into the wrong tensor |
 | [notice_in_endless_wait_loses_state](notice_in_endless_wait_loses_state.md) | fixed | Two notices in a row lost the checkpoint |
 | [notice_leaves_copies_on_one_machine](notice_leaves_copies_on_one_machine.md) | fixed | A save under notice did not outlive one machine |
 | [notice_leaves_version_on_one_disk](notice_leaves_version_on_one_disk.md) | fixed | A save under notice left parts on one disk |
 | [notice_reaches_other_container](notice_reaches_other_container.md) | fixed | Notice to one launcher made another container's ranks leave |
 | [other_users_flows_take_root_port](other_users_flows_take_root_port.md) | fixed | Another user's flows kept a job's root from its port |
+| [open_mpi_4_canceled_send_crashes](open_mpi_4_canceled_send_crashes.md) | fixed | On Open MPI 4, `MPI_Cancel` of a send crashed |
+| [open_mpi_4_matched_ssend_hangs](open_mpi_4_matched_ssend_hangs.md) | fixed | On Open MPI 4, a synchronous send that `MPI_Mrecv` received never returned |
+| [open_mpi_4_osc_rdma_puts_reach_wrong_rank](open_mpi_4_osc_rdma_puts_reach_wrong_rank.md) | fixed | Open MPI 4's `osc/rdma` put data into the wrong rank's window |
+| [open_mpi_5_first_recv_outlasts_lost_machine](open_mpi_5_first_recv_outlasts_lost_machine.md) | fixed | On Open MPI 5, the first receive from a rank on a lost machine got no error |
+| [open_mpi_5_truncated_ssend_hangs](open_mpi_5_truncated_ssend_hangs.md) | fixed | On Open MPI 5, `MPI_Ssend` waited for ever if its receive was too small |
 | [own_folder_counts_as_foreign](own_folder_counts_as_foreign.md) | fixed | A job refused its own folder where owners are mapped |
-| [open_mpi_4_osc_rdma_puts_reach_wrong_rank](open_mpi_4_osc_rdma_puts_reach_wrong_rank.md) | open | Open MPI 4's `osc/rdma` put data into the wrong rank's window |
 | [open_mpi_5_truncated_receive_loses_tag](open_mpi_5_truncated_receive_loses_tag.md) | fixed | On Open MPI 5, a truncated receive of any tag reported tag 0 |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
 | [python_exit_drops_last_write](python_exit_drops_last_write.md) | fixed | Python's exit dropped a checkpoint's last write |
@@ -114,6 +125,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [ulfm_job_without_survivors_succeeds](ulfm_job_without_survivors_succeeds.md) | fixed | Under ULFM, `sennit mpirun` exited with 0 when no rank had survived |
 | [ulfm_mpirun_kills_scripts_and_succeeds](ulfm_mpirun_kills_scripts_and_succeeds.md) | fixed | After a survived failure, `sennit mpirun` killed the ranks' scripts and exited with 0 |
 | [torchrun_restart_joins_dead_root](torchrun_restart_joins_dead_root.md) | fixed | After an early crash, every restart by torchrun hung |
+| [ulfm_verdict_waits_for_computing_ranks](ulfm_verdict_waits_for_computing_ranks.md) | fixed | Under ULFM, a lost machine was not reported while most ranks computed |
 | [unreadable_disk_gives_older_version](unreadable_disk_gives_older_version.md) | fixed | A stale disk stood in for an unreadable one |
 | [unreadable_part_is_deleted_as_lost](unreadable_part_is_deleted_as_lost.md) | fixed | A part that could not be opened was called lost, and deleted |
 | [verify_calls_live_folder_lost](verify_calls_live_folder_lost.md) | fixed | `verify` called a running job's checkpoint lost |
@@ -282,7 +294,6 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
 | [proof_of_exits_expires](proof_of_exits_expires.md) | fixed |
 | [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | **open** |
-| [open_mpi_5_truncated_ssend_hangs](open_mpi_5_truncated_ssend_hangs.md) | **open** |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
 | [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | fixed |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |

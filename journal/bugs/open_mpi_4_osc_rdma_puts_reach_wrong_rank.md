@@ -4,9 +4,10 @@
 
 **How it showed.** With ranks placed 3, 3 and 1, values for rank 5 landed at rank 0.
 
-**Cause.** It is a fault of Open MPI 4.1.4, which the plug-in neither repaired nor refused.
+**Cause.** The component spreads its directory of ranks over the hosts by one formula and reads it by another. They agree if the number of hosts divides that of the ranks.
 
-**Still open.** An attempt replaced the accesses in that component's table by a refusal when `btl/ofi` opened its endpoint. The wrong puts went through all the same, and the reason was not found.
-Next, try that in `repair` in `layer.cpp`, which runs as a domain opens.
+**Fix.** The plug-in wraps the component's call that makes a window, and refuses other layouts, and dynamic windows across hosts, which hang. Jobs whose layout works keep running.
 
-**Test.** The scenario of this name is an expected failure.
+**Failed attempt.** A refusal in the table of accesses, installed when `btl/ofi` opened its endpoint, never took effect. The reason was not found.
+
+**Test.** The scenario of this name.

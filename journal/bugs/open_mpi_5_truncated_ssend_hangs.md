@@ -1,10 +1,13 @@
-# On Open MPI 5, `MPI_Ssend` waits for ever if its receive is too small
+# On Open MPI 5, `MPI_Ssend` waited for ever if its receive was too small
 
-**Open.** This is the rest of [the bug in version 4](mpi_truncated_ssend_hangs.md). With `MPI_ERRORS_RETURN` the receiver goes on, and the sender never returns. MPI calls the program erroneous.
-**Found by** a reviewer of that fix, from the source. It has since been run with 5.0.7.
+**Found by.** A reviewer of the fix for version 4, from the source.
+
+**How it showed.** With `MPI_ERRORS_RETURN` the receiver went on, and the sender never returned.
 
 **Cause.** `mtl/ofi` answers a synchronous send only from a receive that has succeeded.
 
-**An attempt that failed.** Version 4's fix reports the receive as an ordinary entry, on which [version 5 exits](open_mpi_5_exits_at_truncation.md).
+**Failed attempt.** [Version 4's fix](mpi_truncated_ssend_hangs.md) reports the receive as an ordinary entry, on which [version 5 exits](open_mpi_5_exits_at_truncation.md).
 
-**Test.** The scenario `open_mpi_5_truncated_ssend_hangs`, an expected failure. It needs `OPEN_MPI_5` to name an Open MPI 5.
+**Fix.** It exits only because the receive's callback returns the truncation. So the plug-in passes the entry as in version 4, and wraps that one request's callback to drop this result. A truncated `MPI_Mrecv` still sends no answer.
+
+**Test.** The scenario of this name.

@@ -56,6 +56,19 @@ std::vector<std::string> libraries_of_mpi() {
   return paths;
 }
 
+// The program's own scope comes first, since it may have copied a variable. Components are not in that scope.
+void* find_in_mpi(const char* symbol) {
+  if (void* const found = dlsym(RTLD_DEFAULT, symbol)) return found;
+  for (const std::string& path : libraries_of_mpi()) {
+    void* const library = dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+    if (library == nullptr) continue;
+    void* const found = dlsym(library, symbol);
+    dlclose(library);
+    if (found != nullptr) return found;
+  }
+  return nullptr;
+}
+
 std::vector<void*> callers() {
   std::vector<void*> found(32);
   found.resize(backtrace(found.data(), static_cast<int>(found.size())));
@@ -91,12 +104,14 @@ bool is_of_blocking_call(const void* context) {
   return start <= frame && frame < at && at < start + stack.size;
 }
 
+bool is_in_call(void* code, std::initializer_list<std::string_view> calls) {
+  Dl_info found{};
+  const std::string_view name = dladdr(code, &found) != 0 && found.dli_sname != nullptr ? found.dli_sname : "";
+  return std::ranges::any_of(calls, [&](std::string_view call) { return name.ends_with(call); });
+}
+
 bool is_called_by(std::initializer_list<std::string_view> calls) {
-  return std::ranges::any_of(callers(), [&](void* code) {
-    Dl_info found{};
-    const std::string_view name = dladdr(code, &found) != 0 && found.dli_sname != nullptr ? found.dli_sname : "";
-    return std::ranges::any_of(calls, [&](std::string_view call) { return name.ends_with(call); });
-  });
+  return std::ranges::any_of(callers(), [&](void* code) { return is_in_call(code, calls); });
 }
 
 }  // namespace sennit::plugin

@@ -16,6 +16,8 @@ bool is_called_by_mpi();
 /// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
 bool is_of_blocking_call(const void* context);
 
+/// Whether the code belongs to one of these calls of MPI.
+bool is_in_call(void* code, std::initializer_list<std::string_view> calls);
 /// Whether one of these calls of MPI is among the callers of this function. It takes some microseconds to find out.
 bool is_called_by(std::initializer_list<std::string_view> calls);
 
@@ -24,6 +26,14 @@ std::vector<void*> callers();
 
 /// The paths of the MPI library and of the components that it has loaded.
 std::vector<std::string> libraries_of_mpi();
+
+/// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
+void* find_in_mpi(const char* symbol);
+
+template <class Signature>
+Signature* function_of_mpi(const char* name) {
+  return reinterpret_cast<Signature*>(find_in_mpi(name));
+}
 
 /// For searching a loaded object. The sanitizers are off in it, since a search reads the gaps between variables.
 bool starts_with(const volatile char* memory, const char* text);

@@ -99,11 +99,12 @@ void FailureDetector::call_roll() {
   for (std::size_t index = 0; index < members_.size(); ++index) {
     if (members_[index].state != State::alive) continue;
     std::optional<Request>& call = members_[index].roll_call;
-    if (!call) call = endpoint_.async_send(peer_at(index), kTag, {});
+    // The peer's library refuses this read by itself. A message would need a receive, and so a rank that calls MPI.
+    if (!call) call = endpoint_.async_read(peer_at(index), RemoteAddress{}, Bytes());
     if (!call->test()) continue;
     const Errc outcome = call->wait().status.code();
-    answered[index] = outcome == Errc::ok;
-    if (outcome != Errc::ok) call.reset();  // It may have been refused for want of room.
+    answered[index] = outcome == Errc::bad_key || outcome == Errc::ok;
+    if (!answered[index]) call.reset();  // It may have been refused for want of room.
     if (is_survivable(outcome)) note_failure(peer_at(index), outcome);
   }
   read_watches();  // An answer does not count if it came in a new session, from a peer that had given this rank up.

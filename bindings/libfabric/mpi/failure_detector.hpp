@@ -44,7 +44,7 @@ class FailureDetector {
     State state = State::alive;
     Errc cause = Errc::ok;  ///< Why it is no longer `alive`.
     Address verdict{};      ///< The buffer of its watch: the address of a rank that it has declared failed.
-    std::optional<Request> roll_call{};  ///< The empty message that it was sent, in the present roll call.
+    std::optional<Request> roll_call{};  ///< The empty read that it was sent, in the present roll call.
   };
 
   void note_exit(Peer peer, Errc cause);

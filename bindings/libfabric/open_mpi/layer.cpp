@@ -67,6 +67,10 @@ void repair(const Version& version, bool has_mtl) {
     repair_osc_pt2pt(static_cast<void**>(windows));
   if (void* const windows = find_in_mpi("ompi_osc_rdma_module_rdma_template"); windows != nullptr && version[0] == 5)
     repair_osc_rdma(static_cast<void**>(windows));
+  if (!kSeries4.contain(version)) return;
+  if (void* const component = find_in_mpi("mca_osc_rdma_component"))
+    refuse_faulty_windows(static_cast<void**>(component));
+  if (void* const mtl = find_in_mpi("ompi_mtl_ofi")) repair_canceled_sends(static_cast<void**>(mtl));
 }
 
 /// The provider's table, and behind it the same calls with some wrapped. An object's `ops` points at the first member.
@@ -123,9 +127,9 @@ std::optional<Version> prepare_open_mpi() {
     refuse(FI_ENOSYS, kUnknown);
   }
   // Version 5 looks a peer up at its first use, which waits for ever if its machine is lost. Under ULFM, a majority
-  // must also be one of all ranks, and not of those that this one talks to.
-  if (auto* const most_added_at_start = find_parameter<unsigned>("mpi_add_procs_cutoff");
-      most_added_at_start != nullptr && version[0] == 5)
+  // must also be one of all ranks, and not of those that this one talks to. In version 4 the plug-in answers some
+  // senders, and needs their addresses.
+  if (auto* const most_added_at_start = find_parameter<unsigned>("mpi_add_procs_cutoff"))
     *most_added_at_start = UINT_MAX;
   repair(version, mtl != nullptr);
   if (btl != nullptr && version[0] == 5) skip_sleep_at_close(*btl);

@@ -1,12 +1,9 @@
 #include "bindings/libfabric/open_mpi/library.hpp"
 
-#include <dlfcn.h>
 #include <link.h>
 #include <algorithm>
 #include <cstdint>
 #include <span>
-
-#include "bindings/libfabric/mpi/client.hpp"
 
 namespace sennit::plugin::open_mpi {
 namespace {
@@ -48,19 +45,6 @@ Component* calling_component(const char* framework) {
   };
   dl_iterate_phdr(search_in, &search);
   return search.found;
-}
-
-// The program's own scope comes first, since it may have copied a variable. Components are not in that scope.
-void* find_in_mpi(const char* symbol) {
-  if (void* const found = dlsym(RTLD_DEFAULT, symbol)) return found;
-  for (const std::string& path : libraries_of_mpi()) {
-    void* const library = dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-    if (library == nullptr) continue;
-    void* const found = dlsym(library, symbol);
-    dlclose(library);
-    if (found != nullptr) return found;
-  }
-  return nullptr;
 }
 
 }  // namespace sennit::plugin::open_mpi

@@ -3,6 +3,8 @@
 
 #include <array>
 
+#include "bindings/libfabric/mpi/client.hpp"
+
 namespace sennit::plugin::open_mpi {
 
 using Version = std::array<int, 3>;
@@ -23,14 +25,6 @@ struct Component {
 /// The component `ofi` of this framework, "mtl" or "btl", if it is in the same program or library as a caller of this
 /// function. It needs no symbols. Where components are built in, both are found, whichever is calling.
 Component* calling_component(const char* framework);
-
-/// The address of a function or variable of the MPI library or of a component that it has loaded, or null.
-void* find_in_mpi(const char* symbol);
-
-template <class Signature>
-Signature* function_of_mpi(const char* name) {
-  return reinterpret_cast<Signature*>(find_in_mpi(name));
-}
 
 /// Makes MPI_Finalize leave out the launcher's barrier, which would wait for a lost machine.
 inline void skip_launchers_barrier() {

@@ -1,17 +1,19 @@
 #include "bindings/libfabric/open_mpi/mtl_ofi.hpp"
 
 #include "bindings/libfabric/endpoint.hpp"
+#include "bindings/libfabric/entry.hpp"
 #include "bindings/libfabric/messages.hpp"
 #include "bindings/libfabric/open_mpi/polls.hpp"
 #include "bindings/libfabric/open_mpi/request_lock.hpp"
+#include "bindings/libfabric/open_mpi/tables.hpp"
 
 namespace sennit::plugin::open_mpi {
 namespace {
 
 fi_ops_cq provided;  ///< The provider's calls for a queue of tagged entries.
 
-/// Open MPI 4 answers a synchronous send only from a receive that has succeeded. It finds out by itself that the
-/// message was longer than the buffer, except in MPI_Mrecv. Later versions exit when they find that.
+/// Open MPI answers a synchronous send only from a receive that has succeeded. It finds out by itself that the message
+/// was longer than the buffer, except in MPI_Mrecv.
 bool pass_truncation_as_success(Completion& failure) {
   if (failure.operation == Operation::receive && failure.status == Errc::truncated &&
       (failure.label & (FI_TAGGED | label::kClaiming)) == FI_TAGGED && failure.message_size > failure.size) {
@@ -21,13 +23,26 @@ bool pass_truncation_as_success(Completion& failure) {
   return true;
 }
 
-/// Open MPI 5 gives a failed receive the tag that it was posted with, which for MPI_ANY_TAG is 0.
-bool keep_tag_of_truncated(Completion& failure) {
-  constexpr std::size_t kLength = 18, kMatchBits = 21;  // In `ompi_mtl_ofi_request_t`, in words from its context.
+using Callback = int (*)(void* entry, void* request);
+std::atomic<Callback> end_of_receive;  ///< Open MPI 5's callback for a receive that has succeeded.
+
+/// Open MPI 5 exits if a callback returns that it has found a truncation, though it has told the program.
+int end_truncated_receive(void* entry, void* request) {
+  const int error = end_of_receive.load()(entry, request);
+  return error == kTruncated ? 0 : error;
+}
+
+bool screen_for_version_5(Completion& failure) {
+  // In `ompi_mtl_ofi_request_t`, in words from its context.
+  constexpr std::size_t kCallback = 9, kLength = 18, kMatchBits = 21;
   auto* const request = static_cast<std::uint64_t*>(failure.context);
-  if (failure.operation == Operation::receive && failure.status == Errc::truncated && request != nullptr &&
-      request[kLength] == failure.size)
-    request[kMatchBits] = failure.tag;
+  if (failure.operation != Operation::receive || failure.status != Errc::truncated || request == nullptr ||
+      request[kLength] != failure.size)
+    return true;
+  request[kMatchBits] = failure.tag;  // A failed receive reports the tag that it was posted with.
+  pass_truncation_as_success(failure);
+  if (failure.status.ok())
+    end_of_receive = std::exchange(static_cast<Callback*>(failure.context)[kCallback], &end_truncated_receive);
   return true;
 }
 
@@ -87,7 +102,7 @@ struct Inject {
   static ssize_t post(Endpoint& endpoint, const void* start, std::size_t size, Data... data, fi_addr_t to, Tag tag) {
     SendOptions options = endpoint.inject_options(FI_TAGGED | FI_SEND, sizeof...(data) * FI_REMOTE_CQ_DATA, data...);
     options.unlimited_copy = RequestLock::forbids_waiting();
-    return note_send(endpoint, posted(endpoint.native().send(to_peer(to), tag, {start, size}, options)));
+    return note_send(endpoint, endpoint.post_send(to, tag, {start, size}, options));
   }
 };
 
@@ -95,6 +110,22 @@ ssize_t receive(fid_ep* endpoint, void* start, std::size_t size, void* descripto
                 void* context) {
   last_receive_context = context;
   return tagged_table.recv(endpoint, start, size, descriptor, from, tag, ignore, context);
+}
+
+/// Open MPI 4 forgets to answer a synchronous send that MPI_Mrecv or MPI_Imrecv receives.
+ssize_t receive_described(Endpoint& endpoint, const fi_msg_tagged* message, std::uint64_t flags) {
+  if ((flags & (FI_CLAIM | FI_PEEK)) != FI_CLAIM) return tagged_table.recvmsg(&endpoint, message, flags);
+  const Claimed claimed = stored_claim(message->context);  // Another thread may end the receive, and free its context.
+  const ssize_t result = tagged_table.recvmsg(&endpoint, message, flags);
+  // The bits of the default `mtl_ofi_tag_mode`, which alone sends immediate data.
+  constexpr Tag kSynchronous = Tag{1} << 32, kAnswer = Tag{1} << 33;
+  if (result != 0 || !claimed.has_data || (claimed.tag & kSynchronous) == 0) return result;
+  SendOptions options = endpoint.inject_options(FI_TAGGED | FI_SEND);
+  options.unlimited_copy = true;
+  // Only an endpoint that has lost a message refuses it. The receive must not be posted again then.
+  const ssize_t answered =
+      endpoint.post_send(to_fi_addr(claimed.sender), claimed.tag ^ kSynchronous ^ kAnswer, {}, options);
+  return answered == -FI_EAGAIN ? 0 : answered;
 }
 
 }  // namespace
@@ -108,7 +139,7 @@ void wrap_queue_of_mtl(CompletionQueue& queue, const Version& version) {
     queue.screen_failures(pass_truncation_as_success);
   } else {
     table.read = Call<&read_for_version_5>::from_c;
-    queue.screen_failures(keep_tag_of_truncated);
+    queue.screen_failures(screen_for_version_5);
   }
   queue.ops = &table;
 }
@@ -116,7 +147,10 @@ void wrap_queue_of_mtl(CompletionQueue& queue, const Version& version) {
 void wrap_endpoint_of_mtl(fid_ep& endpoint, const Version& version) {
   static fi_ops_tagged table;
   table = tagged_table;
-  if (version[0] == 4) table.recv = receive;
+  if (version[0] == 4) {
+    table.recv = receive;
+    table.recvmsg = Call<&receive_described>::from_c;
+  }
   if (RequestLock::is_enabled()) {
     table.send = send<&fi_ops_tagged::send>;
     table.senddata = send<&fi_ops_tagged::senddata>;

@@ -105,7 +105,26 @@ struct StartMatchedReceive {
   static inline decltype(&repaired) original;
 };
 
+/// MPI_Cancel. Open MPI cancels no send, but version 4 first reads its communicator, which a send does not set.
+struct Cancel {
+  /// The start of `ompi_mtl_ofi_request_t`.
+  struct Request {
+    void *owner, *on_completion;
+    int type;
+  };
+  static int repaired(void* mtl, Request* request, int flag) {
+    constexpr int kSend = 0;  // OMPI_MTL_OFI_SEND.
+    return request->type == kSend ? 0 : original(mtl, request, flag);
+  }
+  static inline decltype(&repaired) original;
+};
+
 }  // namespace
+
+void repair_canceled_sends(void** table) {
+  constexpr std::size_t kCancelSlot = 12;  // In `mca_mtl_base_module_t`.
+  install<Cancel>(table[kCancelSlot]);
+}
 
 void repair_send_offsets(void** table) { install<SendInit>(table[kSendInitSlot]); }
 

@@ -18,6 +18,11 @@ void watch_waits(void** table);
 /// Whether the table has had `repair_blocking_sends`, which every version gets that gets any of these.
 bool is_repaired(void* const* table);
 
+/// Takes the table of Open MPI 4's mtl/ofi.
+void repair_canceled_sends(void** table);
+
+/// Takes Open MPI 4's component osc/rdma.
+void refuse_faulty_windows(void** component);
 /// Takes the table from which osc/pt2pt copies that of each window.
 void repair_osc_pt2pt(void** first);
 /// The same for osc/rdma. It gains nothing unless btl/ofi's endpoint has had `watch_for_accumulates`.

@@ -73,7 +73,7 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
   const Status& remote_failure = counter.domain().remote_failure;
   const auto cut_off = [&] { return counter.counts_remote_accesses && !remote_failure.ok(); };
   const auto over = [&, errors_before = counter.errors] {
-    return counter.successes >= threshold || counter.has_failure_for(threshold) || counter.errors > errors_before ||
+    return counter.successes >= threshold || counter.has_failure_for(threshold) || counter.errors != errors_before ||
            cut_off();
   };
   counter.domain().program.note_wait();
@@ -91,6 +91,13 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
 std::pair<std::uint64_t, Status> Counter::failures() const {
   const auto locked = state_->lock();
   return {state_->errors, state_->last_failure};
+}
+
+std::uint64_t Counter::mark_errors_seen(std::uint64_t count) {
+  const auto locked = state_->lock();
+  if (count < state_->errors) return count;
+  state_->failure_unseen = false;
+  return state_->errors;
 }
 
 int Counter::descriptor() {

@@ -200,6 +200,7 @@ Words for_mpich(const Words& arguments) {
   if (sends_key && demands_encryption(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
   if (sends_key) setenv(kKeyExportedVariable, "1", 1);
   setenv("FI_PROVIDER", "sennit", 1);
+  setenv("MPIR_CVAR_CH4_IOV_DENSITY_MIN", "0", 1);  // For a static MPICH, which `configure_mpich` cannot reach.
   // An MPICH that is built with both prefers UCX.
   Words words{"mpirun", "-genv", "MPIR_CVAR_CH4_NETMOD", "ofi"};
   for (const std::string& name : own_variables()) {

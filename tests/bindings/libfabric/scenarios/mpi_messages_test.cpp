@@ -92,11 +92,7 @@ static const Scenarios kTable{
       trial "0 wrong, 0 refused" --mca osc_pt2pt_buffer_size 65536 $program has-room
     )sh"},
     {.name = "mpi_truncated_ssend_hangs", .script = kTruncatedSsend},
-    {.name = "open_mpi_5_truncated_ssend_hangs",
-     .versions = {kOpenMpi5},
-     .seconds = 20,
-     .open = "Open MPI 5 never answers a synchronous send whose receive is too small",
-     .script = kTruncatedSsend},
+    {.name = "open_mpi_5_truncated_ssend_hangs", .versions = {kOpenMpi5}, .seconds = 20, .script = kTruncatedSsend},
     {.name = "mpi_finalize_aborts_listening_rank", .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile listening_rank
@@ -130,6 +126,36 @@ static const Scenarios kTable{
       for case in early late all; do trial $case 1 "receive from.*failed"; done
       trial others 0 ^canceled
       trial threads 0 ^canceled --mca osc ^pt2pt # That component refuses threads.
+    )sh"},
+    {.name = "open_mpi_4_canceled_send_crashes", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile canceled_send
+      passes ^right yielding 30 2 $program
+    )sh"},
+    {.name = "open_mpi_4_matched_ssend_hangs", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile matched_ssend
+      lab 2
+      trial() { passes '^sum 60$' across 30 h0:2,h1:2 --mca mpi_yield_when_idle 1 -np 4 $program "$@"; }
+      trial
+      trial threads
+    )sh"},
+    {.name = "mpi_small_sends_exhaust_memory",
+     .versions = {kOpenMpi5, kMpich},
+     .seconds = 15,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      lab 2
+      job() { across 60 h0,h1 -np 2 $program "$@"; }
+      compile slow_receiver
+      for level in single multiple; do holds "$(job $level)" '<' 40; done
+      # Safe programs, which must not be held back for ever.
+      compile send_behind_isends
+      passes finished job 6000 1000
+      compile overlap_small_sends
+      passes "got 42" job 1000
+      passes "got 42" job 1000 threads
     )sh"},
 };
 

@@ -160,6 +160,13 @@ static const Scenarios kTable{
       is_gone() { ! netlab on 2 pgrep -r D,R,S,T pair_and; }
       within 5 is_gone || fail "the third rank still runs"
     )sh"},
+    {.name = "open_mpi_5_first_recv_outlasts_lost_machine",
+     .versions = {kDebian, kOpenMpi5},
+     .seconds = 15,
+     .script = R"sh(
+      . "$here/busy_workers.sh"
+      lose_last_host 3 h0,h1,h2 2
+    )sh"},
 };
 
 }  // namespace sennit::test

@@ -70,6 +70,22 @@ static const Scenarios kTable{
       control trial
       SENNIT_PORT=7010 trial
     )sh"},
+    {.name = "mpich_rget_completes_early", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile strided_rget
+      lab 2
+      trial() { logged across 60 h0,h1 -np 2 $program $1; has 2 '^0 wrong'; }
+      control trial 1
+      each trial 1000 100000
+      [[ $version != MPICH ]] || FI_PROVIDER=sennit MPIR_CVAR_CH4_NETMOD=ofi mpirun=mpirun trial 1000
+    )sh"},
+    {.name = "mpi_put_of_constant_data_hangs", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile constant_data
+      lab 2
+      trial() { logged across 30 h0,h1 -np 2 $program $1; has 2 ^right; }
+      each trial put get
+    )sh"},
 };
 
 }  // namespace sennit::test

@@ -21,13 +21,11 @@ static const Scenarios kTable{
       control trial 6 allocate
       each trial "7 allocate" "7 create" "6 dynamic"
     )sh"},
-    {.name = "open_mpi_4_osc_rdma_puts_reach_wrong_rank",
-     .cores = 4,
-     .open = "Open MPI 4's osc/rdma puts data into the wrong rank's window, and is not refused",
-     .script = R"sh(
+    {.name = "open_mpi_4_osc_rdma_puts_reach_wrong_rank", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile puts
       lab 3 clean
+      control passes '^0 wrong$' across 25 h0:3,h1:3,h2:3 --mca mpi_yield_when_idle 1 --mca osc rdma -np 6 $program allocate
       logged across 25 h0:3,h1:3,h2:3 --mca mpi_yield_when_idle 1 --mca osc rdma -np 7 $program allocate && fail "it ran"
       has + "Use --mca osc pt2pt"
       has 0 ' wrong$'

@@ -60,6 +60,14 @@ static const Scenarios kTable{
       outage() { netlab cut 2; sleep 3; netlab heal; }
       stencil 4 outage
     )sh"},
+    {.name = "ulfm_verdict_waits_for_computing_ranks",
+     .versions = {kOpenMpi5},
+     .seconds = 15,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/busy_workers.sh"
+      flags="--with-ft ulfm" lose_last_host 9 h0:3,h1:3,h2:3 8 7 6
+    )sh"},
 };
 
 }  // namespace sennit::test

@@ -52,4 +52,17 @@ static const sennit::test::Scenarios kTable{
       SENNIT_PROVIDERS=pigeon logged proxy "$build/lib/libnccl-net-sennit.so" $1 0 close
       has 1 'NET/Sennit: .*pigeon'; has 1 '^error 2'
     )sh"},
+    {.name = "nccl_accept_outlasts_lost_rank",
+     .cases = {"12 stop_early", "9 kill_early"},
+     .seconds = 12,
+     .script = kRanks + R"sh(
+      lab 2
+      ranks $1 $2 &
+      control await 60 1 leaving
+      is_lost() { ! netlab on 1 pgrep -r D,R,S -x proxy; }
+      control within 10 is_lost
+      touch lost
+      await 30 1 '^error 6 after' || fail "rank 0 still waits"
+      holds "$(awk '/^error/ { print $4 }' "$log")" '<=' 10
+    )sh"},
 };

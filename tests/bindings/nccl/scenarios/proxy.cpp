@@ -1,7 +1,7 @@
 // Stands in for NCCL's proxy thread, with no GPU: proxy PLUG-IN VERSION RANK ENDING
 // Two ranks exchange messages on two channels and check every byte. Handles pass through the current folder.
 // Then, by ENDING, they `close`; or rank 1 is sent `stop` or `kill`; or rank 0 does an `abort`, or posts a `short`
-// receive.
+// receive. With `stop_early` or `kill_early`, rank 1 is lost before it connects, and rank 0 waits for the file `lost`.
 #include <dlfcn.h>
 #include <unistd.h>
 
@@ -67,13 +67,20 @@ bool is_done(void* request, int* size = nullptr) {
 }
 
 struct Channel {
-  explicit Channel(int number) {
+  /// Rank 1 gets `signal`, unless that is 0, before it connects.
+  explicit Channel(int number, int signal = 0) {
     const auto file = [&](int of) { return "handle." + std::to_string(2 * of + number); };
     char handle[kHandleBytes] = {};
     void* listener = nullptr;
     version < 11 ? call(net->listen, 0, handle, &listener) : call(net->listen, context, 0, handle, &listener);
     std::ofstream(file(rank)).write(handle, sizeof handle);
     while (!std::ifstream(file(1 - rank)).read(handle, sizeof handle)) std::this_thread::sleep_for(1ms);
+    if (rank == 1 && signal != 0) {
+      std::puts("leaving");
+      std::raise(signal);
+    }
+    while (signal != 0 && !std::ifstream("lost")) std::this_thread::sleep_for(1ms);
+    began = Clock::now();
     if (version == 9) call(net->connect, 0, handle, &out, nullptr);
     if (version == 10) call(net->connect, 0, nullptr, handle, &out, nullptr);
     if (version >= 11) call(net->connect, context, 0, handle, &out, nullptr);
@@ -177,7 +184,7 @@ int main(int, char** argv) {
   if (version == 10) call(net->init, print, nullptr);
   if (version >= 11) call(net->init, &context, std::uint64_t{1}, nullptr, print, nullptr);
 
-  Channel first(0), second(1);
+  Channel first(0, ending == "stop_early" ? SIGSTOP : ending == "kill_early" ? SIGKILL : 0), second(1);
   const Phase bulk{"256 MiB each way", 1 << 20, 4, 128, false};
   for (const Phase& phase : {Phase{"nothing", 0, 2, 10, false},
                              {"1,000 small steps", 16, 1, 1000, true},
