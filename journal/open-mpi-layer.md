@@ -22,7 +22,7 @@ A series whose source nobody has read, from 5.1 on, is refused, since its tables
 | Sends from a datatype's offset | before 4.1.6 |
 | Refusing persistent buffered sends | before 5.0.11 |
 | Waits for a finalized rank; `osc/pt2pt`; refusing some windows of `osc/rdma`; cancelled sends; answers from `MPI_Mrecv` | 4 |
-| The second that `btl/ofi` sleeps as it closes | 5.0 |
+| The second that `btl/ofi` sleeps as it closes; truncated receives; a fence in place of `PMIx_Connect` | 5.0 |
 
 The endpoint that only serves windows takes any free port. It used to ask for `SENNIT_PORT` too, and Open MPI crashed when that was refused.
 

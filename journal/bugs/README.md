@@ -17,6 +17,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [dead_ranks_sends_reach_another_job](dead_ranks_sends_reach_another_job.md) | fixed | Sends to a dead rank succeeded in another job |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
+| [open_mpi_5_spawn_kills_daemon](open_mpi_5_spawn_kills_daemon.md) | fixed | On Open MPI 5, `MPI_Comm_spawn` across hosts killed a daemon of the launcher |
 | [tcp_stranger_gets_live_ranks_packets](tcp_stranger_gets_live_ranks_packets.md) | fixed | Over `tcp`, a caller without the key took a live endpoint's packets |
 | [idle_connections_use_up_descriptors](idle_connections_use_up_descriptors.md) | fixed | Over `tcp`, idle connections without the key used up a rank's descriptors |
 | [tcp_fails_at_mtu_black_hole](tcp_fails_at_mtu_black_hole.md) | fixed | Over `tcp`, a path that silently dropped large packets failed live peers |

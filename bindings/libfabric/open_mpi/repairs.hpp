@@ -29,6 +29,9 @@ void repair_osc_pt2pt(void** first);
 void repair_osc_rdma(void** first);
 void watch_for_accumulates(fid_ep& endpoint);
 
+/// Keeps the daemons of Open MPI 5 alive when processes spawn others, or connect to them.
+void connect_by_fences();
+
 /// No repair, but a faster MPI_Alltoall. Takes the table into which Open MPI will copy that of the pml that it selects.
 void stage_all_to_all(void** selected_table);
 
