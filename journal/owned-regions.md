@@ -24,7 +24,7 @@ A mapping without rights, as a GPU's memory is, could be registered, and a peer'
 | Catch the signal. | The library installs no handlers. |
 | Probe at each access, as a sparse region does. | It puts a system call into every remote access. |
 | Probe every page at registration. | It makes a huge, untouched region resident. Used up to 64 KiB. |
-| Ask for the mappings' rights, by `PROCMAP_QUERY` or, before Linux 6.11, by reading the list in /proc. | Used above 64 KiB, with a probe of both ends for a file that is too short. Without /proc only the ends are checked. |
+| Ask for the mappings' rights, by `PROCMAP_QUERY` or, before Linux 6.11, by reading the list in /proc. | Used above 64 KiB, with a probe of both ends for a file that is too short. Without /proc [every page is touched](bugs/region_without_proc_hides_bad_page.md). |
 
 To register and close a region took these microseconds, as the median of 2,000, in three alternating runs on a busy machine. The reading of the list was not timed.
 

@@ -22,6 +22,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [idle_connections_use_up_descriptors](idle_connections_use_up_descriptors.md) | fixed | Over `tcp`, idle connections without the key used up a rank's descriptors |
 | [tcp_fails_at_mtu_black_hole](tcp_fails_at_mtu_black_hole.md) | fixed | Over `tcp`, a path that silently dropped large packets failed live peers |
 | [top_listener_grows_without_bound](top_listener_grows_without_bound.md) | fixed | One client that read no answers filled the memory of `sennit top --listen` |
+| [doctor_passes_bad_settings](doctor_passes_bad_settings.md) | fixed | `sennit doctor` passed settings under which no job starts |
+| [doctor_passes_broken_tcp_path](doctor_passes_broken_tcp_path.md) | fixed | With `tcp`, `sennit doctor` passed a blocked port and misnamed a wrong key |
+| [doctor_passes_stateful_firewall](doctor_passes_stateful_firewall.md) | fixed | `sennit doctor` passed a firewall that lets only replies in |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |
 | [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |
@@ -32,10 +35,13 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [fortran_restore_drops_parts](fortran_restore_drops_parts.md) | fixed | In Fortran, a restore on fewer ranks dropped the other parts |
 | [four_byte_write_lands_twice](four_byte_write_lands_twice.md) | fixed | A write of four bytes could land twice |
 | [full_disk_refuses_saves_in_memory](full_disk_refuses_saves_in_memory.md) | fixed | A full disk refused saves in memory |
+| [grace_ends_recovered_job](grace_ends_recovered_job.md) | fixed | `--grace` ended a job that a spare had repaired |
 | [growing_recipe_ends_job](growing_recipe_ends_job.md) | fixed | The guide's recipe for growing ended the job |
 | [hand_over_hangs_after_past_flood](hand_over_hangs_after_past_flood.md) | fixed | `hand_over` hung after a flood that was long over |
 | [interrupted_commit_fills_disk_for_good](interrupted_commit_fills_disk_for_good.md) | fixed | An interrupted commit kept a disk full |
 | [last_words_use_up_port_range](last_words_use_up_port_range.md) | fixed | Ports with last words made a wide enough range seem full |
+| [ipv6_root_beside_ipv4_interface](ipv6_root_beside_ipv4_interface.md) | fixed | A root of the other IP version made `join` wait, and blame a firewall |
+| [key_file_with_byte_order_mark](key_file_with_byte_order_mark.md) | fixed | A key file with a byte order mark silently gave another key |
 | [leavers_take_overlapped_save](leavers_take_overlapped_save.md) | fixed | Leavers took a save that was begun before `should_resize` |
 | [leaving_destroys_second_checkpoint](leaving_destroys_second_checkpoint.md) | fixed | Ranks that left on notice took a second checkpoint with them |
 | [later_open_mpi_loses_repairs](later_open_mpi_loses_repairs.md) | fixed | An Open MPI after 5.0 silently lost the repairs |
@@ -50,6 +56,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpich_rget_completes_early](mpich_rget_completes_early.md) | fixed | On MPICH, an `MPI_Rget` into a sparse datatype completed without its data |
 | [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
+| [nan_bits_depend_on_length](nan_bits_depend_on_length.md) | fixed | The bits of a reduced NaN depended on the array's length |
+| [new_launcher_never_restarts_old_ranks](new_launcher_never_restarts_old_ranks.md) | fixed | A newer `sennit run` ignored `--restart` for ranks of c69290e7 |
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | fixed | A later job restored a dead team's version |
 | [new_teams_message_has_no_sender](new_teams_message_has_no_sender.md) | fixed | A new team's first message came from `kUnlistedPeer` |
 | [nccl_accept_outlasts_lost_rank](nccl_accept_outlasts_lost_rank.md) | fixed | NCCL waited for ever for a rank that was lost while it connected |
@@ -81,20 +89,29 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [reader_starves_beside_writer](reader_starves_beside_writer.md) | fixed | A reader starved beside a writer |
 | [readers_fill_owners_memory](readers_fill_owners_memory.md) | fixed | A region's owner took 7 MiB for each reader |
 | [recovery_drops_pending_write](recovery_drops_pending_write.md) | fixed | A recovery dropped the write that was under way |
+| [region_without_proc_hides_bad_page](region_without_proc_hides_bad_page.md) | fixed | Without /proc, a large region with an inaccessible page was accepted |
 | [repeated_backup_verifies_old_version](repeated_backup_verifies_old_version.md) | fixed | A second backup by the guide's recipe gave the first |
 | [restart_hides_failure_after_finish](restart_hides_failure_after_finish.md) | fixed | `sennit run` exited with 0 although a rank had failed after `finish` |
 | [restarts_swap_ports_in_range](restarts_swap_ports_in_range.md) | fixed | Restarted ranks got each other's messages |
 | [return_1_gives_readers_bad_key](return_1_gives_readers_bad_key.md) | fixed | One rank's `return 1` ended its readers, and the checkpoint with them |
 | [return_1_hangs_surviving_job](return_1_hangs_surviving_job.md) | fixed | A rank that returned 1 from `main` hung a surviving job |
 | [run_kills_ranks_after_notice](run_kills_ranks_after_notice.md) | fixed | After notice, `sennit run` killed ranks that were still computing |
+| [run_kills_ranks_log_filters](run_kills_ranks_log_filters.md) | fixed | `sennit run` cut a successful job's logs short |
+| [run_misreads_shm_as_typed](run_misreads_shm_as_typed.md) | fixed | `sennit run --providers SHM` made every rank wait out `join` |
+| [run_obeys_ignored_ctrl_c](run_obeys_ignored_ctrl_c.md) | fixed | Ctrl-C on a script's terminal killed the job in its background |
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
+| [run_reports_bystanders_status](run_reports_bystanders_status.md) | fixed | `sennit run` gave a bystander's status |
+| [run_takes_bad_numbers](run_takes_bad_numbers.md) | fixed | `sennit run` read `+010` as 8, and took `--restart -1` and `--grace nan` |
 | [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
 | [short_outage_stops_whole_machine](short_outage_stops_whole_machine.md) | fixed | An outage of a second stopped all large messages to a machine |
+| [second_top_calls_ranks_silent](second_top_calls_ranks_silent.md) | fixed | Two `sennit top`s made each other call every rank silent |
+| [setting_with_extra_word_is_ignored](setting_with_extra_word_is_ignored.md) | fixed | `SENNIT_PORT_RANGE` and `SENNIT_KEY_FILE` were silently ignored |
 | [shrinking_drops_committed_state](shrinking_drops_committed_state.md) | fixed | Shrinking dropped what rank 0 had committed |
 | [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | fixed | A job with spares overlooked the version on their disks, and deleted it |
 | [split_notice_loses_state](split_notice_loses_state.md) | fixed | Notices on either side of `should_resize` lost the checkpoint |
 | [stalled_disk_blocks_restore_from_memory](stalled_disk_blocks_restore_from_memory.md) | fixed | A stalled disk held up a restore from memory |
 | [stalled_var_tmp_stops_recovery](stalled_var_tmp_stops_recovery.md) | fixed | A stalled /var/tmp held up the whole job's recovery |
+| [survey_passes_bad_links](survey_passes_bad_links.md) | fixed | `sennit doctor --survey` passed 30% loss and a black-holed MTU |
 | [survive_breaks_torch_func](survive_breaks_torch_func.md) | fixed | `torch.func.grad` crashed |
 | [survive_drops_accumulator_hooks](survive_drops_accumulator_hooks.md) | fixed | Survivors lost hooks on autograd's nodes |
 | [survive_forgets_bucket_layout](survive_forgets_bucket_layout.md) | fixed | A communication hook got other buckets after a failure |
@@ -112,6 +129,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_triples_commit_at_each_failure](survive_triples_commit_at_each_failure.md) | fixed | Each failure tripled the commit |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
+| [timeout_kills_ranks_at_once](timeout_kills_ranks_at_once.md) | fixed | Under `timeout`, `sennit run` killed its ranks without their 2 s |
+| [top_blames_unneeded_rank](top_blames_unneeded_rank.md) | fixed | `sennit top` named a machine for which nobody waited |
+| [top_forgets_stopped_machine](top_forgets_stopped_machine.md) | fixed | `sennit top` dropped a stopped machine for which the job still waited |
+| [top_shows_only_one_team](top_shows_only_one_team.md) | fixed | `sennit top` showed one team as if it were the whole job |
 | [torch_async_sparse_sum_blocks](torch_async_sparse_sum_blocks.md) | fixed | A sparse sum with `async_op=True` blocked |
 | [torch_cache_trusts_shared_parent](torch_cache_trusts_shared_parent.md) | fixed | Another user could replace the folder of the compiled back end |
 | [torch_callback_waits_for_ever](torch_callback_waits_for_ever.md) | fixed | A callback that waited for a later future hung |

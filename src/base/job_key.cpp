@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "base/file_descriptor.hpp"
+#include "base/typed_text.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit {
@@ -103,6 +104,10 @@ std::string read_or_make_key_file(const std::filesystem::path& path) {
   const ssize_t size = read(file.get(), text.data(), text.size());
   if (size < 0) throw_system_error(what);
   text.resize(size);
+  if ((text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) && text.find('\0') < 4)
+    throw Error(Errc::bad_setting, fmt::format("the key file {} is in UTF-16; save it as UTF-8", path.string()));
+  text = std::string(without_byte_order_mark(text));
+  text.erase(0, text.find_first_not_of(" \t\r\n"));
   text.erase(text.find_last_not_of(" \t\r\n") + 1);
   if (text.empty()) throw Error(Errc::bad_setting, fmt::format("the key file {} is empty; remove it", path.string()));
   return text;

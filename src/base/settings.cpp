@@ -199,18 +199,25 @@ std::string variable_of(std::string_view name) {
   return upper.starts_with(kPrefix) ? upper : std::string(kPrefix) + upper;
 }
 
-/// Whether a variable is a setting or a near miss of one: a slip in about one letter of four, or another ending to a
-/// long name, as in SENNIT_ENCRYPTION. Launchers, module systems and Kubernetes set other names with our prefix.
+/// Whether the name is the known one with one more word, as SENNIT_PORT_RANGE is.
+bool adds_a_word(std::string_view name, const std::string& known) {
+  return name.starts_with(known + '_') && name.rfind('_') == known.size();
+}
+
+/// Whether a variable is a setting or a near miss of one: a slip in about one letter of four, one more word, or another
+/// ending to a long name, as in SENNIT_ENCRYPTION. Launchers, module systems and Kubernetes set other names with our
+/// prefix.
 bool is_meant_as_setting(std::string_view name, std::string_view value) {
   // For a service named "sennit", Kubernetes sets SENNIT_PORT=tcp://10.0.0.1:80.
-  if (name == "SENNIT_PORT" && value.find("://") != std::string_view::npos) return false;
+  if (name.ends_with("_PORT") && value.find("://") != std::string_view::npos) return false;
   const std::string typed = variable_of(name).substr(kPrefix.size());
   bool meant = false;
   for_each_setting([&](std::string_view setting, auto...) {
     const std::string known = variable_of(setting).substr(kPrefix.size());
     const bool other_ending =
         known.size() > 5 && typed.starts_with(known) && typed.find('_', known.size()) == std::string::npos;
-    meant = meant || other_ending || edit_distance(typed, known) <= std::clamp<std::size_t>(known.size() / 4, 1, 3);
+    meant = meant || other_ending || adds_a_word(typed, known) ||
+            edit_distance(typed, known) <= std::clamp<std::size_t>(known.size() / 4, 1, 3);
   });
   return meant;
 }
@@ -219,8 +226,10 @@ bool is_meant_as_setting(std::string_view name, std::string_view value) {
   const std::string typed = variable.substr(kPrefix.size());
   std::string nearest;
   std::size_t least = 1 + std::max<std::size_t>(2, typed.size() / 3);
-  for_each_setting([&](std::string_view name, auto...) {
+  for_each_setting([&](std::string_view name, auto, auto, std::string_view help) {
     const std::string known = variable_of(name);
+    if (adds_a_word(variable, known))
+      throw Error(Errc::bad_setting, fmt::format("{} is not a setting; did you mean {} ({})?", variable, known, help));
     const bool is_part = typed.size() >= 4 && known.find(typed, kPrefix.size()) != std::string::npos;
     const std::size_t distance = is_part ? 1 : edit_distance(variable, known);
     if (distance >= least) return;
@@ -252,7 +261,8 @@ void Settings::set(std::string_view name, std::string_view value) {
   bool known = false;
   for_each_setting([&](std::string_view row_name, auto field, auto kind, std::string_view) {
     if (variable_of(row_name) != variable) return;
-    const auto parsed = kind.parse(std::is_same_v<decltype(kind), Withheld> ? value : trimmed(value));
+    const auto parsed =
+        kind.parse(std::is_same_v<decltype(kind), Withheld> ? without_byte_order_mark(value) : trimmed(value));
     if (!parsed) throw Error(Errc::bad_setting, fmt::format("{}={}: expected {}", variable, value, kind.expected()));
     assign(*this, field, *parsed);
     known = true;

@@ -169,6 +169,9 @@ struct Job::State : JobState {
   Survival& surviving();
   recovery::Teams& teams();
   void close_at_exit();
+  void tell_launcher_of_leaving() {
+    if (!program().knows_of_failure()) record.note_leaving();
+  }
   /// Ends the rank's part in the job, when the program lets go of that.
   static void leave(const std::shared_ptr<State>& state) noexcept;
   void report_failed_finish();
@@ -191,6 +194,7 @@ struct Job::State : JobState {
   std::set<int> unreported_restarts;        ///< The ranks that `recover` will return.
   bool rejoined = false;
   std::optional<AtExit> at_exit;
+  const AtExit as_exit_begins{{.disown = [this](AddressRange) { tell_launcher_of_leaving(); }}};
 };
 
 /// Gives the other ranks this one's last messages and acknowledgements. That takes time, and the application's buffers
@@ -205,6 +209,7 @@ void Job::State::close_at_exit() {
 void Job::State::leave(const std::shared_ptr<State>& state) noexcept try {
   if (!state || state->owner.inherited()) return;
   const Uncancelable uncancelable;
+  state->tell_launcher_of_leaving();
   const bool others_know = state->note_leaving();
   // They will revoke the epoch, and answer no more. Only while the groups are open does that end the lingering.
   if (others_know && !state->survival) state->endpoint.close();
@@ -250,6 +255,7 @@ void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wa
   if (size > 1) joining.emplace(domain, Address{address.ip});
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
   if (size == 1) keep_lone_ledger();
+  if (launch.shape.first_size != 0) record.note(RankRecord::Standing::spare);
   if (options.survive) return survival.emplace(*this).join(wait);
   if (size > 1) register_rank(wait);
   adopt_address_table();
@@ -530,6 +536,7 @@ void Job::revoke() {
 void Job::abandon() {
   const Uncancelable uncancelable;
   Survival& survival = state_->surviving();
+  state_->tell_launcher_of_leaving();
   state_->note_leaving();
   survival.abandon();
   revoke();
@@ -540,6 +547,7 @@ Recovery Job::recover(const RecoveryOptions& options) {
   if (InOnWait::this_thread())  // The call that waits would return into a world that has been destroyed.
     throw Error(Errc::invalid_argument, "an `on_wait` cannot recover: call `revoke`, and recover outside it");
   state_->program().note_reported(Errc::revoked);
+  state_->record.note(RankRecord::Standing::halted);
   return state_->survival ? state_->survival->recover(options) : state_->recover_through_server(options);
 }
 void Job::finish(const std::function<void()>& on_wait) {

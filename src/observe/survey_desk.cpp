@@ -8,19 +8,21 @@ namespace {
 using wire::RankSample;
 using wire::Survey;
 
-std::uint64_t key_of(std::uint16_t port) { return mix(port) | 1; }
+std::uint64_t key_of(const Address& asker, std::uint16_t port) {
+  return mix(mix(wire::Checksum().add(bytes_of(asker)).value()) + port) | 1;
+}
 std::uint64_t checksum_of(const RankSample& sample) { return wire::Checksum().add(bytes_of(sample)).value(); }
 
 }  // namespace
 
-void SampleBoard::post(const RankSample& sample, Time now) {
-  Place& place = places_.claim(key_of(sample.port), now).record;
+void SampleBoard::post(const Address& asker, const RankSample& sample, Time now) {
+  Place& place = places_.claim(key_of(asker, sample.port), now).record;
   std::ranges::copy(std::bit_cast<Words>(sample), place.words.begin());
   place.checksum = checksum_of(sample);
 }
 
-std::optional<RankSample> SampleBoard::read(std::uint16_t port) {
-  const Place* place = places_.find(key_of(port));
+std::optional<RankSample> SampleBoard::read(const Address& asker, std::uint16_t port) {
+  const Place* place = places_.find(key_of(asker, port));
   if (place == nullptr) return std::nullopt;
   Words words;
   std::ranges::copy(place->words, words.begin());
@@ -39,17 +41,17 @@ void SurveyDesk::take(const Survey& survey, const std::function<RankSample()>& s
         send(answer, survey.from);
         answer.samples.clear(), answer.contacts.clear();
       }
-      if (const std::optional<RankSample> posted = board_.read(port)) answer.samples.push_back(*posted);
+      if (const std::optional<RankSample> posted = board_.read(survey.from, port)) answer.samples.push_back(*posted);
     }
     send(answer, survey.from);
-    const Survey call{.purpose = Survey::Purpose::call, .round = survey.round, .from = own_};
+    const Survey call{.purpose = Survey::Purpose::call, .round = survey.round, .from = survey.from};
     for (const std::uint16_t port : ports) {
       if (port != own_.port) send(call, {own_.ip, port});
     }
   }
   RankSample own = sample();
   own.round = survey.round, own.port = own_.port;
-  board_.post(own, now);
+  board_.post(survey.from, own, now);
 }
 
 // An MPI may list only the ranks that this one has talked to, so the asker adds those that it has heard of elsewhere.
@@ -57,7 +59,7 @@ std::vector<std::uint16_t> SurveyDesk::neighbours_for(const Survey& question) co
   std::vector<std::uint16_t> ports = question.ports;
   ports.push_back(own_.port);
   if (question.purpose == Survey::Purpose::exploration) {
-    directory_.for_each([&](const Address& address) {
+    for_each_rank_([&](const Address& address) {
       if (address.ip == own_.ip) ports.push_back(address.port);
     });
   }
@@ -70,7 +72,7 @@ std::vector<std::uint16_t> SurveyDesk::neighbours_for(const Survey& question) co
 std::vector<Address> SurveyDesk::draw_contacts() {
   std::vector<Address> contacts;
   std::uint64_t seen = 0;
-  directory_.for_each([&](const Address& address) {
+  for_each_rank_([&](const Address& address) {
     if (address.ip == own_.ip) return;
     if (++seen <= Survey::kMostContacts) return contacts.push_back(address);
     if (const std::uint64_t place = random_.below(seen); place < contacts.size()) contacts[place] = address;

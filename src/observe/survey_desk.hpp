@@ -8,17 +8,16 @@
 #include "base/random.hpp"
 #include "base/rate_limit.hpp"
 #include "link/shared_words.hpp"
-#include "paths/directory.hpp"
 #include "wire/survey.hpp"
 
 namespace sennit::observe {
 
-/// The latest sample of each rank of a machine. It starts as zeros, and may lie in shared memory.
+/// The latest sample that each rank of a machine took for each asker. It starts as zeros, and may lie in shared memory.
 class SampleBoard {
  public:
-  void post(const wire::RankSample& sample, Time now);
+  void post(const Address& asker, const wire::RankSample& sample, Time now);
   /// Nothing if that port has posted none, or is in the midst of it.
-  std::optional<wire::RankSample> read(std::uint16_t port);
+  std::optional<wire::RankSample> read(const Address& asker, std::uint16_t port);
 
  private:
   using Words = std::array<std::uint64_t, sizeof(wire::RankSample) / sizeof(std::uint64_t)>;
@@ -33,9 +32,12 @@ class SampleBoard {
 class SurveyDesk {
  public:
   using Send = std::function<void(const wire::Survey& survey, const Address& to)>;
+  using Visit = std::function<void(const Address&)>;
+  /// Visits each rank of the job that this one knows of.
+  using ForEachRank = std::function<void(const Visit&)>;
 
-  SurveyDesk(SampleBoard& board, const Address& own, const paths::Directory& directory, std::uint64_t seed)
-      : board_(board), own_(own), directory_(directory), random_(seed) {}
+  SurveyDesk(SampleBoard& board, const Address& own, ForEachRank for_each_rank, std::uint64_t seed)
+      : board_(board), own_(own), for_each_rank_(std::move(for_each_rank)), random_(seed) {}
 
   /// Call with each survey that has been verified. `sample` describes this rank, and is called at most once.
   void take(const wire::Survey& survey, const std::function<wire::RankSample()>& sample, const Send& send, Time now);
@@ -46,7 +48,7 @@ class SurveyDesk {
 
   SampleBoard& board_;
   const Address own_;
-  const paths::Directory& directory_;
+  const ForEachRank for_each_rank_;
   Random random_;
   /// It bounds what a replayed survey can cost, and is enough for several people to look at once.
   RateLimit surveys_{std::chrono::milliseconds(50), 8};

@@ -22,7 +22,9 @@ struct RankSample {
   std::uint16_t port = 0;            ///< That of the application's endpoint.
   /// Those of the library's own endpoints beside it, or 0.
   std::array<std::uint16_t, 4> other_ports{};
-  std::uint16_t is_waiting = 0;  ///< 1 if the program was in a wait or a poll, and had a core.
+  std::uint8_t is_waiting = 0;  ///< 1 if the program was in a wait or a poll, and had a core.
+  /// 1 if the program has a pending receive from any peer, or no pending operation names one.
+  std::uint8_t may_wait_for_anybody = 0;
   /// 1 if an operation with `waits_for` needs nothing more of either program, and only the network holds it up.
   std::uint8_t is_transferring = 0;
   std::uint8_t is_starved = 0;  ///< 1 if it got a core so late that it may have caught up since the others' samples.
@@ -49,7 +51,7 @@ struct Survey {
 
   Purpose purpose = Purpose::question;
   std::uint16_t round = 0;
-  Address from{};
+  Address from{};                      ///< The asker, or in an answer the rank that was asked.
   std::vector<std::uint16_t> ports{};  ///< The ranks that the asker knows on that machine.
   std::vector<RankSample> samples{};
   std::vector<Address> contacts{};  ///< Ranks on other machines.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 #include <set>
 
@@ -29,6 +30,16 @@ TEST_F(KeyFile, RacingFirstUsersAllGetOneKeyThatOnlyTheOwnerCanRead) {
   EXPECT_EQ(keys.begin()->size(), 64U);
   EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   EXPECT_EQ(std::distance(fs::directory_iterator(path.parent_path()), {}), 1);
+}
+
+TEST_F(KeyFile, GivesOneKeyHoweverAnEditorHasSavedIt) {
+  read_or_make_key_file(path);
+  for (const char* saved : {"secret", "\uFEFFsecret\r\n", "\n secret \n"}) {
+    std::ofstream(path) << saved;
+    EXPECT_EQ(read_or_make_key_file(path), "secret");
+  }
+  std::ofstream(path) << std::string("\xFF\xFEs\0k\0", 6);
+  EXPECT_THAT([&] { read_or_make_key_file(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("UTF-16")));
 }
 
 TEST_F(KeyFile, IsRefusedIfOthersCanReadIt) {

@@ -104,7 +104,8 @@ TEST(Settings, AnUnknownVariableIsAnErrorOnlyIfItResemblesASetting) {
     }
     setenv("SENNIT_PORT", "tcp://10.0.0.1:80", 1);
     EXPECT_EQ(Settings::from_environment().port, 0);
-    for (const char* slip : {"SENNIT_PROT", "SENNIT_PROVIDER", "SENNIT_ENCRYPTION", "SENNIT_PEERTIMOUT"}) {
+    for (const char* slip : {"SENNIT_PROT", "SENNIT_PROVIDER", "SENNIT_ENCRYPTION", "SENNIT_PEERTIMOUT",
+                             "SENNIT_PORT_RANGE", "SENNIT_KEY_FILE", "SENNIT_LOG_LEVEL"}) {
       setenv(slip, "1", 1);
       EXPECT_THAT(Settings::from_environment, ThrowsMessage<Error>(HasSubstr("did you mean"))) << slip;
       unsetenv(slip);

@@ -4,6 +4,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -145,6 +146,16 @@ TEST_P(Regions, OnePageWithoutTheRightIsRefusedByAKernelThatOnlyListsItsMappings
   });
 }
 
+TEST_P(Regions, OnePageWithoutTheRightIsRefusedWithoutProc) {
+  const std::jthread thread([this] {
+    if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs root, for a namespace";
+    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+    // Only the thread's own folder is hidden, since the sanitizers need the rest.
+    ASSERT_EQ(mount("tmpfs", "/proc/thread-self", "tmpfs", 0, nullptr), 0);
+    expect_any_bad_page_to_be_refused();
+  });
+}
+
 TEST_P(Regions, AHoleOrAMappingBeyondItsFileIsRefused) {
   const FileDescriptor file(memfd_create("short", MFD_CLOEXEC));
   ASSERT_EQ(ftruncate(file.get(), static_cast<off_t>(500 * kPage)), 0);
@@ -186,6 +197,14 @@ struct DeviceBlock {
   const Mapping mapping;
   const Bytes bytes = mapping.bytes.subspan(kSize - reinterpret_cast<std::uintptr_t>(mapping.bytes.data()) % kSize, 8);
 };
+
+TEST_P(Regions, DISABLED_DeviceMemoryIsRefusedInABlockThatWasTheHosts) {
+  const Mapping memory(kPage, PROT_READ | PROT_WRITE);
+  const MemoryRegion region = owner.domain.allocate(kPage);
+  ASSERT_EQ(peer.outcome(peer.endpoint.write(at, region.remote(), memory.bytes)), Errc::ok);
+  give_to_driver(memory.bytes, false);
+  EXPECT_NE(peer.outcome(peer.endpoint.write(at, region.remote(), memory.bytes)), Errc::ok);
+}
 
 TEST_P(Regions, EveryCallRefusesDeviceMemoryThoughTheDriverIsLoadedLate) {
   const MemoryRegion region = owner.domain.allocate(8);

@@ -25,7 +25,7 @@ struct Ranks final : paths::Directory {
 void attack(Input input) {
   const auto board = std::make_unique<observe::SampleBoard>();
   const Ranks ranks;
-  observe::SurveyDesk desk(*board, kOwn, ranks, 1);
+  observe::SurveyDesk desk(*board, kOwn, [&](const auto& visit) { ranks.for_each(visit); }, 1);
   for (Time now(std::chrono::hours(1)); !input.empty(); now += std::chrono::milliseconds(input.get())) {
     board->post({.port = input.get()}, now);
     const ConstBytes body = input.bytes(input.get());

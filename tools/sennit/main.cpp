@@ -1,6 +1,9 @@
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "base/edit_distance.hpp"
+#include "base/typed_text.hpp"
 #include "base/wire_version.hpp"
 #include "command.hpp"
 
@@ -24,15 +27,22 @@ std::string explain_failure(const CLI::App* app, const CLI::Error& error) {
   return fmt::format("{}: '{}' is not a subcommand; {}\n", parent->get_name(), typed, hint);
 }
 
-/// CLI11 takes a number with a leading zero for octal, and scripts pad numbers, as in a host's name.
+/// CLI11 takes a number with a leading zero for octal, and scripts pad numbers, as in a host's name. It also takes an
+/// empty word for 0, and finds a NaN to be within any range.
+std::string plain_number(const std::string& typed) {
+  std::string text(sennit::trimmed(typed));
+  if (text.empty() || std::isnan(std::strtod(text.c_str(), nullptr)))
+    throw CLI::ValidationError(fmt::format("'{}' is not a number", typed));
+  const std::size_t first = text[0] == '+' || text[0] == '-' ? 1 : 0;
+  while (text[first] == '0' && text[first + 1] >= '0' && text[first + 1] <= '9') text.erase(first, 1);
+  return text;
+}
+
 void read_numbers_as_decimal(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     const std::string type = option->get_type_name();
-    if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
-    option->transform([](std::string text) {
-      while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
-      return text;
-    });
+    if (type.starts_with("INT") || type.starts_with("UINT") || type.starts_with("FLOAT"))
+      option->transform(plain_number);
   }
   for (CLI::App* command : app.get_subcommands([](CLI::App*) { return true; })) read_numbers_as_decimal(*command);
 }

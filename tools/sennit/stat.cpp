@@ -41,7 +41,7 @@ std::string heading_of(pid_t process) {
 }
 
 void define(CLI::App& command) {
-  const CLI::Option* pid = command.add_option("pid")->description("A process of yours")->required();
+  const CLI::Option* pid = command.add_option("pid")->type_name("INT")->description("A process of yours")->required();
   CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
   const CLI::Option* as_metrics =
       command.add_flag("--prometheus")->description("Print Prometheus text")->excludes(as_json);

@@ -93,12 +93,13 @@ bool is_mapped_for(Bytes range, bool for_writing) {
   // Up to here, to touch every page is quicker than to open a file in /proc. See journal/owned-regions.md.
   constexpr std::size_t kMostBytesTouched = 64 << 10;
   if (range.size() <= kMostBytesTouched) return is_accessible(range, for_writing);
-  // The ends show a mapping that is longer than its file, and are all that can be checked cheaply without /proc.
+  // The ends show a mapping that is longer than its file.
   if (!is_accessible(range.first(1), for_writing) || !is_accessible(range.last(1), for_writing)) return false;
   const auto start = reinterpret_cast<std::uintptr_t>(range.data());
   const AddressRange addresses{start, start + range.size()};
   if (const std::optional<bool> answer = query_mappings(addresses, for_writing)) return *answer;
-  return read_mappings(addresses, for_writing).value_or(true);
+  if (const std::optional<bool> answer = read_mappings(addresses, for_writing)) return *answer;
+  return is_accessible(range, for_writing);
 }
 
 }  // namespace sennit::fabric

@@ -21,10 +21,18 @@ class Inspector {
   void remove(Stack& stack) { std::erase(stacks_, &stack); }
   const std::vector<Stack*>& stacks() const { return stacks_; }
 
+  /// What `sennit top` must know of a job with teams, where the application's endpoint lists only its own team.
+  struct WiderJob {
+    std::uint16_t wide_port = 0;
+    std::vector<Address> ranks;  ///< The application's endpoint of each.
+  };
+  WiderJob& wider_job() { return wider_job_; }
+
   Progress::SideTask side_task();
 
  private:
   std::vector<Stack*> stacks_;
+  WiderJob wider_job_;
   observe::StatChannel channel_;
 };
 

@@ -20,6 +20,12 @@ constexpr std::size_t kPendingOfAKind = 64;
 
 bool is_librarys_own(const Stack& stack) { return stack.port().options().buffers_outlast_exit; }
 
+/// Whether the endpoint counts as part of the rank that the application's stands for.
+bool is_auxiliary(const Stack& stack) {
+  return is_librarys_own(stack) ||
+         stack.port().address().port == stack.peers().domain().inspector.wider_job().wide_port;
+}
+
 /// A pending operation with a named peer. Those that sort first are likeliest to be what the program waits for.
 struct Wait {
   bool needs_peers_program;
@@ -30,10 +36,14 @@ struct Wait {
   auto operator<=>(const Wait&) const = default;
 };
 
-void add_waits(Stack& stack, Time now, std::vector<Wait>& waits) {
+void add_waits(Stack& stack, Time now, std::vector<Wait>& waits, wire::RankSample& sample) {
   Random random(now.time_since_epoch().count());
   for (const messaging::Pending& pending : stack.messenger().pending(kPendingOfAKind)) {
-    if (pending.unexpected || pending.peer == messaging::kAnySource) continue;
+    if (pending.unexpected) continue;
+    if (pending.peer == messaging::kAnySource) {
+      if (!is_librarys_own(stack)) sample.may_wait_for_anybody = 1;
+      continue;
+    }
     // Messaging cannot tell a message that nobody has asked for from one that has yet to arrive.
     const Transport* network = pending.operation == Operation::send ? stack.datagrams() : nullptr;
     const PathState path = network != nullptr ? network->path_to(pending.peer, now) : PathState{};
@@ -48,6 +58,7 @@ void name_awaited_peers(std::vector<Wait> waits, wire::RankSample& sample) {
     std::erase_if(waits, [&](const Wait& wait) { return wait.peer == peer; });
     return peer;
   };
+  if (waits.empty()) sample.may_wait_for_anybody = 1;
   sample.is_transferring = !std::ranges::all_of(waits, &Wait::needs_peers_program);
   sample.waits_for = take_likeliest();
   std::ranges::generate(sample.also_waits_for, take_likeliest);
@@ -55,7 +66,7 @@ void name_awaited_peers(std::vector<Wait> waits, wire::RankSample& sample) {
 
 }  // namespace
 
-bool Surveyor::answers() const { return !is_librarys_own(stack_) && stack_.datagrams() != nullptr; }
+bool Surveyor::answers() const { return !is_auxiliary(stack_) && stack_.datagrams() != nullptr; }
 
 Secret Surveyor::key() const { return wire::survey_key_of(stack_.peers().domain().fabric->key()); }
 
@@ -83,11 +94,17 @@ std::string Surveyor::invitation() const {
 observe::SurveyDesk& Surveyor::desk() {
   if (desk_) return *desk_;
   const Address& own = stack_.port().address();
-  memory_ = stack_.peers().domain().fabric->machine_memory(key().derive("samples 1", {bytes_of(own.ip)}),
+  memory_ = stack_.peers().domain().fabric->machine_memory(key().derive("samples 2", {bytes_of(own.ip)}),
                                                            sizeof(observe::SampleBoard) / sizeof(std::uint64_t));
   auto* board = reinterpret_cast<observe::SampleBoard*>(memory_->words().data());
   if (board == nullptr) board = (own_board_ = std::make_unique<observe::SampleBoard>()).get();
-  return desk_.emplace(*board, own, stack_.peers(), unguessable_number());
+  return desk_.emplace(*board, own, std::bind_front(&Surveyor::for_each_rank, this), unguessable_number());
+}
+
+void Surveyor::for_each_rank(const observe::SurveyDesk::Visit& visit) const {
+  const std::vector<Address>& of_all_teams = stack_.peers().domain().inspector.wider_job().ranks;
+  if (of_all_teams.empty()) stack_.peers().for_each(visit);
+  std::ranges::for_each(of_all_teams, visit);
 }
 
 // The collectives have an endpoint of their own, which is part of the same rank.
@@ -99,7 +116,7 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
   std::size_t others = 0;
   std::vector<Wait> waits;
   for (Stack* stack : stack_.peers().domain().inspector.stacks()) {
-    if (stack != &stack_ && !is_librarys_own(*stack)) continue;
+    if (stack != &stack_ && !is_auxiliary(*stack)) continue;
     if (stack != &stack_ && others < sample.other_ports.size())
       sample.other_ports[others++] = stack->port().address().port;
     const Statistics& statistics = stack->statistics();
@@ -111,7 +128,7 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
     Gauges gauges;
     if (stack->datagrams() != nullptr) stack->datagrams()->measure(gauges);
     if (stack == &stack_ || sample.rtt_us == 0) sample.rtt_us = static_cast<std::uint32_t>(gauges.rtt_us);
-    add_waits(*stack, now, waits);
+    add_waits(*stack, now, waits, sample);
   }
   name_awaited_peers(std::move(waits), sample);
   return sample;

@@ -26,6 +26,7 @@ class Surveyor {
   bool answers() const;
   Secret key() const;
   observe::SurveyDesk& desk();
+  void for_each_rank(const observe::SurveyDesk::Visit& visit) const;
   wire::RankSample sample(Duration lag, Time now) const;
 
   Stack& stack_;

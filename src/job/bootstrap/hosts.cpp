@@ -10,6 +10,7 @@
 #include "base/interface.hpp"
 #include "base/obstacles.hpp"
 #include "base/port_range.hpp"
+#include "base/typed_text.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "providers/tcp/tcp_provider.hpp"
 #include "sennit/status.hpp"
@@ -55,9 +56,13 @@ std::uint16_t port_of_torch_store() {
 
 }  // namespace
 
+bool has_network(std::string_view providers) {
+  return std::ranges::any_of(names_in(providers), [](const std::string& name) { return name != "shm"; });
+}
+
 void require_launchers_network(const Settings& settings) {
   const std::string network = process_environment(kLauncherNetworkVariable);
-  if (network.empty() || settings.providers == "shm" || (network == "tcp") == tcp::is_selected(settings)) return;
+  if (network.empty() || !has_network(settings.providers) || (network == "tcp") == tcp::is_selected(settings)) return;
   throw Error(Errc::bad_setting, fmt::format("this rank has the providers {0}, but `sennit run` uses {1}: give that "
                                              "`--providers {0}` on every machine",
                                              settings.providers, network));
@@ -84,7 +89,12 @@ std::string obstacle_to_root(const Address& root) {
 Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait) {
   const Address root = await_address(host_and_port, own, wait);
   // Debian lists a machine's own name as 127.0.1.1, where no other machine could reach it.
-  return is_loopback(root) && !Address::parse(host_and_port) ? Address{own.ip, root.port} : root;
+  if (is_loopback(root) && !Address::parse(host_and_port)) return {own.ip, root.port};
+  if (root.is_ipv4() == own.is_ipv4()) return root;
+  throw Error(Errc::bad_setting,
+              fmt::format("cannot reach {0}, which is IPv{1}, from {2}, which is IPv{3}: name an IPv{1} address in "
+                          "SENNIT_INTERFACE, or give that machine's IPv{3} address",
+                          root.to_string(), root.is_ipv4() ? 4 : 6, host_text(own), own.is_ipv4() ? 4 : 6));
 }
 
 std::optional<Address> unresolved_root(const std::string& host_and_port) {

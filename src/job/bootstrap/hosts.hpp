@@ -9,11 +9,13 @@
 namespace sennit::bootstrap {
 
 /// Looks up "HOST:PORT" for a process whose endpoints are at `own`. It keeps trying until the deadline, since a
-/// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
+/// Kubernetes pod's name appears only some time after the pod. Throws `Error`, also if the two differ in IP version.
 Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait);
 
 /// Set by `sennit run`: "tcp" or "udp", whichever it speaks itself.
 inline constexpr const char* kLauncherNetworkVariable = "SENNIT_JOB_NETWORK";
+/// Whether a list of providers, as it was typed, names one besides `shm`.
+bool has_network(std::string_view providers);
 /// Throws `Error` if only one of this rank and its `sennit run` uses `tcp`, since neither would ever hear the other.
 void require_launchers_network(const Settings& settings);
 

@@ -16,18 +16,18 @@ namespace {
 
 constexpr int kFirstFreeDescriptor = 3;  // The launcher may have been started without a standard error.
 
+// A launcher and its ranks may be of different builds, so no field may move. New ones come off the end of `referral`.
 struct Page {
-  std::uint64_t has_finished = 0;  ///< Only `note_finish` writes it.
   std::uint64_t incarnation = 0;
   std::uint32_t knows_names = 0, names = 0;  ///< Of the checkpoints. The names' hashes follow the referral.
   Address root;
   Ip own_ip{};
   std::uint16_t size = 0;
-  std::array<std::byte, 4035> referral{};
-  std::uint8_t was_admitted = 1;
+  std::array<std::byte, 4040> referral{};
+  std::uint8_t standing = 0, is_leaving = 0, has_finished = 0;
+  std::uint8_t was_admitted = 0;
 };
 static_assert(sizeof(Page) == 4096);
-constexpr off_t kAdmissionOffset = offsetof(Page, was_admitted);
 
 /// Tells the file from any other that may have its descriptor's number in a rank.
 std::string identity_of(int descriptor) {
@@ -101,8 +101,7 @@ std::optional<RankRecord::Contents> RankRecord::read() const {
 void RankRecord::write(const Contents& contents) {
   const Message referral = encode(contents.referral);
   const ConstBytes hashes = std::as_bytes(std::span(contents.checkpoints.hashes));
-  Page page{0,
-            contents.incarnation,
+  Page page{contents.incarnation,
             contents.checkpoints.is_known,
             static_cast<std::uint32_t>(contents.checkpoints.hashes.size()),
             contents.root,
@@ -110,25 +109,32 @@ void RankRecord::write(const Contents& contents) {
             static_cast<std::uint16_t>(referral.size())};
   if (!file_ || referral.size() + hashes.size() > page.referral.size()) return;
   std::ranges::copy(hashes, std::ranges::copy(referral, page.referral.begin()).out);
-  constexpr off_t kFirst = offsetof(Page, incarnation);
-  const ConstBytes bytes = std::as_bytes(std::span(&page, 1)).subspan(kFirst);
+  note_admission();
   // If this fails, a restart asks the contact points.
-  if (pwrite(file_.get(), bytes.data(), bytes.size(), offset_ + kFirst) < 0) return;
+  if (pwrite(file_.get(), &page, offsetof(Page, referral) + sizeof page.referral, offset_) < 0) return;
 }
 
-void RankRecord::note_admission() { set_flag(kAdmissionOffset); }
-bool RankRecord::was_admitted() const { return has_flag(kAdmissionOffset); }
-void RankRecord::note_finish() { set_flag(offsetof(Page, has_finished)); }
-bool RankRecord::has_finished() const { return has_flag(offsetof(Page, has_finished)); }
+void RankRecord::note_admission() { write_byte(offsetof(Page, was_admitted), 1); }
+bool RankRecord::was_admitted() const { return read_byte(offsetof(Page, was_admitted)) != 0; }
+void RankRecord::note_finish() { write_byte(offsetof(Page, has_finished), 1); }
+bool RankRecord::has_finished() const { return read_byte(offsetof(Page, has_finished)) != 0; }
+void RankRecord::note_leaving() { write_byte(offsetof(Page, is_leaving), 1); }
+bool RankRecord::is_leaving() const { return read_byte(offsetof(Page, is_leaving)) != 0; }
+void RankRecord::note(Standing standing) { write_byte(offsetof(Page, standing), static_cast<std::uint8_t>(standing)); }
+RankRecord::Standing RankRecord::standing() const { return Standing{read_byte(offsetof(Page, standing))}; }
 
-void RankRecord::set_flag(off_t at) {
-  const std::uint8_t yes = 1;
-  if (pwrite(file_.get(), &yes, 1, offset_ + at) < 0) return;  // Other launchers keep no records.
+void RankRecord::forget_process() {
+  write_byte(offsetof(Page, is_leaving), 0);
+  note(Standing::halted);
 }
 
-bool RankRecord::has_flag(off_t at) const {
-  std::uint8_t flag = 0;
-  return pread(file_.get(), &flag, 1, offset_ + at) == 1 && flag != 0;
+void RankRecord::write_byte(off_t at, std::uint8_t value) {
+  if (!file_ || pwrite(file_.get(), &value, 1, offset_ + at) < 0) return;  // Other launchers keep no records.
+}
+
+std::uint8_t RankRecord::read_byte(off_t at) const {
+  std::uint8_t value = 0;
+  return pread(file_.get(), &value, 1, offset_ + at) == 1 ? value : 0;
 }
 
 }  // namespace sennit::bootstrap

@@ -25,6 +25,9 @@ class RankRecord {
     membership::SavedNames checkpoints{};
   };
 
+  /// Where a rank of a job with spares or teams stands. Any other rank is `halted`.
+  enum class Standing : std::uint8_t { halted, spare, running };
+
   /// For a launcher: makes the file, which the programs that it starts inherit. Throws `Error`.
   static FileDescriptor make_file();
   /// The text that leads the launcher's rank with this index to its record.
@@ -41,10 +44,17 @@ class RankRecord {
   /// Notes that the rank's job has finished, so that no restart could repeat what the process does from here on.
   void note_finish();
   bool has_finished() const;
+  /// Notes that the rank is leaving its job without having heard of a failure, so that others may fail because of it.
+  void note_leaving();
+  bool is_leaving() const;
+  void note(Standing standing);
+  Standing standing() const;
+  /// For a launcher: forgets what was true only of the process that has ended.
+  void forget_process();
 
  private:
-  void set_flag(off_t at);
-  bool has_flag(off_t at) const;
+  void write_byte(off_t at, std::uint8_t value);
+  std::uint8_t read_byte(off_t at) const;
 
   FileDescriptor file_;
   off_t offset_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <limits>
 #include <tuple>
 
 #include "base/default_float_mode.hpp"
@@ -47,11 +48,23 @@ auto wrapping(T value) {
   }
 }
 
+/// Of two NaNs a processor returns the first, and a compiler orders the operands of each loop as it likes. So every NaN
+/// that is computed becomes the same one.
+template <class T>
+T with_plain_nan(T value) {
+  return std::not_equal_to{}(value, value) ? std::numeric_limits<T>::quiet_NaN() : value;
+}
+
+template <class Real>
+std::complex<Real> with_plain_nan(std::complex<Real> value) {
+  return {with_plain_nan(value.real()), with_plain_nan(value.imag())};
+}
+
 template <class T>
 Kernel kernel_for(ReduceOp op) {
   if (op == ReduceOp::average && !std::is_integral_v<T>) op = ReduceOp::sum;
-  if (op == ReduceOp::sum) return kernel<T>([](T a, T b) { return wrapping(a) + wrapping(b); });
-  if (op == ReduceOp::product) return kernel<T>([](T a, T b) { return wrapping(a) * wrapping(b); });
+  if (op == ReduceOp::sum) return kernel<T>([](T a, T b) { return with_plain_nan(wrapping(a) + wrapping(b)); });
+  if (op == ReduceOp::product) return kernel<T>([](T a, T b) { return with_plain_nan(wrapping(a) * wrapping(b)); });
   if constexpr (std::is_arithmetic_v<T>) {
     // Only a NaN differs from itself.
     if (op == ReduceOp::min) return kernel<T>([](T a, T b) { return b < a || std::not_equal_to{}(b, b) ? b : a; });

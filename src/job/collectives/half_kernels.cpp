@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <limits>
 
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -12,10 +13,13 @@
 namespace sennit::collectives {
 namespace {
 
+/// Every NaN that is computed becomes this one, since which of two a processor returns depends on the loop.
+constexpr float kNan = std::numeric_limits<float>::quiet_NaN();
+
 // Each operation updates its left operand, which is a `float` or a vector of them. Only a NaN differs from itself.
 // NOLINTBEGIN(misc-redundant-expression)
-constexpr auto kSum = [](auto& a, const auto& b) { a += b; };
-constexpr auto kProduct = [](auto& a, const auto& b) { a *= b; };
+constexpr auto kSum = [](auto& a, const auto& b) { a += b, a = a != a ? kNan : a; };
+constexpr auto kProduct = [](auto& a, const auto& b) { a *= b, a = a != a ? kNan : a; };
 constexpr auto kMin = [](auto& a, const auto& b) { a = b < a || b != b ? b : a; };
 constexpr auto kMax = [](auto& a, const auto& b) { a = b > a || b != b ? b : a; };
 // NOLINTEND(misc-redundant-expression)

@@ -73,6 +73,8 @@ void ContactPoints::enter_view() {
   const membership::View& view = *membership_.view();
   const Request current = announcement();
   if (!current.members.empty()) record_.write({root_, local_.ip, {view.number, current.members, view.job}});
+  using enum bootstrap::RankRecord::Standing;
+  if (view.is_elastic()) record_.note(view.phase == membership::Phase::halted ? halted : running);
   if (view.number == 0) root_machine_ = view.members.front().monitor.ip;
   const bool speaks_for_machine = membership_.leads_machine();
   if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open();

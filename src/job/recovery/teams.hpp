@@ -33,8 +33,10 @@ class Teams {
 
  private:
   void enter(const membership::View& view);
+  void show_to_top(const membership::View& view) const;
   Team describe(const membership::View& view, const membership::Team& team);
 
+  const bootstrap::JobState& job_;
   const std::uint64_t incarnation_;
   AddressVector peers_;
   CompletionQueue queue_;

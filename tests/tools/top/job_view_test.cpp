@@ -17,10 +17,10 @@ using testing::HasSubstr;
 using wire::RankSample;
 using wire::Survey;
 
-const Address kTop = Address::ipv4(0x0a000000, 1);
+const Address kTop = Address::ipv4(0x0a000000, 1), kSecondTop = Address::ipv4(0x0a000001, 1);
 const Secret kKey = Secret::from_text("key");
 
-class Watched final : paths::Directory {
+class Watched {
  public:
   Watched(int machines, int each) : machines_(machines), each_(each), boards_(machines) {}
 
@@ -30,26 +30,28 @@ class Watched final : paths::Directory {
     for (int round = 0; round < rounds; ++round) {
       now_ += 250ms;
       for (const auto& [survey, to] : view.next_round(now_)) ++questions, deliver(survey, to);
+      if (!second_view) continue;
+      for (const auto& [survey, to] : second_view->next_round(now_)) deliver(survey, to);
     }
   }
 
   JobView view{kTop, Address::ipv4(0x0a000000, 100)};
+  std::optional<JobView> second_view;
   std::function<RankSample(int rank)> behaviour = [](int) { return RankSample{}; };
   std::set<int> stopped;
   int successor = -1;  ///< It has taken the number of the rank before it.
   int questions = 0;
 
  private:
-  std::size_t count() const override { return std::size_t(machines_) * each_; }
-  bool contains(const Address&) const override { return true; }
-  void for_each(const std::function<void(const Address&)>& visit) const override {
+  void for_each(const std::function<void(const Address&)>& visit) const {
     for (int rank = 0; rank < machines_ * each_; ++rank) visit(address_of(rank));
   }
 
   void deliver(const Survey& sent, const Address& to) {
     const Survey survey = wire::verify_survey(wire::sign(sent, to, kKey), to, kKey).value();
-    if (to == kTop) {
-      for (const auto& question : view.take(survey)) deliver(question.survey, question.to);
+    if (to == kTop || to == kSecondTop) {
+      for (const auto& question : (to == kTop ? view : second_view.value()).take(survey))
+        deliver(question.survey, question.to);
       return;
     }
     const int machine = to.ip[14] * 256 + to.ip[15], rank = machine * each_ + to.port - 100;
@@ -59,7 +61,7 @@ class Watched final : paths::Directory {
       own.rank = rank == successor ? rank - 1 : rank, own.bytes_sent = now_.time_since_epoch() / 1us;
       return own;
     };
-    observe::SurveyDesk(boards_[machine], to, *this, ++seed_)
+    observe::SurveyDesk(boards_[machine], to, std::bind_front(&Watched::for_each, this), ++seed_)
         .take(survey, sample, std::bind_front(&Watched::deliver, this), now_);
   }
 
@@ -129,7 +131,8 @@ TEST(Top, BlameLeavesARingByAnOlderWait) {
 TEST(Top, ARingInWhichNothingTravelsGetsNoBlame) {
   Watched job(8, 4);
   job.behaviour = [&](int rank) {  // Nobody names rank 21, whose message any source's receive would take.
-    return RankSample{.is_waiting = rank != 21, .waits_for = job.address_of(rank == 0 ? 1 : 0)};
+    return RankSample{
+        .is_waiting = rank != 21, .may_wait_for_anybody = rank == 0, .waits_for = job.address_of(rank == 0 ? 1 : 0)};
   };
   job.run(16);
   EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr("The slowest machine is 10.0.0.5."));
@@ -179,6 +182,43 @@ TEST(Top, AStoppedRankIsSilentAndItsNeighboursAreNot) {
   for (int rank = 0; rank < 12; ++rank) job.stopped.insert(rank);
   job.run(16);
   EXPECT_TRUE(job.view.has_ended());
+}
+
+TEST(Top, NamesNoMachineThatNobodyWaitsFor) {
+  Watched job(3, 1);
+  job.behaviour = [&](int rank) {
+    return RankSample{.is_waiting = rank != 2, .waits_for = job.address_of(rank == 0 ? 1 : 0)};
+  };
+  job.run(16);
+  EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr("No machine stands out."));
+}
+
+TEST(Top, TwoViewsOfOneJobAreBothWhole) {
+  Watched job(3, 2);
+  job.run(20);
+  JobView& second = job.second_view.emplace(kSecondTop, job.address_of(2));
+  job.run(20);
+  for (const JobView* view : {&job.view, &second}) {
+    ASSERT_EQ(view->ranks().size(), 6);
+    for (const MachineRow& row : view->machines()) {
+      EXPECT_EQ(row.silent_ranks, 0);
+      EXPECT_DOUBLE_EQ(row.sent_per_second, 2e6);
+    }
+  }
+}
+
+TEST(Top, NamesAStoppedMachineForAsLongAsTheJobWaitsForIt) {
+  for (const int rounds_before_stop : {0, 8}) {
+    Watched job(3, 1);
+    job.behaviour = [&](int) {  // They wait in a collective, which has a port of its own.
+      return RankSample{.other_ports = {900}, .is_waiting = 1, .waits_for = {job.address_of(2).ip, 900}};
+    };
+    job.run(rounds_before_stop);
+    job.stopped = {2};
+    job.run(20);
+    for (int round = 0; round < 200; ++round, job.run(1))
+      ASSERT_THAT(to_table(job.view, "job", 3), HasSubstr("3 machines. The slowest machine is 10.0.0.2.")) << round;
+  }
 }
 
 TEST(Top, ARankThatHasBeenReplacedCountsOnce) {

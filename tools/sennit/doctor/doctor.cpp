@@ -37,12 +37,15 @@ std::string with_port(const std::string& host, std::uint16_t port) {
 }
 
 Findings examine_path_to_host(const Options& options, Settings settings) try {
+  if (!bootstrap::has_network(settings.providers))
+    return {{"path", Grade::problem, "with only shm, no job reaches another machine", "add udp to SENNIT_PROVIDERS"}};
   settings.port = options.port != 0 ? options.port : moved_into(settings.port_range, kUsualPort);
   const std::string host = with_port(options.host, settings.port);
   if (settings.interface.empty()) settings.interface = bootstrap::interface_towards(host, {}, now());
   const Address here = choose_interface(list_interfaces(), settings.interface).address;
   const Address other = bootstrap::resolve_root(host, here, now());
   if (other == Address{here.ip, settings.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
+  settings.port_range.reserved = other.port;  // The other doctor may be on this machine.
   if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());
   return examine_path(settings, other, std::chrono::seconds(options.wait_seconds));
 } catch (const Error& error) {

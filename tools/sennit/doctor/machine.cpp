@@ -15,6 +15,7 @@
 #include "base/job_key.hpp"
 #include "providers/shm/shm_transport.hpp"
 #include "providers/udp/socket.hpp"
+#include "sennit/job.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool::doctor {
@@ -149,11 +150,20 @@ Findings examine_network(Settings settings) try {
       {"interface", Grade::problem, error.what(), "`ip address` lists the interfaces, and `sennit info` the settings"}};
 }
 
+Finding check_job(const Settings& settings) try {
+  const Job job = Job::join({.settings = settings, .manual = ManualLaunch{}});
+  return {"settings", Grade::ok, "a job of one rank starts with them"};
+} catch (const Error& error) {
+  return {"settings", Grade::problem, fmt::format("no job starts: {}", error.what()),
+          "correct or unset that setting; `sennit info` lists them all"};
+}
+
 }  // namespace
 
 Findings examine_machine(const Settings& settings) {
   Findings findings = examine_network(settings);
   findings.insert(findings.end(), {check_shared_memory(), check_cross_memory_attach(), check_key(settings)});
+  findings.push_back(check_job(settings));
   return findings;
 }
 

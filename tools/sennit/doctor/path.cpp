@@ -8,42 +8,58 @@
 #include "base/obstacles.hpp"
 #include "doctor/prober.hpp"
 #include "providers/burst_cutter.hpp"
-#include "providers/tcp/tcp_provider.hpp"
 #include "providers/udp/socket.hpp"
-#include "providers/udp/udp_provider.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool::doctor {
 namespace {
 
 constexpr std::size_t kLossProbes = 500;
-/// Enough that even 30% loss each way does not look like a size that never passes.
-constexpr std::size_t kTriesPerSize = 24;
-constexpr double kNotableLossPercent = 0.5, kHeavyLossPercent = 10;
-
-constexpr Duration kContactTurn = std::chrono::milliseconds(200), kWaitForUdp = std::chrono::seconds(3);
+constexpr Duration kContactTurn = std::chrono::milliseconds(200), kWaitOnceHeard = std::chrono::seconds(3);
 
 struct FellSilent {};
+
+const char* name_of(Network network) { return network == Network::tcp ? "TCP" : "UDP"; }
+const char* providers_for(Network network) { return network == Network::tcp ? "shm,tcp" : "shm,udp"; }
 
 class PathExamination {
  public:
   PathExamination(const Settings& settings, const Address& other)
       : settings_(settings),
-        prober_(udp::make_provider, settings, other),
-        here_(prober_.provider().address()),
+        network_(network_of(settings)),
+        alternative_(network_ == Network::tcp ? Network::udp : Network::tcp),
+        prober_(network_, settings),
+        here_(prober_.address()),
         other_(other),
-        limits_(prober_.provider().limits()) {}
+        limits_(prober_.limits()) {
+    prober_.turn_to(other);
+    try {
+      by_alternative_.emplace(alternative_, settings).turn_to(other);
+    } catch (const Error&) {
+      return;  // Something else has that port.
+    }
+  }
 
   Findings run(Duration patience) {
-    if (!make_contact(patience)) return {tcp_passes_ ? explain_blocked_udp() : explain_silence()};
-    Findings findings{{"path", Grade::ok,
-                       fmt::format("UDP passes both ways between {} and {}", here_.to_string(), other_.to_string())},
-                      check_key()};
+    const bool passes = make_contact(patience);
+    Findings findings = compare_sides();
+    if (cannot_understand_other()) return findings;
+    if (!passes) {
+      findings.push_back(alternative_passes() ? explain_blocked_network() : explain_silence());
+      return findings;
+    }
+    findings.insert(findings.begin(), {"path", Grade::ok,
+                                       fmt::format("{} passes both ways between {} and {}", name_of(network_),
+                                                   here_.to_string(), other_.to_string())});
     try {
-      findings.push_back(check_loss());
-      const std::size_t packet_bytes = largest_packet();
-      findings.push_back(check_mtu(packet_bytes));
-      findings.push_back(check_bursts(packet_bytes));
+      if (network_ == Network::tcp) {
+        findings.push_back(check_large_segments());
+      } else {
+        findings.push_back(check_loss());
+        const std::size_t packet_bytes = largest_packet();
+        findings.push_back(check_mtu(packet_bytes));
+        findings.push_back(check_bursts(packet_bytes));
+      }
     } catch (const FellSilent&) {
       findings.push_back({"path", Grade::problem, "the other side fell silent in mid-test",
                           "if it was not stopped, look for a flapping link or a firewall that limits the rate of UDP"});
@@ -53,50 +69,96 @@ class PathExamination {
   }
 
  private:
-  /// Returns whether UDP passes. Meanwhile it tries TCP, which shows that the other doctor runs.
+  /// Returns whether the job's protocol passes. Meanwhile it tries the other, which shows that the other doctor runs.
   bool make_contact(Duration patience) {
-    std::optional<Prober> by_tcp;
-    try {
-      by_tcp.emplace(tcp::make_provider, settings_, other_);
-    } catch (const Error&) {
-      return prober_.make_contact(patience);  // Something else listens at that TCP port.
-    }
+    bool was_heard = false;
     for (Time end = deadline_after(now(), patience); now() < end;) {
-      if (prober_.make_contact(kContactTurn) || prober_.was_answered()) return true;
-      by_tcp->make_contact(kContactTurn / 10);
-      if (by_tcp->was_answered() && !std::exchange(tcp_passes_, true)) end = now() + kWaitForUdp;
+      prober_.make_contact(kContactTurn);
+      if (prober_.was_answered()) return true;
+      if (by_alternative_) by_alternative_->make_contact(kContactTurn / 10);
+      if ((alternative_passes() || cannot_understand_other()) && !std::exchange(was_heard, true))
+        end = now() + kWaitOnceHeard;
     }
     return false;
   }
 
-  Finding explain_blocked_udp() const {
-    const std::string text =
-        fmt::format("TCP passes between {} and {}, but UDP does not", here_.to_string(), other_.to_string());
-    if (tcp::is_selected(settings_)) return {"path", Grade::ok, text + "; SENNIT_PROVIDERS names tcp"};
+  bool alternative_passes() const { return by_alternative_ && by_alternative_->was_answered(); }
+
+  std::optional<Prober::Other> other_side() const {
+    return prober_.other() || !by_alternative_ ? prober_.other() : by_alternative_->other();
+  }
+
+  bool cannot_understand_other() const {
+    const std::optional<Prober::Other> other = other_side();
+    return other && (!other->has_same_version || other->network != network_);
+  }
+
+  Findings compare_sides() const {
+    const std::optional<Prober::Other> other = other_side();
+    if (!other) return {};
+    if (!other->has_same_version) {
+      return {{"path version", Grade::problem,
+               "the other side has another version of Sennit, so each will refuse the other",
+               "install the same on both; `sennit --version` shows it"}};
+    }
+    Findings findings{{"path key", Grade::ok, "both sides hold the same key"}};
+    if (!other->has_same_key) {
+      findings = {{"path key", Grade::problem, "the other side holds a different key, so each will refuse the other",
+                   "set the same SENNIT_KEY on both, or copy ~/.sennit/key from one to the other"}};
+    }
+    if (other->encrypts != static_cast<bool>(settings_.encrypt)) {
+      findings.push_back({"path encryption", Grade::problem, "only one side encrypts, so each will refuse the other",
+                          "set the same SENNIT_ENCRYPT on both"});
+    }
+    if (other->network != network_) {
+      findings.push_back(
+          {"path providers", Grade::problem,
+           fmt::format("this side uses {}, and the other {}", name_of(network_), name_of(other->network)),
+           "set the same SENNIT_PROVIDERS on both"});
+    }
+    return findings;
+  }
+
+  std::string remedy_for_firewall() const {
+    return fmt::format(
+        "allow incoming {} on a range of ports and name that in SENNIT_PORT, or set SENNIT_PROVIDERS={} on every "
+        "machine",
+        name_of(network_), providers_for(alternative_));
+  }
+
+  Finding explain_blocked_network() const {
     const std::string obstacle = describe_obstacle(other_);
-    return {"path", Grade::problem, fmt::format("{}. {}", obstacle.empty() ? explain_silence().text : obstacle, text),
-            "a firewall blocks UDP: set SENNIT_PROVIDERS=shm,tcp on every machine, or allow a range of ports and name "
-            "that in SENNIT_PORT"};
+    return {"path", Grade::problem,
+            fmt::format("{}. {} passes between {} and {}, but {} does not",
+                        obstacle.empty() ? explain_silence().text : obstacle, name_of(alternative_), here_.to_string(),
+                        other_.to_string(), name_of(network_)),
+            fmt::format("a firewall blocks {}: {}", name_of(network_), remedy_for_firewall())};
   }
 
   Finding explain_silence() const {
-    const std::string firewall =
-        "allow UDP on a range of ports and name that in SENNIT_PORT, or set SENNIT_PROVIDERS=shm,tcp";
-    if (prober_.heard()) {
+    const std::optional<Prober::Other>& other = prober_.other();
+    if (other && other->was_probed) {
+      return {"path", Grade::problem,
+              fmt::format("packets from {} arrive at port {}, but not at a port that a rank would take",
+                          other_.to_string(), here_.port),
+              "a firewall opens too few ports: " + remedy_for_firewall()};
+    }
+    if (other) {
       return {"path", Grade::problem,
               fmt::format("packets from {} arrive here, but ours do not get there", other_.to_string()),
-              "a firewall here or there blocks that direction: " + firewall};
+              "a firewall here or there blocks that direction: " + remedy_for_firewall()};
     }
     return {"path", Grade::problem, fmt::format("nothing came from {}", other_.to_string()),
             fmt::format("run `sennit doctor {}` there at the same time, with that address as its interface. If you "
                         "did, a firewall blocks the port: {}",
-                        here_.to_string(), firewall)};
+                        here_.to_string(), remedy_for_firewall())};
   }
 
-  Finding check_key() const {
-    if (prober_.keys_match()) return {"path key", Grade::ok, "both sides hold the same key"};
-    return {"path key", Grade::problem, "the other side holds a different key, so each will refuse the other",
-            "set the same SENNIT_KEY on both, or copy ~/.sennit/key from one to the other"};
+  // TCP hides loss, and chooses its packets' sizes itself.
+  Finding check_large_segments() {
+    if (prober_.make_contact(kSilence, limits_.packet_bytes)) return {"path MTU", Grade::ok, "large messages pass"};
+    return {"path MTU", Grade::problem, "small messages pass, but large ones do not",
+            "lower the MTU of both machines' interfaces, or raise that of the switch or tunnel between them"};
   }
 
   Finding check_loss() {
@@ -149,8 +211,9 @@ class PathExamination {
   }
 
   Settings settings_;
-  bool tcp_passes_ = false;
+  Network network_, alternative_;
   Prober prober_;
+  std::optional<Prober> by_alternative_;
   Address here_, other_;
   ProviderLimits limits_;
 };

@@ -2,47 +2,65 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/byte_order.hpp"
 #include "base/clock.hpp"
 #include "base/job_key.hpp"
+#include "base/wire_version.hpp"
+#include "providers/tcp/tcp_provider.hpp"
+#include "providers/udp/udp_provider.hpp"
 
 namespace sennit::tool::doctor {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kMagic = 0x31'72'6f'74'63'6f'64'73;  // "sdoctor1"
-constexpr Duration kBurstGap = 1ms, kRepeatGap = 10ms, kSilence = 5s;
+constexpr std::uint64_t kMagic = std::uint64_t{kWireVersion} << 56 | 0x72'6f'74'63'6f'64'73;  // "sdoctor"
+constexpr Duration kBurstGap = 1ms, kRepeatGap = 10ms;
 constexpr int kFarewells = 10;
+
+std::unique_ptr<DatagramProvider> open(Network network, Settings settings, std::uint16_t port) {
+  settings.port = port;
+  settings.key = "sennit doctor";  // Doctors with different keys must hear each other, in order to say so.
+  settings.encrypt = false;
+  return network == Network::tcp ? tcp::make_provider(settings) : udp::make_provider(settings);
+}
 
 }  // namespace
 
-Prober::Prober(const ProviderFactory& open, const Settings& settings, const Address& other)
-    : provider_(open(settings)),
-      other_(other),
-      key_(job_key(settings)),
-      nonce_(unguessable_number()),
-      proof_(sign(nonce_)) {}
+Network network_of(const Settings& settings) { return tcp::is_selected(settings) ? Network::tcp : Network::udp; }
 
-bool Prober::make_contact(Duration timeout) {
-  const std::size_t first = sent_at_.size();
+Prober::Prober(Network network, const Settings& settings)
+    : settings_(settings), key_(job_key(settings)), nonce_(unguessable_number()), proof_(sign(nonce_)) {
+  if (settings.port != 0) listeners_.push_back(open(network, settings, settings.port));
+  listeners_.push_back(open(network, settings, 0));
+  sender_ = open(network, settings, 0);
+}
+
+void Prober::turn_to(const Address& other) {
+  welcome(other);
+  target_ = other;
+  other_.reset();
+  sent_at_.clear();
+  round_trips_.clear();
+  was_probed_ = other_finished_ = false;
+}
+
+bool Prober::make_contact(Duration timeout, std::size_t packet_bytes) {
+  const std::uint64_t first = probes_;
   for (const Time end = deadline_after(now(), timeout); now() < end;) {
-    send_probes(0, 1);
-    listen(kRepeatGap);
+    probe({.packet_bytes = packet_bytes}, kRepeatGap);
     if (round_trips_.lower_bound(first) != round_trips_.end()) return true;
   }
   return false;
 }
 
 std::optional<std::vector<Duration>> Prober::run(const Trial& trial) {
-  const std::size_t first = sent_at_.size();
-  for (std::size_t burst = 0; burst < trial.bursts; ++burst) {
-    send_probes(trial.packet_bytes, trial.packets_per_burst);
-    listen(kBurstGap);
-  }
-  const std::size_t end = sent_at_.size();
+  const std::uint64_t first = probes_;
+  for (std::size_t burst = 0; burst < trial.bursts; ++burst) probe(trial, kBurstGap);
+  const std::uint64_t end = probes_;
   // Once a later probe is answered, those that are not are lost, however slow the other side is.
   if (!make_contact(kSilence)) return std::nullopt;
   std::vector<Duration> times;
@@ -51,53 +69,78 @@ std::optional<std::vector<Duration>> Prober::run(const Trial& trial) {
 }
 
 void Prober::finish() {
-  for (int farewells = 0; farewells < kFarewells && heard() && now() < *last_heard_ + kSilence;) {
-    send(Kind::finished, 0);
-    listen(kRepeatGap);
+  for (int farewells = 0; farewells < kFarewells && other_ && now() < last_heard_ + kSilence;) {
+    send(target_, Kind::finished, 0);
+    for (const Time end = now() + kRepeatGap; now() < end;) serve();
     if (other_finished_) ++farewells;
   }
 }
 
-void Prober::send_probes(std::size_t packet_bytes, std::size_t packets) {
-  const std::size_t first = sent_at_.size();
-  sent_at_.resize(first + packets, now());
-  send(Kind::probe, first, packet_bytes, packets);
+void Prober::probe(const Trial& trial, Duration patience) {
+  const std::uint64_t first = probes_;
+  while (probes_ < first + trial.packets_per_burst) sent_at_.emplace(probes_++, now());
+  send(target_, trial.both_ways ? Kind::probe_for_echo : Kind::probe, first, trial.packet_bytes,
+       trial.packets_per_burst);
+  const Time end = now() + patience;
+  do {
+    serve();
+  } while (now() < end && !round_trips_.contains(probes_ - 1));
 }
 
-void Prober::send(Kind kind, std::uint32_t first_number, std::size_t packet_bytes, std::size_t packets) {
+void Prober::send(const Address& to, Kind kind, std::uint64_t first_number, std::size_t packet_bytes,
+                  std::size_t packets) {
   packet_bytes = std::max(packet_bytes, sizeof(Header));
   std::vector<std::byte> bytes(packet_bytes * packets);
-  for (std::uint32_t i = 0; i < packets; ++i) {
-    store(&bytes[i * packet_bytes], Header{kMagic, nonce_, proof_, kind, first_number + i});
+  for (std::size_t i = 0; i < packets; ++i) {
+    store(&bytes[i * packet_bytes],
+          Header{kMagic, nonce_, proof_, first_number + i, sender_->address().port, listeners_.back()->address().port,
+                 kind, network_of(settings_), static_cast<bool>(settings_.encrypt), was_probed_});
   }
   const BurstPiece piece{bytes};
-  const Burst burst{other_, {&piece, 1}, packet_bytes};
-  provider_->send({&burst, 1});
+  const Burst burst{to, {&piece, 1}, packet_bytes};
+  sender_->send({&burst, 1});
 }
 
-void Prober::listen(Duration duration) {
+// The sender is read too, since that is when `tcp` completes its connections.
+void Prober::serve() {
+  const std::array providers{listeners_.front().get(), listeners_.back().get(), sender_.get()};
+  std::array<pollfd, std::tuple_size_v<decltype(providers)>> watched{};
+  std::ranges::transform(providers, watched.begin(),
+                         [](auto* each) { return pollfd{each->wait_descriptor(), POLLIN, 0}; });
+  if (std::ranges::all_of(providers, &DatagramProvider::prepare_to_sleep)) ::poll(watched.data(), watched.size(), 1);
   std::array<Arrival, 8> arrivals;
-  for (const Time end = now() + duration; now() < end;) {
-    pollfd watched{provider_->wait_descriptor(), POLLIN, 0};
-    if (provider_->prepare_to_sleep()) ::poll(&watched, 1, 1);
-    for (const Arrival& arrival : std::span(arrivals).first(provider_->receive(arrivals))) {
-      if (arrival.bounced || arrival.from != other_ || arrival.packet_bytes < sizeof(Header)) continue;
-      for (std::size_t at = 0; at + sizeof(Header) <= arrival.bytes.size(); at += arrival.packet_bytes) {
-        handle(load<Header>(&arrival.bytes[at]), arrival.at.value_or(now()));
-      }
+  for (DatagramProvider* provider : providers) {
+    for (const Arrival& arrival : std::span(arrivals).first(provider->receive(arrivals))) {
+      if (arrival.bounced || arrival.packet_bytes == 0 || !welcome_.contains(Address{arrival.from.ip})) continue;
+      for (std::size_t at = 0; at < arrival.bytes.size(); at += arrival.packet_bytes)
+        take(arrival, arrival.bytes.subspan(at, std::min(arrival.packet_bytes, arrival.bytes.size() - at)));
     }
   }
 }
 
-void Prober::handle(const Header& header, Time at) {
-  if (header.magic != kMagic) return;
-  if (header.kind == Kind::probe) send(Kind::answer, header.number);
-  if (header.kind == Kind::finished) other_finished_ = true;
-  if (header.kind == Kind::answer && header.number < sent_at_.size()) {
-    round_trips_.emplace(header.number, at - sent_at_[header.number]);
+void Prober::take(const Arrival& arrival, ConstBytes packet) {
+  const bool is_from_target = arrival.from.ip == target_.ip;
+  const auto magic = packet.size() >= sizeof kMagic ? load<std::uint64_t>(packet.data()) : 0;
+  if (is_from_target && !other_ && magic != kMagic && magic << 8 == kMagic << 8) other_ = Other{};
+  if (magic != kMagic || packet.size() < sizeof(Header)) return;
+  const auto header = load<Header>(packet.data());
+  if (header.source_port != arrival.from.port) return;  // NAT has changed it, and would change a rank's.
+  const bool is_probe = header.kind == Kind::probe || header.kind == Kind::probe_for_echo;
+  if (is_probe) {
+    send({arrival.from.ip, header.answer_port}, Kind::answer, header.number,
+         header.kind == Kind::probe ? 0 : packet.size());
   }
+  if (!is_from_target) return;
+  was_probed_ |= is_probe;
+  other_finished_ |= header.kind == Kind::finished;
+  if (header.kind == Kind::answer && sent_at_.contains(header.number))
+    round_trips_.emplace(header.number, arrival.at.value_or(now()) - sent_at_.at(header.number));
   last_heard_ = now();
-  keys_match_ = keys_match_ || same_signature(header.proof, sign(header.nonce));
+  other_ = Other{.has_same_version = true,
+                 .has_same_key = (other_ && other_->has_same_key) || same_signature(header.proof, sign(header.nonce)),
+                 .encrypts = header.encrypts != 0,
+                 .network = header.network,
+                 .was_probed = header.was_probed != 0};
 }
 
 }  // namespace sennit::tool::doctor

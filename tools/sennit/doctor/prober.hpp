@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/secret.hpp"
@@ -9,61 +10,100 @@
 
 namespace sennit::tool::doctor {
 
-/// Trades raw probes with the doctor on another machine, beneath the reliability layer that would hide their fate.
-/// Both sides probe, and each answers the other whenever it waits. It answers nobody else, and an answer is never
-/// larger than its probe.
+enum class Network : std::uint8_t { udp, tcp };
+
+Network network_of(const Settings& settings);
+
+/// From these shares of lost round trips on, a path gets a note, and is a problem.
+inline constexpr double kNotableLossPercent = 0.5, kHeavyLossPercent = 10;
+/// Enough that even 30% loss each way does not look like a size that never passes.
+inline constexpr std::size_t kTriesPerSize = 24;
+/// A job gives a peer up within this time.
+inline constexpr Duration kSilence = std::chrono::seconds(10);
+
+/// Trades raw probes with the doctors on other machines, beneath the reliability layer that would hide their fate.
+/// All probe, and each answers the others whenever it waits. It answers nobody else, and an answer is never larger than
+/// its probe.
+///
+/// A job's root and ranks are called by strangers. So probes go to an agreed port, as to a root, and answers to a free
+/// one, as to a rank. Both leave from a third, so that no firewall takes anything for a reply.
 class Prober {
  public:
-  Prober(const ProviderFactory& open, const Settings& settings, const Address& other);
+  /// What another doctor's packets say of it.
+  struct Other {
+    bool has_same_version = false;  ///< If it has not, nothing else is known.
+    bool has_same_key = false, encrypts = false;
+    Network network = Network::udp;  ///< The one that its jobs would use.
+    bool was_probed = false;
+  };
 
-  const DatagramProvider& provider() const { return *provider_; }
-  /// Whether anything has come from the other doctor, even if that has not heard us.
-  bool heard() const { return last_heard_.has_value(); }
+  /// It takes probes at `Settings::port`, or at a free port.
+  Prober(Network network, const Settings& settings);
+
+  Address address() const { return listeners_.front()->address(); }
+  ProviderLimits limits() const { return sender_->limits(); }
+
+  /// Answers the doctor of that machine from now on.
+  void welcome(const Address& other) { welcome_.insert(Address{other.ip}); }
+  /// Also makes that doctor the one which all of the following is about.
+  void turn_to(const Address& other);
+
+  /// Nothing until a packet has come from it, which may be though it has not heard us.
+  const std::optional<Other>& other() const { return other_; }
   bool was_answered() const { return !round_trips_.empty(); }
-  bool keys_match() const { return keys_match_; }
 
   /// Probes until there is an answer, and returns whether there was one in time.
-  bool make_contact(Duration timeout);
+  bool make_contact(Duration timeout, std::size_t packet_bytes = 0);
 
   struct Trial {
     std::size_t packet_bytes = 0;  ///< Raised to the size of a probe's header.
     std::size_t bursts = 1;
     std::size_t packets_per_burst = 1;
+    bool both_ways = false;  ///< Whether the answers are as large as the probes.
   };
   /// The round trips of the probes that were answered, or nothing if the other side has fallen silent altogether.
   std::optional<std::vector<Duration>> run(const Trial& trial);
 
+  /// Answers and takes answers for a moment.
+  void serve();
   /// Goes on answering until the other side has finished too, or has fallen silent.
   void finish();
 
  private:
-  enum class Kind : std::uint32_t { probe, answer, finished };
+  enum class Kind : std::uint8_t { probe, probe_for_echo, answer, finished };
   struct Header {
-    std::uint64_t magic;
+    std::uint64_t magic;  ///< Its highest byte is the wire version.
     std::uint64_t nonce;
     Digest proof;  ///< The nonce, signed with the sender's key.
+    std::uint64_t number;
+    std::uint16_t source_port, answer_port;
     Kind kind;
-    std::uint32_t number;
+    Network network;
+    std::uint8_t encrypts, was_probed;
   };
 
-  void send(Kind kind, std::uint32_t first_number, std::size_t packet_bytes = 0, std::size_t packets = 1);
-  void send_probes(std::size_t packet_bytes, std::size_t packets);
-  /// Answers and takes answers for this long.
-  void listen(Duration duration);
-  void handle(const Header& header, Time at);
+  void send(const Address& to, Kind kind, std::uint64_t first_number, std::size_t packet_bytes = 0,
+            std::size_t packets = 1);
+  /// Sends one burst of the trial, and serves until its last probe is answered, or for at most this long.
+  void probe(const Trial& trial, Duration patience);
+  void take(const Arrival& arrival, ConstBytes packet);
   Digest sign(std::uint64_t nonce) const { return key_.sign("doctor probe", {bytes_of(nonce)}); }
 
-  std::unique_ptr<DatagramProvider> provider_;
-  Address other_;
-  Secret key_;
-  std::uint64_t nonce_;
-  Digest proof_;
+  std::vector<std::unique_ptr<DatagramProvider>> listeners_;  ///< The first takes probes, and the last answers.
+  std::unique_ptr<DatagramProvider> sender_;
+  const Settings settings_;
+  const Secret key_;
+  const std::uint64_t nonce_;
+  const Digest proof_;
+  std::set<Address> welcome_;  ///< With port 0.
+  std::uint64_t probes_ = 0;
 
-  std::vector<Time> sent_at_;                      ///< By probe number.
-  std::map<std::uint32_t, Duration> round_trips_;  ///< Likewise.
-  std::optional<Time> last_heard_;
-  bool keys_match_ = false;
-  bool other_finished_ = false;
+  Address target_;
+  std::optional<Other> other_;
+  std::map<std::uint64_t, Time> sent_at_;          ///< By probe number.
+  std::map<std::uint64_t, Duration> round_trips_;  ///< Likewise.
+  Time last_heard_{};
+  bool was_probed_ = false, other_finished_ = false;
 };
 
 }  // namespace sennit::tool::doctor

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <thread>
 
 #include "base/interface.hpp"
+#include "doctor/prober.hpp"
+#include "providers/udp/socket.hpp"
 #include "sennit/sennit.hpp"
 
 namespace sennit::tool::doctor {
@@ -16,6 +19,7 @@ namespace {
 constexpr std::size_t kPairsAtOnce = 8;
 // A path is left only after it has failed twice.
 constexpr int kExchanges = 6;
+constexpr std::size_t kLossProbes = 200;
 constexpr std::size_t kPairsListed = 20;
 
 struct Card {
@@ -23,12 +27,22 @@ struct Card {
   RemoteAddress memory;
 };
 
-/// A pair of machines that is not on its direct path.
+struct ProberCard {
+  Address address;
+  std::size_t packet_bytes = 0;
+};
+
 struct Pair {
   std::uint32_t first = 0, second = 0;
   PeerPath path;
   Errc failure = Errc::ok;
+  double loss_percent = 0;
+  std::size_t dropped_bytes = 0;  ///< A size of packet that both machines would use, and that never passes.
 
+  bool is_direct() const { return failure == Errc::ok && path.kind == PeerPath::Kind::direct; }
+  bool is_sound() const { return is_direct() && loss_percent < kNotableLossPercent && !drops_large_packets(); }
+  bool loses_heavily() const { return loss_percent >= kHeavyLossPercent; }
+  bool drops_large_packets() const { return dropped_bytes != 0; }
   bool broken() const { return failure != Errc::ok || path.kind == PeerPath::Kind::detour; }
   bool involves(std::uint32_t machine) const { return first == machine || second == machine; }
 };
@@ -37,9 +51,10 @@ struct Pair {
 class Surveyor {
  public:
   explicit Surveyor(Job& job)
-      : peers_(job.domain()),
+      : job_(job),
+        peers_(job.domain()),
         queue_(job.domain()),
-        endpoint_(job.domain(), peers_, queue_),
+        endpoint_(job.domain(), peers_, queue_, {.address = Address{job.endpoint().address().ip}}),
         region_(job.domain(), bytes_of(word_)) {
     for (const Card& card : job.all_gather(Card{endpoint_.address(), region_.remote()})) {
       const auto same_machine = [&](const Card& other) { return other.address.ip == card.address.ip; };
@@ -76,14 +91,52 @@ class Surveyor {
         continue;
       }
       exchanges_left.erase(ended.peer);
-      const Pair pair{static_cast<std::uint32_t>(*own_), static_cast<std::uint32_t>(ended.peer),
-                      endpoint_.path(ended.peer), ended.status.code()};
-      if (pair.broken() || pair.path.kind != PeerPath::Kind::direct) found.push_back(pair);
+      found.push_back({static_cast<std::uint32_t>(*own_), static_cast<std::uint32_t>(ended.peer),
+                       endpoint_.path(ended.peer), ended.status.code()});
     }
     return found;
   }
 
+  /// Measures what the library has hidden on the direct paths. Every rank must call it.
+  void probe(std::vector<Pair>& pairs) {
+    Settings settings = job_.settings();
+    if (network_of(settings) != Network::udp || machines_.size() == 1) return;
+    settings.port = 0;
+    std::optional<Prober> prober;
+    if (own_) prober.emplace(Network::udp, settings);
+    const std::vector<ProberCard> cards =
+        job_.all_gather(prober ? ProberCard{prober->address(), prober->limits().packet_bytes} : ProberCard{});
+    if (prober) {
+      for (const ProberCard& card : cards) prober->welcome(card.address);
+    }
+    answer_until_all_are_here(prober);
+    for (Pair& pair : pairs) {
+      const auto card = std::ranges::find(cards, machines_[pair.second].address.ip,
+                                          [](const ProberCard& each) { return each.address.ip; });
+      if (prober && pair.is_direct() && card != cards.end()) measure(*prober, *card, pair);
+    }
+    answer_until_all_are_here(prober);
+  }
+
  private:
+  static void measure(Prober& prober, const ProberCard& other, Pair& pair) {
+    prober.turn_to(other.address);
+    const auto small = prober.run({.bursts = kLossProbes});
+    pair.loss_percent = small ? 100.0 * (kLossProbes - small->size()) / kLossProbes : 100;
+    if (!small) return;
+    const std::size_t bytes = std::min(prober.limits().packet_bytes, other.packet_bytes);
+    const auto large = prober.run({.packet_bytes = bytes, .bursts = kTriesPerSize, .both_ways = true});
+    if (large && large->empty()) pair.dropped_bytes = bytes + udp::header_bytes(other.address);
+  }
+
+  void answer_until_all_are_here(std::optional<Prober>& prober) {
+    const std::jthread answering([&](const std::stop_token& stop) {
+      while (prober && !stop.stop_requested()) prober->serve();
+    });
+    job_.barrier();
+  }
+
+  Job& job_;
   AddressVector peers_;
   CompletionQueue queue_;
   Endpoint endpoint_;
@@ -101,20 +154,30 @@ std::vector<Pair> gather_at_rank_0(Job& job, const std::vector<Pair>& own) {
   return all;
 }
 
-/// Takes the machine in the most broken pairs, again and again, until none is left: a greedy vertex cover.
-Findings name_bad_machines(std::vector<Pair> pairs, const std::vector<std::string>& names) {
-  std::erase_if(pairs, [](const Pair& pair) { return !pair.broken(); });
+/// Takes the machine in the most bad pairs, again and again, until none is left: a greedy vertex cover.
+Findings name_bad_machines(std::vector<Pair> pairs, const std::vector<std::string>& names, bool (Pair::*is_bad)() const,
+                           std::string_view fault) {
+  std::erase_if(pairs, std::not_fn(is_bad));
   Findings findings;
   while (!pairs.empty()) {
     std::vector<std::size_t> counts(names.size());
     for (const Pair& pair : pairs) ++counts[pair.first], ++counts[pair.second];
     const auto worst = static_cast<std::uint32_t>(std::ranges::max_element(counts) - counts.begin());
-    findings.push_back({names[worst], Grade::problem,
-                        fmt::format("no direct path to {} of {} other machines", counts[worst], names.size() - 1),
-                        "check its link, its switch port and its neighbour table, or leave it out of the job"});
+    findings.push_back(
+        {names[worst], Grade::problem,
+         fmt::format("{} to {} of {} other machines", fault, counts[worst], names.size() - 1),
+         "check its link, its MTU, its switch port and its neighbour table, or leave it out of the job"});
     std::erase_if(pairs, [&](const Pair& pair) { return pair.involves(worst); });
   }
   return findings;
+}
+
+std::string describe(const Pair& pair, const std::string& other) {
+  if (pair.failure != Errc::ok) return fmt::format("cannot reach {}: {}", other, explain(pair.failure));
+  if (!pair.is_direct()) return fmt::format("reaches {} by {}", other, pair.path.describe());
+  if (pair.drops_large_packets())
+    return fmt::format("gets no packet of {} bytes to {} and back", pair.dropped_bytes, other);
+  return fmt::format("loses {:.1f}% of its round trips to {}", pair.loss_percent, other);
 }
 
 Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
@@ -124,16 +187,17 @@ Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
   const std::size_t all = names.size() * (names.size() - 1) / 2;
   Findings findings{{"survey", pairs.empty() ? Grade::ok : Grade::note,
                      fmt::format("{} pairs of {} machines tried, of which {} answer on the direct path", all,
-                                 names.size(), all - pairs.size()),
-                     pairs.empty() ? "" : "jobs route around broken paths, but more slowly"}};
-  std::ranges::move(name_bad_machines(pairs, names), std::back_inserter(findings));
-  std::ranges::stable_sort(pairs, std::greater{},
-                           [](const Pair& pair) { return std::pair(pair.failure != Errc::ok, pair.path.kind); });
+                                 names.size(), all - std::ranges::count(pairs, false, &Pair::is_direct)),
+                     pairs.empty() ? "" : "jobs route around broken paths and repeat lost packets, which slows them"}};
+  for (const auto& [is_bad, fault] : {std::pair(&Pair::broken, "no direct path"),
+                                      {&Pair::loses_heavily, "heavy loss on the paths"},
+                                      {&Pair::drops_large_packets, "large packets vanish on the paths"}})
+    std::ranges::move(name_bad_machines(pairs, names, is_bad, fault), std::back_inserter(findings));
+  std::ranges::stable_sort(pairs, std::greater{}, [](const Pair& pair) {
+    return std::tuple(pair.failure != Errc::ok, pair.path.kind, pair.dropped_bytes, pair.loss_percent);
+  });
   for (const Pair& pair : std::span(pairs).first(std::min(pairs.size(), kPairsListed))) {
-    const std::string how = pair.failure != Errc::ok
-                                ? fmt::format("cannot reach {}: {}", names[pair.second], explain(pair.failure))
-                                : fmt::format("reaches {} by {}", names[pair.second], pair.path.describe());
-    findings.push_back({names[pair.first], Grade::note, how,
+    findings.push_back({names[pair.first], Grade::note, describe(pair, names[pair.second]),
                         fmt::format("run `sennit doctor {}` there, and `sennit doctor {}` on the other",
                                     names[pair.second], names[pair.first])});
   }
@@ -145,7 +209,10 @@ Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
 Findings survey_job(const Settings& settings) {
   Job job = Job::join({.settings = settings});
   Surveyor surveyor(job);
-  const std::vector<Pair> pairs = gather_at_rank_0(job, surveyor.try_own_pairs());
+  std::vector<Pair> own = surveyor.try_own_pairs();
+  surveyor.probe(own);
+  std::erase_if(own, std::mem_fn(&Pair::is_sound));
+  const std::vector<Pair> pairs = gather_at_rank_0(job, own);
   job.barrier();
   return job.rank() == 0 ? report(pairs, surveyor.machines()) : Findings{};
 }

@@ -162,8 +162,10 @@ void define(CLI::App& command) {
                                  ->required()
                                  ->expected(1, -1)
                                  ->allow_extra_args();
-  const CLI::Option* steps =
-      command.add_option("--steps")->description("How many of the slowest steps to show")->default_val(3);
+  const CLI::Option* steps = command.add_option("--steps")
+                                 ->type_name("UINT")
+                                 ->description("How many of the slowest steps to show")
+                                 ->default_val(3);
   command.callback([=] { explain_job(paths->as<std::vector<std::string>>(), steps->as<std::size_t>()); });
 }
 

@@ -217,6 +217,10 @@ void ProcessGroup::tell_guard(pid_t word) {
   if (write(lifeline_.get(), &word, sizeof word) < 0) return;  // It has been killed, along with the group.
 }
 
+std::size_t ProcessGroup::size() const {
+  return std::ranges::count_if(find_launched(guard_, started_, mark_), [this](pid_t pid) { return pid != guard_; });
+}
+
 void ProcessGroup::signal(int number) const {
   for (const pid_t stray : find_strays(guard_, started_, mark_)) kill(stray, number);
   kill(-guard_, number);

@@ -35,6 +35,8 @@ class ProcessGroup {
   /// Call it for a process from `start` that has been waited for, since its number may pass to another.
   void forget(pid_t pid);
   void signal(int number) const;
+  /// How many processes there still are, with their descendants.
+  std::size_t size() const;
 
  private:
   /// Runs between `fork` and `exec`. Fails with `errno`.

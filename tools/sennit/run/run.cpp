@@ -105,8 +105,13 @@ Settings bootstrap_server_settings(const RunOptions& options) {
   Settings settings = Settings::from_environment();
   if (settings.key.empty() && !options.has_other_machines()) settings.key = generate_key_text();
   // A rank exchanges one or two messages with the bootstrap server, which are not worth a ring in shared memory.
-  const bool some_have_no_network = settings.providers == "shm" || std::ranges::count(options.providers, "shm") > 0;
-  if (!options.providers.empty()) settings.providers = options.providers.front();
+  bool some_have_no_network = !bootstrap::has_network(settings.providers);
+  for (const std::string& list : options.providers) {
+    Settings of_rank;
+    of_rank.set("providers", list);
+    some_have_no_network |= !bootstrap::has_network(of_rank.providers);
+  }
+  if (!options.providers.empty()) settings.set("providers", options.providers.front());
   settings.providers = std::string(some_have_no_network ? "shm," : "") + (tcp::is_selected(settings) ? "tcp" : "udp");
   settings.port = 0;
   if (settings.interface.empty() && options.node_rank == 0)
@@ -186,9 +191,7 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
     if (!options.notice.empty()) set(bootstrap::kNoticeVariable, options.notice);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
     if (options.pin) spec.cpu = cpus[(rank - first) % cpus.size()];
-    supervisor.start(rank, std::move(spec), [&records, index = rank - first] {
-      return !bootstrap::RankRecord(bootstrap::RankRecord::location(records, index)).has_finished();
-    });
+    supervisor.start(rank, std::move(spec), bootstrap::RankRecord::location(records, rank - first));
   }
 }
 
@@ -198,6 +201,7 @@ int run(RunOptions options) {
   if (!bootstrap::trimmed_name(options.notice).empty())
     options.policy.notice_signal = recovery::notice_signal(options.notice);
   const Settings settings = bootstrap_server_settings(options);
+  options.policy.has_other_machines = options.has_other_machines();
   Supervisor supervisor(options.policy);
   std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0 && options.join.empty()) {
@@ -223,6 +227,7 @@ int run(RunOptions options) {
   if (supervisor.saw_failure() && options.has_other_machines()) supervisor.linger(kLingerAfterFailure);
   ends.reset();
   server.reset();
+  supervisor.await_descendants();
   return status;
 }
 
@@ -252,7 +257,8 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   app.add_flag("--pin", options->pin, "Pin each rank to one of the allowed CPUs, in turn");
   app.add_option("--providers", options->providers, "SENNIT_PROVIDERS for the ranks; repeat it, and they take turns")
       ->allow_extra_args(false);
-  app.add_option("--restart", options->policy.restarts, "Restart each rank that fails up to this many times");
+  app.add_option("--restart", options->policy.restarts, "Restart each rank that fails up to this many times")
+      ->check(CLI::Range(0, std::numeric_limits<int>::max()));
   app.add_flag("--keep-going", options->policy.keep_going, "Let the others run on when a rank has failed");
   app.add_option("--grace", options->policy.grace_seconds, "Seconds from a rank's failure until the others are ended")
       ->capture_default_str()

@@ -48,7 +48,7 @@ bool has_variable(pid_t pid, const std::string& variable) {
 
 }  // namespace
 
-std::vector<pid_t> find_strays(pid_t group, const std::set<pid_t>& ranks, const std::string& mark) {
+std::vector<pid_t> find_launched(pid_t group, const std::set<pid_t>& ranks, const std::string& mark) {
   const std::map<pid_t, Process> all = list_processes();
   const std::uint64_t launched = all.contains(group) ? all.at(group).started : 0;
   std::set<pid_t> ours = ranks;
@@ -63,6 +63,11 @@ std::vector<pid_t> find_strays(pid_t group, const std::set<pid_t>& ranks, const 
       if (ours.insert(child->second).second) found.push_back(child->second);
     }
   }
+  return found;
+}
+
+std::vector<pid_t> find_strays(pid_t group, const std::set<pid_t>& ranks, const std::string& mark) {
+  std::vector<pid_t> found = find_launched(group, ranks, mark);
   std::erase_if(found, [group](pid_t pid) { return getpgid(pid) == group; });
   return found;
 }

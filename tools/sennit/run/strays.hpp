@@ -13,5 +13,7 @@ namespace sennit::tool {
 
 /// `mark` is NAME=VALUE. Without a /proc of our own, only the ranks are found.
 std::vector<pid_t> find_strays(pid_t group, const std::set<pid_t>& ranks, const std::string& mark);
+/// The strays, and the members of the group.
+std::vector<pid_t> find_launched(pid_t group, const std::set<pid_t>& ranks, const std::string& mark);
 
 }  // namespace sennit::tool

@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kTimeToObeySignal = std::chrono::seconds(2);
 constexpr Duration kLingerWhenInterrupted = std::chrono::seconds(1);
+constexpr Duration kBetweenLooksAtJob = std::chrono::milliseconds(100);
 constexpr int kSignalStatusBase = 128;
 
 std::string describe(int wait_status) {
@@ -25,23 +26,25 @@ std::string describe(int wait_status) {
 
 void say(const std::string& text) { write_to_stderr("sennit run: " + text + '\n'); }
 
+bool is_ignored(int signal) {
+  struct sigaction action{};
+  return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const FailurePolicy& policy) : policy_(policy) {
   std::signal(SIGCHLD, SIG_DFL);  // If our parent left it ignored, there would be no statuses to collect.
   for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGQUIT, SIGTSTP}) sigaddset(&signals_, signal);
-  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {  // Under nohup it stays ignored.
-    std::signal(SIGHUP, SIG_DFL);
-    sigaddset(&signals_, SIGHUP);
-  }
+  if (!is_ignored(SIGHUP)) sigaddset(&signals_, SIGHUP);  // Under nohup it stays ignored, also if a shell passes it on.
   if (policy.notice_signal != 0) sigaddset(&signals_, policy.notice_signal);
   sigset_t blocked = signals_;
   sigaddset(&blocked, SIGPIPE);  // If it were ignored instead, the ranks would inherit that.
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
 }
 
-void Supervisor::start(int rank, ProcessSpec spec, std::function<bool()> may_restart) {
-  launch({rank, std::move(spec), std::move(may_restart)});
+void Supervisor::start(int rank, ProcessSpec spec, std::string record) {
+  launch({rank, std::move(spec), std::move(record)});
 }
 
 void Supervisor::launch(Running running) {
@@ -51,6 +54,7 @@ void Supervisor::launch(Running running) {
 }
 
 bool Supervisor::try_to_restart(const Running& running) try {
+  running.record().forget_process();
   launch(running);
   return true;
 } catch (const Error& error) {
@@ -60,52 +64,99 @@ bool Supervisor::try_to_restart(const Running& running) try {
 
 int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) {
   while (!running_.empty()) {
-    const std::optional<int> signal = next_signal();
+    const std::optional<siginfo_t> signal = next_signal();
     if (!signal) {
-      if (!stopping_) say(fmt::format("ending the {} ranks that still run", running_.size()));
-      stop(SIGTERM);
-    } else if (*signal == SIGCHLD) {
+      stopping_ ? stop(SIGKILL) : check_grace();
+    } else if (signal->si_signo == SIGCHLD) {
       on_exit();
-      int wait_status = 0;
-      for (pid_t pid = 0; (pid = waitpid(-1, &wait_status, WNOHANG)) > 0;) {
-        const auto entry = running_.extract(pid);
-        if (!entry) continue;
-        group_.forget(pid);
-        if (!restart_or_end(entry.mapped(), wait_status)) on_end(entry.mapped().rank, wait_status == 0);
-      }
-    } else if (*signal == policy_.notice_signal) {
+      reap(signal->si_pid, on_end);
+    } else if (signal->si_signo == policy_.notice_signal) {
       pass_notice_on();
-    } else if (*signal == SIGTSTP) {
+    } else if (signal->si_signo == SIGTSTP) {
       suspend();
     } else {
-      if (status_ == 0) status_ = kSignalStatusBase + *signal;
-      interrupted_ = true;
-      stop(*signal);
+      interrupt(signal->si_signo);
     }
   }
   return status_;
 }
 
+// Of several pending SIGCHLDs the kernel keeps the first, whereas `waitpid` goes by the order of the children's starts.
+void Supervisor::reap(pid_t first, const OnEnd& on_end) {
+  for (const pid_t wanted : {first, -1}) {
+    int wait_status = 0;
+    for (pid_t pid = 0; (pid = waitpid(wanted, &wait_status, WNOHANG)) > 0;) {
+      const auto entry = running_.extract(pid);
+      if (!entry) continue;
+      group_.forget(pid);
+      if (!restart_or_end(entry.mapped(), wait_status)) on_end(entry.mapped().rank, wait_status == 0);
+    }
+  }
+}
+
+void Supervisor::await_descendants() {
+  deadline_ = now() + kTimeToObeySignal;
+  if (stopping_) deadline_ = std::min(deadline_, stopped_at_ + kTimeToObeySignal);
+  std::size_t left = 0;
+  do {
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    left = group_.size();
+  } while (left != 0 && next_signal());
+  if (left != 0 && !stopping_) say(fmt::format("killing {} processes that the ranks have left behind", left));
+}
+
 void Supervisor::linger(Duration time) {
   deadline_ = now() + (interrupted_ || has_notice_ ? std::min(time, kLingerWhenInterrupted) : time);
-  while (next_signal() == SIGCHLD) continue;
+  while (next_signal().value_or(siginfo_t{}).si_signo == SIGCHLD) continue;
 }
 
 bool Supervisor::restart_or_end(Running running, int wait_status) {
   saw_failure_ |= wait_status != 0;
   if (wait_status == 0 || stopping_) return false;
-  const bool restart = (status_ == 0 || policy_.keep_going) && !has_notice_ && running.may_restart() &&
+  const bool restart = (status_ == 0 || policy_.keep_going) && !has_notice_ && !running.record().has_finished() &&
                        running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.
-  if (status_ == 0 || policy_.keep_going || WIFSIGNALED(wait_status)) {
+  if (status_ == 0 || running.may_be_cause || policy_.keep_going || WIFSIGNALED(wait_status)) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
   }
   if (restart && try_to_restart(running)) return true;
-  if (status_ != 0) return false;
-  status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
-  if (!policy_.keep_going && !has_notice_)
-    deadline_ = deadline_after(now(), timeout_from_seconds(policy_.grace_seconds));
+  if (status_ == 0 || running.may_be_cause) note_failure(running, wait_status);
   return false;
+}
+
+// A rank tells its peers that it leaves, and then waits for them. So those that fail because of it can exit before it.
+void Supervisor::note_failure(const Running& failed, int wait_status) {
+  if (status_ == 0 && !policy_.keep_going && !has_notice_) deadline_ = halted_since_ = now();
+  status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
+  const bool may_be_bystander = !failed.may_be_cause && !failed.record().is_leaving();
+  for (auto& [pid, other] : running_) other.may_be_cause = may_be_bystander && other.record().is_leaving();
+}
+
+bool Supervisor::goes_on() const {
+  using Standing = bootstrap::RankRecord::Standing;
+  bool has_members = policy_.has_other_machines;
+  for (const auto& [pid, running] : running_) {
+    const Standing standing = running.record().standing();
+    if (standing == Standing::halted) return false;
+    has_members |= standing == Standing::running;
+  }
+  return has_members;
+}
+
+void Supervisor::check_grace() {
+  const Time time = now();
+  deadline_ = time + kBetweenLooksAtJob;
+  if (goes_on()) halted_since_ = time;
+  if (time - halted_since_ <= timeout_from_seconds(policy_.grace_seconds)) return;
+  say(fmt::format("ending the {} ranks that still run", running_.size()));
+  stop(SIGTERM);
+}
+
+// One request to stop often comes as two signals, to the launcher and to its process group.
+void Supervisor::interrupt(int signal) {
+  if (status_ == 0) status_ = kSignalStatusBase + signal;
+  interrupted_ = true;
+  if (!stopping_) stop(signal);
 }
 
 // Only to the ranks themselves, since their children know nothing of it.
@@ -122,16 +173,19 @@ void Supervisor::suspend() {
 }
 
 void Supervisor::stop(int signal) {
-  group_.signal(stopping_ ? SIGKILL : signal);
-  stopping_ = true;
+  group_.signal(signal);
+  if (!std::exchange(stopping_, true)) stopped_at_ = now();
   deadline_ = now() + kTimeToObeySignal;
 }
 
-std::optional<int> Supervisor::next_signal() const {
+std::optional<siginfo_t> Supervisor::next_signal() const {
   while (now() < deadline_) {
     const timespec timeout =
         to_timespec(std::clamp<Duration>(deadline_ - now(), Duration::zero(), std::chrono::hours(1)));
-    if (const int signal = sigtimedwait(&signals_, nullptr, &timeout); signal > 0) return signal;
+    siginfo_t signal{};
+    if (sigtimedwait(&signals_, &signal, &timeout) < 0) continue;
+    // A script's background commands are told to ignore its terminal's keys. A `kill` is still meant for us.
+    if (signal.si_code != SI_KERNEL || !is_ignored(signal.si_signo)) return signal;
   }
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "job/bootstrap/rank_record.hpp"
 #include "run/process_group.hpp"
 #include "sennit/time.hpp"
 
@@ -23,6 +24,7 @@ struct FailurePolicy {
   double grace_seconds = 15;
   /// The signal that tells the ranks to leave their job, or 0 if none does. It ends nothing.
   int notice_signal = 0;
+  bool has_other_machines = false;
 };
 
 /// Watches this machine's ranks until all have ended, and passes signals on to them.
@@ -33,8 +35,8 @@ class Supervisor {
   /// Make it before starting any thread, which would take the signals instead.
   explicit Supervisor(const FailurePolicy& policy);
 
-  /// A rank that fails is restarted only while `may_restart` says that it has a job to return to.
-  void start(int rank, ProcessSpec spec, std::function<bool()> may_restart);
+  /// `record` is the location of the rank's `RankRecord`.
+  void start(int rank, ProcessSpec spec, std::string record);
   /// The exit status for the job: that of the first failure, or 0. It calls `on_exit` when processes have exited, and
   /// `on_end` for each rank that is not restarted.
   int wait(const std::function<void()>& on_exit, const OnEnd& on_end);
@@ -42,29 +44,44 @@ class Supervisor {
   bool saw_failure() const { return saw_failure_; }
   /// Waits, unless a signal comes. After one that has stopped the job, it waits for less.
   void linger(Duration time);
+  /// Gives the processes that the ranks have left behind, such as filters of their output, a moment to finish.
+  void await_descendants();
 
  private:
   struct Running {
     int rank;
     ProcessSpec spec;
-    std::function<bool()> may_restart;
+    std::string record_location;
     int restarts = 0;
+    /// Whether it had left the job by the time of the first failure, which may therefore be its doing.
+    bool may_be_cause = false;
+
+    bootstrap::RankRecord record() const { return bootstrap::RankRecord(record_location); }
   };
 
   void launch(Running running);
   bool try_to_restart(const Running& running);
   /// Returns whether the rank was restarted.
   bool restart_or_end(Running running, int wait_status);
+  /// Takes the statuses of the children that have exited, beginning with that of `first`.
+  void reap(pid_t first, const OnEnd& on_end);
+  void note_failure(const Running& failed, int wait_status);
+  /// Whether the job has spares or teams, and is running.
+  bool goes_on() const;
+  void check_grace();
+  void interrupt(int signal);
   void suspend();
   void pass_notice_on();
   void stop(int signal);
-  std::optional<int> next_signal() const;
+  std::optional<siginfo_t> next_signal() const;
 
   FailurePolicy policy_;
   ProcessGroup group_;
   sigset_t signals_{};
   std::map<pid_t, Running> running_;
   Time deadline_ = kNever;
+  Time halted_since_{};  ///< The first failure, or the last time after it at which the job was seen to go on.
+  Time stopped_at_{};
   bool stopping_ = false, interrupted_ = false, saw_failure_ = false, has_notice_ = false;
   int status_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "top/blame.hpp"
 
+#include <algorithm>
 #include <vector>
 
 namespace sennit::tool {
@@ -28,10 +29,17 @@ void link(std::vector<Rank>& ranks) {
   for (Rank& rank : ranks) {
     for (const std::uint16_t port : rank.sample.other_ports) owners.try_emplace({rank.address.ip, port}, &rank);
     owners[rank.address] = &rank;
+    if (rank.sample.port == 0) owners[{rank.address.ip}] = &rank;
   }
+  // A port that no sample lists belongs to a rank of that machine which has never answered, if there is one.
+  const auto owner_of = [&](const Address& address) -> Rank* {
+    auto found = owners.find(address);
+    if (found == owners.end()) found = owners.find({address.ip});
+    return found != owners.end() ? found->second : nullptr;
+  };
   for (Rank& rank : ranks) {
     const wire::RankSample& sample = rank.sample;
-    Rank* const first = owners[sample.waits_for];
+    Rank* const first = owner_of(sample.waits_for);
     if (sample.is_waiting == 0) {
       rank.cause = {rank.address, rank.address};
     } else if (sample.is_transferring != 0 && first != nullptr && first->sample.is_waiting != 0) {
@@ -39,7 +47,7 @@ void link(std::vector<Rank>& ranks) {
     } else {
       if (first != nullptr) first->waiters.push_back({&rank, 0});
       for (std::size_t i = 0; i < sample.also_waits_for.size(); ++i) {
-        if (Rank* const other = owners[sample.also_waits_for[i]]) other->waiters.push_back({&rank, i + 1});
+        if (Rank* const other = owner_of(sample.also_waits_for[i])) other->waiters.push_back({&rank, i + 1});
       }
     }
   }
@@ -63,7 +71,7 @@ void spread_causes(std::vector<Rank>& ranks) {
 
 }  // namespace
 
-std::map<Address, double> share_blame(const std::map<Address, wire::RankSample>& samples) {
+std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& samples) {
   std::vector<Rank> ranks;
   ranks.reserve(samples.size());
   for (const auto& [address, sample] : samples) ranks.push_back({address, sample});
@@ -73,10 +81,14 @@ std::map<Address, double> share_blame(const std::map<Address, wire::RankSample>&
     if (!rank.cause && rank.sample.is_starved != 0) rank.cause = {rank.address, rank.address};
   }
   spread_causes(ranks);
-  std::map<Address, double> shares;
+  const bool anybody_may_be_awaited = std::ranges::any_of(
+      ranks, [](const Rank& rank) { return rank.sample.is_waiting != 0 && rank.sample.may_wait_for_anybody != 0; });
+  std::map<Address, Blame> shares;
   for (const Rank& rank : ranks) {
-    if (!rank.cause) continue;
-    for (const Address& end : *rank.cause) shares[end] += 0.5 / double(ranks.size());
+    shares[rank.address].is_awaited = !rank.waiters.empty();
+    const bool is_unneeded = rank.sample.is_waiting == 0 && rank.waiters.empty() && !anybody_may_be_awaited;
+    if (!rank.cause || is_unneeded) continue;
+    for (const Address& end : *rank.cause) shares[end].share += 0.5 / double(ranks.size());
   }
   return shares;
 }

@@ -6,6 +6,7 @@
 //
 // Programs post receives early, so ranks often seem to wait for each other. Such a ring keeps no blame. Ranks whose
 // waits lead to neither cause blame a rank that was starved of a core, if they wait for one, and otherwise nobody.
+// A rank that is not waiting gets no blame if nobody can be waiting for it.
 #pragma once
 
 #include <map>
@@ -14,7 +15,12 @@
 
 namespace sennit::tool {
 
-/// Returns the share of all ranks that each holds up, itself included.
-std::map<Address, double> share_blame(const std::map<Address, wire::RankSample>& samples);
+struct Blame {
+  double share = 0;         ///< The share of all ranks that a rank holds up, itself included.
+  bool is_awaited = false;  ///< Whether a rank that waits has named it.
+};
+
+/// A rank that has never answered has an empty sample.
+std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& samples);
 
 }  // namespace sennit::tool

@@ -17,7 +17,7 @@ using wire::Survey;
 constexpr std::uint64_t kRoundsLate = 2;
 /// One lost packet must not make a rank look silent.
 constexpr std::uint64_t kRoundsUntilSilent = kRoundsLate + 2;
-/// A rank that has left is shown as silent for about as long as the job takes to write it off.
+/// A silent rank is shown until no other has listed it or waited for it for so long.
 constexpr std::uint64_t kRoundsUntilForgotten = 4 * JobView::kRoundsShown;
 /// Exploring takes a rank time in proportion to the job, so it is done only at first and then in every so many rounds.
 constexpr std::uint64_t kRoundsPerExploration = 4;
@@ -60,7 +60,7 @@ void JobView::forget_ranks_that_are_gone() {
   std::erase_if(ranks_, [&](const auto& entry) {
     const Rank& rank = entry.second;
     const bool is_replaced = is_silent(rank) && rank.latest && answering.contains(rank.latest->rank);
-    return is_replaced || round_ - rank.heard_in > kRoundsUntilForgotten;
+    return is_replaced || round_ - std::max(rank.heard_in, rank.named_in) > kRoundsUntilForgotten;
   });
 }
 
@@ -92,7 +92,7 @@ std::vector<JobView::Question> JobView::take(const Survey& answer) {
   for (const Address& contact : answer.contacts) {
     const auto next = ranks_.lower_bound(machine_of(contact));
     const bool is_new = next == ranks_.end() || next->first.ip != contact.ip;
-    ranks_.try_emplace(contact, Rank{.heard_in = round_});
+    ranks_.try_emplace(contact, Rank{.heard_in = round_}).first->second.named_in = round_;
     if (is_new) questions.push_back(question_for(machine_of(contact), true));
   }
   return questions;
@@ -119,13 +119,16 @@ void JobView::tally(Round& round, Time taken_at) {
   }
 }
 
-void JobView::blame(Round& round) const {
+void JobView::blame(Round& round) {
   std::map<Address, RankSample> samples;
   for (auto [address, sample, is_silent] : ranks()) {
     if (is_silent) sample.is_waiting = 0;
     samples.emplace_hint(samples.end(), address, sample);
   }
-  for (const auto& [rank, part] : share_blame(samples)) round[machine_of(rank)].blame += part;
+  for (const auto& [rank, blame] : share_blame(samples)) {
+    round[machine_of(rank)].blame += blame.share;
+    if (blame.is_awaited) ranks_.at(rank).named_in = round_;
+  }
 }
 
 std::vector<MachineRow> JobView::machines() const {

@@ -57,6 +57,7 @@ class JobView {
   struct Rank {
     std::optional<wire::RankSample> latest, judged;  ///< The second is the last that a round has counted.
     std::uint64_t heard_in = 0;                      ///< The round of `latest`, or in which the rank was first named.
+    std::uint64_t named_in = 0;  ///< The last round in which another rank listed it or waited for it.
     Time judged_at{};
   };
   /// What one machine did in one round.
@@ -72,7 +73,7 @@ class JobView {
   void forget_ranks_that_are_gone();
   Question question_for(const Address& machine, bool explores) const;
   void tally(Round& round, Time taken_at);
-  void blame(Round& round) const;
+  void blame(Round& round);
 
   const Address own_;
   std::map<Address, Rank> ranks_;

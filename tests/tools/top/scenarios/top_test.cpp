@@ -36,6 +36,30 @@ static const sennit::test::Scenarios kTable{
       must within 5 are_up 2
     )sh"},
 
+    {.name = "second_top_calls_ranks_silent", .seconds = 15, .script = R"sh(
+      lab 3 clean
+      machines 3 7000 90 -n 6 -- sh -c \
+        'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 1 ? 2000 : 0))'
+      is_right() {
+        logged netlab on $1 sennit top --once --job night
+        has 1 "6 ranks on 3 machines. The slowest machine is $(netlab addr 1)\.\$"; has 0 silent
+      }
+      is_right_alone() { (is_right 2); }
+      control within 30 is_right_alone
+      netlab on 0 sennit top --job night >views &
+      control await 30 3 ^night views
+      together is_right 1 2
+    )sh"},
+
+    {.name = "top_shows_only_one_team", .seconds = 10, .script = R"sh(
+      lab 3 clean
+      machines 3 7000 60 -n 6 --begin -- stepping_teams
+      sees_all() { logged netlab on 0 sennit top --once --job farm; (($(count '^farm: 6 ranks on 3 machines') == 1)); }
+      must within 30 sees_all
+      has 1 "The slowest machine is $(netlab addr 2)\.\$"
+      has 2 "%  $(netlab addr 2)\$"
+    )sh"},
+
     {.name = "top_says_what_is_wrong", .script = R"sh(
       logged sennit top; has 1 'no rank of yours runs on this machine'
       logged sennit top $$; has 1 'has no Sennit domain open'
