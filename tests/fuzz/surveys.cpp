@@ -12,22 +12,18 @@ using wire::Survey;
 const Secret kKey = Secret::from_text("key");
 const Address kOwn = Address::ipv4(0x0a000000, 1);
 
-struct Ranks final : paths::Directory {
-  std::size_t count() const override { return 60; }
-  bool contains(const Address& /*address*/) const override { return true; }
-  void for_each(const std::function<void(const Address&)>& visit) const override {
-    for (std::uint16_t rank = 0; rank < count(); ++rank) visit(Address::ipv4(0x0a000000 + rank % 3, rank));
-  }
-};
+void for_each_rank(const observe::SurveyDesk::Visit& visit) {
+  for (std::uint16_t rank = 0; rank < 60; ++rank) visit(Address::ipv4(0x0a000000 + rank % 3, rank));
+}
 
 }  // namespace
 
 void attack(Input input) {
   const auto board = std::make_unique<observe::SampleBoard>();
-  const Ranks ranks;
-  observe::SurveyDesk desk(*board, kOwn, [&](const auto& visit) { ranks.for_each(visit); }, 1);
+  Address last_asker;
+  observe::SurveyDesk desk(*board, kOwn, for_each_rank, 1);
   for (Time now(std::chrono::hours(1)); !input.empty(); now += std::chrono::milliseconds(input.get())) {
-    board->post({.port = input.get()}, now);
+    board->post(last_asker, {.port = input.get()}, now);
     const ConstBytes body = input.bytes(input.get());
     Data packet(body.begin(), body.end());
     if (packet.size() < wire::kPrefixBytes) continue;
@@ -41,6 +37,7 @@ void attack(Input input) {
       require(to == survey->from || to.ip == kOwn.ip, "only the asker and neighbours are sent anything");
       require(wire::verify_survey(wire::sign(reply, to, kKey), to, kKey) == reply, "a reply reads as it was written");
     };
+    last_asker = survey->from;
     desk.take(*survey, [] { return wire::RankSample{}; }, check, now);
   }
 }
