@@ -18,6 +18,6 @@ int main(int argc, char** argv) {
   if (!is_put) MPI_Get(arrived, size, MPI_CHAR, !rank, 0, size, MPI_CHAR, window);
   MPI_Win_fence(0, window);
   MPI_Win_free(&window);
-  puts(memcmp(arrived, kConstant, size) == 0 ? "right" : "WRONG");
+  dprintf(1, "%s\n", memcmp(arrived, kConstant, size) == 0 ? "right" : "WRONG");  // In one write.
   return MPI_Finalize();
 }
