@@ -91,11 +91,13 @@ void Call::finish_if_idle() {
 // To wait until a message is known to be delivered costs a round trip, and a packet that carries nothing else. The tree
 // exchange need never hear of its sends, since a peer that lacks one has a receive posted, which fails. Other messages
 // to other machines are copied while that is cheaper than the packet, and the engine hears if one fails after all.
+// But it hears too late to hold back the lane's next segment, which would take the lost one's place in a new session.
 Transfer::Kind Call::kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) {
   if (options_.confirmed) return Transfer::Kind::send;
   if (lane < kFirstDataLane) return Transfer::Kind::inject;
   const bool remote = layout().address_of(peer).ip != layout().address_of(rank()).ip;
-  if (!remote || size_bytes > std::min(Limits::buffered_bytes, kMostBufferedBytes - buffered_bytes_))
+  if (!remote || continuing_lanes_[lane] ||
+      size_bytes > std::min(Limits::buffered_bytes, kMostBufferedBytes - buffered_bytes_))
     return Transfer::Kind::send;
   buffered_bytes_ += size_bytes;
   return Transfer::Kind::buffered;

@@ -5,6 +5,7 @@
 // ended. So neither the caller's buffers nor scratch memory are given back while the messaging layer may touch them.
 #pragma once
 
+#include <bitset>
 #include <coroutine>
 #include <deque>
 #include <exception>
@@ -129,6 +130,8 @@ class Call final : public Listener {
   bool may_spin() const;
   /// Call when the signatures have been compared, if the data may take longer.
   void note_agreement() { agreed_ = true; }
+  /// Says whether the sends that are now posted on the lane are followed by those of another segment.
+  void set_lane_continues(Lane lane, bool continues) { continuing_lanes_[lane] = continues; }
   bool stopped() const { return failure_.has_value(); }
   /// Stops the call. The communicator then fails the group.
   void fail(Failure failure);
@@ -167,6 +170,7 @@ class Call final : public Listener {
   std::size_t pending_ = 0, buffered_bytes_ = 0;
   std::size_t computations_ = 0;  ///< How many of `pending_` are deferred computations, and not transfers.
   PendingTransfers transfers_;
+  std::bitset<kLaneBits + 1> continuing_lanes_;
   /// What a confirmed call has sent in the tree exchange. The algorithm goes on while those sends are pending.
   std::vector<std::vector<std::byte>> sent_copies_;
   std::optional<Failure> failure_;

@@ -185,6 +185,21 @@ TEST(CollectivesUnderFaults, ARankWhoseMachineFreezesInsideABarrierDoesNotWaitFo
   }
 }
 
+TEST(CollectivesUnderFaults, NoLaterSegmentTakesThePlaceOfABufferedOneThatWasLost) {
+  std::size_t losses = 0;
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    Random random(seed);
+    const auto ranks = static_cast<Node>(34 + random.below(30));
+    Cluster cluster({.topology = {.nodes_per_host = 1}, .seed = seed}, ranks);
+    SimulatedJob job(cluster, {{.kind = Collective::Kind::reduce_scatter, .bytes = 32 << 10}});
+    job[static_cast<Node>(random.below(ranks))].channel.lose_buffered_send(1 + random.below(8));
+    for (Node rank = 0; rank < ranks; ++rank) job.start(rank, cluster.now());
+    losses += !job.finishes_within(1s);
+    EXPECT_FALSE(job.any(&Participant::wrong)) << "seed " << seed;
+  }
+  EXPECT_GT(losses, 0U);
+}
+
 TEST(CollectivesUnderFaults, OnlyTheRankThatWasReplacedIsToldThatItIsWrittenOff) {
   constexpr Node kRanks = 5;
   for (Node replaced = 0; replaced < kRanks; ++replaced) {

@@ -25,11 +25,14 @@ class ProcessChannel final : public collectives::Channel {
 
   void completed(const Completion& completion) { completions_.push_back(completion); }
   void deliver_to(collectives::Engine& engine);
+  /// Has that buffered send, counted from 1, succeed and vanish. It stands for one whose failure is yet to be read.
+  void lose_buffered_send(std::size_t ordinal) { buffered_sends_to_loss_ = ordinal; }
 
  private:
   Process& process_;
   const Topology& topology_;
   std::vector<Completion> completions_;
+  std::size_t buffered_sends_to_loss_ = 0;
 };
 
 }  // namespace sennit::sim

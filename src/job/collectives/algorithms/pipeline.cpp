@@ -9,9 +9,12 @@ constexpr std::size_t kLeastSegmentBytes = 8 << 10, kMostSegmentBytes = 256 << 1
 constexpr std::size_t kLeastNetworkSegmentBytes = 32 << 10;
 constexpr std::size_t kLanes = 32;
 
-Task run_lane(Call& /*call*/, std::size_t first, std::size_t count,
-              const std::function<Task(Lane, std::size_t)>& step) {
-  for (std::size_t i = first; i < count; i += kLanes) co_await step(static_cast<Lane>(kFirstDataLane + first), i);
+Task run_lane(Call& call, std::size_t first, std::size_t count, const std::function<Task(Lane, std::size_t)>& step) {
+  const auto lane = static_cast<Lane>(kFirstDataLane + first);
+  for (std::size_t i = first; i < count; i += kLanes) {
+    call.set_lane_continues(lane, i + kLanes < count);
+    co_await step(lane, i);
+  }
 }
 
 }  // namespace
