@@ -14,4 +14,4 @@ In `PutBack.AMessageThatWaitsBehindHeldOnesOutlivesItsSendersClosing` the second
 
 **Cost.** A peek for each cancellation, which under backpressure lasts a round trip and at most 100 ms. One more poll of the queue for each `await` of a receive.
 
-**Limit.** A receive that is dropped within a round trip of its posting gets no held message, because a finalizer cannot wait. Keep the request until the next poll.
+**Afterwards.** Receives that were dropped within a round trip still starved, [until the library remembered their candidates](python_timed_receive_misses_held_message.md).

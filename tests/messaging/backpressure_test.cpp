@@ -47,6 +47,21 @@ TEST_F(Backpressure, TheLastOfManyHeldMessagesCanBePeekedAndReceived) {
   EXPECT_EQ(got, payload);
 }
 
+TEST_F(Backpressure, ReceivesThatAreEachWithdrawnWithinARoundTripGetHeldMessagesInOrder) {
+  settings.unexpected_messages = 16;
+  for (int i = 0; i < 100; ++i) ASSERT_OK(b()->send(kA, 0, payload, {}));
+  for (std::uint64_t i = 0; i < 6; ++i) ASSERT_OK(b()->send(kA, 1 + i % 2, payload, {.data = i}));
+  world().settle();
+  std::vector<std::uint64_t> seen;
+  for (Tag poll = 0; poll < 12; ++poll) {
+    ASSERT_OK(a()->receive(poll % 2 == 0 ? kB : kAnySource, 1 + poll % 2, got, {.context = context(1)}));
+    if (!a()->withdraw(context(1))) seen.push_back(outcome(a(), 1).data);
+    world().settle();
+  }
+  EXPECT_EQ(seen, (std::vector<std::uint64_t>{0, 1, 2, 3, 4, 5}));
+  EXPECT_EQ(got, payload);
+}
+
 TEST_F(Backpressure, ReceivingHeldMessagesInReverseOrderCostsAFewRecordsEach) {
   settings.unexpected_messages = 16;
   settings.send_queue = 4000;

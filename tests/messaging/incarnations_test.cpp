@@ -80,6 +80,18 @@ TEST_F(Incarnations, AFailedInjectIsKeptForTheThreadThatPostedIt) {
   ASSERT_OK(a()->flush_result(a()->flush_mark(kPoster)));
 }
 
+TEST_F(Incarnations, AFlushDoesNotSayThatNothingHappenedIfOneOfItsInjectsWasDelivered) {
+  ASSERT_OK(b()->receive(kA, 2, got, {}));
+  for (const Tag tag : {1, 2}) ASSERT_OK(a()->send(kB, tag, payload, {}, Posting::inject));
+  world().settle();
+  b()->begin_close();
+  const FlushMark mark = a()->flush_mark();
+  world().settle();
+  ASSERT_TRUE(a()->flushed(mark));
+  EXPECT_EQ(got, payload);
+  EXPECT_STATUS(a()->flush_result(mark), peer_closed, may_have_happened);
+}
+
 TEST_F(Incarnations, ClosingRefusesUnmatchedMessagesEvenHeldOnes) {
   settings.unexpected_messages = 1;
   for (int i = 0; i < 3; ++i) ASSERT_OK(a()->send(kB, 1, payload, {}, Posting::inject));

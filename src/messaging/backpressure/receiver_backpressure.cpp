@@ -82,16 +82,39 @@ Receive* ReceiverBackpressure::receive_for_candidate(const PeerState& peer_state
 }
 
 // The watermark need not pass the receive: it is gone now, or is a multi-receive that wants more.
-void ReceiverBackpressure::candidate_accepted(PeerState& peer_state, bool taken) {
+void ReceiverBackpressure::candidate_accepted(PeerState& peer_state, const MessageHeader& candidate, bool taken) {
   ++statistics_.candidates_accepted;
-  peer_state.backpressure->forgotten -= taken;
+  if (taken) note_taken(*peer_state.backpressure, candidate.id);
   answered(*peer_state.backpressure);
 }
 
-void ReceiverBackpressure::candidate_declined(PeerState& peer_state) {
+void ReceiverBackpressure::candidate_declined(PeerState& peer_state, const MessageHeader& candidate) {
   ++statistics_.candidates_declined;
-  peer_state.backpressure->voided = true;
-  answered(*peer_state.backpressure);
+  BackpressureState& backpressure = *peer_state.backpressure;
+  if (!std::exchange(backpressure.voided, true) && !backpressure.bypassed) {
+    std::vector<BackpressureState::Offer>& offers = backpressure.offers;
+    if (offers.size() == kMatchRequestsInRound) offers.erase(offers.begin());
+    try_allocating([&] { offers.emplace_back(candidate, next_asked(backpressure).ignore).message.eager = 0; });
+  }
+  answered(backpressure);
+}
+
+void ReceiverBackpressure::note_taken(BackpressureState& backpressure, std::uint32_t message_id) {
+  --backpressure.forgotten;
+  std::erase_if(backpressure.offers, [&](const auto& offer) { return offer.message.id == message_id; });
+}
+
+// A sender that is overdue may have died long ago, so it has to be asked (P5).
+void ReceiverBackpressure::place_offers(BackpressureState& backpressure) {
+  if (backpressure.offers.empty() || peer_states_.is_overdue(backpressure.peer)) return;
+  PeerState& peer_state = state_of(backpressure);
+  for (std::size_t i = 0; i < backpressure.offers.size() && backpressure.forgotten != 0;) {
+    const auto [message, ignore] = backpressure.offers[i++];
+    Receive* receive = receives_.posted().earliest(peer_state, message.envelope);
+    if (receive == nullptr || (receive->pattern.ignore & ~ignore) != 0) continue;
+    if (give_offer_(peer_state, *receive, message)) note_taken(backpressure, message.id);
+    i = 0;
+  }
 }
 
 void ReceiverBackpressure::no_candidate(PeerState& peer_state) {
@@ -104,10 +127,10 @@ void ReceiverBackpressure::no_candidate(PeerState& peer_state) {
   answered(backpressure);
 }
 
-void ReceiverBackpressure::header_resent(PeerState& peer_state) {
+void ReceiverBackpressure::header_resent(PeerState& peer_state, const MessageHeader& message) {
   ++statistics_.held_headers_resent;
   unexpected_.release_headers(peer_state, 1);
-  --peer_state.backpressure->forgotten;
+  note_taken(*peer_state.backpressure, message.id);
   answered(*peer_state.backpressure);
 }
 
@@ -123,6 +146,7 @@ void ReceiverBackpressure::answered(BackpressureState& backpressure) {
 // Rounds of match requests and of resent headers take turns, so that neither can starve the other.
 void ReceiverBackpressure::next_round(BackpressureState& backpressure) {
   SENNIT_ASSERT(backpressure.answers_due == 0 && !backpressure.hook.linked());
+  place_offers(backpressure);
   if (backpressure.forgotten == 0) {
     PeerState& peer_state = state_of(backpressure);
     control_messages_.urgent(peer_state, Release{});
@@ -163,7 +187,7 @@ bool ReceiverBackpressure::ask_about(BackpressureState& backpressure, bool untag
     }
     // A multi-receive comes before later receives for as long as it lasts, so it has the rest of the round.
     asked.resize(receive.role == Role::multi_receive ? kMatchRequestsInRound : asked.size() + 1,
-                 {&receive, receive.order});
+                 {&receive, receive.order, receive.pattern.ignore});
     return asked.size() < kMatchRequestsInRound;
   };
   if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, watermark, add); })) {
@@ -177,10 +201,10 @@ bool ReceiverBackpressure::ask_about(BackpressureState& backpressure, bool untag
   backpressure.resending = backpressure.bypassed = backpressure.voided = false;
   statistics_.match_requests_sent += asked.size();
   control_messages_.urgent(peer_state, MatchRound{static_cast<std::uint8_t>(asked.size())});
-  for (const auto& [receive, order] : asked) {
+  for (const auto& [receive, order, ignore] : asked) {
     const Pattern& pattern = receive->pattern;
-    control_messages_.urgent(
-        peer_state, MatchRequest{pattern.tag, pattern.ignore, pattern.untagged, receive->role == Role::peek_look});
+    control_messages_.urgent(peer_state,
+                             MatchRequest{pattern.tag, ignore, pattern.untagged, receive->role == Role::peek_look});
   }
   return true;
 }

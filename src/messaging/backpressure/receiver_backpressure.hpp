@@ -19,6 +19,11 @@
 // and untagged messages never compete for a receive. So each of the two kinds has a watermark and rounds of its own,
 // and the kinds take turns.
 //
+// A program that polls may withdraw every receive before its candidate comes. So the first candidate of a round whose
+// receive has gone is kept as an *offer*. New messages are younger, so it stays the earliest held match of its request
+// until it is taken. Before each round, an offer goes to the earliest receive that matches it, if that asks for no more
+// tags than the request did.
+//
 // When there is room again, `ResendHeaders` asks for the headers of the earliest held messages, which are then treated
 // like new ones. That is only for speed: match requests alone would deliver everything. Once nothing is forgotten any
 // more, the sender is released.
@@ -29,6 +34,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "messaging/backpressure/held_places.hpp"
@@ -49,6 +55,11 @@ struct BackpressureState {
   struct Asked {
     Receive* receive;
     std::uint64_t order;
+    Tag ignore;
+  };
+  struct Offer {
+    MessageHeader message;
+    Tag ignore;
   };
 
   /// The link in the list `between_rounds_`, which holds this peer while no answer is due from it.
@@ -58,6 +69,7 @@ struct BackpressureState {
   HeldPlaces places;
   Claim earliest_held{};  ///< No forgotten message has a place before this one. It rises as headers are resent.
   std::vector<Asked> asked;
+  std::vector<Offer> offers;  ///< The latest, and no more than a round has requests.
   PeerIndex peer{};
   std::uint32_t answers_due = 0;
   std::uint32_t id = 0;
@@ -72,16 +84,20 @@ struct BackpressureState {
 
 class ReceiverBackpressure {
  public:
+  /// Gives the receive this held message, or else an older one that was put back. Returns whether this one was taken.
+  using GiveOffer = std::function<bool(PeerState&, Receive&, const MessageHeader&)>;
+
   ReceiverBackpressure(PeerStates& peer_states, ControlMessages& control_messages, Completions& completions,
                        Statistics& statistics, Receives& receives, UnexpectedMessages& unexpected,
-                       ReturnedMessages& returned)
+                       ReturnedMessages& returned, GiveOffer give_offer)
       : peer_states_(peer_states),
         control_messages_(control_messages),
         completions_(completions),
         statistics_(statistics),
         receives_(receives),
         unexpected_(unexpected),
-        returned_(returned) {}
+        returned_(returned),
+        give_offer_(std::move(give_offer)) {}
 
   /// Forgets a message for which there is neither a receive nor room, and tells its sender to hold it and later ones.
   void hold(PeerState& peer_state, std::uint32_t message_id);
@@ -109,10 +125,10 @@ class ReceiverBackpressure {
   void none_held_before(PeerState& peer_state, Claim place);
   /// The receive that a candidate for the next match request goes to, or null if the candidate must be declined.
   static Receive* receive_for_candidate(const PeerState& peer_state);
-  void candidate_accepted(PeerState& peer_state, bool taken);
-  void candidate_declined(PeerState& peer_state);
+  void candidate_accepted(PeerState& peer_state, const MessageHeader& candidate, bool taken);
+  void candidate_declined(PeerState& peer_state, const MessageHeader& candidate);
   void no_candidate(PeerState& peer_state);
-  void header_resent(PeerState& peer_state);
+  void header_resent(PeerState& peer_state, const MessageHeader& message);
 
   /// Ends backpressure on the peer, if there is any, without sending it a `Release`.
   void end(PeerState& peer_state);
@@ -128,6 +144,8 @@ class ReceiverBackpressure {
   void share_room(PeerState& peer_state);
   void wake(BackpressureState& backpressure);
   void answered(BackpressureState& backpressure);
+  static void note_taken(BackpressureState& backpressure, std::uint32_t message_id);
+  void place_offers(BackpressureState& backpressure);
   void next_round(BackpressureState& backpressure);
   void pass_untagged_receives(BackpressureState& backpressure);
   bool ask(BackpressureState& backpressure);
@@ -143,6 +161,7 @@ class ReceiverBackpressure {
   Receives& receives_;
   UnexpectedMessages& unexpected_;
   ReturnedMessages& returned_;
+  GiveOffer give_offer_;
   Slab<BackpressureState> slab_;
   IntrusiveList<BackpressureState, &BackpressureState::hook> between_rounds_;
 };

@@ -11,7 +11,10 @@ TagMatcher::TagMatcher(PeerStates& peer_states, ControlMessages& control_message
       receives_(peer_states, buffers, completions, sink, statistics, settings),
       receiver_(peer_states, control_messages, sink, statistics, receives_),
       unexpected_(peer_states, control_messages, buffers, completions, statistics, settings),
-      backpressure_(peer_states, control_messages, completions, statistics, receives_, unexpected_, returned_) {}
+      backpressure_(peer_states, control_messages, completions, statistics, receives_, unexpected_, returned_,
+                    [this](PeerState& peer_state, Receive& receive, const MessageHeader& offer) {
+                      return !give_older_returned(receive, offer) && give(peer_state, receive, offer, {});
+                    }) {}
 
 Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
   const bool multi = options.multi_min_free.has_value();
@@ -177,19 +180,24 @@ bool TagMatcher::candidate_arrived(PeerState& peer_state, const MessageHeader& m
     } else if (!match(peer_state, message, first, kEveryReceive)) {
       keep(peer_state, message, first);
     }
-    backpressure_.header_resent(peer_state);
+    backpressure_.header_resent(peer_state, message);
   } else if (Receive* receive = ReceiverBackpressure::receive_for_candidate(peer_state)) {
     if (peer_state.backpressure->forgotten == 0 || !receive->pattern.matches(message.envelope)) return false;
-    const auto is_older = [&](PeerIndex from, Claim place) { return from == peer_state.peer && place < message.place; };
-    if (!returned_.empty() && returned_.give_earliest(*receive, is_older)) {
-      backpressure_.candidate_declined(peer_state);
+    if (give_older_returned(*receive, message)) {
+      backpressure_.candidate_declined(peer_state, message);
     } else {
-      backpressure_.candidate_accepted(peer_state, give(peer_state, *receive, message, first));
+      backpressure_.candidate_accepted(peer_state, message, give(peer_state, *receive, message, first));
     }
   } else {
-    backpressure_.candidate_declined(peer_state);
+    backpressure_.candidate_declined(peer_state, message);
   }
   return true;
+}
+
+// Returns whether the receive is done with.
+bool TagMatcher::give_older_returned(Receive& receive, const MessageHeader& held) {
+  const auto is_older = [&](PeerIndex from, Claim place) { return from == held.envelope.peer && place < held.place; };
+  return !returned_.empty() && returned_.give_earliest(receive, is_older);
 }
 
 bool TagMatcher::no_candidate_arrived(PeerState& peer_state) {

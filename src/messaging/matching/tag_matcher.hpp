@@ -80,6 +80,7 @@ class TagMatcher {
   static constexpr std::uint64_t kEveryReceive = ~std::uint64_t{0};
 
   bool held_message_arrived(PeerState& peer_state, MessageHeader message, ConstBytes first);
+  bool give_older_returned(Receive& receive, const MessageHeader& held);
   bool candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   bool match(PeerState& peer_state, const MessageHeader& message, ConstBytes first, std::uint64_t posted_before);
   bool give(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first);

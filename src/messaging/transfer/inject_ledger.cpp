@@ -9,6 +9,7 @@ namespace sennit::messaging {
 
 void InjectLedger::note_failure(ThreadNumber poster, Status status) {
   if (failures_++ == reported_) first_failure_ = status;
+  refusals_ += status.outcome() == Outcome::did_not_happen;
   const bool kept = try_allocating([&] {
     Untold& untold = untold_.try_emplace(poster, Untold{status}).first->second;
     ++untold.failures;
@@ -33,10 +34,17 @@ FlushMark InjectLedger::mark(ThreadNumber thread) {
     earlier_.push_back(current_);
     current_ = {current_.number + 1, 0};
   }
-  return {current_.number, reported_, thread};
+  return {.epoch = current_.number, .reported = reported_, .thread = thread, .begun = begun_};
 }
 
 Status InjectLedger::report(const FlushMark& mark) {
+  const Status failure = take_failure(mark);
+  const std::uint64_t known = last_report_.first == mark.thread ? last_report_.second : 0;
+  last_report_ = {mark.thread, mark.begun - std::min(mark.begun, refusals_)};
+  return failure.ok() || begun_ - refusals_ == known ? failure : Status(failure.code(), Outcome::may_have_happened);
+}
+
+Status InjectLedger::take_failure(const FlushMark& mark) {
   if (std::exchange(reported_, failures_) != failures_) {
     for (auto& [thread, untold] : untold_) untold.reported = untold.failures;
   }

@@ -18,6 +18,7 @@ struct FlushMark {
   std::uint64_t reported = 0;    ///< How many failed injects had been reported by earlier flushes.
   ThreadNumber thread{};         ///< The thread that flushes.
   bool only_for_others = false;  ///< Whether that thread never injects, so that it must be flushing for those that do.
+  std::uint64_t begun = 0;       ///< How many injects there had ever been.
 };
 
 /// Counts injected operations for `flush`. Each mark ends an epoch, so that a flush does not wait for what another
@@ -27,6 +28,7 @@ class InjectLedger {
  public:
   /// Counts a new inject as pending. Returns its epoch, to be passed to `ended`.
   std::uint32_t began() {
+    ++begun_;
     ++current_.pending;
     return static_cast<std::uint32_t>(current_.number);
   }
@@ -39,6 +41,8 @@ class InjectLedger {
   /// Returns the error of an inject that the mark's thread posted and has not been told of; or else of one that no
   /// flush had reported when the mark was taken; or else, for a thread that flushes only for others, of one that
   /// neither its poster nor such a thread has been told of; or ok. All count as reported afterwards.
+  /// The caller cannot tell which inject failed, so the error says "did not happen" only if that is true of all since
+  /// the thread's last report.
   Status report(const FlushMark& mark);
   std::uint64_t unreported() const { return failures_ - reported_; }
   /// How many of the thread's own failed injects have so far been reported to other threads only.
@@ -60,14 +64,19 @@ class InjectLedger {
   };
 
   [[gnu::cold]] void note_failure(ThreadNumber poster, Status status);
+  Status take_failure(const FlushMark& mark);
   Status take_failures_for_others();
 
   Epoch current_;
   std::vector<Epoch> earlier_;  ///< The past epochs that still have injects pending, oldest first.
   /// The error of the first inject that failed since the last report, or else the error that was last reported.
   Status first_failure_;
+  std::uint64_t begun_ = 0;
   std::uint64_t failures_ = 0;
+  std::uint64_t refusals_ = 0;  ///< How many of the failures did not happen.
   std::uint64_t reported_ = 0;
+  /// The thread that had the latest report, and at least how many of the injects before its mark may have happened.
+  std::pair<ThreadNumber, std::uint64_t> last_report_;
   std::map<ThreadNumber, Untold> untold_;
   /// A failure that there was no memory to keep in `untold_`, so that every flush must report it; or ok.
   Status failure_for_all_;

@@ -21,6 +21,7 @@ loop = asyncio.new_event_loop()
 poll = {
     "wait": lambda request: request.wait(0),
     "wait_for": lambda request: loop.run_until_complete(asyncio.wait_for(request, 1e-3)),
+    "drop": lambda request: request.wait() if request.done() else request.close(),
     "done": lambda request: request.wait() if request.done() else None,
 }[sys.argv[1]]
 if job.rank == 1:

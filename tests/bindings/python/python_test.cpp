@@ -163,7 +163,7 @@ TEST(Python, WaitsThatAreSteppedAtRandomAgreeWithAModel) {
 
 TEST(Python, TheShortestPollGetsAMessageThatItsSenderIsHolding) {
   for (const std::string providers : {"shm", "udp"}) {
-    for (const std::string way : {"wait 0", "wait 4", "wait_for 4", "done 4"}) {
+    for (const std::string way : {"wait 0", "wait 4", "wait_for 4", "done 4", "drop 4"}) {
       expect_all_ok(python("-n 2 --providers " + providers, "tests/bindings/python/held_poll.py " + way), 2);
     }
   }

@@ -1,0 +1,13 @@
+# On a long round trip, a loop of timed receives never got a held message
+
+Found by a model that tested 5f690077. With a round trip of 200 ms, 132 polls in 20 s got nothing. A loop that dropped or closed its request starved on any round trip, and so did one that cancels receives in C++.
+
+**Cause.** A held message needs a round of matching. A candidate that came after its receive was withdrawn was forgotten, and the next receive began anew.
+[The earlier fix](python_short_polls_starve.md) kept a receive posted for up to 100 ms more.
+
+**Fix.** The receiver remembers such a candidate, and the next receive that asks for no more tags takes it without a round. The wire is unchanged.
+Keeping the withdrawn receive posted until the answer was rejected, since sends would succeed that no receive of the program has matched.
+
+**Tests.** `Backpressure.ReceivesThatAreEachWithdrawnWithinARoundTripGetHeldMessagesInOrder`, and `held_poll.py drop`. The fuzzers of matching check the order.
+
+**Limit.** The latest 64 candidates of each sender are remembered.
