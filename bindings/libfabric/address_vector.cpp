@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "bindings/libfabric/completion_queue.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
 #include "bindings/libfabric/socket_address.hpp"
 
@@ -50,6 +51,17 @@ AddressVector::AddressVector(Domain& domain, const fi_av_attr& attributes, void*
   require(attributes.name == nullptr && (attributes.flags & FI_READ) == 0, FI_ENOSYS,
           "address vectors cannot be shared between processes");
   require((attributes.flags & FI_AV_USER_ID) == 0, FI_EBADFLAGS, "Sennit does not offer FI_AV_USER_ID");
+}
+
+AddressVector::Reader::Reader(AddressVector& its_peers, CompletionQueue& its_queue, std::uint32_t its_label)
+    : peers(its_peers), queue(its_queue), endpoint_label(its_label) {
+  const std::lock_guard lock(peers.mutex_);
+  peers.readers_.insert(this);
+}
+
+AddressVector::Reader::~Reader() {
+  const std::lock_guard lock(peers.mutex_);
+  peers.readers_.erase(this);
 }
 
 int AddressVector::bind(::fid* other, std::uint64_t /*flags*/) {
@@ -149,6 +161,7 @@ int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /
       if (const auto address = native_.address_of(to_peer(number)))
         removed_[*address] = native_.incarnation_of(to_peer(number));
       native_.remove(to_peer(number)).check();
+      for (const Reader* reader : readers_) reader->queue.forget_source(reader->endpoint_label, to_peer(number));
     } else if (--repeated->second == 0) {
       repeats_.erase(repeated);
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -11,6 +12,8 @@
 #include "sennit/address_vector.hpp"
 
 namespace sennit::plugin {
+
+class CompletionQueue;
 
 /// An `fi_addr_t` is a `Peer`'s number, for maps and tables alike. One out of range becomes a peer that nobody knows.
 inline Peer to_peer(fi_addr_t address) {
@@ -24,6 +27,17 @@ inline fi_addr_t to_fi_addr(Peer peer) {
 /// `fid_av`.
 class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
  public:
+  /// While it lives, the entries that the queue holds back for one endpoint lose the numbers that are removed.
+  struct Reader {
+    Reader(AddressVector& its_peers, CompletionQueue& its_queue, std::uint32_t its_label);
+    Reader(const Reader&) = delete;
+    ~Reader();
+
+    AddressVector& peers;
+    CompletionQueue& queue;
+    std::uint32_t endpoint_label;
+  };
+
   AddressVector(Domain& domain, const fi_av_attr& attributes, void* context);
 
   int bind(::fid* other, std::uint64_t flags);
@@ -52,6 +66,7 @@ class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
   bool reports_by_event_;
   Use<EventQueue> events_;
   std::mutex mutex_;
+  std::set<const Reader*> readers_;
   /// An address that was inserted several times stays until it was removed as often.
   std::unordered_map<Peer, std::size_t> repeats_;
   std::map<Address, std::uint64_t> removed_;  ///< With the incarnation that each was named by, or 0.

@@ -134,6 +134,15 @@ void CompletionQueue::forget_canceled(std::uint32_t endpoint_label) {
   held_changed();
 }
 
+// A peer's write has no label, so it may be any endpoint's.
+void CompletionQueue::forget_source(std::uint32_t endpoint_label, Peer source) {
+  const std::lock_guard lock(mutex_);
+  for (Completion& each : held_) {
+    const bool is_own = each.operation == Operation::remote_write || label::same_endpoint(each.label, endpoint_label);
+    if (is_own && each.peer == source) each.peer = kUnlistedPeer;
+  }
+}
+
 template <class Entry>
 ssize_t CompletionQueue::read(void* entries, std::size_t count) {
   return read_from<Entry>(entries, count, nullptr);

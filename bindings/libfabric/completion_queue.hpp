@@ -36,6 +36,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   int descriptor();
   /// Drops the completions of what closing an endpoint canceled: libfabric promises that there are none.
   void forget_canceled(std::uint32_t endpoint_label);
+  /// Takes a number that has been freed out of the entries that are held back for an endpoint.
+  void forget_source(std::uint32_t endpoint_label, Peer source);
   /// Takes in new entries for later reads, and returns their number.
   std::size_t hold_a_batch();
   /// Lets a layer above see each failure first. Call it before an endpoint uses the queue.

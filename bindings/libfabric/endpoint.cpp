@@ -45,8 +45,7 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, 
   // A port that the client chose may see many incarnations, which one name serves. But keys that it chooses may serve
   // many too, and then only the name can say which is meant.
   const bool any_port = !options.address || options.address->port == 0;
-  if (exposes_chosen_keys(domain, caps) || (any_port && domain.address_format() == FI_SOCKADDR_IN))
-    options.incarnation = draw_short_incarnation();
+  if (exposes_chosen_keys(domain, caps) || any_port) options.incarnation = draw_short_incarnation();
   return options;
 }
 
@@ -203,6 +202,7 @@ void Endpoint::enable() {
                                     .remote_reads = native_of(remote_reads_),
                                     .remote_writes = native_of(remote_writes_)});
   native_.count_late_failures(native_of(sends_));
+  if (receive_.queue) reader_.emplace(*peers_.get(), *receive_.queue.get(), label_);
   enabled_ = true;
   OpenEndpoints::of_process().add(*this);
 }

@@ -55,6 +55,7 @@ class SENNIT_API AddressVector {
   /// peer closed stay, and so does the incarnation that was named.
   Status may_have_restarted(Peer peer);
   /// Frees the peer's number. Operations that are pending go on, and complete with `kUnlistedPeer` as their peer.
+  /// Completions and events that you have yet to read lose the number too, here as in `replace`.
   Status remove(Peer peer);
   /// Replaces the list of endpoints that have no number here, but may relay for us, and we for them, as those with one
   /// may. It is for a member of a large job that inserts only the few peers that it talks to. See docs/paths.md.

@@ -18,6 +18,13 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
 | [open_mpi_5_spawn_kills_daemon](open_mpi_5_spawn_kills_daemon.md) | fixed | On Open MPI 5, `MPI_Comm_spawn` across hosts killed a daemon of the launcher |
+| [flush_denies_delivered_injects](flush_denies_delivered_injects.md) | fixed | A flush said "did not happen" although some of its injects were delivered |
+| [ipv6_name_cannot_be_inserted_again](ipv6_name_cannot_be_inserted_again.md) | fixed | Over IPv6, `fi_av_insert` refused a closed peer's name the second time |
+| [later_segment_replaces_lost_one](later_segment_replaces_lost_one.md) | fixed | A collective's later segment could take the place of a lost one |
+| [python_answer_reaches_other_peer](python_answer_reaches_other_peer.md) | fixed | An answer to a completion's peer reached another client |
+| [python_counter_outwaits_closing](python_counter_outwaits_closing.md) | fixed | A wait for a Python counter went on after its endpoint had closed |
+| [python_timed_receive_misses_held_message](python_timed_receive_misses_held_message.md) | fixed | On a long round trip, a loop of timed receives never got a held message |
+| [python_wait_for_reorders_tasks](python_wait_for_reorders_tasks.md) | fixed | Tasks under `asyncio.wait_for` saw messages out of order |
 | [tcp_stranger_gets_live_ranks_packets](tcp_stranger_gets_live_ranks_packets.md) | fixed | Over `tcp`, a caller without the key took a live endpoint's packets |
 | [idle_connections_use_up_descriptors](idle_connections_use_up_descriptors.md) | fixed | Over `tcp`, idle connections without the key used up a rank's descriptors |
 | [tcp_fails_at_mtu_black_hole](tcp_fails_at_mtu_black_hole.md) | fixed | Over `tcp`, a path that silently dropped large packets failed live peers |

@@ -47,6 +47,31 @@ TEST(AddressVector, ReplacingLeavesWhatIsPendingWithTheOldAddress) {
   }
 }
 
+TEST(AddressVector, AResultThatIsUnreadDoesNotKeepANumberThatChangesHands) {
+  const Settings settings = private_settings("udp");
+  for (const bool removes : {true, false}) {
+    Node server(settings), client(settings);
+    const Address at = client.endpoint.address();
+    const Peer peer = server.peers.insert(at);
+    for (int i = 0; i < 2; ++i) server.endpoint.receive(kAnyPeer, 1, {}).check();
+    Request request = server.endpoint.async_receive(kAnyPeer, 1, {});
+    for (int i = 0; i < 3; ++i)
+      client.finish(client.endpoint.send(client.peers.insert(server.endpoint.address()), 1, {}));
+    Request watch = server.endpoint.async_receive(peer, 2, {});
+    client.endpoint.close();
+    ASSERT_EQ(watch.wait(kPatience).status, Errc::peer_closed);
+
+    (removes ? server.peers.remove(peer) : server.peers.replace(peer, numbered(1))).check();
+    ASSERT_EQ(server.peers.insert(numbered(1)), peer);
+    const auto name_in = [](const auto& result) { return std::pair(result.peer, result.address); };
+    EXPECT_EQ(name_in(server.next()), std::pair(kUnlistedPeer, at));
+    EXPECT_EQ(name_in(request.wait()), std::pair(kUnlistedPeer, at));
+    EXPECT_EQ(name_in(server.endpoint.next_event(kPatience).value()), std::pair(kUnlistedPeer, at));
+    const Peer again = server.peers.insert(at);
+    EXPECT_EQ(name_in(server.next()), std::pair(again, at));
+  }
+}
+
 TEST(Fabric, SaysWhyAProviderIsNotUsed) {
   Fabric fabric(private_settings("shm,broken"));
   fabric.add_provider(

@@ -146,6 +146,13 @@ class Receive(Request[T]):
         super().close()
         self._core.close()
 
+    async def _end(self) -> None:
+        await super()._end()
+        if (task := asyncio.current_task()) is not None and task.get_coro() is self:
+            # The next turn runs the task's callbacks, and the one after that runs whoever they wake.
+            loop = task.get_loop()
+            loop.call_soon(loop.call_soon, self._core.begin_transit(id(loop)).end)
+
     async def _wait_in_loop(self, thrown: BaseException | None = None) -> T:
         core = self._core
         try:

@@ -158,6 +158,9 @@ class AwaitedWrite final : public Awaitable {
     }
     return result_.has_value();
   }
+  bool look_in_loop(std::uint64_t loop) override {
+    return result_ || (!owner().in_transit.hold_back(topic(), {loop, {}, 0}) && look());
+  }
   const std::optional<Completion>& result() const override { return result_; }
   void accept() override {
     if (std::exchange(offer_, nullptr) && !owner().inherited() && !owner().requests.writes().empty()) {
@@ -205,6 +208,13 @@ bool Awaitable::poll(Duration timeout) {
   return owner_.requests.wait(timeout, [this] { return look(); });
 }
 
+std::unique_ptr<ResultsInTransit::Transit> Awaitable::begin_transit(std::uint64_t loop) const {
+  const Completion& shown = result().value();
+  using Key = ResultsInTransit::Key;
+  const Key key = shown.operation == Operation::remote_write ? Key(loop, {}, 0) : Key(loop, shown.address, shown.tag);
+  return std::make_unique<ResultsInTransit::Transit>(owner_.in_transit, key);
+}
+
 bool Awaitable::done() {
   if (!poll(Duration::zero())) return false;
   accept();
@@ -243,8 +253,14 @@ void define_requests(py::module_& module) {
       .def("descriptor", &Alarm::descriptor)
       .def("first", &Alarm::first)
       .def("pop", &Alarm::pop);
+  py::class_<ResultsInTransit::Transit>(module, "Transit").def("end", &ResultsInTransit::Transit::end);
   py::class_<Awaitable>(module, "Request")
-      .def_property_readonly("completion", [](const Awaitable& self) { return self.result(); })
+      .def_property_readonly("completion",
+                             [](const Awaitable& self) {
+                               const std::optional<Completion>& result = self.result();
+                               return result ? std::optional(self.owner().with_present_number(*result)) : std::nullopt;
+                             })
+      .def("begin_transit", &Awaitable::begin_transit, py::keep_alive<0, 1>())
       .def("resume", &Awaitable::resume)
       .def("look", &Awaitable::look_in_loop)
       .def("is_delayed", &Awaitable::is_delayed)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "receives.hpp"
+#include "results_in_transit.hpp"
 
 namespace sennit::python {
 
@@ -18,6 +19,8 @@ class Awaitable {
   virtual void accept() {}
   virtual bool cancel() { return false; }
   virtual Requests::Topic topic() const = 0;
+  /// Call when a task that was made to run it has its result.
+  std::unique_ptr<ResultsInTransit::Transit> begin_transit(std::uint64_t loop) const;
 
   /// Looks until it has ended, and gives up after the timeout. Returns whether it has ended.
   virtual bool wait(Duration timeout) { return poll(timeout); }

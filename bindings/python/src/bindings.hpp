@@ -10,6 +10,7 @@
 #include "counters.hpp"
 #include "process_bound.hpp"
 #include "receives.hpp"
+#include "results_in_transit.hpp"
 #include "sennit/sennit.hpp"
 
 namespace sennit::python {
@@ -89,6 +90,16 @@ class EndpointHandle {
   Requests requests{*this};  ///< First, so that the buffers outlive the endpoint.
   Receives receives{*this};
   PolledPeers polled_peers{*this};
+  ResultsInTransit in_transit{requests};
+
+  std::set<Address> lost_numbers;  ///< The addresses from which `remove` or `replace` has ever taken a number.
+  /// A completion or event as the program is to have it: the number in it may have changed hands since it was recorded.
+  template <class Result>
+  Result with_present_number(Result result) {
+    if (lost_numbers.contains(result.address) && !inherited() && !in_recover)
+      result.peer = peers().find(result.address).value_or(kUnlistedPeer);
+    return result;
+  }
 
   /// The job's rank, size, epoch and team.
   struct Place {

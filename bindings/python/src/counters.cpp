@@ -26,6 +26,7 @@ bool CounterHandle::wait(EndpointHandle& owner, std::uint64_t threshold, Duratio
                          const CounterReader& reader) {
   Reading reading;
   const auto is_reached = [&] {
+    const bool had_closed = !owner.in_recover && owner.health() == Errc::closed;  // Then the reading is final.
     reading = read(owner);
     const auto missing = [&] { return threshold - std::min(threshold, reading.others.successes + shown_.successes); };
     show(owner, succeeded_, missing(), missing(), reader);
@@ -35,6 +36,7 @@ bool CounterHandle::wait(EndpointHandle& owner, std::uint64_t threshold, Duratio
       errors_seen_ = reading.others.errors + shown_.errors;
       last_failure_.check();
     }
+    if (had_closed && succeeded_.size() < missing() && failed_.empty()) Status(Errc::closed).check();
     return false;
   };
   return is_reached() || interruptibly(timeout, [&](Duration slice) {

@@ -36,7 +36,7 @@ std::optional<PeerEvent> next_event(EndpointHandle& self, double timeout) {
   if (events.empty()) return std::nullopt;
   const PeerEvent event = events.front();
   events.pop_front();
-  return event;
+  return self.with_present_number(event);
 }
 
 /// The caller closes it. The endpoint's own goes with its epoch, and its number may then be given to another file.
@@ -53,6 +53,17 @@ void renumber(EndpointHandle& self, Peer peer, Change change) {
   const InUse use(self);
   change().check();
   self.polled_peers.forget(peer);
+}
+
+/// Gives the number to the heir, or else frees it.
+void take_number(EndpointHandle& self, Peer peer, std::optional<Address> heir) {
+  renumber(self, peer, [&] {
+    if (const std::optional<Address> address = self.peers().address_of(peer)) {
+      self.lost_numbers.insert(*address);
+      if (!heir) self.receives.note_removed(*address);
+    }
+    return heir ? self.peers().replace(peer, *heir) : self.peers().remove(peer);
+  });
 }
 
 void restarted(EndpointHandle& self, int number, const std::string& at, std::uint64_t incarnation) {
@@ -234,11 +245,8 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
            })
       .def("restarted", &restarted)
       .def("replace",
-           [](Self& self, int peer, const std::string& at) {
-             renumber(self, Peer(peer), [&] { return self.peers().replace(Peer(peer), address_from(at)); });
-           })
-      .def("remove",
-           [](Self& self, int peer) { renumber(self, Peer(peer), [&] { return self.peers().remove(Peer(peer)); }); })
+           [](Self& self, int peer, const std::string& at) { take_number(self, Peer(peer), address_from(at)); })
+      .def("remove", [](Self& self, int peer) { take_number(self, Peer(peer), std::nullopt); })
       .def("find",
            [](Self& self, const std::string& at) {
              const InUse use(self);

@@ -148,6 +148,10 @@ void Receives::enter(Receive& receive) {
     if (!receive.pattern.names_peer()) receive.pattern.source = owner_.peers().insert(receive.claimed.value().address);
     receive.kind = Kind::plain;
   }
+  follow_removed_source(receive);
+  if (receive.claimed && receive.order == 0) receive.pattern.source = owner_.with_present_number(*receive.claimed).peer;
+  if (receive.pattern.names_peer())
+    receive.source_address = owner_.peers().address_of(receive.pattern.source).value_or(Address{});
   receive.room = view ? view->bytes() : Bytes{};
   if (!receive.room.empty()) {
     if (view->strides() == nullptr && occupants_of(receive.room).empty()) {
@@ -166,8 +170,26 @@ void Receives::enter(Receive& receive) {
   if (!must_wait(receive)) post(receive).check();
 }
 
+/// The number of a peer that was removed may be another's by now. A call that names an address inserts it.
+void Receives::follow_removed_source(Receive& receive) {
+  const auto removal = removed_.find(receive.source_address);
+  if (removal == removed_.end() || removal->second < receive.order) return;
+  const Peer source = owner_.peers().insert(receive.source_address);
+  if (unseen_.contains(receive.order)) {
+    ++unseen_patterns_[key_of({source, receive.pattern.tag, receive.pattern.ignore})];
+    uncount_pattern(receive.pattern);
+  }
+  receive.pattern.source = source;
+}
+
+void Receives::uncount_pattern(const Pattern& pattern) {
+  const auto entry = unseen_patterns_.find(key_of(pattern));
+  if (--entry->second == 0) unseen_patterns_.erase(entry);
+}
+
 /// If the library refuses, the receive is withdrawn, so that the next look is refused in the same way.
 Status Receives::post(Receive& receive) {
+  follow_removed_source(receive);
   Endpoint& endpoint = owner_.endpoint();
   const auto [source, tag, ignore] = receive.pattern;
   const ReceiveOptions options{.context = &receive, .ignore = ignore, .counter = counter_from(receive.counter)};
@@ -230,8 +252,7 @@ bool Receives::unpost(Receive& receive) {
 
 void Receives::remove_from_unseen(const Receive& receive) {
   if (unseen_.erase(receive.order) == 0) return;
-  const auto entry = unseen_patterns_.find(key_of(receive.pattern));
-  if (--entry->second == 0) unseen_patterns_.erase(entry);
+  uncount_pattern(receive.pattern);
   if (receive.counted_by != nullptr) receive.counted_by->forget(receive);
   if (auto dropped = dropped_.extract(receive.order)) owner_.requests.let_go(std::move(dropped.mapped()));
 }
@@ -274,6 +295,11 @@ bool Receives::look(Receive& receive, std::uint64_t loop) {
   const bool fails =
       has_lost_peer(receive) || (failure != nullptr && (found_nothing || receive.stage == Stage::posted));
   if (fails && of_this_epoch && !failure_has_turn(receive)) return false;
+  if (const Completion* next = receive.completion && !found_nothing ? &*receive.completion : failure) {
+    const Pattern& wanted = receive.pattern;
+    const Requests::Topic topic = static_cast<PendingOperation*>(&receive);
+    if (owner_.in_transit.hold_back(topic, {loop, next->address, wanted.tag}, wanted.ignore)) return false;
+  }
   if (failure != nullptr && (found_nothing || (receive.stage == Stage::posted && unpost(receive)))) {
     show_failure(receive, failure->status, failure->address);
   } else if (receive.stage == Stage::ended && copy_from_spare(receive)) {

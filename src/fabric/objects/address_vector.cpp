@@ -68,6 +68,7 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   const Status moved = renumber(peer, address);
   const PeerIndex now_at = *index_of(peer);
   if (now_at == *was_at) return moved;
+  note_lost_number(*was_at);
   if (!origin.incarnations.empty()) origins_.insert_or_assign(peer, std::move(origin));
   if (auto announced = unconfirmed_.extract(*was_at)) {
     unconfirmed_[now_at] = {.certain = std::move(announced.mapped().certain)};
@@ -101,6 +102,11 @@ void AddressVectorState::pin_accesses(PeerIndex index) {
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() == this) stack->pin_accesses(index);
   }
+}
+
+void AddressVectorState::note_lost_number(PeerIndex index) {
+  domain().freed_numbers.add(shared_from_this());
+  lost_numbers_.insert(index);
 }
 
 void AddressVectorState::note_listed(PeerIndex index) {
@@ -257,6 +263,7 @@ Status AddressVectorState::remove(Peer peer) try {
   const std::optional<PeerIndex> index = index_of(peer);
   if (!index) return Errc::unknown_peer;
   write_out_entries();
+  note_lost_number(*index);
   release_number(peer, *index);
   free_numbers_.push(peer);
   origins_.erase(peer);

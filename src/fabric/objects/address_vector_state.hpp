@@ -52,7 +52,9 @@ using LastMet = messaging::Messenger::LastMet;
 
 /// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
 /// ever sent to us, has an index and no number.
-class AddressVectorState : public InDomain, public paths::Directory {
+class AddressVectorState : public InDomain,
+                           public paths::Directory,
+                           public std::enable_shared_from_this<AddressVectorState> {
  public:
   using InDomain::InDomain;
 
@@ -84,6 +86,9 @@ class AddressVectorState : public InDomain, public paths::Directory {
     const Entry<Peer>* entry = numbers_.find(index);
     return entry != nullptr ? entry->value : kUnlistedPeer;
   }
+  ResultOrigin origin(PeerIndex index) const { return {serial_, index}; }
+  /// Whether `remove` or `replace` has ever taken a number from the address. A restart's number stays with its peer.
+  bool has_lost_number(PeerIndex index) const { return lost_numbers_.contains(index); }
   /// The incarnation that the application gave when it inserted the peer, or 0 if it gave none.
   std::uint64_t incarnation_of(PeerIndex index) const {
     const std::uint64_t* named = incarnations_.find(index);
@@ -144,6 +149,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void write_out_entries();
   /// Call when the number is about to stop standing for the address at `index`.
   void release_number(Peer peer, PeerIndex index);
+  void note_lost_number(PeerIndex index);
   /// Call when the address gets a number.
   void note_listed(PeerIndex index);
   /// Call when the application names an incarnation.
@@ -169,6 +175,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   /// How many peers have a number equal to their index, and so need no entry in the two arrays. It grows while peers
   /// are inserted before any stranger calls, and falls to 0 for good when a number is replaced or removed.
   std::uint32_t in_order_ = 0;
+  const std::uint32_t serial_ = domain().freed_numbers.next_vector();
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
   PerPeer<std::uint64_t> incarnations_;
@@ -176,7 +183,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   /// ordinary peer takes no memory here.
   PerPeer<std::optional<std::uint64_t>> first_met_;
   Time named_by_{};
-  std::set<PeerIndex> restarts_;
+  std::set<PeerIndex> restarts_, lost_numbers_;
   /// The incarnations that this vector's `restarted` has refused: for good, and until they are named.
   std::set<std::uint64_t> replaced_, unidentified_;
   /// The incarnations that were said to have restarted at their address while nobody answered there. The next session

@@ -13,9 +13,9 @@ constexpr std::size_t kLeastCapacity = 16;
 
 }  // namespace
 
-void QueueState::push_when_full(const Completion& completion) noexcept {
+void QueueState::push_when_full(const Completion& completion, ResultOrigin origin) noexcept {
   if (make_room()) {
-    entries_.push_back(completion);
+    entries_.emplace_back(completion, origin);
   } else {
     ++lost_;
   }
@@ -34,12 +34,20 @@ bool QueueState::make_room() noexcept try {
   return false;
 }
 
+void QueueState::rename_next(std::size_t count) {
+  for (auto& [completion, origin] : std::span(entries_).subspan(first_, count))
+    domain().freed_numbers.rename(origin, completion.peer, completion.address);
+}
+
 inline std::size_t QueueState::take(std::span<Completion> out) {
   SENNIT_ASSERT(size_ == entries_.size() - first_ + lost_);
   if (size_ == 0) return 0;
   const std::size_t count = std::min(out.size(), size_ - lost_);
-  const Completion* entry = entries_.data() + first_;
-  for (Completion& completion : out.first(count)) completion = *entry++;
+  if (domain().freed_numbers.any()) [[unlikely]] {
+    rename_next(count);
+  }
+  const Entry* entry = entries_.data() + first_;
+  for (Completion& completion : out.first(count)) completion = entry++->completion;
   if (reports_to_job_) {
     for (const Completion& completion : out.first(count)) domain().program.note_reported(completion.status);
   }
@@ -54,8 +62,8 @@ inline std::size_t QueueState::take(std::span<Completion> out) {
 }
 
 bool QueueState::has_unread_failure(const Address& peer) const {
-  return holding_failures_ || std::ranges::any_of(std::span(entries_).subspan(first_), [&](const Completion& entry) {
-           return is_peer_failure(entry.status.code()) && entry.address == peer;
+  return holding_failures_ || std::ranges::any_of(std::span(entries_).subspan(first_), [&](const Entry& entry) {
+           return is_peer_failure(entry.completion.status.code()) && entry.completion.address == peer;
          });
 }
 

@@ -8,6 +8,7 @@
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/exit_guard.hpp"
 #include "fabric/objects/fabric_state.hpp"
+#include "fabric/objects/freed_numbers.hpp"
 #include "fabric/objects/program_watch.hpp"
 #include "fabric/progress/progress.hpp"
 #include "fabric/stack/inspector.hpp"
@@ -31,6 +32,7 @@ class DomainState final : public ReplacementListener {
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;
   std::uint64_t requests_finished = 0;
+  FreedNumbers freed_numbers;
   std::vector<std::weak_ptr<CounterState>> counters;  ///< All of the domain's counters, and some that are gone.
   Status remote_failure;                              ///< The latest argument of `Domain::fail_remote_counters`.
   lanes::ThreadCrew crew{fabric->settings().lanes};

@@ -15,11 +15,11 @@ class QueueState : public InDomain {
  public:
   using InDomain::InDomain;
 
-  void push(const Completion& completion) noexcept {
+  void push(const Completion& completion, ResultOrigin origin) noexcept {
     if (entries_.size() == entries_.capacity()) [[unlikely]] {
-      return push_when_full(completion);
+      return push_when_full(completion, origin);
     }
-    entries_.push_back(completion);
+    entries_.emplace_back(completion, origin);
     ++size_;
     ready_.raise();
   }
@@ -41,14 +41,20 @@ class QueueState : public InDomain {
   void report_to_job() { reports_to_job_ = true; }
 
  private:
-  [[gnu::noinline]] void push_when_full(const Completion& completion) noexcept;
+  struct Entry {
+    Completion completion;
+    ResultOrigin origin;
+  };
+
+  [[gnu::noinline]] void push_when_full(const Completion& completion, ResultOrigin origin) noexcept;
   bool make_room() noexcept;
   [[gnu::noinline]] std::size_t take_lost(std::span<Completion> out);
+  [[gnu::noinline]] void rename_next(std::size_t count);
   std::size_t take(std::span<Completion> out);
 
   /// The completions, of which those from `first_` on are unread. It is not a ring, so a queue that keeps up stays in a
   /// few cache lines.
-  std::vector<Completion> entries_;
+  std::vector<Entry> entries_;
   std::size_t first_ = 0;
   /// How many completions were dropped for lack of memory. Each is reported as a failure with no details.
   std::size_t lost_ = 0;

@@ -53,7 +53,7 @@ void Reporter::count_late_failures(const Counter* counter) { late_failures_ = bo
   if (counter == nullptr && enqueue && completion.status.ok() && queue != nullptr && number != kUnlistedPeer &&
       !predates_renumbering(completion)) {
     completion.peer = number;
-    return queue->push(completion);
+    return queue->push(completion, peers_.origin(peer));
   }
   report(completion, peer, counter, enqueue);
 }
@@ -75,7 +75,7 @@ void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, 
   QueueState* queue = queue_for(completion);
   if (!enqueue || queue == nullptr) return;
   name_peer(completion, peer);
-  queue->push(completion);
+  queue->push(completion, peers_.origin(peer));
 }
 
 bool Reporter::put_off(const PutOff& report) {
@@ -126,6 +126,7 @@ void Reporter::finish_request(Completion& completion, PeerIndex peer) {
   name_peer(completion, peer);
   if (reads_no_events_ && is_peer_failure(completion.status.code()))
     static_cast<void>(try_allocating([&] { failed_requests_[peer] = request.self; }));
+  request.origin = peers_.origin(peer);
   request.finish(completion);
 }
 
@@ -139,7 +140,7 @@ void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
   event.peer = peers_.number_of(peer);
   event.address = peers_.table().address_of(peer);
   if (events_.size() == kMostEvents) events_.pop_front();
-  events_.push_back(event);
+  events_.emplace_back(event, peer);
   event_ready_.raise();
   if (log_.shows(LogLevel::info)) log_.write(LogLevel::info, "{}", event.describe());
 } catch (const std::bad_alloc&) {
@@ -170,7 +171,8 @@ void Reporter::restart_told(PeerIndex peer) {
 
 std::optional<PeerEvent> Reporter::take_event() {
   if (events_.empty()) return std::nullopt;
-  const PeerEvent event = events_.front();
+  auto [event, peer] = events_.front();
+  peers_.domain().freed_numbers.rename(peers_.origin(peer), event.peer, event.address);
   events_.pop_front();
   if (events_.empty() && !events_ended_) event_ready_.lower();
   return event;

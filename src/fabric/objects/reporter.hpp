@@ -80,7 +80,7 @@ class Reporter final : public messaging::Sink {
   const Log log_;
   const std::shared_ptr<QueueState> send_queue_, receive_queue_;
   std::shared_ptr<CounterState> remote_reads_, remote_writes_, late_failures_;
-  std::deque<PeerEvent> events_;
+  std::deque<std::pair<PeerEvent, PeerIndex>> events_;
   ReadyFlag event_ready_;
   Claim renumbered_before_{};
   Status cancel_cause_ = Errc::canceled;

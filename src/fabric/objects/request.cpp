@@ -29,15 +29,23 @@ inline Completion await(RequestState& state, Duration timeout, bool is_asked_for
       state.advance(time_until(deadline));
     timeout = Duration::zero();
   }
-  if (state.ended()) return state.result();
-  const auto locked = state.lock();
-  if (is_asked_for) state.domain().program.note_wait();
-  const auto ended = [&state] { return state.ended(); };
-  if (ended() || state.progress().wait(ended, timeout, state.waiters)) return state.result();
-  return pending_as(state, Errc::timed_out);
+  if (!state.ended()) {
+    const auto locked = state.lock();
+    if (is_asked_for) state.domain().program.note_wait();
+    const auto ended = [&state] { return state.ended(); };
+    if (!ended() && !state.progress().wait(ended, timeout, state.waiters)) return pending_as(state, Errc::timed_out);
+  }
+  return state.result();
 }
 
 }  // namespace
+
+Completion RequestState::renamed() const {
+  Completion copy = completion;
+  const auto locked = lock();
+  domain().freed_numbers.rename(origin, copy.peer, copy.address);
+  return copy;
+}
 
 void RequestState::finish(const Completion& result) {
   const std::shared_ptr<RequestState> until_return = std::move(self);

@@ -56,10 +56,10 @@ class RequestState : public InDomain {
 
   /// Whether the request has completed. Once it has, `completion` no longer changes and may be read without the lock.
   bool ended() const { return ended_.load(std::memory_order_acquire); }
-  /// The completion of a request that has ended, for the application to see.
-  const Completion& result() {
+  /// The completion of a request that has ended, for the application to see. Call it without the lock.
+  Completion result() {
     was_read_.store(true, std::memory_order_relaxed);
-    return completion;
+    return domain().freed_numbers.any() && !inherited() ? renamed() : completion;
   }
   bool was_read() const { return was_read_.load(std::memory_order_relaxed); }
   /// Ends the request, with the application's context in place of that of `result`. This may destroy the state.
@@ -67,6 +67,7 @@ class RequestState : public InDomain {
 
   /// The request's result. Until it ends, this holds the operation, peer, tag and context that it was posted with.
   Completion completion;
+  ResultOrigin origin;
   /// The counter that the application passed with the operation, if any. It counts the request when that ends.
   Counter* counter = nullptr;
   /// The endpoint on which the request was posted, if it is a receive and so can be canceled.
@@ -80,6 +81,8 @@ class RequestState : public InDomain {
   bool returned_by_wait_any = false;
 
  private:
+  [[gnu::cold]] Completion renamed() const;
+
   std::atomic<bool> ended_ = false, was_read_ = false;
 };
 

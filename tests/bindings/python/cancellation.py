@@ -12,6 +12,7 @@ import threading
 import time
 import unittest
 import unittest.mock
+from collections.abc import Awaitable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -47,6 +48,27 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             self.receiver.receive(ANY_PEER, 1, bytearray(9)).wait(0.01)
         self.send(b"first")
         self.assertEqual(await self.next_message(), b"first")
+
+    async def test_no_task_overtakes_one_to_which_wait_for_is_bringing_an_older_message(self) -> None:
+        region = self.receiver.allocate(1, np.uint8)
+
+        async def note(request: Awaitable[sennit.Completion], seen: list[int | None], turns: int) -> None:
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            seen.append((await request).immediate)
+
+        for writes, turns in itertools.product((False, True), (1, 2, 3)):
+            seen: list[int | None] = []
+            requests = []
+            for number in range(2):
+                if writes:
+                    requests.append(self.receiver.next_write())
+                    self.sender.write(self.receiver.address, region.remote, b"x", immediate=number).wait()
+                else:
+                    requests.append(self.receiver.receive(ANY_PEER, 1, bytearray(1)))
+                    self.sender.send(self.receiver.address, 1, b"x", immediate=number).wait()
+            await asyncio.gather(note(asyncio.wait_for(requests[0], 30), seen, 0), note(requests[1], seen, turns))
+            self.assertEqual(seen, [0, 1], (writes, turns))
 
     async def test_awaiting_a_withdrawn_receive_posts_it_again(self):
         request = self.receiver.receive(ANY_PEER, 1, bytearray(9))

@@ -25,6 +25,37 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         await self.server.send(done.peer, 2, b"ho")
         self.assertEqual(((await answer).peer, (await answer).address), (0, self.server.address))
 
+    async def test_a_result_does_not_keep_a_number_that_has_changed_hands(self) -> None:
+        number, region = self.server.peers.insert(self.client.address), self.server.allocate(1, np.uint8)
+        request = self.server.receive(ANY_PEER, 1, bytearray(2))
+        await self.client.send(self.server.address, 1, b"hi")
+        await self.client.write(self.server.address, region.remote, b"x", immediate=1)
+        self.server.peers.remove(number)
+        self.assertEqual(self.server.peers.insert("127.0.0.1:9"), number)
+        self.assertEqual([(await each).peer for each in (request, self.server.next_write())], [self.client.address] * 2)
+
+    def test_a_withdrawn_receive_does_not_listen_to_the_next_owner_of_its_number(self) -> None:
+        other = self.enterContext(sennit.Endpoint())
+        request = self.server.receive(self.client.address, 1, bytearray(2))
+        self.assertRaises(sennit.TimedOut, request.wait, 0)
+        self.server.peers.remove(0)
+        self.assertEqual(self.server.peers.insert(other.address), 0)
+        for sender in other, self.client:
+            sender.inject(self.server.address, 1, b"hi")
+        self.assertEqual(request.wait(30).address, self.client.address)
+        self.server.receive(0, 1, bytearray(2)).wait(30)
+
+    async def test_closing_ends_the_waits_for_a_counter(self) -> None:
+        counter = self.server.counter()
+        counter.add(1)
+        waits = [asyncio.ensure_future(each) for each in (counter.reached(2), asyncio.to_thread(counter.wait, 2, 30))]
+        await asyncio.sleep(0)
+        self.server.close()
+        for wait in waits:
+            with self.assertRaises(sennit.Closed):
+                await asyncio.wait_for(wait, 30)
+        await counter.reached(1)
+
     def test_the_address_vector_numbers_addresses(self):
         peers = self.client.peers
         self.assertEqual([peers.insert("localhost:9"), peers.insert("127.0.0.1:9"), len(peers)], [0, 0, 1])

@@ -185,6 +185,44 @@ TEST_P(Incarnations, InsertingTheNameOfAClosedSenderAgainKeepsItsInjects) {
   }
 }
 
+TEST_P(Incarnations, InsertingTheNameOfAClosedSenderAgainKeepsItsInjectsOverIpv6) {
+  const ClientOptions options{.caps = FI_TAGGED, .host = "::1"};
+  Client sender(options), receiver(options);
+  const auto name_of = [](const Client& client) {
+    sockaddr_in6 name{};
+    std::size_t size = sizeof name;
+    must(fi_getname(&client.ep()->fid, &name, &size));
+    return name;
+  };
+  const auto insert = [](const Client& client, const sockaddr_in6& name) {
+    return fi_av_insert(client.peers.get(), &name, 1, nullptr, 0, nullptr);
+  };
+  const sockaddr_in6 name = name_of(sender);
+  ASSERT_EQ(insert(sender, name_of(receiver)) + insert(receiver, name), 2);
+  must(fi_tinject(sender.ep(), "kept", 5, 0, 1));
+  sender.endpoint.reset();
+  EXPECT_EQ(insert(receiver, name), 1);
+  std::array<char, 5> got{};
+  must(fi_trecv(receiver.ep(), got.data(), got.size(), nullptr, 0, 1, 0, nullptr));
+  receiver.next();
+  EXPECT_STREQ(got.data(), "kept");
+}
+
+TEST_P(Incarnations, AnUnreadEntryDoesNotNameTheNextOwnerOfItsSourcesNumber) {
+  for (const bool is_held : {false, true}) {
+    const Pair pair;
+    const Client next_owner;
+    must(fi_recv(pair.b.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+    send_and_wait(pair.a, 0);
+    if (is_held) fi_cq_read(pair.b.queue.get(), nullptr, 0);
+    fi_addr_t source = 0;
+    must(fi_av_remove(pair.b.peers.get(), &source, 1, 0));
+    ASSERT_EQ(pair.b.insert(next_owner.name()), source);
+    pair.b.next(&source);
+    EXPECT_EQ(source, FI_ADDR_NOTAVAIL);
+  }
+}
+
 TEST_P(Incarnations, InsertingTheNameOfAClosedSuccessorKeepsItsInjects) {
   const Client client;
   sockaddr_in name = Client().name();
