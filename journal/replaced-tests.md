@@ -288,3 +288,10 @@ A reviewer who did not write this found it stricter. All four runs remain, with 
 
 `what_one_rank_would_leave_out_is_refused_by_all` failed once although both ranks had raised its error, because one's traceback was written into the middle of the other's line.
 In it and in the three scenarios of `uneven_commits.py`, `PYTHONUNBUFFERED` is now unset, so that Python writes each line at once. The programs, limits, patterns and counts are the same.
+
+## Notice, and the disks of spares
+
+Since [leavers hand their copies on](handing-over.md), the trials `notices` and `teams` and `sennit sim notices` demand again what they did before they were eased. A rank that has left no longer counts as failed,
+and harmed disks excuse a `data_lost` only until their job has made a version durable.
+
+The expected failures `spares_version_is_not_restored` and `teams_miss_their_disks` gave each process another path on one machine, which a spare cannot know. They now have hosts with one path and their own disks, and demand the exact step.

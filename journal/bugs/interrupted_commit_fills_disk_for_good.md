@@ -4,7 +4,7 @@ An independent test of c69290e7, made by a model, found it. Every write of every
 
 **Cause.** `ID.written` was removed only after a later commit, whose room it took.
 
-**Fix.** A write that finds a disk full runs `Clearing`.
+**Fix.** A write that finds a disk full runs `Clearing`. A `flush` then tries once more, which at first it did only if the save had begun a write.
 
 **Test.** `OnDisk.AnInterruptedCommitDoesNotKeepADiskFull`.
 

@@ -277,7 +277,8 @@ struct Checkpoint::State {
     if (mend(on_wait)) return store.note_flushed();
     if (const std::optional<Error> failure = start_writer({}, on_wait)) throw Error(*failure);
     const auto await = [&](BackgroundWriter& writer) { return writer.await_last_offer(on_wait); };
-    if (!epoch->is_offered || epoch->await_writer(await)) {
+    if (!epoch->is_offered) offer();
+    if (epoch->await_writer(await)) {  // The disk may have been mended since, or the failed write have made room.
       offer();
       if (const std::optional<Error> failure = epoch->await_writer(await)) throw Error(*failure);
     }

@@ -63,11 +63,14 @@ def durability(history: list[Event], record: Record, verdict: Verdict) -> None:
     """Numbers of versions come again once a job has gone back to the disk, but stamps only grow."""
     stamps: dict[int, int] = {}
     floor = 0
+    ruined = {number for number, job in enumerate(record.jobs) if job.truth["ruined"]}
     for event in only(history, "saved", "durable", "restored", "data_lost"):
         if event.what == "durable":
             floor = max(floor, stamps.get(event.version, 0))
+            if event.version != 0:  # The harm came before this version.
+                ruined.discard(event.epoch // EPOCHS_IN_JOB)
         elif event.what == "data_lost":
-            is_ruined = record.jobs[event.epoch // EPOCHS_IN_JOB].truth["ruined"]
+            is_ruined = event.epoch // EPOCHS_IN_JOB in ruined
             verdict.check(61, is_ruined, lambda _, event=event: f"a durable version was lost: {event}")
             stamps, floor = {}, 0
         elif event.stamp >= 0:

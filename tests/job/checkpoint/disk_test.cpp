@@ -271,10 +271,10 @@ TEST(OnDisk, ADiskThatIsFullFromTheStartRefusesNoSave) {
 TEST(OnDisk, AnInterruptedCommitDoesNotKeepADiskFull) {
   SENNIT_SKIP_WITHOUT(can_mount(), "root, to mount a disk of its own");
   const ShellResult result = run(R"(export WORDS=50000; job 01 old save; cp -r old new; job 01 new restore,save
-    mkdir a; export -f job; unshare --mount bash -ec '
+    mkdir a; export -f job; for every in 1 5; do DISK_EVERY=$every unshare --mount bash -ec '
     mount -t tmpfs -o size=2M none a; cp -r old/* a; id=$(cd new; echo */version-*-1); cp -r new/$id a/$id.written
-    job 01 a restore,save,flush')");
-  expect_count(result, "durable 2", 2);
+    job 01 a restore,save,flush'; done)");
+  expect_count(result, "durable 2", 4);
 }
 
 TEST(OnDisk, APartThatWasOpenedOutlivesItsRemoval) {

@@ -7,6 +7,8 @@
 #include <charconv>
 #include <deque>
 
+#include "base/random.hpp"
+
 namespace sennit::checkpoint {
 namespace {
 
@@ -54,6 +56,8 @@ std::optional<Copy> copy_in(OpenFile& file, const WriteId& id, Part part) {
 bool WriteId::is_possible() const {
   return job != 0 && job <= kMostJob && version != 0 && version <= kMostVersion && parts != 0 && parts <= kMostParts;
 }
+
+std::uint64_t WriteId::hash() const { return mix(mix(mix(job) + epoch) + write) | 1; }
 
 std::string Entry::name() const {
   if (kind == Kind::claim) return fmt::format("job-{:016x}.format-{}", id.job, kFormat);

@@ -21,6 +21,8 @@ struct WriteId {
   auto operator<=>(const WriteId&) const = default;
   explicit operator bool() const { return job != 0; }
   bool is_possible() const;
+  /// Never 0.
+  std::uint64_t hash() const;
 };
 
 /// A name in a checkpoint's folder.

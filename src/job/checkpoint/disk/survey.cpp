@@ -42,6 +42,11 @@ void Survey::agree_from(std::size_t field) {
 void Survey::judge() {
   last_vote_.is_replaceable = latest_ <= site_.folder.met || latest_.job == site_.folder.job;
   last_vote_.forked_version = listing_.version_forked_from(latest_);
+  WriteId last = latest_;
+  for (const Entry& entry : listing_.entries) {
+    if (entry.kind == Entry::Kind::written) last = std::max(last, entry.id);
+  }
+  if (last != latest_) last_vote_.interrupted = last.hash();
   after_largest(last_vote_, [this] {
     site_.folder.latest_job = first_vote_.latest_job;
     if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);

@@ -17,6 +17,9 @@ class Survey final : public DiskSteps {
   std::uint64_t latest_job() const { return first_vote_.latest_job; }
   /// Whether this job may replace `latest`: there is none, or the job has written it, or its restore has met it.
   bool is_replaceable() const { return last_vote_.is_replaceable != 0; }
+  /// The hash of a later write that is `written` here, or 0. It never became durable, even if a further disk commits
+  /// it.
+  std::uint64_t interrupted() const { return last_vote_.interrupted; }
   /// Why `latest` may not be the latest, if a later release has written to the folder or a disk cannot be read.
   std::optional<Error> obstacle() const;
   /// Whether the disks that cannot be read may count as lost: they are those of at most `copies` machines, and of fewer
@@ -36,7 +39,7 @@ class Survey final : public DiskSteps {
     std::uint64_t failure = 0, later_format = 0, latest_job = 0;
   } first_vote_;
   struct {
-    std::uint64_t is_replaceable = 0;
+    std::uint64_t is_replaceable = 0, interrupted = 0;
     std::uint64_t forked_version = 0;  ///< The number of the version that `fork` speaks of, or 0.
   } last_vote_;
   Listing listing_;

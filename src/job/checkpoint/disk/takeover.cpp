@@ -53,6 +53,7 @@ void Takeover::conclude() {
   }
   if (refusal_) return attempt([this] { site_.files.remove(path_of({{number_}, Entry::Kind::claim})); });
   site_.folder.job = number_;
+  site_.folder.interrupted = after_.interrupted();
   site_.folder.base_job = after_.latest().job;
   site_.folder.base_version = after_.latest().version;
 }

@@ -47,7 +47,8 @@ void Write::refuse() {
 
 std::uint64_t Write::overlooked_version() const {
   const Folder& folder = site_.folder;
-  const Listing listing(site_.files, folder.path);
+  Listing listing(site_.files, folder.path);
+  std::erase_if(listing.entries, [&](const Entry& entry) { return entry.id.hash() == folder.interrupted; });
   // The job before this one may still have committed, but no other.
   const WriteId base{.job = folder.base_job != 0 ? folder.base_job : folder.job, .version = folder.base_version};
   if (const std::uint64_t forked = listing.version_forked_from(base)) return forked;

@@ -47,6 +47,13 @@ static const sennit::test::Scenarios kTable{
       has + 'did not see at its start holds version 3'
       must test -s m1/checkpoint/version-3.*/part-0
     )sh"},
+    {.name = "interrupted_commit_fails_later_writes", .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush; cp -r m0 old
+      control job 40 -n 2 -- $python $here/on_disks.py m@ 01 8 flush
+      id=$(echo m0/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m0
+      logged must job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow 2 flush
+      must $sennit checkpoint verify m1
+    )sh"},
     {.name = "own_folder_counts_as_foreign", .script = R"sh(
       control cc -shared -fPIC -D_GNU_SOURCE $(printf -- '-include %s.h ' fcntl stdio string unistd sys/stat) -o squash.so -x c - <<<'
         int fstat(int file, struct stat* facts) {
@@ -101,6 +108,23 @@ static const sennit::test::Scenarios kTable{
       has 2 'restored 9 '
     )sh"},
     {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .seconds = 30, .script = kOwnDisks + ". $here/chained_jobs.sh"},
+    {.name = "unseen_version_is_not_restored",
+     .cases = {"spare", "teams"},
+     .open = "A disk under another path is not seen",
+     .script = R"sh(
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 9 flush
+      if [[ $1 == spare ]]; then
+        logged job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow
+      else
+        logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 teams
+      fi
+      has 0 'restored nothing in team 0'
+    )sh"},
+    {.name = "further_teams_are_not_restored", .open = "A job with fewer teams drops the others' work", .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py a 00 teams 9 flush
+      logged job 40 -n 1 -- $python $here/on_disks.py a 0 teams
+      has + team-1
+    )sh"},
     {.name = "saves_in_other_order_hang", .open = "Ranks that disagree about a later save hang", .script = R"sh(
       logged job 10 -n 2 -- $python $here/on_disks.py a 00 1 disagree
       holds $? '<' 124
