@@ -284,6 +284,19 @@ TEST(CollectivesUnderFaults, NoticesForASilentRankAreBoundedAndItStillWaitsForNo
   EXPECT_FALSE(job.further_group_is_born_failed(0, kBursts * kBound));
 }
 
+TEST(CollectivesUnderFaults, DISABLED_ARankThatMissedManyFailuresKeepsItsSoundGroups) {
+  constexpr Node kRanks = 3, kLate = 1;
+  constexpr std::size_t kFailed = 2 * collectives::FailureNotices::kMostUndelivered;
+  Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+  SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
+  for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == kLate ? 200s : 0s));
+  cluster.world_of(kLate).network.network_faults().add_cut({Cut::kAnyone, kLate, cluster.now(), cluster.now() + 195s});
+  cluster.run_for(12s);
+  job.fail_further_groups(kFailed, 0);
+  cluster.run_for(230s);
+  EXPECT_FALSE(job.further_group_is_born_failed(kLate, kFailed));
+}
+
 /// The last rank never calls, and is silent. The others are stopped 8 s later, and the late ones never call either.
 void expect_one_deadline(Node ranks, const CollectivePlan& plan, std::set<Node> stopped, const std::set<Node>& late) {
   Cluster cluster({.topology = {.nodes_per_host = 1}}, ranks);

@@ -7,6 +7,10 @@ static const sennit::test::Scenarios kTable{
      .cases = {"call", "group"},
      .script = "quiet_job 60 -n 2 -- late_for_mistake $1 >$log; has 2 right"},
 
+    {.name = "missed_notices_fail_sound_groups", .open = "one notice stands for all groups", .script = R"sh(
+      unit_test test_job_collectives '*ARankThatMissedManyFailuresKeepsItsSoundGroups'
+    )sh"},
+
     // A rank that makes a group late must know the earliest of its failures, however many other groups have failed
     // since.
     {.name = "evicted_notice_hangs_late_maker", .cases = {"40", "100"}, .script = R"sh(

@@ -13,3 +13,14 @@ SENNIT_PROGRAM(stepping_teams) {
     job.barrier();
   }
 }
+
+// beside_sleeper SOURCE: ranks 0 and 1 wait for each other, and nobody needs rank 2. With "any", they also keep a
+// receive from any peer posted.
+SENNIT_PROGRAM(beside_sleeper) {
+  sennit::Job job = sennit::Job::join();
+  if (job.rank() == 2) std::this_thread::sleep_for(std::chrono::hours(1));
+  std::vector<char> word(8), order(8);
+  if (argv[1] == std::string("any")) job.endpoint().receive(sennit::kAnyPeer, 2, order).check();
+  (void)job.endpoint().async_receive(sennit::Peer(1 - job.rank()), 1, word).wait();
+  return 0;
+}

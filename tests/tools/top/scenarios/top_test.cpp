@@ -60,6 +60,39 @@ static const sennit::test::Scenarios kTable{
       has 2 "%  $(netlab addr 2)\$"
     )sh"},
 
+    {.name = "top_blames_unneeded_rank", .seconds = 10, .script = R"sh(
+      source "$here/views.sh"
+      view_of 3 3 beside_sleeper named
+      has 1 'No machine stands out'
+    )sh"},
+
+    {.name = "top_is_misled_by_standing_receive", .seconds = 10, .open = "the sleeper is named", .script = R"sh(
+      source "$here/views.sh"
+      view_of 3 3 beside_sleeper any
+      has 1 'No machine stands out'
+    )sh"},
+
+    {.name = "many_tops_call_ranks_silent",
+     .seconds = 15,
+     .open = "they exceed the ranks' limit on surveys",
+     .script = R"sh(
+      source "$here/views.sh"
+      view_of 3 3 beside_sleeper named
+      is_whole() { must sees '3 ranks on 3 machines'; has 0 silent; }
+      together is_whole {1..12}
+    )sh"},
+
+    // The view begins while only the first machine's ranks have started.
+    {.name = "top_finds_job_that_was_joining", .seconds = 15, .cores = 2, .script = R"sh(
+      lab 6 clean
+      machines 6 7000 120 -n 96 -- sh -c \
+        'until [ $(hostname) = h0 -o -e go ]; do sleep 0.5; done; exec sennit night --step-bytes 20KB --sleep-ms 100000'
+      within 30 netlab on 0 sennit top --job night >$log &
+      control await 30 3 '^night: .* on 1 machines'
+      touch go
+      must await 30 1 '^night: 96 ranks on 6 machines'
+    )sh"},
+
     {.name = "top_says_what_is_wrong", .script = R"sh(
       logged sennit top; has 1 'no rank of yours runs on this machine'
       logged sennit top $$; has 1 'has no Sennit domain open'
