@@ -4,7 +4,7 @@
 
 **Cause.** A new flag had been put at the front of the rank's record, where the older library writes its incarnation.
 
-**Fix.** The old fields are back in their places, and flags lie at the end.
+**Fix.** The old fields are back in their places, and flags lie at the end. But the two builds now also differ in their wire version, so `join` refuses that mixture and says why.
 
 **Test.** The scenario `new_launcher_never_restarts_old_ranks`.
 

@@ -8,9 +8,8 @@ namespace {
 using wire::RankSample;
 using wire::Survey;
 
-std::uint64_t key_of(const Address& asker, std::uint16_t port) {
-  return mix(mix(wire::Checksum().add(bytes_of(asker)).value()) + port) | 1;
-}
+std::uint64_t hash_of(const Address& asker) { return mix(wire::Checksum().add(bytes_of(asker)).value()); }
+std::uint64_t key_of(const Address& asker, std::uint16_t port) { return mix(hash_of(asker) + port) | 1; }
 std::uint64_t checksum_of(const RankSample& sample) { return wire::Checksum().add(bytes_of(sample)).value(); }
 
 }  // namespace
@@ -31,7 +30,7 @@ std::optional<RankSample> SampleBoard::read(const Address& asker, std::uint16_t 
 }
 
 void SurveyDesk::take(const Survey& survey, const std::function<RankSample()>& sample, const Send& send, Time now) {
-  if (survey.purpose == Survey::Purpose::answer || !surveys_.allows(now)) return;
+  if (survey.purpose == Survey::Purpose::answer || !limits_[hash_of(survey.from) % limits_.size()].allows(now)) return;
   if (survey.purpose != Survey::Purpose::call) {
     const std::vector<std::uint16_t> ports = neighbours_for(survey);
     Survey answer{.purpose = Survey::Purpose::answer, .round = survey.round, .from = own_};

@@ -50,8 +50,8 @@ class SurveyDesk {
   const Address own_;
   const ForEachRank for_each_rank_;
   Random random_;
-  /// It bounds what a replayed survey can cost, and is enough for several people to look at once.
-  RateLimit surveys_{std::chrono::milliseconds(50), 8};
+  /// They bound what a replayed survey can cost. Askers are hashed onto them, and each is enough for five.
+  std::vector<RateLimit> limits_ = std::vector(16, RateLimit(std::chrono::milliseconds(50), 8));
 };
 
 }  // namespace sennit::observe

@@ -72,10 +72,7 @@ static const sennit::test::Scenarios kTable{
       has 1 'No machine stands out'
     )sh"},
 
-    {.name = "many_tops_call_ranks_silent",
-     .seconds = 15,
-     .open = "they exceed the ranks' limit on surveys",
-     .script = R"sh(
+    {.name = "many_tops_call_ranks_silent", .seconds = 15, .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper named
       is_whole() { must sees '3 ranks on 3 machines'; has 0 silent; }
