@@ -391,6 +391,7 @@ class Calls:
             peer, channel.tag_for(tag), data.array.view("u1"), immediate=describe(data.tensors[0])
         )
         channel.count_sends(1)
+        channel.sends[to] += 1
         return Send(channel, peer, tag, request)
 
     @_message
@@ -406,6 +407,9 @@ class Calls:
     def _receive(self, kind: type[Receive], name: str, tensors: Any, peer: int, tag: int) -> Operation:
         channel, out = self._channel, Flat(_one(tensors), read=False)
         channel.count_sends(-1)
-        return kind(
-            channel, name, channel.job.receive(peer, channel.tag_for(tag), out.array.view("u1"), keep_posted=True), out
-        )
+        request = channel.job.receive(peer, channel.tag_for(tag), out.array.view("u1"), keep_posted=True)
+        operation = kind(channel, name, request, out)
+        if channel.voting_thread is not None:
+            others = (member for member in range(self.size) if member != self.rank)
+            operation.senders = list(others) if peer == ANY_PEER else [channel.ranks.index(peer)]
+        return operation

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import threading
 import time
@@ -61,11 +62,37 @@ class Channel:
         self._watches: dict[int, Request[Completion]] = {}
         self._watching = threading.Lock()
         # How many collectives this rank has started. The others can read that even while its program is stuck.
-        self._calls = np.zeros(1, np.int64)
-        self._region = job.register(self._calls, writable=False, key=label)
+        # Under `survive`, a word for each member follows: the last vote's number, and the sends to it by then.
+        words = np.zeros(1 + len(ranks) * job._survives, np.int64)
+        self._calls, self._sends_at_vote = words[:1], words[1:].view(np.uint32).reshape(-1, 2)
+        self._region = job.register(words, writable=False, key=label)
+        # By member. Only the receives that have succeeded are counted.
+        self.sends, self.receipts = collections.Counter[int](), collections.Counter[int]()
+        self._votes, self.voting_thread = 0, threading.get_ident() if job._survives else None
+        self._has_other_threads = False  # Whether any has sent or received, and so may still do so during a vote.
 
     def count_sends(self, number: int) -> None:
         sends_ahead[self.job] = sends_ahead.get(self.job, 0) + number
+        self._has_other_threads |= threading.get_ident() != self.voting_thread
+
+    def begin_vote(self) -> None:
+        self._votes += 1
+
+    def show_vote(self) -> None:
+        """Tells the members that this rank waits in its vote, and so sends no more until they have voted too."""
+        if self._has_other_threads:
+            return
+        self._sends_at_vote[:, 1] = [self.sends[member] % (1 << 32) for member in range(len(self.ranks))]
+        self._sends_at_vote[:, 0] = self._votes % (1 << 32)
+
+    def waits_for_our_vote(self, member: int) -> bool:
+        """Whether that member says so, and all of its messages have been received."""
+        word = np.zeros(2, np.uint32)
+        with contextlib.suppress(Error):
+            place = RemoteAddress(self._label) + word.nbytes * (1 + self.group.rank)
+            self.job.read(self.ranks[member], place, word).wait(_INQUIRY_SECONDS)
+            return list(word) == [(self._votes + 1) % (1 << 32), self.receipts[member] % (1 << 32)]
+        return False
 
     def tag_for(self, tag: int) -> int:
         if not 0 <= tag < _UNMATCHED_TAG:

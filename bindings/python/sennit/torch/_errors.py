@@ -6,6 +6,9 @@ import functools
 
 from ..errors import Error
 
+UNEVEN_ROUNDS = """all ranks must make the same rounds of the state's loop, but {}. Give it the same arguments \
+everywhere, and let no `break` depend on what differs between ranks, such as a loss or a clock's time"""
+
 
 @functools.cache
 def _also_runtime_error(kind: type) -> type[Error]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import threading
 import time
+from collections.abc import Sequence
 from typing import Any
 
 import torch
@@ -14,7 +15,7 @@ from .._core import Completion
 from ..errors import Canceled, Error, PeerFailed, TimedOut, error_for
 from ..request import Request
 from ._channel import Channel
-from ._errors import for_torch
+from ._errors import UNEVEN_ROUNDS, for_torch
 from ._shapes import require_described
 from ._tensors import Flat
 
@@ -162,6 +163,19 @@ class LastCollective(Collective):
 
 class Receive(Operation):
     source = -1  # The sender's rank in the group, once the receive has succeeded.
+    senders: Sequence[int] = ()  # The members that it may come from.
+
+    def finish(self) -> None:
+        """Under `survive`, it also ends once all senders wait for a commit that this thread is to make."""
+        channel, deadline = self.channel, time.monotonic() + self.timeout
+        if channel.voting_thread != threading.get_ident() or not self.senders:
+            return super().finish()
+        while not self.ends_within(max(min(deadline - time.monotonic(), _WATCH_PERIOD_SECONDS), 0)):
+            if time.monotonic() >= deadline:
+                self.give_up(self.timeout)
+            elif all(map(channel.waits_for_our_vote, self.senders)) and self.request.cancel():
+                reason = f"rank {channel.ranks[self.senders[0]]} has ended its round without sending this message"
+                self._end(None, error_for("invalid_argument", UNEVEN_ROUNDS.format(reason)))
 
     def give_up(self, waited: float) -> None:
         """A message that has matched is landing in the tensor, and its sender will count it as delivered."""
@@ -179,6 +193,7 @@ class Receive(Operation):
                 f"rank {outcome.peer} sent {outcome.size} bytes, and the tensor has {self.output.array.nbytes}",
             )
         self.source = self.channel.ranks.index(outcome.peer)
+        self.channel.receipts[self.source] += 1
         super()._succeed(outcome)
 
 

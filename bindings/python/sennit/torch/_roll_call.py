@@ -8,13 +8,11 @@ import numpy as np
 
 from ..errors import PeerFailed, TimedOut
 from ._channel import sends_ahead
+from ._errors import UNEVEN_ROUNDS
 from ._first_state import broadcast_value
 from ._joining import JoinedJob
 
 _FIRST_LOOK_SECONDS, _LONGEST_GAP_SECONDS = 0.5, 8.0
-
-_UNEVEN = """all ranks must make the same rounds of the state's loop, but {}. Give it the same arguments everywhere, \
-and let no `break` depend on what differs between ranks, such as a loss or a clock's time"""
 
 _UNRECEIVED = """a message was sent before this commit and is received only after it, so a failure would lose it. \
 Receive each message in the round in which it is sent"""
@@ -40,6 +38,8 @@ class RollCall:
         job, votes = self._joined.job, (commits, not commits, wait, not wait, refusal, sends > 0)
         ranks = np.array([job.rank if each else -1 for each in votes], np.int64)
         request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS
+        for group in list(self._joined.groups):
+            group._channel.begin_vote()
         while True:
             try:
                 committing, returned, waiting, hurrying, refusing, sending = request.wait(seconds)
@@ -48,10 +48,11 @@ class RollCall:
                 seconds = min(2 * seconds, _LONGEST_GAP_SECONDS)
             # If any rank of a group has gone on, then so has the one after some rank that waits here.
             for group in list(self._joined.groups):
+                group._channel.show_vote()
                 if (ahead := group._channel.next_rank_if_ahead()) is not None:
                     self._joined.revoke()  # A later vote of the others must not meet this one.
                     own = "commits" if commits else "has left `train`"
-                    return _UNEVEN.format(
+                    return UNEVEN_ROUNDS.format(
                         f"rank {job.rank} {own} where rank {ahead} has gone on to its next collective"
                     )
         if refusing >= 0:
@@ -60,7 +61,7 @@ class RollCall:
                 job.world.barrier()
             return refusal or f"rank {refusing} could not go on from this commit after a failure"
         if min(committing, returned) >= 0:
-            return _UNEVEN.format(f"rank {committing} commits where rank {returned} has left `train`")
+            return UNEVEN_ROUNDS.format(f"rank {committing} commits where rank {returned} has left `train`")
         if min(waiting, hurrying) >= 0:
-            return _UNEVEN.format(f"rank {hurrying} gives `wait=False` where rank {waiting} does not")
+            return UNEVEN_ROUNDS.format(f"rank {hurrying} gives `wait=False` where rank {waiting} does not")
         return _UNRECEIVED if sending >= 0 and job.world.all_reduce(sends) > 0 else None

@@ -91,6 +91,12 @@ static const Scenarios kTable{
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must .*(rank 0 has left .train. where rank 1|rank 1 gives .wait=False)'
     )sh"},
+    {.name = "survive_uneven_rounds_wait_in_recv", .cases = {"named", "any"}, .script = R"sh(
+      trial() { OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/waiting_receiver.py "$@"; }
+      control trial $1 3
+      ! trial $1 2 || fail "it ran"
+      has + 'rank 0 has ended its round without sending'
+    )sh"},
     {.name = "a_message_across_a_commit_is_refused", .script = R"sh(
       unset PYTHONUNBUFFERED  # The ranks must write whole lines.
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py sends || fail "it ran"

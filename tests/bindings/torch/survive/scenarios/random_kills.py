@@ -1,4 +1,5 @@
-"""random_kills.py ddp|fsdp|unwaited FOLDER [EPOCHS]: trains for so many epochs, or else until FOLDER/stop exists.
+"""random_kills.py ddp|fsdp|unwaited FOLDER [EPOCHS]: trains for so many epochs, or else for three and
+until FOLDER/stop exists.
 
 It has dropout, batch normalization, a scheduler, accumulated gradients, leftover batches and three random generators.
 Each process writes its id to FOLDER/pid.RANK as it starts, and to FOLDER/ready.RANK once it has committed.
@@ -55,7 +56,7 @@ def make_trained() -> dict[str, Any]:
 
 def is_finished(state: sennit.torch.State) -> bool:
     dist.all_reduce(stop := torch.tensor(int((folder / "stop").exists())))
-    return state.epoch == int(sys.argv[3]) if sys.argv[3:] else bool(stop)
+    return state.epoch == int(sys.argv[3]) if sys.argv[3:] else bool(stop) and state.epoch > 2
 
 
 def train(state: sennit.torch.State) -> str:
