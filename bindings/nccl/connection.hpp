@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/at_exit.hpp"
 #include "sennit/sennit.hpp"
 
 namespace sennit::nccl {
@@ -26,6 +27,8 @@ struct Network {
                      .halts_at_lost_message = true,
                      .only_named_incarnations = true}};
   std::atomic<Tag> next_tag = 0;
+  /// Programs often exit without destroying their communicators, and peers still need the last acknowledgements.
+  AtExit at_exit{{.close = [this] { endpoint.close(); }}};
 };
 
 /// Where to connect.

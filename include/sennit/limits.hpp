@@ -14,7 +14,7 @@ struct Limits {
   static constexpr std::size_t atomic_bytes = 4 << 10;     ///< The most bytes that one vector of atomics may cover.
   static constexpr std::size_t peers = 1 << 24;            ///< The most peers in one address vector, and so in one job.
   static constexpr std::size_t queue_depth = 1 << 24;      ///< The largest `send_queue` or `receive_queue`.
-  /// The number of unread completions in a queue from which peers' writes with immediate data fail, and a multi-receive
+  /// The number of unread completions in a queue from which peers' writes with immediate data wait, and a multi-receive
   /// takes only one message.
   static constexpr std::size_t unread_completions = 1 << 20;
 };

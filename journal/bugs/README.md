@@ -17,6 +17,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [dead_ranks_sends_reach_another_job](dead_ranks_sends_reach_another_job.md) | fixed | Sends to a dead rank succeeded in another job |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
+| [libfabric_writes_fail_at_busy_target](libfabric_writes_fail_at_busy_target.md) | fixed | Accepted writes with immediate data failed while their target computed |
+| [nccl_exit_fails_delivered_send](nccl_exit_fails_delivered_send.md) | fixed | An NCCL rank that finished and exited gave its sender `ncclRemoteError` |
 | [open_mpi_5_spawn_kills_daemon](open_mpi_5_spawn_kills_daemon.md) | fixed | On Open MPI 5, `MPI_Comm_spawn` across hosts killed a daemon of the launcher |
 | [flush_denies_delivered_injects](flush_denies_delivered_injects.md) | fixed | A flush said "did not happen" although some of its injects were delivered |
 | [ipv6_name_cannot_be_inserted_again](ipv6_name_cannot_be_inserted_again.md) | fixed | Over IPv6, `fi_av_insert` refused a closed peer's name the second time |

@@ -289,7 +289,7 @@ const std::set<PeerIndex>& Messenger::warned_of_restart() const { return parts_-
 
 std::optional<PeerIndex> Messenger::take_revoker() { return parts_->initiator.take_revoker(); }
 
-void Messenger::send_held_refusals() { parts_->responder.replies().refusals().send_held(); }
+void Messenger::send_held_answers() { parts_->responder.replies().answers().send_held(); }
 
 void Messenger::forget_warning(PeerIndex peer) { parts_->warned_of_restart.erase(peer); }
 

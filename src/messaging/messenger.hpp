@@ -97,8 +97,8 @@ class Messenger final : public TransportClient {
   /// The peers of whose present incarnation the caller has been told by an access that failed with `peer_restarted`.
   const std::set<PeerIndex>& warned_of_restart() const;
   void forget_warning(PeerIndex peer);
-  /// See `Refusals::send_held`.
-  void send_held_refusals();
+  /// See `Answers::send_held`.
+  void send_held_answers();
   /// See `Initiator::take_revoker`.
   std::optional<PeerIndex> take_revoker();
   /// Makes the next access be refused if the failure that tells of the peer's restart is still unread by then.

@@ -14,12 +14,14 @@ program fortran_rank
   character(len=16) :: mode
 
   call get_command_argument(1, mode)
-  call sennit_join(job, surviving=mode == "survive")
+  call sennit_join(job, surviving=mode == "survive" .or. mode == "leave")
   rank = sennit_rank(job)
   other = 1 - rank
   if (mode == "unchecked") call sennit_send(job, 7, 1, rank)
   if (mode == "survive") then
     call survive
+  else if (mode == "leave") then
+    if (rank == 1) call execute_command_line("kill -KILL $PPID")  ! So the `finish` within `sennit_leave` fails.
   else if (mode == "disk") then
     call count_runs
   else if (mode == "sum" .or. mode == "parts") then

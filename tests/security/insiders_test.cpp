@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "attacker.hpp"
+#include "messaging/records.hpp"
 #include "security/tap.hpp"
 #include "security/victim.hpp"
 #include "sennit/limits.hpp"
@@ -76,29 +77,30 @@ TEST(Insider, CannotCreateUnboundedStateByInventingLocalPeers) {
   victim.expect_unharmed();
 }
 
-/// Posts until one fails, which it returns, or until there is no doubt that none will.
-template <class Post>
-Status post_until_failure(Node& node, Post post) {
-  constexpr std::size_t kBatch = 1000;
-  for (std::size_t posted = 0; posted < Limits::unread_completions + 2 * kBatch; posted += kBatch) {
-    for (std::size_t i = 0; i < kBatch; ++i) post().check();
-    for (std::size_t i = 0; i < kBatch; ++i) {
-      if (const Status status = node.next().status; !status.ok()) return status;
-    }
-  }
-  return {};
-}
-
 TEST(Insider, CannotFillAQueueThatNobodyReads) {
-  const Settings settings = private_settings("shm");
-  Victim victim(settings);
-  Process([&](const Channel&) {
-    Node node(settings);
-    const Peer peer = node.peers.insert(victim.address());
-    const auto write = [&] { return node.endpoint.write(peer, Victim::kForPeers, {}, {.data = 1}); };
-    EXPECT_EQ(post_until_failure(node, write), Errc::out_of_resources);
+  Process([settings = private_settings("shm")](const Channel&) {
+    Node writer(settings), target(settings);
+    const MemoryRegion region = target.domain.allocate(8);
+    const Peer peer = writer.peers.insert(target.endpoint.address());
+    const auto write = [&](std::size_t count) {
+      for (std::size_t i = 0; i < count; ++i) writer.endpoint.write(peer, region.remote(), {}, {.data = 1}).check();
+    };
+    const auto await = [&](std::size_t count) {
+      for (std::size_t i = 0; i < count; ++i) writer.next().check();
+    };
+    constexpr std::size_t kWindow = messaging::kRmaWindow, kExcess = 3 * kWindow;
+    for (std::size_t posted = 0; posted < Limits::unread_completions; posted += kWindow) {
+      write(kWindow);
+      await(kWindow);
+    }
+    write(kExcess);
+    ASSERT_FALSE(writer.queue.next(500ms));
+    std::vector<Completion> entries(Limits::unread_completions + kExcess);
+    const std::size_t unread = target.queue.poll(entries);
+    EXPECT_LE(unread, Limits::unread_completions + kWindow);
+    await(kExcess);
+    EXPECT_EQ(unread + target.queue.poll(entries), entries.size());
   }).join();
-  EXPECT_EQ(victim.examine().messages, Limits::unread_completions);
 }
 
 TEST(Insider, CannotFillAQueueThroughOneMultiReceive) {

@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/queue_state.hpp"
+#include "sennit/limits.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -53,6 +54,8 @@ inline std::size_t QueueState::take(std::span<Completion> out) {
   }
   first_ += count;
   size_ -= count;
+  if (size_ + count >= Limits::unread_completions && size_ < Limits::unread_completions) [[unlikely]]
+    note_room();
   if (size_ != lost_) return count;
   entries_.clear();
   first_ = 0;
@@ -65,6 +68,11 @@ bool QueueState::has_unread_failure(const Address& peer) const {
   return holding_failures_ || std::ranges::any_of(std::span(entries_).subspan(first_), [&](const Entry& entry) {
            return is_peer_failure(entry.completion.status.code()) && entry.completion.address == peer;
          });
+}
+
+void QueueState::note_room() {
+  domain().send_held_answers();
+  progress().posted(/*more=*/true);
 }
 
 std::size_t QueueState::take_lost(std::span<Completion> out) {

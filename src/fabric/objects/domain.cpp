@@ -1,3 +1,4 @@
+#include "base/try_allocating.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/counter_state.hpp"
 #include "fabric/objects/domain_state.hpp"
@@ -11,6 +12,14 @@ void fabric::DomainState::disown(AddressRange gone) {
   program.leaves();
   progress.posted();
   progress.reconsider_hold();
+}
+
+void fabric::DomainState::send_held_answers() {
+  // From the back, since a stack that stops leaves the list.
+  for (std::size_t index = inspector.stacks().size(); index-- > 0;) {
+    Stack* const stack = inspector.stacks()[index];
+    if (!try_allocating([stack] { stack->messenger().send_held_answers(); })) stack->stop(Errc::out_of_resources);
+  }
 }
 
 bool fabric::DomainState::abort_sessions_with_replaced() {

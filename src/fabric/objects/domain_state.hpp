@@ -28,6 +28,8 @@ class DomainState final : public ReplacementListener {
   void report_meetings_at(const Address& address, std::vector<Meeting>& meetings) override;
   /// Aborts the sessions with incarnations that have been replaced, and returns whether there were any. Needs the lock.
   bool abort_sessions_with_replaced();
+  /// See `Answers::send_held`. Needs the lock.
+  void send_held_answers();
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;

@@ -2,7 +2,6 @@
 
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
-#include "base/try_allocating.hpp"
 #include "fabric/objects/domain_state.hpp"
 #include "fabric/stack/stack.hpp"
 
@@ -60,11 +59,7 @@ void ProgramWatch::leaves() {
 
 void ProgramWatch::end_doubt() {
   domain_.progress.set_alarm(kNever, {});
-  // From the back, since a stack that stops leaves the list.
-  for (std::size_t index = domain_.inspector.stacks().size(); index-- > 0;) {
-    Stack* const stack = domain_.inspector.stacks()[index];
-    if (!try_allocating([stack] { stack->messenger().send_held_refusals(); })) stack->stop(Errc::out_of_resources);
-  }
+  domain_.send_held_answers();
 }
 
 }  // namespace sennit::fabric

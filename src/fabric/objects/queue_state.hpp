@@ -50,6 +50,7 @@ class QueueState : public InDomain {
   bool make_room() noexcept;
   [[gnu::noinline]] std::size_t take_lost(std::span<Completion> out);
   [[gnu::noinline]] void rename_next(std::size_t count);
+  [[gnu::noinline]] void note_room();
   std::size_t take(std::span<Completion> out);
 
   /// The completions, of which those from `first_` on are unread. It is not a ring, so a queue that keeps up stays in a

@@ -151,6 +151,10 @@ bool Reporter::completions_piled_up() const {
   return receive_queue_ && receive_queue_->size() >= Limits::unread_completions;
 }
 
+bool Reporter::completions_overflow() const {
+  return receive_queue_ && receive_queue_->size() >= 2 * Limits::unread_completions;
+}
+
 bool Reporter::has_unread_failure(PeerIndex peer) const {
   const auto has_one = [&](const std::shared_ptr<QueueState>& queue) {
     return queue && queue->has_unread_failure(peers_.table().address_of(peer));

@@ -26,6 +26,7 @@ class Reporter final : public messaging::Sink {
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   bool completions_piled_up() const override;
+  bool completions_overflow() const override;
   bool has_unread_failure(PeerIndex peer) const override;
   void restart_told(PeerIndex peer) override;
   void needs_caller() override;

@@ -84,7 +84,7 @@ ConstBytes Replies::next_bytes(const Region& region, const Reply& read, std::siz
 bool Replies::cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record) {
   ++statistics_.rma_cut_short;
   const Outcome outcome = read.begun ? Outcome::may_have_happened : Outcome::did_not_happen;
-  refusals_.send(peer_state, read.request, {reason, outcome});
+  answers_.refuse(peer_state, read.request, {reason, outcome});
   unlist(peer_state, read);
   if (peer_state.control_messages.blocks.empty()) return false;
   control_messages_.next_record(peer_state, record);

@@ -4,7 +4,7 @@
 
 #include "messaging/memory/buffer_pool.hpp"
 #include "messaging/peers/peer_states.hpp"
-#include "messaging/rma/refusals.hpp"
+#include "messaging/rma/answers.hpp"
 #include "messaging/rma/region_table.hpp"
 #include "messaging/sink.hpp"
 #include "messaging/transfer/control_messages.hpp"
@@ -40,7 +40,7 @@ class Replies {
   void drop_all(PeerState& peer_state);
   /// Makes sure that no read is counted whose reply the transport has yet to return.
   void session_failed(PeerIndex peer);
-  Refusals& refusals() { return refusals_; }
+  Answers& answers() { return answers_; }
 
  private:
   Reply* add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result);
@@ -56,7 +56,7 @@ class Replies {
   Sink& sink_;
   Statistics& statistics_;
   const RegionTable& regions_;
-  Refusals refusals_{peer_states_, control_messages_, regions_.closed_keys()};
+  Answers answers_{peer_states_, control_messages_, regions_.closed_keys(), sink_};
   Slab<Reply> slab_;
   IntrusiveList<Reply, &Reply::hook> in_flight_;
 };

@@ -90,7 +90,7 @@ void Responder::start_write(PeerState& peer_state, IncomingRma& write) {
     const Errc found = write.strides ? region->check(access.offset, *write.strides, Rights::write)
                                      : region->check(access.offset, write.size, Rights::write);
     if (found != Errc::ok) return found;
-    if ((write.data && sink_.completions_piled_up()) || (is_staged(peer_state) && !buffers_.prepare_staging()))
+    if ((write.data && sink_.completions_overflow()) || (is_staged(peer_state) && !buffers_.prepare_staging()))
       return Errc::out_of_resources;
     return write.accumulator ? write.accumulator->begin(regions_, target_of(*region, write), write.size) : Errc::ok;
   };
@@ -199,7 +199,11 @@ void Responder::landed(PeerState& peer_state, std::size_t size) {
 
 void Responder::finish_write(PeerState& peer_state, const IncomingRma& write) {
   const Region* region = regions_.find(write.access.key, write.serial);
-  control_messages_.answer(peer_state, Done{write.access.id});
+  if (write.data) {
+    replies_.answers().confirm_write_with_data(peer_state, write.access.id);
+  } else {
+    control_messages_.answer(peer_state, Done{write.access.id});
+  }
   sink_.accessed(RemoteAccess::write, region ? region->write_counter : nullptr);
   if (!write.data) return;
   Completion completion{
@@ -239,7 +243,7 @@ void Responder::finish_atomic(PeerState& peer_state, const IncomingRma& incoming
 
 void Responder::refuse(PeerState& peer_state, std::uint32_t id, Status status) {
   ++statistics_.rma_refused;
-  replies_.refusals().send(peer_state, id, status);
+  replies_.answers().refuse(peer_state, id, status);
 }
 
 void Responder::end(PeerState& peer_state) {

@@ -83,7 +83,7 @@ class Responder {
   /// Call when any session ends, whether or not there is a `PeerState`.
   void forget_peer(PeerIndex peer) {
     with_lost_bytes_.erase(peer);
-    replies_.refusals().session_ended(peer);
+    replies_.answers().session_ended(peer);
   }
 
   Replies& replies() { return replies_; }

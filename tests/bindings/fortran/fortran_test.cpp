@@ -41,6 +41,11 @@ TEST(Fortran, AJobRestoresItsCheckpointAfterARankIsKilled) {
   EXPECT_EQ(result.status, 0);
 }
 
+TEST(Fortran, LeavingAJobThatCannotFinishFailsTheProcess) {
+  const ShellResult result = shell(std::string("sennit run -n 3 -- sh -c '$0 leave; echo status $?' ") + kRank);
+  EXPECT_EQ(occurrences(result, "status 1\n"), 2) << result;
+}
+
 TEST(Fortran, ANewJobRestoresFromDisk) {
   const ShellResult result =
       job_script(std::string("cd $dir; for run in 1 2; do sennit run -n 2 -- ") + kRank + " disk; done; ls -d saved");

@@ -65,4 +65,16 @@ static const sennit::test::Scenarios kTable{
       await 30 1 '^error 6 after' || fail "rank 0 still waits"
       holds "$(awk '/^error/ { print $4 }' "$log")" '<=' 10
     )sh"},
+    {.name = "nccl_exit_fails_delivered_send", .cores = 2, .script = kRanks + R"sh(
+      lab 2
+      ranks 12 exit &
+      control await 60 2 ready
+      control netlab on 0 nft 'add table inet trial; add chain inet trial in { type filter hook input priority 0; policy drop; }'
+      touch lost
+      control await 4 1 leaving
+      sleep 0.2
+      netlab on 0 nft delete table inet trial
+      await 30 1 'exact|error'
+      has 1 exact
+    )sh"},
 };

@@ -2,6 +2,7 @@
 // Two ranks exchange messages on two channels and check every byte. Handles pass through the current folder.
 // Then, by ENDING, they `close`; or rank 1 is sent `stop` or `kill`; or rank 0 does an `abort`, or posts a `short`
 // receive. With `stop_early` or `kill_early`, rank 1 is lost before it connects, and rank 0 waits for the file `lost`.
+// With `exit`, both wait for that file, and rank 1 receives a last message and exits without closing.
 #include <dlfcn.h>
 #include <unistd.h>
 
@@ -196,6 +197,16 @@ int main(int, char** argv) {
   if (ending == "short") {
     void* request = rank == 0 ? first.receive(first.landing.data(), 8) : first.send(first.landing.data(), 64);
     while (!is_done(request)) std::this_thread::yield();
+  }
+  if (ending == "exit") {
+    std::puts("ready");
+    while (!std::ifstream("lost")) std::this_thread::sleep_for(1ms);
+    void* request = rank == 1 ? first.receive(first.landing.data(), 8) : first.send(first.landing.data(), 8);
+    while (!is_done(request)) std::this_thread::yield();
+    if (rank == 1) {
+      std::puts("leaving");
+      return 0;
+    }
   }
   if (ending == "stop" || ending == "kill") {
     if (rank == 1) std::raise(ending == "stop" ? SIGSTOP : SIGKILL);
