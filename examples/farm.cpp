@@ -6,6 +6,7 @@
 // all. It adds the image unless it has marked the shot, and saves the sum together with the marks. So a shot that is
 // sent twice counts once, and one that was lost with a team is still unmarked, and is imaged again. No team ever waits
 // for the keeper: it sends and reads in the background, and holds each image until it has seen the saved mark.
+// No team finishes until the keeper has given the result out, since all would be needed again if it failed before.
 #include <algorithm>
 #include <cstdio>
 #include <map>
@@ -37,16 +38,8 @@ class Farm {
     for (Letter& letter : inbox_) expect(letter);
   }
 
-  int run() {
-    while (!work()) {
-      if (job_.recover({.wait_for_replacements = 0s}).has_left) return 0;
-    }
-    if (job_.team() != job_.teams().front().number || job_.rank() != 0) return 0;
-    const std::uint64_t digest =
-        std::accumulate(sum_.begin(), sum_.end(), 0ULL, [](auto hash, auto pixel) { return hash * 1'000'003 + pixel; });
-    const auto added = std::ranges::count(marks_, 1);
-    std::printf("%td of %d shots were added, and the image's digest is %016lx\n", added, shots_, digest);
-    return added == shots_ ? 0 : 1;
+  void run() {
+    while (!work() && !job_.recover({.wait_for_replacements = 0s}).has_left) continue;
   }
 
  private:
@@ -97,7 +90,7 @@ class Farm {
       if (error.code() != Errc::data_lost) throw;  // If so, no shot is marked, and all are imaged again.
     }
     sum_.resize(kPixels);
-    marks_.resize(shots_);
+    marks_.resize(shots_ + 1);
     job_.world().reduce(sum_, sum_, 0);
     job_.world().reduce(marks_, marks_, 0);
     if (job_.rank() == 0) return;
@@ -106,7 +99,7 @@ class Farm {
   }
 
   void publish_marks() {
-    for (int shot = 0; shot < shots_; ++shot) std::atomic_ref(published_[shot]).store(marks_[shot]);
+    for (int shot = 0; shot <= shots_; ++shot) std::atomic_ref(published_[shot]).store(marks_[shot]);
     if (!region_) region_.emplace(job_.domain(), published_, RegionOptions{.rights = Rights::read, .key = kMarksKey});
   }
 
@@ -123,6 +116,9 @@ class Farm {
     }
     const std::vector<Team> teams = job_.teams();
     const Team& keeper = teams.front();
+    marks_.back() |= seen_.back();
+    if (marks_.back() == 0 && std::ranges::count(marks_, 1) == shots_) give_result_out();
+    if (marks_.back() != 0) return kAllAdded;
     if (keeper.is_running && reading_.test()) {
       if (reading_.wait().status.ok()) seen_ = being_read_;
       reading_ = wide_.async_read(keeper.peers.front(), {kMarksKey}, being_read_);
@@ -140,6 +136,15 @@ class Farm {
                        static_cast<int>(teams.size()));
   }
 
+  /// If the keeper's team is lost before another has seen this mark, the same result is made and given out again.
+  void give_result_out() {
+    const std::uint64_t digest =
+        std::accumulate(sum_.begin(), sum_.end(), 0ULL, [](auto hash, auto pixel) { return hash * 1'000'003 + pixel; });
+    std::printf("%td of %d shots were added, and the image's digest is %016lx\n", std::ranges::count(marks_, 1), shots_,
+                digest);
+    marks_.back() = 1;
+  }
+
   /// The shots are dealt out in turn. A team that has done its own helps with the rest, at a point of its own.
   int choose_shot(int turn, int teams) const {
     std::vector<int> others;
@@ -149,7 +154,7 @@ class Farm {
       others.push_back(shot);
     }
     if (!others.empty()) return others.rbegin()[static_cast<std::ptrdiff_t>(others.size() * turn / teams)];
-    return std::ranges::count(seen_, 0) == 0 ? kAllAdded : kNoneFree;
+    return kNoneFree;
   }
 
   Job job_;
@@ -158,10 +163,11 @@ class Farm {
   const int shots_;
   Checkpoint checkpoint_{job_};
   Image sum_;
-  std::vector<std::uint8_t> marks_;
+  std::vector<std::uint8_t>
+      marks_;  ///< One for each shot. One more says that the result is out, and every team keeps it.
   const NamedBuffers state_{{"sum", sum_}, {"marks", marks_}};
   /// The marks as this rank has last saved them, and as it has last read them from the keeper.
-  std::vector<std::uint8_t> published_ = std::vector<std::uint8_t>(shots_), seen_ = published_, being_read_ = seen_;
+  std::vector<std::uint8_t> published_ = std::vector<std::uint8_t>(shots_ + 1), seen_ = published_, being_read_ = seen_;
   std::optional<MemoryRegion> region_;
   Request reading_;
   std::vector<Letter> inbox_ = std::vector<Letter>(64);
@@ -173,7 +179,7 @@ int main(int count, char** arguments) try {
   if (number(1) < 1 || number(2) < 1 || number(3) < 0)
     throw std::invalid_argument("usage: farm SHOTS TEAM_SIZE SHOT_MS");
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  return Farm(number(1), number(2), number(3) * 1ms).run();
+  Farm(number(1), number(2), number(3) * 1ms).run();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "farm: %s\n", error.what());
   return 1;

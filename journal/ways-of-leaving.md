@@ -24,6 +24,14 @@ A destructor of the program's own that waits in the library, between the region'
 | Always leave the wait to the exit | Code after the job, such as the merging of the ranks' files, would silently run too early. |
 | **Leave it to the exit only if another rank still waits in the library** | Chosen. The leaver floods a question after half the peer timeout, and any such rank floods the answer. |
 
+## Lent memory during an exit
+
+This stays open, and `exit_serves_lent_memory` shows both halves. Nothing was built for either.
+
+- A handler that frees lent memory and then waits in the library makes the same calls as one that keeps it and needs it served. [No fix is possible](bugs/exit_serves_freed_memory_in_calls.md).
+- The stack of `main` is dead from its `return`, before any code of the library can run, and another thread may be copying just then. Wrapping `__libc_start_main` would shorten that time, but not end it.
+  Only refusing all buffers on that stack would. The destructor of a younger `thread_local` object makes the time longer.
+
 ## The table
 
 The scenario `ways_of_leaving` runs 13 ways of three languages against four kinds of job, before `finish` and after it.

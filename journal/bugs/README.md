@@ -12,9 +12,11 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
 | [call_after_disagreement_succeeds](call_after_disagreement_succeeds.md) | fixed | A collective that overtook a disagreement succeeded with another call's data |
 | [c_counter_misses_refused_request](c_counter_misses_refused_request.md) | fixed | A counter did not count a request that was refused |
+| [begin_starts_second_job](begin_starts_second_job.md) | partly fixed | `--begin` on a fresh first machine started a second job of one name |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
 | [dead_ranks_sends_reach_another_job](dead_ranks_sends_reach_another_job.md) | fixed | Sends to a dead rank succeeded in another job |
+| [dead_spares_outvote_the_job](dead_spares_outvote_the_job.md) | fixed | Spares that were already lost were admitted, and took the job's quorum |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
 | [libfabric_writes_fail_at_busy_target](libfabric_writes_fail_at_busy_target.md) | fixed | Accepted writes with immediate data failed while their target computed |
@@ -37,6 +39,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [doctor_passes_broken_tcp_path](doctor_passes_broken_tcp_path.md) | fixed | With `tcp`, `sennit doctor` passed a blocked port and misnamed a wrong key |
 | [doctor_passes_stateful_firewall](doctor_passes_stateful_firewall.md) | fixed | `sennit doctor` passed a firewall that lets only replies in |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
+| [farm_ends_without_its_sum](farm_ends_without_its_sum.md) | fixed | The farm ended with no shots, or never, if its keeper failed near the end |
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |
 | [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |
 | [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
@@ -86,6 +89,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [open_mpi_5_truncated_ssend_hangs](open_mpi_5_truncated_ssend_hangs.md) | fixed | On Open MPI 5, `MPI_Ssend` waited for ever if its receive was too small |
 | [own_folder_counts_as_foreign](own_folder_counts_as_foreign.md) | fixed | A job refused its own folder where owners are mapped |
 | [open_mpi_5_truncated_receive_loses_tag](open_mpi_5_truncated_receive_loses_tag.md) | fixed | On Open MPI 5, a truncated receive of any tag reported tag 0 |
+| [paused_spare_fails_finished_job](paused_spare_fails_finished_job.md) | fixed | A spare that missed `finish` failed |
+| [plain_recover_gives_other_lists](plain_recover_gives_other_lists.md) | fixed | Without `survive`, survivors got different `Recovery`s |
 | [python_accumulate_adds_masked_values](python_accumulate_adds_masked_values.md) | fixed | `accumulate` and `atomic` added a masked array's masked values |
 | [python_exit_drops_last_write](python_exit_drops_last_write.md) | fixed | Python's exit dropped a checkpoint's last write |
 | [python_multiprocessing_exit_fails_others](python_multiprocessing_exit_fails_others.md) | fixed | A rank that was a `multiprocessing` child failed the others' last collective |
@@ -99,6 +104,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [python_with_swallows_failed_finish](python_with_swallows_failed_finish.md) | fixed | Leaving `with sennit.join(survive=True)` hid a failed `finish` |
 | [reader_starves_beside_writer](reader_starves_beside_writer.md) | fixed | A reader starved beside a writer |
 | [readers_fill_owners_memory](readers_fill_owners_memory.md) | fixed | A region's owner took 7 MiB for each reader |
+| [recover_waits_for_rank_that_failed_for_good](recover_waits_for_rank_that_failed_for_good.md) | fixed | Without `survive`, `recover` waited for a restart that could not come |
 | [recovery_drops_pending_write](recovery_drops_pending_write.md) | fixed | A recovery dropped the write that was under way |
 | [region_without_proc_hides_bad_page](region_without_proc_hides_bad_page.md) | fixed | Without /proc, a large region with an inaccessible page was accepted |
 | [repeated_backup_verifies_old_version](repeated_backup_verifies_old_version.md) | fixed | A second backup by the guide's recipe gave the first |
@@ -120,6 +126,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [shrinking_drops_committed_state](shrinking_drops_committed_state.md) | fixed | Shrinking dropped what rank 0 had committed |
 | [spares_disks_are_overlooked](spares_disks_are_overlooked.md) | fixed | A job with spares overlooked the version on their disks, and deleted it |
 | [split_notice_loses_state](split_notice_loses_state.md) | fixed | Notices on either side of `should_resize` lost the checkpoint |
+| [srun_pmix_ends_surviving_job](srun_pmix_ends_surviving_job.md) | fixed | Under `srun --mpi=pmix`, one rank's crash ended a surviving job |
 | [stalled_disk_blocks_restore_from_memory](stalled_disk_blocks_restore_from_memory.md) | fixed | A stalled disk held up a restore from memory |
 | [stalled_var_tmp_stops_recovery](stalled_var_tmp_stops_recovery.md) | fixed | A stalled /var/tmp held up the whole job's recovery |
 | [survey_passes_bad_links](survey_passes_bad_links.md) | fixed | `sennit doctor --survey` passed 30% loss and a black-holed MTU |

@@ -9,4 +9,6 @@
 
 **Test.** The scenario `stalled_log_stops_recovery`.
 
-**Cost.** Lines are lost while nobody reads them. A writer that fills the stream between the `poll` and the `write` can still block it; the stream is shared, so it cannot be made non-blocking.
+**Cost.** Lines are lost while nobody reads them.
+
+**Later.** A writer that filled the stream between the `poll` and the `write` could still block it. A pipe or terminal is now opened anew without blocking, which fails only if it is another user's, and a socket gets `MSG_DONTWAIT`. `StalledLog` tests that.

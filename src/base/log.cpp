@@ -1,11 +1,15 @@
 #include "base/log.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <exception>
 
+#include "base/file_descriptor.hpp"
 #include "base/without_write_signals.hpp"
 
 namespace sennit {
@@ -22,13 +26,24 @@ bool stderr_has_room() {
   return has_room;
 }
 
+/// Another writer may have taken the room. `O_NONBLOCK` would change the stream for all who share it, so it is opened
+/// anew, if that is allowed.
+ssize_t write_without_waiting(std::string_view line) {
+  struct stat stream{};
+  if (fstat(STDERR_FILENO, &stream) != 0) return -1;
+  if (S_ISSOCK(stream.st_mode)) return send(STDERR_FILENO, line.data(), line.size(), MSG_DONTWAIT);
+  const bool can_fill = S_ISFIFO(stream.st_mode) || isatty(STDERR_FILENO) != 0;
+  const FileDescriptor own(can_fill ? open("/proc/self/fd/2", O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC) : -1);
+  return ::write(own ? own.get() : STDERR_FILENO, line.data(), line.size());
+}
+
 }  // namespace
 
 // One `write` and no stdio lock, since the ranks of a job share the stream and the progress thread may be logging.
 void write_to_stderr(std::string_view line) noexcept {
   const WithoutWriteSignals without_signals;
   if (!stderr_has_room()) return;
-  [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, line.data(), line.size());
+  [[maybe_unused]] const ssize_t written = write_without_waiting(line);
 }
 
 void Log::write_line(fmt::string_view format, fmt::format_args arguments) noexcept try {

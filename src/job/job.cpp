@@ -42,6 +42,9 @@ namespace {
 
 // A rank that rejoins tells the ranks that may still wait in so many earlier epochs.
 constexpr std::uint32_t kEpochsToAbort = 4;
+// How long `recover` waits by default for a rank or server that is known to be gone. A scheduler may start the rank
+// again, and a firewall can make a port seem closed.
+constexpr Duration kTimeToComeBack = std::chrono::seconds(20);
 constexpr Duration kPauseBeforeStartingOver = std::chrono::milliseconds(100);
 
 /// Overwrites the launch's rank and size, which came from the environment, with what PMIx says. Returns null if there
@@ -153,7 +156,9 @@ struct Job::State : JobState {
   }
   void listen_for_revocation();
   void revoke_through_groups();
-  void catch_up_as_ready(const OnWait& on_wait);
+  /// Returns what keeps the job from recovering unless somebody steps in, which may be an empty text, or nothing
+  /// if the server is merely silent.
+  std::optional<std::string> catch_up_as_ready(const OnWait& on_wait);
   void abort_world(Group& old_world, Rank restarted) const;
   /// Enters the server's latest epoch, and returns the ranks that have restarted since ours. With `ready`, it also
   /// says that this rank is in `recover`.
@@ -438,6 +443,8 @@ Job Job::join(const JoinOptions& options) {
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   if (!options.manual) refuse_unknown_launcher(process_environment);
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
+  // Slurm ends the whole step when a process that has connected to its PMIx server dies.
+  if (launch.is_slurm_step && options.survive) launch.pmix = false;
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   require_name(launch);
   make_elastic(launch, options);
@@ -445,6 +452,7 @@ Job Job::join(const JoinOptions& options) {
     if (launch.size > 1) require_launchers_network(options.settings);
     launch.root = root_within_ports(launch.root, options.settings);
   }
+  launch.named_root = launch.root;
   // Where the rank's last process found the root, it has no name to look up.
   const auto last = RankRecord(launch.record).read();
   if (last && last->root.ip != Address{}.ip) launch.root = last->root.to_string();
@@ -644,7 +652,7 @@ void Job::State::revoke_through_groups() {
 }
 
 // A silent server may be across a partition, and this rank may have the only copies of a checkpoint. So it waits on.
-void Job::State::catch_up_as_ready(const OnWait& on_wait) {
+std::optional<std::string> Job::State::catch_up_as_ready(const OnWait& on_wait) {
   bool in_on_wait = false;
   const auto watched = [&] {
     in_on_wait = true;
@@ -653,10 +661,14 @@ void Job::State::catch_up_as_ready(const OnWait& on_wait) {
   };
   try {
     for (const int restarted : catch_up(watched, true)) unreported_restarts.insert(restarted);
+    return "";
   } catch (const Error& error) {
     const Errc code = error.code();
+    if (!in_on_wait && (code == Errc::try_again || dynamic_cast<const ServerGone*>(&error) != nullptr))
+      return error.what();
     if (in_on_wait || !(collectives::may_come_back(code) || code == Errc::timed_out || code == Errc::no_route)) throw;
   }
+  return std::nullopt;
 }
 
 // The server counts a recovery when every rank is here. A restarted rank is revoked too, and so comes as the others do.
@@ -665,10 +677,15 @@ Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
     throw Error(Errc::invalid_argument, "only a job that survives failures can shrink: set JoinOptions::survive");
   const Time deadline = deadline_after(now(), options.timeout);
   Reminder reminder;
+  std::string obstacle;
+  Time last_hope = now();
   const auto still_waiting = [&] {
     constexpr std::string_view kAwaited =
         "failed ranks to restart, and for all to reach the bootstrap server in `recover`";
     if (now() >= deadline) throw Error(Errc::timed_out, fmt::format("waited in vain for {}", kAwaited));
+    if (deadline == kNever && !obstacle.empty() && now() - last_hope >= kTimeToComeBack)
+      throw Error(Errc::closed,
+                  fmt::format("the job cannot recover: {}; to wait longer, give `recover` a timeout", obstacle));
     if (const auto seconds = reminder.take()) {
       // One of the first two is left if a single rank has failed.
       Log(fabric.settings())
@@ -684,7 +701,10 @@ Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
       next_endpoint = endpoint.successor(peers, queue, recoveries + 1);
       while (queue.next(Duration::zero())) continue;
     }
-    catch_up_as_ready(still_waiting);
+    if (const auto news = catch_up_as_ready(still_waiting)) {
+      obstacle = *news;
+      if (obstacle.empty()) last_hope = now();
+    }
     if (address_table.recoveries != recoveries) break;
     std::this_thread::sleep_for(std::min(pause, deadline - now()));
     still_waiting();

@@ -46,9 +46,8 @@ Departures::Departures(const Settings& settings, const Address& root) : fabric_(
 
 void Departures::flush() { mailbox_.endpoint().close(kReportTimeout); }
 
-void Departures::report(const Member& member, JobId job, JobName name) {
-  mailbox_.send(root_, kRequestTag,
-                encode(Request{.kind = Request::Kind::ended, .members = {member}, .job = job, .name = name}));
+void Departures::report(const Member& member, JobId job, JobName name, Request::Kind kind) {
+  mailbox_.send(root_, kRequestTag, encode(Request{.kind = kind, .members = {member}, .job = job, .name = name}));
 }
 
 void report_end_at_exit(const Settings& settings, const Address& root, const Member& self, JobId job, JobName name) {

@@ -12,7 +12,7 @@ class Departures {
   ~Departures() { flush(); }
 
   /// Does not wait. `job` is 0 for a rank that never joined.
-  void report(const Member& member, JobId job, JobName name);
+  void report(const Member& member, JobId job, JobName name, Request::Kind kind = Request::Kind::ended);
   /// Waits briefly for the server to take the reports, and makes no more. It may well be gone.
   void flush();
 

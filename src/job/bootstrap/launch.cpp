@@ -75,6 +75,7 @@ Launch from_slurm(const Environment& environment) {
   if (!hosts.empty()) launch.root = fmt::format("{}:{}", hosts[0], kFirstSlurmPort + step % kSlurmPorts);
   launch.hosts_root = number_in(environment, "SLURM_NODEID") == 0 && number_in(environment, "SLURM_LOCALID") == 0;
   launch.name = slurm_step_name(environment);
+  launch.is_slurm_step = true;
   return launch;
 }
 
@@ -114,10 +115,11 @@ Launch read_launch(const Environment& environment) {
     }
   }
   const std::string begins = trimmed_name(environment(kBeginVariable));
-  if (!begins.empty() && begins != "0" && begins != "1")
+  if (!begins.empty() && begins != "0" && begins != "1" && begins != kBeginsAlone)
     throw Error(Errc::bad_setting, fmt::format("{} must be 0 or 1, not '{}'", kBeginVariable, begins));
   const bool name_may_recur = has(kRankVariable) || launch.reports_own_end || has("TORCHELASTIC_RUN_ID");
-  launch.may_begin = begins == "1" || !name_may_recur;
+  launch.may_begin = begins == "1" || begins == kBeginsAlone || !name_may_recur;
+  launch.may_have_begun = begins == "1" && name_may_recur;
   launch.says_restart = has(kRestartsVariable) && environment(kRestartsVariable) != "0";
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   launch.follows_other_jobs = !launch.root.empty() && !has(kReplacesVariable);

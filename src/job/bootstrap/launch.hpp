@@ -20,6 +20,8 @@ inline constexpr const char* kReplacesVariable = "SENNIT_JOB_REPLACES";  // Not 
 inline constexpr const char* kRestartsVariable = "SENNIT_JOB_RESTARTS";  // Another launcher may set it too.
 // These three count under every launcher.
 inline constexpr const char* kBeginVariable = "SENNIT_JOB_BEGIN";
+/// Its value from a `sennit run` that knows of no other machine.
+inline constexpr const char* kBeginsAlone = "alone";
 inline constexpr const char* kFirstSizeVariable = "SENNIT_JOB_FIRST_SIZE";
 inline constexpr const char* kNoticeVariable = "SENNIT_JOB_NOTICE";
 
@@ -46,6 +48,9 @@ struct Launch {
   membership::Shape shape{};
   /// Whether this launch may begin a job that has spares. Otherwise one of its name may be running on other machines.
   bool may_begin = true;
+  bool may_have_begun = false;  ///< Whether the same command may have begun the job before, on another machine.
+  std::string named_root{};     ///< The `root` as it was given, also where a restart has put an address in its place.
+  bool is_slurm_step = false;   ///< Whether Slurm's own variables describe the job.
 };
 
 /// A name as the user typed it, without the spaces, line ends and quotes around it.

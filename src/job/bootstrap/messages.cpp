@@ -207,7 +207,7 @@ std::optional<Request> decode_request(ConstBytes bytes) {
   if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to, request.shape))
     return std::nullopt;
   if (request.kind == Request::Kind::refresh && !take(bytes, request.question)) return std::nullopt;
-  if (version != kVersion || request.kind > Request::Kind::ended || !take_ips(bytes, request.adapters))
+  if (version != kVersion || request.kind > Request::Kind::failed || !take_ips(bytes, request.adapters))
     return std::nullopt;
   if (!take_members(bytes, request.members) || request.members.size() > Request::kMaxMembers) return std::nullopt;
   return request;

@@ -83,6 +83,7 @@ struct Request {
     repeat,  ///< These members were admitted, and are still waiting. Unlike `arrive`, it displaces nobody.
     /// These ranks will not be restarted: they have ended their part in `job` in order or, if that is 0, never had one.
     ended,
+    failed,  ///< The processes with these incarnations have failed, and their launcher has no restart left.
   };
   static constexpr std::size_t kMaxMembers = 64;
   static constexpr std::size_t kMaxBytes = 3584;

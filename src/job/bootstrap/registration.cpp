@@ -306,11 +306,15 @@ std::optional<Rejoined> Inquiry::await(Time until) {
 }
 
 std::optional<Rejoined> Inquiry::take(const TransferResult& transfer) const {
+  if (transfer.status == Errc::peer_unreachable && mailbox_.endpoint().last_words_of(mailbox_.peers().insert(root_)))
+    throw ServerGone(Errc::peer_unreachable,
+                     fmt::format("cannot ask the bootstrap server at {}: its port is closed", root_.to_string()));
   if (!transfer.status.ok()) fail(transfer.status.code(), explain(transfer.status.code()));
   std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer) throw_nonsense();
   const auto* refusal = std::get_if<Refusal>(&*answer);
-  if (refusal != nullptr && refusal->code == Errc::closed) throw Error(refusal->code, refusal->text);
+  if (refusal != nullptr && (refusal->code == Errc::closed || refusal->code == Errc::try_again))
+    throw Error(refusal->code, refusal->text);
   if (refusal != nullptr) fail(refusal->code, refusal->text);
   auto* rejoined = std::get_if<Rejoined>(&*answer);
   if (rejoined == nullptr || rejoined->question != number_) return std::nullopt;  // It is for the port's last user.

@@ -104,4 +104,9 @@ class Inquiry {
   Time deadline_ = kNever;
 };
 
+/// What an `Inquiry` throws if the server is silent, and its machine says that nobody has the port.
+struct ServerGone : Error {
+  using Error::Error;
+};
+
 }  // namespace sennit::bootstrap

@@ -34,6 +34,9 @@ std::vector<Registry::Reply> Registry::handle(const Request& request, Time now) 
     case Kind::ended:
       take_ended(request, now);
       return {};
+    case Kind::failed:
+      take_failed(request);
+      return {};
     case Kind::inquire:
       return take_inquiry(request, now);
     case Kind::refresh:
@@ -83,6 +86,13 @@ void Registry::take_ended(const Request& request, Time now) {
   }
 }
 
+void Registry::take_failed(const Request& request) {
+  if (!started() || request.job != job_ || !is_for_our_job(request)) return;
+  for (const Member& member : request.members) {
+    if (rank_addresses_[member.rank].incarnation == member.rank_address.incarnation) failed_.insert(member.rank);
+  }
+}
+
 std::vector<Registry::Reply> Registry::take_inquiry(const Request& request, Time now) {
   if (request.name != name_ || request.members.size() != 1 || !request.members[0].fits(size())) return {};
   const Rank rank = request.members[0].rank;
@@ -111,24 +121,41 @@ Rejoined Registry::some_founders() const {
   return referral;
 }
 
+Registry::Rejoins Registry::rejoins() const {
+  Rejoins all;
+  for (const auto& [rank, epoch] : rejoined_in_)
+    all.emplace_back(epoch, Member{rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
+  return all;
+}
+
 Answer Registry::answer_refresh(const Request& request) {
   if (!started() || request.job != job_)
     return Refusal{Errc::peer_restarted, "it has restarted and does not know this job, so no rank can rejoin"};
   if (request.epoch >= recovered_in_ && request.members.size() == 1 && request.members[0].fits(size())) {
     if (!ended_.empty())
       return Refusal{Errc::closed, fmt::format("rank {} has ended, so the job cannot recover", ended_.begin()->first)};
+    if (!failed_.empty())
+      return Refusal{Errc::try_again,
+                     fmt::format("rank {} has failed, and its launcher has no restart left", *failed_.begin())};
     recovering_.insert(request.members[0].rank);
     if (recovering_.size() == size()) {
       recovering_.clear();
       recovered_in_ = ++epoch_;
       ++recoveries_;
+      at_recovery_ = rejoins();
     }
   }
-  Rejoined rejoined{.epoch = epoch_, .job = job_, .question = request.question, .recoveries = recoveries_};
-  for (const auto& [rank, epoch] : rejoined_in_) {
+  // A rank that asks late is told what the others were. It meets any later restart in the next recovery, as they do.
+  const auto is_listed = [this](const Member& member) {
+    return member.fits(size()) && rank_addresses_[member.rank].incarnation == member.rank_address.incarnation;
+  };
+  const bool is_late = request.epoch < recovered_in_ && std::ranges::any_of(request.members, is_listed);
+  Rejoined rejoined{
+      .epoch = is_late ? recovered_in_ : epoch_, .job = job_, .question = request.question, .recoveries = recoveries_};
+  for (const auto& [epoch, member] : is_late ? at_recovery_ : rejoins()) {
     if (epoch <= request.epoch) continue;
-    rejoined.members.push_back({rank, static_cast<std::uint32_t>(size()), rank_addresses_[rank]});
-    list_adapters(rank, rejoined.adapters);
+    rejoined.members.push_back(member);
+    list_adapters(member.rank, rejoined.adapters);
   }
   if (!rejoined.members.empty()) rejoined.replaced = replaced_;
   return rejoined;
@@ -227,6 +254,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
     if (earlier != member.rank_address.incarnation) note_replaced(earlier);
     rejoined_in = ++epoch_;
     recovering_.erase(member.rank);
+    failed_.erase(member.rank);
   }
   replies.push_back({to, table(false)});
   return std::nullopt;

@@ -44,6 +44,10 @@ class Registry {
     Time asked_at;
   };
 
+  /// Each rank that has restarted, after the epoch that began when it last rejoined.
+  using Rejoins = std::vector<std::pair<std::uint32_t, Member>>;
+
+  Rejoins rejoins() const;
   std::size_t size() const { return rank_addresses_.size(); }
   std::size_t founders() const { return shape_.first_size != 0 ? shape_.first_size : size(); }
   bool finished() const { return announced_ && announced_->members.empty(); }
@@ -61,6 +65,7 @@ class Registry {
 
   std::vector<Reply> take_announcement(const Request& request, Time now);
   void take_ended(const Request& request, Time now);
+  void take_failed(const Request& request);
   std::vector<Reply> take_inquiry(const Request& request, Time now);
   Answer referral() const;
   Rejoined some_founders() const;
@@ -85,10 +90,12 @@ class Registry {
   std::set<Rank> recovering_;  ///< The ranks that have called `recover` since the last recovery.
   std::uint32_t recoveries_ = 0;
   std::uint32_t recovered_in_ = 0;  ///< The epoch that the last recovery began.
+  Rejoins at_recovery_;             ///< As they were when the last recovery was counted.
   /// For each rank that has restarted, the epoch that began when it last rejoined.
   std::map<Rank, std::uint32_t> rejoined_in_;
   std::vector<std::uint64_t> replaced_;  ///< See `AddressTable::replaced`.
   std::map<Rank, Time> ended_;           ///< When each rank was reported that will not be restarted.
+  std::set<Rank> failed_;                ///< The ranks that only another launcher can still restart.
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
   /// For each rank, the latest inquiry that had no answer. It gets one with the next announcement.

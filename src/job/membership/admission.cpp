@@ -46,6 +46,11 @@ class Spares {
 
 }  // namespace
 
+bool needs_roll_call(const View& view, const Change& admission) {
+  const std::size_t members = view.members.size(), spares = admission.admitted.size();
+  return spares > members || (spares == members && admission.admitted.front().slot < view.members.front().slot);
+}
+
 std::optional<Change> choose_admission(const Tally& tally, const Situation& situation) {
   const Roster& roster = situation.view.roster;
   const Spares spares(situation);

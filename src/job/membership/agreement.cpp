@@ -31,7 +31,10 @@ std::optional<Change> choose(const Tally& tally, const Situation& situation) {
     return Change{.phase = Phase::halted, .lost = members_but(view, staying), .teams = situation.struck};
   const bool all_wait = tally.waiting.includes(situation.present);
   if (all_wait && view.phase == Phase::running) return finish;
-  if (view.is_elastic()) return choose_admission(tally, situation);
+  if (view.is_elastic()) {
+    const std::optional<Change> admission = choose_admission(tally, situation);
+    return admission && needs_roll_call(view, *admission) && !situation.has_called_roll ? std::nullopt : admission;
+  }
   if (!all_wait) return std::nullopt;
   // Those at the end of `former` were lost only since the job last ran.
   const std::set<Member> replaced(view.former.begin(),

@@ -53,6 +53,7 @@ struct Situation {
   SlotSet leaving{}, struck{};  ///< As in `News`.
   /// The spares that were waiting just before this view. They are worth a short wait, while they learn of it.
   SlotSet expected_spares{};
+  bool has_called_roll = false;  ///< Whether the `candidates` have only just been asked.
 };
 
 /// What the members of a halted team, in an elastic job, ask of its next epoch.

@@ -3,6 +3,7 @@
 #include "base/assert.hpp"
 #include "base/byte_order.hpp"
 #include "base/random.hpp"
+#include "job/membership/admission.hpp"
 
 namespace sennit::membership {
 namespace {
@@ -176,6 +177,7 @@ void Membership::take(const Report& report) {
 
   const bool is_member = standing_ == Standing::member;
   const bool far_behind = news.job == 0 || news.view_number + 1 < view_->number;
+  if (!is_member && sponsor_ == sender && news.view_number == view_->number) news_.roll_call = news.roll_call;
   if (!report.is_member && !view_->contains(sender) && is_member) {
     take_from_candidate(report, far_behind);
   } else if (!report.is_member && !view_->contains(sender)) {
@@ -255,6 +257,7 @@ void Membership::enter(View view, Change change) {
   for (auto& [until, slots] : earlier_spares_) slots -= members_;
   minority_.heard_from(self_, *view_);
   followed_.reset();
+  roll_call_ends_ = {};
 
   if (is_member) {
     standing_ = Standing::member;
@@ -348,7 +351,8 @@ void Membership::take_from_member(const Report& report) {
   if (report.tally.latest_proposal() == nullptr || is_allowed(report.tally.proposal)) tally_.merge(report.tally);
   for (const LastWords& last_words : report.last_words) take_last_words(last_words);
   silences_.merge(report.finders & members_, report.news.suspicions, news_.suspicions);
-  ready_below_[sender] = report.candidates;
+  follow_roll_call(report.news.roll_call);
+  if (report.news.roll_call == news_.roll_call) ready_below_[sender] = report.candidates;
   if (report.news != news_) tell(sender);
 }
 
@@ -363,7 +367,8 @@ void Membership::take_from_candidate(const Report& report, bool far_behind) {
   if (!report.to_parent || far_behind || news.view_number < view_->number)
     replies_[sender] |= report.to_parent && far_behind && !sent_on;
   if (news.job == 0 || news.view_number != view_->number || finished()) return;
-  if (sponsored_.contains(sender)) ready_below_[sender] = report.candidates;
+  if (sponsored_.contains(sender) && news.roll_call == news_.roll_call) ready_below_[sender] = report.candidates;
+  if (report.to_parent && news.roll_call != news_.roll_call) replies_.try_emplace(sender, false);
   // While the whole job is halted nobody asks for the number of spares, and their readiness goes up the tree.
   const bool is_counted = view_->is_elastic() && (view_->has_teams() || !news_.revoked);
   if (is_counted && sponsored_.contains(sender) && !report.candidates.empty())
@@ -582,11 +587,30 @@ void Membership::decide() {
   if (voting_.parent != nullptr) return;
   const bool may_go =
       present_.includes(silent_) || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);
-  const Situation situation{*view_, present_,      minority_,    news_.revoked,    may_go, ready_candidates(),
-                            store_, news_.leaving, news_.struck, expected_spares()};
+  const Situation situation{
+      *view_,        present_,     minority_,         news_.revoked,         may_go, ready_candidates(), store_,
+      news_.leaving, news_.struck, expected_spares(), now_ < roll_call_ends_};
   std::optional<Change> change = tally_.lead(self_.slot, situation);
   if (!change && tally_.hopeless(situation)) strand(present_);
-  if (change) apply(std::move(*change));
+  change ? apply(std::move(*change)) : call_roll(situation);
+}
+
+void Membership::call_roll(const Situation& situation) {
+  if (!view_->is_elastic() || situation.has_called_roll || tally_.latest_proposal() != nullptr) return;
+  const std::optional<Change> admission = choose_admission(tally_, situation);
+  if (!admission || !needs_roll_call(*view_, *admission)) return;
+  SlotSet asked;
+  for (const Member& spare : situation.candidates) asked.append(spare.slot);
+  earlier_spares_.emplace_back(now_ + patience(), asked);
+  roll_call_ends_ = now_ + 2 * patience();
+  follow_roll_call(news_.roll_call + 1);
+}
+
+void Membership::follow_roll_call(std::uint32_t number) {
+  if (number <= news_.roll_call) return;
+  news_.roll_call = number;
+  ready_below_.clear();
+  for (const Member& candidate : sponsored_) replies_.try_emplace(candidate, false);
 }
 
 // A member repeats its report to all its neighbours, so that votes find a way round an edge of the tree that stays cut
@@ -631,7 +655,7 @@ std::uint64_t Membership::votes_for_parent() const {
     return digest;
   }
   for (const Member& candidate : ready_candidates()) digest = digest_of(digest, candidate.slot, candidate.incarnation);
-  return digest_of(digest, tally_.may_shrink.includes(subtree), tally_.wants_replacements);
+  return digest_of(digest, tally_.may_shrink.includes(subtree), tally_.wants_replacements, news_.roll_call);
 }
 
 Membership::Links Membership::links() const {

@@ -134,6 +134,9 @@ class Membership {
   bool is_out() const { return standing_ == Standing::written_off || standing_ == Standing::stranded; }
   /// Whether this is a candidate without a sponsor, and all those that it was last introduced to have exited.
   bool introducers_have_exited() const;
+  /// Whether members' last words show that they exited in this candidate's view, and none that the job went on or
+  /// ended.
+  bool has_seen_job_fail() const { return !minority_.all_words().empty() && !minority_.overtaken(*view_, nullptr); }
   /// Whether this is a spare or a candidate whose slot is vacant, and is in touch with a member.
   bool is_awaited() const { return sponsor_ && view_ && (view_->is_elastic() || view_->is_vacant(self_.slot)); }
   /// Whether this member leads those who want a change, and they are no quorum.
@@ -207,6 +210,8 @@ class Membership {
   void judge_silences();
   void strike_own_team_for_silence();
   void decide();
+  void call_roll(const Situation& situation);
+  void follow_roll_call(std::uint32_t number);
   void repeat();
 
   const Member self_;
@@ -252,6 +257,7 @@ class Membership {
   std::set<Member> questioned_;
   SlotSet missed_;  ///< The suspects that this member misses itself.
   Time now_{}, next_repeat_{};
+  Time roll_call_ends_{};               ///< Until when the answers to this leader's roll call count as fresh.
   Time without_quorum_since_ = kNever;  ///< Since when the members that are not suspected have been no quorum.
   Time patient_until_{};                ///< Until when the latest refutation lengthens the `patience`.
 

@@ -148,7 +148,7 @@ struct Stream {
             report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
             tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack, news.leaving,
-            news.struck, news.spares, news.noticed, news.asked, news.answered, tally.demands);
+            news.struck, news.spares, news.noticed, news.asked, news.answered, news.roll_call, tally.demands);
     sound = sound && report.lack <= Lack::view;
     report.last_words.resize(count(report.last_words.size()));
     for (LastWords& last_words : report.last_words) (*this)(last_words.slot, last_words.words);
@@ -195,6 +195,7 @@ std::uint64_t News::digest(const SlotSet& exits, const SlotSet& silences) const 
     for (const Slot bound : set->bounds) digest = mix(digest + bound);
   }
   if (asked != 0) digest = mix(digest + (std::uint64_t{asked} << 32 | answered));
+  if (roll_call != 0) digest = mix(digest + roll_call);
   return digest | 1;
 }
 

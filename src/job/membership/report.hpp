@@ -29,6 +29,8 @@ struct News {
   SlotSet noticed{};  ///< The members that have had notice, and are waiting for their team's next epoch.
   /// The numbers of the latest question of a member that is leaving, whether any program waits, and of the latest yes.
   std::uint32_t asked = 0, answered = 0;
+  /// How often the spares have been asked anew in this view. Only an answer to the latest call counts.
+  std::uint32_t roll_call = 0;
 };
 
 /// What a receiver could not find of the tables that a report has named.

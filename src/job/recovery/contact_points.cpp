@@ -20,7 +20,7 @@ constexpr Duration kInformedRoundGap = kRepeatPeriod;
 constexpr std::size_t kMembersAnnounced = 32;
 // A running elastic job calls at so many of the machines that it has last lost, so often.
 constexpr std::size_t kMachinesRecalled = 64;
-constexpr Duration kRecallGap = std::chrono::seconds(1);
+constexpr Duration kRecallGap = ContactPoints::kTimeToBeCalled / 4;  // A lookup takes a round, and the call another.
 
 }  // namespace
 
@@ -34,6 +34,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       name_(options.name),
       shape_(options.shape),
       record_(options.record),
+      named_root_(options.named_root, local_),
       root_machine_(is_this_machine(root_) ? local_.ip : root_.ip) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   if (const auto last = record_.read()) follow(last->referral);
@@ -125,6 +126,10 @@ Time ContactPoints::call_for_spares(Time now) {
   for (const membership::Member& lost : view.former | std::views::reverse) {
     const bool has_room = is_halted || machines.size() < kMachinesRecalled;
     if (has_room && view.find(lost.slot) == nullptr) machines.insert({lost.monitor.ip, root_.port});
+  }
+  if (view.find(0) == nullptr && now >= next_lookup_) {
+    next_lookup_ = now + kRecallGap;
+    if (const std::optional<Address> root = named_root_.look()) machines.insert(*root);
   }
   for (const Address& machine : machines) {
     if (!busy_.contains(machine)) announce(machine);

@@ -6,6 +6,7 @@
 // the one that it was told of. If its whole machine was restarted nobody is there, so it opens the contact point itself
 // and waits: while a slot is vacant, the job keeps announcing itself to the machine that had it.
 // An elastic job does so for as long as nobody else has that slot, since the machine may be lent again.
+// Once it has lost its first machine, it also calls at whichever has the root's name.
 // An inquiry that comes before the announcement is answered when that comes, and so need not be repeated often.
 //
 // A replacement on the first machine knows of no other, so the job might hear of it only after a timeout. A member
@@ -22,6 +23,7 @@
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/rank_record.hpp"
 #include "job/membership/membership.hpp"
+#include "job/recovery/name_watch.hpp"
 
 namespace sennit::recovery {
 
@@ -35,7 +37,11 @@ class ContactPoints {
     bootstrap::JobName name;
     membership::Shape shape;
     bootstrap::RankRecord& record;
+    std::string named_root{};  ///< As in `Launch`.
   };
+
+  /// How long a running elastic job may take to call at a machine that has got its root's name.
+  static constexpr Duration kTimeToBeCalled = std::chrono::seconds(2);
 
   ContactPoints(Fabric& fabric, bootstrap::Mailbox& mailbox, membership::Membership& membership,
                 const Options& options);
@@ -79,6 +85,7 @@ class ContactPoints {
   const bootstrap::JobName name_;
   const membership::Shape shape_;
   bootstrap::RankRecord& record_;
+  NameWatch named_root_;
   bootstrap::JobId job_ = 0;         ///< The job that this replacement is looking for, once it knows.
   std::uint32_t referred_view_ = 0;  ///< The number of the latest view that it has been referred to members of.
   /// The IP address of the ranks on the root's machine, who may use another network than the root.
@@ -89,7 +96,7 @@ class ContactPoints {
   std::optional<bootstrap::Refusal> refusal_;
   bool inquires_at_root_ = false, referred_ = false;
   bool watching_root_ = false;  ///< Whether the receive is posted that fails when the job's own server does.
-  Time next_round_{}, last_inquiry_{};
+  Time next_round_{}, next_lookup_{}, last_inquiry_{};
   Duration inquiry_gap_{};  ///< From the last inquiry to the next. It doubles for as long as they are delivered.
   Time next_call_for_proof_ = kNever;
 };

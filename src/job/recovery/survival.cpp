@@ -46,7 +46,7 @@ std::vector<std::uint64_t> incarnations_lost(const View& view) {
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
   if (job.size == 1) return std::nullopt;
-  return ContactPoints::Options{job.root, job.size, job.name, job.launch.shape, job.record};
+  return ContactPoints::Options{job.root, job.size, job.name, job.launch.shape, job.record, job.launch.named_root};
 }
 
 RankAddress with_wide_port(RankAddress rank_address, Teams* teams) {
@@ -156,8 +156,13 @@ void Survival::find_job(const JoinWait& wait) {
     // The root may have passed to another job. So a restart goes there only if its own job seems to be gone.
     // And the machines of an elastic job's founders may come back, all together, while the job runs on others.
     const bool may_be_back = has_spares && monitor_.had_predecessor_here();
+    // A fresh machine has no such record, and a scheduler repeats the command that began the job.
+    const bool may_be_called = has_spares && job_.rank == 0 && job_.launch.may_have_begun;
     if (is_restart_ || may_be_back) monitor_.inquire_at_root();
-    const Time patience = is_restart_ || may_be_back ? std::min(wait.deadline(), now() + kPeerTimeout) : now();
+    const Duration longest = is_restart_ || may_be_back ? kPeerTimeout
+                             : may_be_called            ? ContactPoints::kTimeToBeCalled
+                                                        : Duration::zero();
+    const Time patience = std::min(wait.deadline(), now() + longest);
     while (!monitor_.wait_until(needs_no_table, std::min(patience, now() + kOnWaitPeriod)) && now() < patience)
       watchful.still_waiting("a running rank to answer");
     watchful.interrupt();
@@ -279,6 +284,13 @@ void Survival::give_up_dead_job() {
   if (now() - *found_dead_ < job_.fabric.settings().peer_timeout) return;
   const bool is_first_start = !is_restart_ && !job_.launch.says_restart && job_.rank < job_.launch.founders();
   if (job_.launch.follows_other_jobs && is_first_start) throw StartOver();
+  // The members' own launchers tell how the job has ended.
+  const auto has_missed_end = [](const Membership& each) { return each.view() && !each.has_seen_job_fail(); };
+  if (job_.rank >= job_.launch.founders() && !is_restart_ && monitor_.ask(has_missed_end)) {
+    Log(job_.fabric.settings())
+        .write(LogLevel::warn, "the job has ended without a word to the spare rank {}", job_.rank);
+    throw NotNeeded();
+  }
   throw Error(Errc::written_off, "cannot join the job: its members have all exited, so it must be started anew");
 }
 

@@ -140,12 +140,14 @@ class EndReporter {
     if (options_.ranks == 1) return;  // It never joins through the server.
     const int index = rank - options_.first_rank_of(options_.node_rank);
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
-    // A rank that has failed may be restarted by another launcher. A job that survives failures announces its own end.
-    if (record && (!succeeded || !record->referral.members.empty())) return;
+    if (record && !record->referral.members.empty()) return;  // A job that survives failures announces its own end.
     if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
     if (!departures_) return;
-    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), {}},
-                        record ? record->referral.job : 0, options_.job_name());
+    using Kind = bootstrap::Request::Kind;
+    const bootstrap::RankAddress process{.incarnation = record ? record->incarnation : 0};
+    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), process},
+                        record ? record->referral.job : 0, options_.job_name(),
+                        record && !succeeded ? Kind::failed : Kind::ended);
   } catch (const Error&) {
     return;  // The root is out of reach.
   }
@@ -186,7 +188,8 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
     set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", rank - first);
     if (options.first_size != 0) set(bootstrap::kFirstSizeVariable, options.first_size);
-    if (options.begins || !options.has_other_machines()) set(bootstrap::kBeginVariable, 1);
+    if (options.begins) set(bootstrap::kBeginVariable, 1);
+    if (!options.has_other_machines()) set(bootstrap::kBeginVariable, bootstrap::kBeginsAlone);
     if (!options.join.empty()) set(bootstrap::kBeginVariable, 0);
     if (!options.notice.empty()) set(bootstrap::kNoticeVariable, options.notice);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);

@@ -39,7 +39,10 @@ SENNIT_PROGRAM(leaving_rank) try {
       {.survive = kind != "plain", .first_size = kind == "elastic" ? 4 : 0, .team_size = kind == "teams" ? 2 : 0});
   Checkpoint checkpoint(job);
   const bool leaves = job.team() == 0 && job.rank() == 1 && job.epoch() == 0;
-  const std::shared_ptr<void> cleanup(nullptr, [&](void*) { sleep(way == "slow_return" && leaves ? 6 : 0); });
+  const std::shared_ptr<void> cleanup(nullptr, [&](void*) {
+    if (leaves && way == "polls") job.queue().next(1s);
+    if (leaves && way == "slow_return") sleep(6);
+  });
   const MemoryRegion region = job.domain().allocate(64 << 20);
   for (int saved = 0, value = 0;; job.recover()) {
     try {

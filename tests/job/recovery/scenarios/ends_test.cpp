@@ -84,6 +84,29 @@ static const sennit::test::Scenarios kTable{
       each "trial $1" {plain,survive}" "{"barrier 0","throws 1"} "plain computes 0" "survive computes 1"
     )sh"},
 
+    {.name = "exit_serves_lent_memory", .cases = {"heap", "stack"}, .open = "the read succeeds", .script = R"sh(
+      must logged job 30 -n 2 -- dead_memory $1
+    )sh"},
+
+    {.name = "waiting_destructor_gives_readers_bad_key", .open = "the readers get `bad_key`", .script = R"sh(
+      logged job 40 -n 4 --restart 1 -- leaving_rank plain polls before 1
+      has 0 '^has '; has 4 '^finished with 7'
+    )sh"},
+
+    {.name = "python_return_from_with_hangs_job", .seconds = 12, .open = "rank 0 still waits", .script = R"sh(
+      cat >rank.py <<'END'
+import sys, sennit
+def main():
+    with sennit.join(survive=True) as job:
+        if job.rank == 1:
+            return 1
+        job.receive(sennit.ANY_PEER, 0, bytearray(8)).wait()
+sys.exit(main())
+END
+      logged job 12 -n 2 -- "$python" rank.py
+      has + PeerFailed
+    )sh"},
+
     {.name = "first_to_throw_hides_error", .cases = {"data_lost", "invalid_argument"}, .seconds = 45, .script = R"sh(
       lab 6
       for run in {1..5}; do

@@ -1,0 +1,156 @@
+// Nobody waits for what cannot come, and a job that has ended well says so.
+#include "scenario/scenario.hpp"
+
+static const char* const kFreshFirstMachine = R"sh(
+  lab 5
+  for host in {0..4}; do netlab on $host mount -t tmpfs tmpfs /var/tmp; done
+  hosts=/run/netlab/${NETLAB:-lab}/hosts
+  names=$(<$hosts)
+  start() {
+    netlab on $1 "$sennit" run -n 8 --start-with 2 --nodes 4 --node-rank $(($1 % 4)) --root first:7000 --notice TERM --begin \
+      -- "$python" "$here/spares.py" >>"$log" 2>&1 &
+  }
+  printf '%s\n%s first\n' "$names" "$(netlab addr 0)" >$hosts
+  touch grow
+  for host in {0..3}; do start $host; done
+  control await 40 8 'of 8 goes on'
+  control netlab on 0 kill -TERM $(netlab on 0 ps -o ppid= $(pid_of 0))
+  control await 20 2 'has left'; control await 20 6 'of 6 goes on'
+  : >"$log"
+  [[ $# == 0 ]] || for host in 1 2 3; do netlab on $host ip route add blackhole "$(netlab addr 4)"; done
+  printf '%s\n%s first\n' "$names" "$(netlab addr 4)" >$hosts
+  start 4
+  await 30 1 'of 8 goes on|in epoch 0'
+  has 0 'in epoch 0'
+  must await 20 8 'of 8 goes on'
+)sh";
+
+static const sennit::test::Scenarios kTable{
+    // Machine 0 has all three members. The spares are cut off so many seconds before they would be admitted.
+    {.name = "dead_spares_outvote_the_job", .cases = {"0", "3"}, .seconds = 15, .script = R"sh(
+      lab 3
+      machines 3 7000 0 -n 9 --start-with 3 --begin --keep-going -- "$python" "$here/spares.py" waits >>"$log" 2>&1
+      control await 30 3 'goes on'
+      sleep 3; touch grow
+      control await 10 3 halted
+      sleep 1; rm grow
+      control netlab cut 1; control netlab cut 2
+      sleep $1; touch recover
+      must await 40 3 'of 3 goes on in epoch [1-9]'
+    )sh"},
+
+    {.name = "paused_spare_fails_finished_job", .seconds = 40, .script = R"sh(
+      lab 3
+      machines 3 7000 75 -n 3 --start-with 2 --begin -- "$python" "$here/spares.py" >>"$log" 2>&1
+      control await 30 2 'goes on'
+      sleep 4
+      spare=$(pid_of 2)
+      control netlab on 2 kill -STOP $spare; touch stop; sleep 11; netlab on 2 kill -CONT $spare
+      for launcher in "${launchers[@]}"; do must wait $launcher; done
+      has 2 'has finished'
+    )sh"},
+
+    // The first machine leaves. A fresh one gets its host name, and repeats its command.
+    {.name = "begin_starts_second_job", .seconds = 20, .script = kFreshFirstMachine},
+    {.name = "begin_starts_second_job_behind_cut",
+     .cases = {"cut"},
+     .seconds = 20,
+     .open = "a second job of that name begins",
+     .script = kFreshFirstMachine},
+
+    {.name = "srun_pmix_ends_surviving_job", .seconds = 20, .script = R"sh(
+      touch crash
+      (await 60 3 'of 3 goes on in epoch 1' && sleep 4; touch stop) &
+      "$project/tests/job/bootstrap/slurm-cluster" "cd $tmp; SENNIT_JOB_FIRST_SIZE=3 timeout 60 \
+        srun --mpi=pmix --no-kill --kill-on-bad-exit=0 --wait=0 -N 2 -n 4 sh -c \
+        '[ \$SLURM_PROCID = 3 ] || sleep 2; exec $python $here/spares.py'" >>"$log" 2>&1
+      control has + 'goes on in epoch 0'
+      has 1 'rank 0 has finished'
+    )sh"},
+
+    // Rank 2 is killed and has no restart left, or the first machine's launcher is. Or another launcher steps in.
+    {.name = "recover_waits_for_rank_that_failed_for_good",
+     .cases = {"rank", "launcher", "relaunched"},
+     .seconds = 30,
+     .script = R"sh(
+      cat >rank.py <<'END'
+import os, time, sennit
+job = sennit.join()
+os.write(1, f"pid {job.rank} {os.getpid()}\npid launcher{job.rank} {os.getppid()}\n".encode())
+try:
+    while True:
+        job.barrier()
+        time.sleep(0.02)
+except sennit.PeerFailed:
+    job.recover()
+    job.barrier()
+    os.write(1, b"recovered\n")
+END
+      lab 3
+      machines 3 7000 0 -n 3 -- "$python" rank.py >>"$log" 2>&1
+      control await 30 6 ^pid
+      if [[ $1 == launcher ]]; then host=0 victim=launcher0; else host=2 victim=2; fi
+      control netlab on $host kill -KILL $(pid_of $victim)
+      [[ $1 == relaunched ]] || { must await 35 2 'Closed: the job cannot recover'; exit; }
+      wait "${launchers[2]}"
+      netlab on 2 "$sennit" run -n 3 --nodes 3 --node-rank 2 --root h0:7000 -- "$python" rank.py >>"$log" 2>&1 &
+      must await 30 3 ^recovered
+    )sh"},
+
+    // Rank 1 is paused inside `recover`, while the others recover and rank 2 crashes again.
+    {.name = "plain_recover_gives_other_lists", .script = R"sh(
+      logged job 40 -n 3 --restart 5 -- crashes_twice &
+      control await 20 2 ^pid
+      sleep 1; kill -STOP $(pid_of 1); touch go
+      control await 20 2 restarting; sleep 1
+      kill -CONT $(pid_of 1)
+      must wait $!
+      has 2 '^rank 0: 1 lost'
+      is "$(sed -n 's/^rank 1://p' "$log")" "$(sed -n 's/^rank 0://p' "$log")"
+    )sh"},
+
+    {.name = "revoke_waits_for_locked_reduction", .open = "`revoke` hangs", .script = R"sh(
+      must logged job 8 -n 2 -- revokes_under_lock
+    )sh"},
+
+    {.name = "stopped_thread_stops_domain", .seconds = 15, .open = "the read fails", .script = R"sh(
+      must logged job 30 -n 2 --providers udp -- stopped_waiter
+    )sh"},
+
+    {.name = "unjoined_rank_costs_whole_timeout", .seconds = 15, .open = "`join` still waits", .script = R"sh(
+      export WORLD_SIZE=2 MASTER_ADDR=127.0.0.1
+      RANK=1 "$python" -c 'import sennit; raise SystemExit(1)'
+      RANK=0 logged timeout 15 "$python" -c 'import sennit; sennit.join()'
+      is $? 1
+    )sh"},
+
+    // Rank 5 is stopped, and rank 1 of another team crashes.
+    {.name = "silent_member_holds_up_all_teams",
+     .seconds = 10,
+     .open = "team 0 waits for the write-off",
+     .script = R"sh(
+      job 30 -n 6 --keep-going -- sh -c 'echo pid $SENNIT_JOB_RANK $$; exec farm 900 2 50' >>"$log" 2>&1 &
+      control await 20 9 'has imaged'
+      kill -STOP $(pid_of 5); kill -KILL $(pid_of 1)
+      must await 5 1 'team 0 in epoch 1'
+    )sh"},
+
+    // Three teams of two. In each case the keeper is killed at ten moments after so many images, which make a round.
+    {.name = "farm_ends_without_its_sum", .cases = {"7", "9", "10", "12", "13"}, .seconds = 50, .script = R"sh(
+      exact=$(farm 9 1 0 | tail -n 1)
+      control is "$exact" '9 of 9 shots*'
+      lab 3
+      trial() {
+        machines 3 $((7000 + $2)) 60 --name farm$2 -n 6 --keep-going -- sh -c 'echo pid $SENNIT_JOB_RANK $$; exec farm 9 2 300' >>"$log" 2>&1
+        has_come() { has_reached $1 'has imaged' || has_reached 1 'were added'; }
+        control within 30 has_come $1
+        sleep "$(($2 * 30))e-3"
+        netlab on 0 kill -KILL $(pid_of 0) $(pid_of 1)   # The latest moments may follow their end.
+        must wait "${launchers[1]}"; must wait "${launchers[2]}"
+        has + "^$exact"; has "$(count "^$exact")" 'were added'
+        echo "$(count 'signal 9') killed, $(count 'has imaged') images, $(count 'were added') results"
+      }
+      together "trial $1" {0..4}
+      together "trial $1" {5..9}
+    )sh"},
+};
