@@ -70,6 +70,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpich_rget_completes_early](mpich_rget_completes_early.md) | fixed | On MPICH, an `MPI_Rget` into a sparse datatype completed without its data |
 | [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
+| [no_unlisted_peers_stops_join](no_unlisted_peers_stops_join.md) | fixed | With `SENNIT_UNLISTED_PEERS=0`, `join` waited out its timeout |
 | [nan_bits_depend_on_length](nan_bits_depend_on_length.md) | fixed | The bits of a reduced NaN depended on the array's length |
 | [new_launcher_never_restarts_old_ranks](new_launcher_never_restarts_old_ranks.md) | fixed | A newer `sennit run` ignored `--restart` for ranks of c69290e7 |
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | fixed | A later job restored a dead team's version |

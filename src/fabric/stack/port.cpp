@@ -46,6 +46,9 @@ Port::Port(FabricState& fabric, const EndpointOptions& options)
   settings_.interface = interfaces_.front();
   if (options.address) settings_.port = options.address->port;
   if (options.deepest_queues) settings_.send_queue = settings_.receive_queue = Limits::queue_depth;
+  // Ranks call the library's own endpoints in order to be listed, whatever the program allows at its own.
+  if (options.buffers_outlast_exit)
+    settings_.unlisted_peers = std::max(settings_.unlisted_peers, Settings{}.unlisted_peers);
   sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
   // The kernel may give out the port of an endpoint that has just died, before a witness has passed on its last words.
   const bool may_draw_again = settings_.port == 0 && selection_.datagrams && binds_kernel_port();

@@ -13,6 +13,7 @@
 
 #include "base/byte_order.hpp"
 #include "base/job_key.hpp"
+#include "job/bootstrap/mailbox.hpp"
 #include "providers/shm/shm_transport.hpp"
 #include "providers/udp/socket.hpp"
 #include "sennit/job.hpp"
@@ -151,7 +152,9 @@ Findings examine_network(Settings settings) try {
 }
 
 Finding check_job(const Settings& settings) try {
-  const Job job = Job::join({.settings = settings, .manual = ManualLaunch{}});
+  Job job = Job::join({.settings = settings, .manual = ManualLaunch{}});
+  // A rank of a larger job needs one more while it joins.
+  const bootstrap::Mailbox joining(job.domain(), Address{job.endpoint().address().ip});
   return {"settings", Grade::ok, "a job of one rank starts with them"};
 } catch (const Error& error) {
   return {"settings", Grade::problem, fmt::format("no job starts: {}", error.what()),

@@ -6,7 +6,7 @@ static const sennit::test::Scenarios kTable{
       control logged sennit doctor
       trial() { logged env $1 sennit doctor; is $? 1; has 1 "^PROBLEM +settings .*$2"; }
       each trial "SENNIT_PROVIDERS=shm,upd upd" "SENNIT_PROVIDERS=udp,tcp udp,tcp" "SENNIT_INTERFACE=lo,eth9 eth9" \
-        "SENNIT_TRACE=missing/trace.json missing" "SENNIT_PORT=20000-20000 widen"
+        "SENNIT_TRACE=missing/trace.json missing" "SENNIT_PORT=20000-20000 widen" "SENNIT_PORT=20000-20001 widen"
     )sh"},
 
     {.name = "doctor_passes_broken_tcp_path", .seconds = 10, .script = R"sh(

@@ -53,6 +53,10 @@ static const sennit::test::Scenarios kTable{
       refuses --restart -1; refuses --grace nan; refuses --grace ''; refuses --node-rank ''
     )sh"},
 
+    {.name = "no_unlisted_peers_stops_join", .cases = {"", "--survive"}, .script = R"sh(
+      SENNIT_UNLISTED_PEERS=0 must logged job 30 -n 4 -- sennit night --steps 1 $1
+    )sh"},
+
     {.name = "ipv6_root_beside_ipv4_interface", .script = R"sh(
       needs IPv6 grep -q lo /proc/net/if_inet6
       trial() { SENNIT_INTERFACE=$2 logged job 20 -n 2 --nodes 2 --node-rank $1 --root $3:7000 -- sennit night; has + 'which is IPv6'; }
