@@ -31,6 +31,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [python_wait_for_reorders_tasks](python_wait_for_reorders_tasks.md) | fixed | Tasks under `asyncio.wait_for` saw messages out of order |
 | [interrupted_commit_fails_later_writes](interrupted_commit_fails_later_writes.md) | fixed | A late machine's interrupted commit failed all writes |
 | [survive_uneven_rounds_wait_in_recv](survive_uneven_rounds_wait_in_recv.md) | fixed | A `recv` waited for a rank that was waiting to commit |
+| [old_lifes_message_arrives_after_restart](old_lifes_message_arrives_after_restart.md) | open | A killed life's message is delivered while its successor runs |
+| [python_closed_receive_reorders_messages](python_closed_receive_reorders_messages.md) | open | The message of a closed Python receive comes after a later result |
 | [tcp_stranger_gets_live_ranks_packets](tcp_stranger_gets_live_ranks_packets.md) | fixed | Over `tcp`, a caller without the key took a live endpoint's packets |
 | [idle_connections_use_up_descriptors](idle_connections_use_up_descriptors.md) | fixed | Over `tcp`, idle connections without the key used up a rank's descriptors |
 | [tcp_fails_at_mtu_black_hole](tcp_fails_at_mtu_black_hole.md) | fixed | Over `tcp`, a path that silently dropped large packets failed live peers |

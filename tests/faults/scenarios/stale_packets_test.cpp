@@ -39,4 +39,8 @@ static const sennit::test::Scenarios kTable{
     {.name = "old_life_returns_at_floating_address",
      .cases = {"unnoticed", "noticed"},
      .script = "py 100 floating_address.py $1"},
+
+    {.name = "old_lifes_message_arrives_after_restart",
+     .open = "a receiver that does not yet know of a restart delivers the old life's waiting message",
+     .script = "py 60 unmet_successor.py"},
 };

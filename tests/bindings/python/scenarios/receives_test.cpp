@@ -64,4 +64,8 @@ static const sennit::test::Scenarios kTable{
 
     // A thread is not shown a later message while a task may still hand an earlier one back.
     {.name = "python_thread_overtakes_task", .script = "py 60 thread_overtakes_task.py"},
+
+    {.name = "python_closed_receive_reorders_messages",
+     .open = "the message of a closed receive comes after a later result that the program has taken",
+     .script = "py 60 closed_after_later_result.py"},
 };
