@@ -43,7 +43,7 @@ for request in [receiver.receive(source, 1, buffer) for buffer in buffers]:
     request.wait(5)
 assert buffers == [b"first\0", b"second"]
 
-# Those of an incarnation that the program has replaced stay dropped.
+# Those of an incarnation that the program has replaced stay too.
 sender, receiver, source = deliver(closes_first=False)
 address = str(sender.address)
 sender.close()
@@ -51,7 +51,7 @@ del sender
 successor = sennit.Endpoint(address)
 receiver.peers.restarted(source, successor.identity)
 receiver.close()
-assert take(receiver, source, 1) is sennit.Closed
+assert [take(receiver, source, 1) for _ in range(4)] == [b"first", b"second", b"third", sennit.Closed]
 
 # A sender's new number is the one that counts, and a message that a receive holds goes to no other.
 sender, receiver, source = deliver(closes_first=False)
@@ -64,6 +64,7 @@ assert take(receiver, sennit.ANY_PEER, 1) == b"second"
 assert (request.wait(5).peer, held) == (number, b"first")
 sender.close()
 receiver.peers.restarted(number, sennit.Endpoint("127.0.0.1:0").identity)
+assert take(receiver, number, 1) == b"third"
 assert take(receiver, sennit.ANY_PEER, 1) is sennit.Closed
 
 # A claim still reserves its message, and another peer's restart drops none.
