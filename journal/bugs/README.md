@@ -20,6 +20,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
 | [libfabric_writes_fail_at_busy_target](libfabric_writes_fail_at_busy_target.md) | fixed | Accepted writes with immediate data failed while their target computed |
+| [mpich_graph_gets_wrong_edges](mpich_graph_gets_wrong_edges.md) | fixed | On MPICH, `MPI_Dist_graph_create` gave ranks wrong edges |
 | [nccl_exit_fails_delivered_send](nccl_exit_fails_delivered_send.md) | fixed | An NCCL rank that finished and exited gave its sender `ncclRemoteError` |
 | [open_mpi_5_spawn_kills_daemon](open_mpi_5_spawn_kills_daemon.md) | fixed | On Open MPI 5, `MPI_Comm_spawn` across hosts killed a daemon of the launcher |
 | [flush_denies_delivered_injects](flush_denies_delivered_injects.md) | fixed | A flush said "did not happen" although some of its injects were delivered |

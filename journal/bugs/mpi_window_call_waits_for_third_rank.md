@@ -13,4 +13,7 @@
 [it also ended right programs for the pause of a rank that they did not need](mpi_window_call_ends_job_for_bystander.md).
 It also made each rank that had waited open a session with every rank of its window: among 96 ranks there were 7,104 in place of 510. With 256 ranks on four cores, three rounds of such waits took 4.1 s in place of 0.9.
 
+**Weighed.** Ending a job without ULFM as soon as any rank is silent would close this bug and its kin in [MPICH](mpich_window_outlasts_silent_target.md) and [Open MPI 5](open_mpi_5_window_outlasts_silent_rank.md). But it is that attempt for every program:
+a rank that is paused for 13 s while nobody needs it would end the job, which three scenarios forbid. It was not built.
+
 **Test.** The scenario `mpi_window_call_waits_for_third_rank`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** The scenario `ulfm_allreduce_succeeds_with_wrong_sum`.
 
 **Cost.** Collectives under ULFM are not hierarchical.
+
+Thirteen collectives were then tried on three hosts of two ranks, each with three victims, of which one had 1 element and two 30,000. None succeeded with a wrong result, and all 39 jobs ended.

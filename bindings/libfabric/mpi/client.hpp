@@ -35,6 +35,11 @@ Signature* function_of_mpi(const char* name) {
   return reinterpret_cast<Signature*>(find_in_mpi(name));
 }
 
+template <class... Arguments>
+int call_mpi(const char* name, Arguments... arguments) {
+  return function_of_mpi<int(Arguments...)>(name)(arguments...);
+}
+
 /// For searching a loaded object. The sanitizers are off in it, since a search reads the gaps between variables.
 bool starts_with(const volatile char* memory, const char* text);
 

@@ -1,25 +1,113 @@
 #include "bindings/libfabric/mpi/mpich.hpp"
 
+#include <link.h>
+
+#include <numeric>
+
 #include "bindings/libfabric/mpi/client.hpp"
+#include "bindings/libfabric/mpi/imports.hpp"
 
 namespace sennit::plugin {
+namespace {
+
+// In MPICH's ABI, where handles are ints.
+constexpr int kInt = 0x4c000405, kThreadMultiple = 3, kNoMemory = 34;
 
 // Below this density MPICH gets data into a buffer of its own. It unpacks that only when the window is synchronized,
 // although the request of an MPI_Rget has completed by then.
-void configure_mpich() {
-  auto* const start = function_of_mpi<int(int, int*)>("PMPI_T_init_thread");
-  auto* const find = function_of_mpi<int(const char*, int*)>("PMPI_T_cvar_get_index");
-  // Only MPICH's own ABI has MPIR_Dup_fn, and so this value of MPI_THREAD_MULTIPLE.
-  if (start == nullptr || find == nullptr || find_in_mpi("MPIR_Dup_fn") == nullptr) return;
-  constexpr int kThreadMultiple = 3, kDensity = 0;
+void avoid_packed_gets() {
+  constexpr int kDensity = 0;
   int index = 0, unused = 0;
   void* handle = nullptr;
   // There is no MPI_T_finalize: within MPI_Init it would free all of MPICH's variables.
-  if (start(kThreadMultiple, &unused) != 0 || find("MPIR_CVAR_CH4_IOV_DENSITY_MIN", &index) != 0 ||
-      function_of_mpi<int(int, void*, void**, int*)>("PMPI_T_cvar_handle_alloc")(index, nullptr, &handle, &unused) != 0)
+  if (call_mpi("PMPI_T_init_thread", kThreadMultiple, &unused) != 0 ||
+      call_mpi("PMPI_T_cvar_get_index", "MPIR_CVAR_CH4_IOV_DENSITY_MIN", &index) != 0 ||
+      call_mpi("PMPI_T_cvar_handle_alloc", index, nullptr, &handle, &unused) != 0)
     return;
-  function_of_mpi<int(void*, const void*)>("PMPI_T_cvar_write")(handle, &kDensity);
-  function_of_mpi<int(void**)>("PMPI_T_cvar_handle_free")(&handle);
+  call_mpi("PMPI_T_cvar_write", handle, &kDensity);
+  call_mpi("PMPI_T_cvar_handle_free", &handle);
+}
+
+/// Sends each rank its list, and joins those that come in the order of their senders.
+int trade(int group, const std::vector<std::vector<int>>& lists, std::vector<int>& got) {
+  std::vector<int> sent, counts, starts, got_counts(lists.size()), got_starts(lists.size());
+  for (const std::vector<int>& list : lists) {
+    starts.push_back(static_cast<int>(sent.size()));
+    counts.push_back(static_cast<int>(list.size()));
+    sent.insert(sent.end(), list.begin(), list.end());
+  }
+  if (const int error = call_mpi("PMPI_Alltoall", counts.data(), 1, kInt, got_counts.data(), 1, kInt, group))
+    return error;
+  std::exclusive_scan(got_counts.begin(), got_counts.end(), got_starts.begin(), 0);
+  got.resize(got_starts.back() + got_counts.back());
+  sent.reserve(1);  // MPICH takes two null buffers for the same one.
+  return call_mpi("PMPI_Alltoallv", sent.data(), counts.data(), starts.data(), kInt, got.data(), got_counts.data(),
+                  got_starts.data(), kInt, group);
+}
+
+/// MPI_Dist_graph_create. MPICH probes for the edges from any rank, and then receives from any rank, which may be
+/// another. So this tells both ends of each edge, and makes the graph from what each rank then knows.
+int create_graph(int group, int count, const int* sources, const int* degrees, const int* destinations,
+                 const int* weights, int info, int reorder, int* graph) try {
+  const int* const unweighted = *static_cast<int* const*>(find_in_mpi("MPI_UNWEIGHTED"));
+  const auto report_mistake = [&] {
+    return call_mpi("PMPI_Dist_graph_create", group, count, sources, degrees, destinations, weights, info, reorder,
+                    graph);
+  };
+  int size = 0;
+  if (const int error = call_mpi("PMPI_Comm_size", group, &size)) return error;
+  if (count < 0 || (count > 0 && (sources == nullptr || degrees == nullptr))) return report_mistake();
+  constexpr int kIn = 0, kOut = 1;
+  std::vector<std::vector<int>> lists(size);  // An edge's direction, other end and weight, for each of its ends.
+  for (int index = 0, edge = 0; index < count; ++index) {
+    const int from = sources[index];
+    if (from < 0 || from >= size || degrees[index] < 0) return report_mistake();
+    for (const int end = edge + degrees[index]; edge < end; ++edge) {
+      if (destinations == nullptr || weights == nullptr) return report_mistake();
+      const int to = destinations[edge], weight = weights == unweighted ? 0 : weights[edge];
+      if (to < 0 || to >= size) return report_mistake();
+      lists[from].insert(lists[from].end(), {kOut, to, weight});
+      lists[to].insert(lists[to].end(), {kIn, from, weight});
+    }
+  }
+  std::vector<int> own, ends[2], end_weights[2];
+  if (const int error = trade(group, lists, own)) return error;
+  for (std::size_t at = 0; at < own.size(); at += 3) {
+    ends[own[at]].push_back(own[at + 1]);
+    end_weights[own[at]].push_back(own[at + 2]);
+  }
+  const auto weights_of = [&](int direction) {
+    return weights == unweighted ? unweighted : end_weights[direction].data();
+  };
+  return call_mpi("PMPI_Dist_graph_create_adjacent", group, static_cast<int>(ends[kIn].size()), ends[kIn].data(),
+                  weights_of(kIn), static_cast<int>(ends[kOut].size()), ends[kOut].data(), weights_of(kOut), info,
+                  reorder, graph);
+} catch (const std::bad_alloc&) {
+  call_mpi("PMPI_Comm_call_errhandler", group, kNoMemory);
+  return kNoMemory;
+}
+
+void repair_graphs() {
+  std::vector<const void*> objects;
+  const auto add = [](dl_phdr_info* object, std::size_t, void* list) {
+    static_cast<std::vector<const void*>*>(list)->push_back(object->dlpi_phdr);
+    return 0;
+  };
+  dl_iterate_phdr(add, &objects);
+  const bool is_profiled = find_in_mpi("MPI_Dist_graph_create") != find_in_mpi("PMPI_Dist_graph_create");
+  for (const void* object : objects) {
+    redirect_import(object, "PMPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph));
+    if (!is_profiled) redirect_import(object, "MPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph));
+  }
+}
+
+}  // namespace
+
+void configure_mpich() {
+  // Only MPICH's own ABI has the first name.
+  if (find_in_mpi("MPIR_Dup_fn") == nullptr || find_in_mpi("PMPI_T_cvar_get_index") == nullptr) return;
+  avoid_packed_gets();
+  repair_graphs();
 }
 
 }  // namespace sennit::plugin

@@ -12,8 +12,8 @@
 #include <optional>
 #include <utility>
 
+#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/forwarders.hpp"
-#include "bindings/libfabric/open_mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
 #include "bindings/libfabric/open_mpi/tables.hpp"
 #include "sennit/limits.hpp"

@@ -16,31 +16,27 @@ constexpr int kUnusedTag = -2;  ///< Programs have no negative tags, and Open MP
 /// Shorter waits are spared the receives. The deadline of 10 s has room for this.
 constexpr Duration kLongWait = std::chrono::milliseconds(100);
 
-template <class... Arguments>
-int call(const char* name, Arguments... arguments) {
-  return function_of_mpi<int(Arguments...)>(name)(arguments...);
-}
-
 void* world() { return find_in_mpi("ompi_mpi_comm_world"); }
 
 /// Calls `use` with `group`, or if that is null with the window's.
 template <class Use>
 void with_group(MpiWindow window, MpiGroup group, Use use) {
   if (group != nullptr) return use(group);
-  call("PMPI_Win_get_group", window, &group);
+  call_mpi("PMPI_Win_get_group", window, &group);
   use(group);
-  call("PMPI_Group_free", &group);
+  call_mpi("PMPI_Group_free", &group);
 }
 
 /// Negative for those of another world.
 std::vector<int> in_world(const std::vector<int>& ranks, MpiWindow window, MpiGroup group) {
   std::vector<int> translated(ranks.size());
   MpiGroup of_world = nullptr;
-  call("PMPI_Comm_group", world(), &of_world);
+  call_mpi("PMPI_Comm_group", world(), &of_world);
   with_group(window, group, [&](MpiGroup from) {
-    call("PMPI_Group_translate_ranks", from, static_cast<int>(ranks.size()), ranks.data(), of_world, translated.data());
+    call_mpi("PMPI_Group_translate_ranks", from, static_cast<int>(ranks.size()), ranks.data(), of_world,
+             translated.data());
   });
-  call("PMPI_Group_free", &of_world);
+  call_mpi("PMPI_Group_free", &of_world);
   return translated;
 }
 
@@ -49,7 +45,7 @@ auto& holder_watches = *new std::map<OscModule, Watch>;
 
 bool is_finalized() {
   int answer = 0;
-  call("PMPI_Finalized", &answer);
+  call_mpi("PMPI_Finalized", &answer);
   return answer != 0;
 }
 
@@ -98,8 +94,8 @@ void Watch::keep_only(const std::vector<int>& ranks) {
   const auto is_dropped = [&](const auto& entry) { return !std::ranges::binary_search(ranks, entry.first); };
   for (auto& entry : receives_) {
     if (entry.second == nullptr || !is_dropped(entry)) continue;
-    call("PMPI_Cancel", &entry.second);
-    call("PMPI_Request_free", &entry.second);  // With threads, a wait inside another would never end.
+    call_mpi("PMPI_Cancel", &entry.second);
+    call_mpi("PMPI_Request_free", &entry.second);  // With threads, a wait inside another would never end.
   }
   std::erase_if(receives_, is_dropped);
 }
@@ -123,7 +119,7 @@ std::vector<int> AwaitedRanks::ranks() const {
     return owing.empty() && rank_ == kOwingOrHolders ? locks.holders_since() : owing;
   }
   int count = 0;
-  with_group(window_, group_, [&](MpiGroup group) { call("PMPI_Group_size", group, &count); });
+  with_group(window_, group_, [&](MpiGroup group) { call_mpi("PMPI_Group_size", group, &count); });
   std::vector<int> all(count);
   std::iota(all.begin(), all.end(), 0);
   return all;
@@ -131,7 +127,7 @@ std::vector<int> AwaitedRanks::ranks() const {
 
 // Its poller comes after that of osc/pt2pt, so a watch ends in the poll that releases the lock.
 void watch_holders(OscModule module) {
-  [[maybe_unused]] static const int registered = call("opal_progress_register", &look_at_holders);
+  [[maybe_unused]] static const int registered = call_mpi("opal_progress_register", &look_at_holders);
   holder_watches.try_emplace(module);
 }
 

@@ -8,8 +8,8 @@
 #include "bindings/libfabric/messages.hpp"
 #include "bindings/libfabric/mpi/announcements.hpp"
 #include "bindings/libfabric/mpi/failure_detector.hpp"
+#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
-#include "bindings/libfabric/open_mpi/imports.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/remote_memory.hpp"
 

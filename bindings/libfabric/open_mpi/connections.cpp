@@ -1,7 +1,7 @@
 // MPI_Comm_spawn, MPI_Comm_connect and their kin call PMIx_Connect. To answer that across hosts, the daemons of Open
 // MPI 5's launcher destroy an element beyond the end of an array, and often die of it. A fence gives the processes each
 // other's addresses too.
-#include "bindings/libfabric/open_mpi/imports.hpp"
+#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/library.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
 

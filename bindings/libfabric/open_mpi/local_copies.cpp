@@ -1,6 +1,6 @@
 #include <cstdint>
 
-#include "bindings/libfabric/open_mpi/imports.hpp"
+#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/library.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
 

@@ -2,8 +2,8 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/awaited_ranks.hpp"
-#include "bindings/libfabric/open_mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
 #include "bindings/libfabric/open_mpi/tables.hpp"
 #include "bindings/libfabric/open_mpi/window_locks.hpp"

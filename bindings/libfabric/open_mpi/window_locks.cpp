@@ -7,7 +7,7 @@
 #include <span>
 #include <unordered_map>
 
-#include "bindings/libfabric/open_mpi/imports.hpp"
+#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/library.hpp"
 
 namespace sennit::plugin::open_mpi {

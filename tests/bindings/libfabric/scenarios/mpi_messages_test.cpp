@@ -157,6 +157,29 @@ static const Scenarios kTable{
       passes "got 42" job 1000
       passes "got 42" job 1000 threads
     )sh"},
+    {.name = "mpich_graph_gets_wrong_edges", .versions = {kMpich}, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile distributed_graph
+      lab 2
+      logged across 200 h0,h1 -np 2 $program
+      has 2 '^0 wrong'
+    )sh"},
+    {.name = "mpi_isend_leaks_datatypes",
+     .open = "On Open MPI 4.1.4, MPI_Isend never frees its datatype",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile datatype_leak -include "$here/programs/sends_as_isends.h"
+      says '^100 of 100' yielding 30 2 $program 8
+    )sh"},
+    {.name = "mpi_small_isends_exhaust_memory",
+     .versions = {kOpenMpi5, kMpich},
+     .open = "Small MPI_Isends that run far ahead of their receiver grow the sender without a bound",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile slow_receiver -include "$here/programs/sends_as_isends.h"
+      lab 2
+      holds "$(across 60 h0,h1 -np 2 $program single)" '<' 40
+    )sh"},
 };
 
 }  // namespace sennit::test

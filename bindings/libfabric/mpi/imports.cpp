@@ -1,4 +1,4 @@
-#include "bindings/libfabric/open_mpi/imports.hpp"
+#include "bindings/libfabric/mpi/imports.hpp"
 
 #include <dlfcn.h>
 #include <link.h>
@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <span>
 
-namespace sennit::plugin::open_mpi {
+namespace sennit::plugin {
 namespace {
 
 std::uintptr_t dynamic_entry(const link_map& library, std::int64_t tag) {
@@ -66,4 +66,4 @@ bool redirect_import(const void* code, std::string_view name, void* replacement)
   return redirected;
 }
 
-}  // namespace sennit::plugin::open_mpi
+}  // namespace sennit::plugin
