@@ -23,7 +23,8 @@ bootstrap::TransferResult Borrower::ask_once(const Address& monitor, Topic topic
                                              std::size_t most_bytes, const OnWait& on_wait) {
   auto result =
       monitor_.with_disk_loans([&](DiskLoans& loans) { return loans.ask(monitor, topic, question, most_bytes); });
-  while (!monitor_.wait_until([&](const Membership&) { return is_ready(result); }, now() + kOnWaitPeriod)) on_wait();
+  while (!monitor_.wait_until([&](const Membership&) { return is_ready(result); }, now() + kOnWaitPeriod))
+    keep_waiting(on_wait);
   return result.get();
 }
 
@@ -31,7 +32,17 @@ void Borrower::pause(const OnWait& on_wait) {
   const auto state_of = [](const Membership& each) { return std::pair(each.view()->number, each.spares()); };
   const auto before = monitor_.ask(state_of);
   monitor_.wait_until([&](const Membership& each) { return state_of(each) != before; }, now() + kOnWaitPeriod);
+  keep_waiting(on_wait);
+}
+
+// `on_wait` watches the team's group, but a group of one never fails.
+void Borrower::keep_waiting(const OnWait& on_wait) {
   on_wait();
+  const auto is_over = [](const Membership& each) {
+    return each.revoked() || each.standing() != Membership::Standing::member;
+  };
+  if (monitor_.ask(is_over))
+    throw_error(Errc::revoked, "the epoch has ended during a look at other machines' disks", {});
 }
 
 std::vector<Member> Borrower::processes(const OnWait& on_wait) {
@@ -70,20 +81,18 @@ std::vector<Lender> Borrower::find(const OnWait& on_wait) {
 
 std::optional<bootstrap::Message> Borrower::ask(Lender& lender, ConstBytes question, std::size_t most_bytes,
                                                 const OnWait& on_wait) {
-  for (std::set<Address> gone;;) {
+  for (std::set<Address> exited;;) {
     const auto result = ask_once(lender.monitor, Topic::disk, question, most_bytes, on_wait);
     if (result.status.ok()) return std::move(*result.message);
     pause(on_wait);
-    const auto view = monitor_.ask(&Membership::view);
-    const auto is_there = [&](const Member& each) {
-      return machine_with(each) == machine_with(lender) && !gone.contains(each.monitor);
-    };
-    if (result.status == Errc::peer_unreachable && std::ranges::none_of(view->members, is_there)) return std::nullopt;
-    if (result.status == Errc::peer_exited) gone.insert(lender.monitor);
-    const std::vector<Member> all = processes(on_wait);
-    const auto next = std::ranges::find_if(all, is_there);
-    if (next == all.end()) return std::nullopt;
-    lender.monitor = next->monitor;
+    if (result.status == Errc::peer_exited) exited.insert(lender.monitor);
+    const auto is_there = [&](const Member& each) { return machine_with(each) == machine_with(lender); };
+    const bool has_member = std::ranges::any_of(monitor_.ask(&Membership::view)->members, is_there);
+    if (result.status == Errc::peer_unreachable && !has_member) return std::nullopt;
+    std::vector<Member> left = processes(on_wait);
+    std::erase_if(left, [&](const Member& each) { return !is_there(each) || exited.contains(each.monitor); });
+    if (left.empty() && !has_member) return std::nullopt;
+    if (!left.empty()) lender.monitor = left.front().monitor;
   }
 }
 

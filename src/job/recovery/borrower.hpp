@@ -26,6 +26,8 @@ class Borrower final : public checkpoint::Lenders {
                                      std::size_t most_bytes, const OnWait& on_wait);
   /// Waits for a moment, or until the view or the spares have changed.
   void pause(const OnWait& on_wait);
+  /// Throws if the epoch is over.
+  void keep_waiting(const OnWait& on_wait);
 
   Monitor& monitor_;
   const std::uint32_t slots_;

@@ -101,6 +101,11 @@ static const sennit::test::Scenarios kTable{
       on_machines 120 '' teams 9 flush; has 3 'restored 8'
       on_machines 012 '' teams; has 3 'restored 9'
     )sh"},
+    {.name = "written_off_team_restores_nothing", .seconds = 25, .script = kOwnDisks + R"sh(
+      (await 50 2 ^restored; within 30 eval '(($(pgrep -c -x python3) == 1))'; netlab on 1 kill -CONT $(pid_of 1)) &
+      on_machines 012 '' teams oversleep
+      has 0 'in team 1'; has 1 'errors.(Revoked|PeerFailed|WrittenOff)'
+    )sh"},
     {.name = "new_teams_work_is_never_restored", .script = R"sh(
       logged job 40 -n 2 --restart 1 -- $python $here/on_disks.py a 00 teams 1 lose_team 9 flush
       control has 1 'in team 2'

@@ -17,6 +17,9 @@ def restore() -> None:
     os.write(1, f"restored {restored.get('step') if restored else 'nothing'} in team {job.team}\n".encode())
 
 
+if "oversleep" in words and job.team == 1:
+    os.write(1, f"pid 1 {os.getpid()}\n".encode())
+    os.kill(os.getpid(), signal.SIGSTOP)
 restore()
 for word in words:
     if word.isdigit():
