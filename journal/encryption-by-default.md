@@ -32,3 +32,13 @@ default, and would have weakened such programs silently. `std::optional<bool>` w
 | K28 | Open. It takes the key, and overloaded cores. |
 | K31 | No key can reserve a port or a name in the kernel. The job gets an error, and nothing is read. |
 | K33 | Unpickling is torch's, or is asked for. A raw `clone` runs no handler by which the library could learn of it. |
+
+**Cost.** The night, in seconds, as the median and range of three runs of each commit in turn, on 32 cores of an AMD EPYC. Commit f6ba577e also has the other fixes of the data path up to then: single
+stores, seats in the handshake, capped pools and `ActiveLink`. The host was busy during its slowest run at 3 x 8.
+
+| | c69290e7 | f6ba577e | f6ba577e with `SENNIT_ENCRYPT=0` |
+|---|---|---|---|
+| `clean`, 4 x 2 | 0.702 (0.559-0.716) | 0.966 (0.940-0.971) | 0.565 (0.562-0.583) |
+| `lossy`, 4 x 2 | 0.343 (0.314-0.354) | 0.366 (0.342-0.474) | 0.307 (0.292-0.332) |
+| `shallow`, 4 x 2 | 0.846 (0.828-0.869) | 0.883 (0.837-0.887) | 0.854 (0.806-0.877) |
+| `clean`, 3 x 8 | 1.14 (1.14-1.19) | 1.75 (1.55-2.36) | 1.24 (1.06-1.74) |
