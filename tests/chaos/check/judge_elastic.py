@@ -6,7 +6,7 @@ import os
 import numpy as np
 from check import judge_jobs
 from check.judge_jobs import Event, each, grouped, only
-from check.verdict import Verdict, overdue
+from check.verdict import SECOND, Verdict, awake, overdue
 
 # As in clients/farm.hpp.
 IMAGE = np.dtype([("owner", "u8"), ("visits", "u8", 255), ("tallies", "u8", 4096), ("sums", "u8", 1 << 15)])
@@ -30,9 +30,10 @@ def judge(record: Record, verdict: Verdict) -> None:
         own = [event for event in events if team_of.get(event.process) == team]
         judge_jobs.collectives(own, verdict)
         judge_jobs.checkpoints(own, verdict)
-        for rule in judge_jobs.recovery, own_causes, sizes, leaving:
+        for rule in judge_jobs.recovery, pace, sizes, leaving:
             rule(own, truth, verdict)
-    for rule in ending, news, wide:
+        own_causes(own, {name for name, its_team in team_of.items() if its_team != team}, truth, verdict)
+    for rule in judge_jobs.write_offs, ending, news, wide:
         rule(events, truth, verdict)
     images(record, verdict)
 
@@ -41,14 +42,45 @@ def killed(truth: dict) -> set[str]:
     return {name for fault in truth["faults"] if fault["kind"] == "kill" for name in fault["lives"]}
 
 
-def own_causes(events: list[Event], truth: dict, verdict: Verdict) -> None:
-    """Only what befalls its own members ends an epoch: not a spare's or another team's fault, nor a resize. But a
-    member may have failed before it could log its entry."""
+def befalling(members: list[Event], truth: dict) -> list[dict]:
+    names, hosts = {member.process for member in members}, {member.host for member in members}
+    return [f for f in truth["faults"] if names & set(f.get("lives", [])) or hosts & set(f.get("side", []))]
+
+
+def pace(events: list[Event], truth: dict, verdict: Verdict) -> None:
+    """No step waits for a spare or another team. Unless a fault befalls its own members, it takes under 5 s."""
     for log in grouped(events, "epoch").values():
-        members, faults = only(log, "entered"), truth["faults"]
-        if members and len(members) == members[0].size:
-            names, hosts = {member.process for member in members}, {member.host for member in members}
-            faults = [f for f in faults if names & set(f.get("lives", [])) or hosts & set(f.get("side", []))]
+        if not (members := only(log, "entered")):
+            continue
+        spans = [fault["outer"] for fault in befalling(members, truth)]
+        steps = [
+            (first, second)
+            for saves in grouped(only(log, "saved"), "process").values()
+            for first, second in zip(saves, saves[1:])
+            if not any(start < second.at and first.at < end for start, end in spans)
+        ]
+        times = np.array([(first.at, second.at) for first, second in steps], int).reshape(-1, 2)
+        verdict.check(
+            66, awake(*times.T, truth["overload"]) < 5 * SECOND, lambda i, steps=steps: f"it stood still: {steps[i]}"
+        )
+
+
+def own_causes(events: list[Event], strangers: set[str], truth: dict, verdict: Verdict) -> None:
+    """Only what befalls its own members ends an epoch: not a spare's or another team's fault, nor a resize.
+
+    A member may have failed before it could log its entry. It is then none of the `strangers`, and had not been gone
+    for 10 s when the epoch before began."""
+    entries = only(events, "entered")
+    for epoch, log in grouped(events, "epoch").items():
+        members = only(log, "entered")
+        faults = befalling(members, truth)
+        if not members or len(members) < members[0].size:
+            since = max((entry.at for entry in entries if entry.epoch < epoch and entry.rank == 0), default=0)
+            faults += [
+                fault
+                for fault in truth["faults"]
+                if fault["outer"][1] > since - 10 * SECOND and not set(fault.get("lives", [None])) <= strangers
+            ]
         own = Verdict()
         judge_jobs.causes(log, truth | dict(faults=faults), own)
         verdict.check(66, not +own.broken, lambda _, own=own: str(dict(own.examples)))
@@ -105,12 +137,15 @@ def ending(events: list[Event], truth: dict, verdict: Verdict) -> None:
         "a launcher did not end well",
     )
     gone = killed(truth) | set(truth["left"])
+    # A spare exits from within `join`, when it has notice or the job has finished.
+    dismissed = {*truth["lasted"], *(name for fault in truth["faults"] for name in fault.get("noticed", []))}
     each(
         verdict,
         19,
         [log[-2:] for name, log in grouped(events, "process").items() if name not in gone],
         lambda last: (
-            last[-1].what in ("finished", "left", "started")
+            last[-1].what in ("finished", "left")
+            or (last[-1].what == "started" and last[-1].process in dismissed)
             or (last[-1].what == "gave_up" and last[0].code == "written_off")
         ),
         "a rank ended for no good reason",
@@ -144,14 +179,27 @@ def wide(events: list[Event], truth: dict, verdict: Verdict) -> None:
     each(verdict, 68, only(events, "missed"), is_timely, "it failed after over 10 s")
 
 
+def values_of(shot: int, places: np.ndarray) -> np.ndarray:
+    return places.astype("u8") * np.uint64(0x9E3779B97F4A7C15 * (2 * shot + 1) % 2**64) + np.uint64(shot)
+
+
 def images(record: Record, verdict: Verdict) -> None:
-    """Each shot is in an image as far as its tally says. A rank that was killed may have been between the two."""
-    for name in sorted(record.images.keys() - killed(record.truth) - set(record.truth["left"])):
+    """Each shot is in an image as far as its tally says. A rank that was killed may be ahead of one shot's tally."""
+    interrupted = killed(record.truth) | set(record.truth["left"])
+    for name in sorted(name for name, content in record.images.items() if len(content)):
         image = record.images[name][0]
         expected = np.zeros_like(image["sums"])
         for shot in np.flatnonzero(image["tallies"]).tolist():
-            step = np.uint64(0x9E3779B97F4A7C15 * (2 * shot + 1) % 2**64)
             count = int(image["tallies"][shot])
-            expected[:count] += np.arange(count, dtype="u8") * step + np.uint64(shot)
+            expected[:count] += values_of(shot, np.arange(count))
         verdict.totals["shots"] += np.count_nonzero(image["tallies"])
-        verdict.check(70, np.array_equal(image["sums"], expected), lambda _, name=name: f"the image of {name} is wrong")
+        excess = image["sums"] - expected
+        places = np.flatnonzero(excess)
+        is_right = not len(places) or (
+            name in interrupted
+            and any(
+                np.array_equal(excess[places], values_of(shot, places))
+                for shot in np.flatnonzero(image["tallies"] <= places[0]).tolist()
+            )
+        )
+        verdict.check(70, is_right, lambda _, name=name: f"the image of {name} is wrong")

@@ -77,7 +77,7 @@ def judge(record, verdict):
         verdict, 8, only(record.events, "read"), lambda read: read.right, "a read got other bytes than its region held"
     )
     if record.events:
-        for rule in overtaken if "overtaken" in record.truth else ending, recovery, causes, training:
+        for rule in overtaken if "overtaken" in record.truth else ending, recovery, causes, write_offs, training:
             rule(record.events, record.truth, verdict)
         for name in {event.name for event in record.events if hasattr(event, "name")} or {""}:
             checkpoints([event for event in record.events if getattr(event, "name", name) == name], verdict)
@@ -344,26 +344,33 @@ def causes(events, truth, verdict):
         "written off without a long outage of its own",
     )
 
-    # A bad link is a cause only on its own host, and a silence only if it lasted for the whole timeout.
-    def fell_silent(failure):
-        own = [
-            fault["outer"]
-            for fault in outages
-            if failure.process in fault.get("lives", [failure.process])
-            and (fault["kind"] != "sick" or failure.host in fault["side"])
-        ]
+
+def write_offs(events: list[Event], truth: dict, verdict: Verdict) -> None:
+    """A quorum must have found the rank silent for the whole timeout. So it was paused, or was apart from at least half
+    of the other hosts that went on. A bad link is a cause only on its own host."""
+    births = {name: log[0].at for name, log in grouped(events, "process").items()}
+    progress, timeout = only(events, "entered", "saved", "stepped", "finished"), 8.5 * SECOND
+
+    def fell_silent(failure: Event) -> bool:
+        others = {event.host for event in progress if births[event.process] + timeout < failure.at < event.at}
+        others.discard(failure.host)
+        silences = [(span, others) for span in truth["overload"]]  # Each has the hosts that did not hear the rank.
+        for fault in truth["faults"]:
+            if fault["kind"] == "kill" or fault.get("harmless"):
+                continue
+            if fault["kind"] in ("cut", "part"):
+                if (apart := {host for host in others if separates(fault, failure.host, host)}) or not others:
+                    silences.append((fault["outer"], apart))
+            elif failure.process in fault.get("lives", []) or failure.host in fault.get("side", []):
+                silences.append((fault["outer"], others))
         return any(
-            start < failure.at and end - start >= 8.5 * SECOND and failure.at < end + 10 * SECOND
-            for start, end in long_outages(own + truth["overload"])
+            2 * len({host for span, hosts in silences if start <= span[0] <= end for host in hosts}) >= len(others)
+            for start, end in long_outages([span for span, _ in silences])
+            if end - start >= timeout and start + 5 * SECOND < failure.at < end + 10 * SECOND
         )
 
-    each(
-        verdict,
-        57,
-        [failure for failure in only(events, "failed") if failure.code == "written_off"],
-        fell_silent,
-        "a healthy rank was written off",
-    )
+    failures = [failure for failure in only(events, "failed") if failure.code == "written_off"]
+    each(verdict, 57, failures, fell_silent, "a healthy rank was written off")
 
 
 def judge_loss(

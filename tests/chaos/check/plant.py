@@ -280,6 +280,17 @@ def lose_restores(record: Record) -> None:
         restore.what = "data_lost" if restore.stamp else restore.what
 
 
+def expel_for_anothers_cut(record: Record) -> None:
+    """A host that has no part in the job is cut off throughout."""
+    record.truth["faults"] = [dict(kind="cut", side=[99], way="both", above=0, inner=[0, 0], outer=[0, 2**61])]
+    record.truth["overload"] = []
+    for failure in only(record.events, "failed"):
+        failure.code = "revoked"
+    only(record.events, "calls")[-1].__dict__.update(what="failed", code="written_off")
+    for start in only(record.events, "started"):
+        start.at = 0
+
+
 JOBS = [
     (32, "a wrong sum", edit("called", right=0)),
     (33, "a call begins after it has ended elsewhere", edit("calls", at=2**61)),
@@ -293,6 +304,7 @@ JOBS = [
     (46, "data is lost with no more machines than it can spare", lose_restores),
     (46, "a save has too few copies", edit("saved", spare=0)),
     (47, "a restore has other bytes", edit("restored", parts=[[0, 0]])),
+    (57, "a rank is written off while another host is cut off", expel_for_anothers_cut),
 ]
 EXITS = [
     (34, "a mistake is blamed on a peer", edit("failed", "disagree", code="peer_closed")),
@@ -463,7 +475,14 @@ DISKS = [
     (61, "a flush leaves the latest version out", edit("durable", flushes=1, latest=0)),
     (62, "a write fails without a cause", edit("durable", what="unwritten", at=2**61)),
 ]
+
+
+def lose_spare(record: Record) -> None:
+    record.events.append(Event(**vars(only(record.events, "started")[0]) | dict(process="rank-0-0")))
+
+
 ELASTIC = [
+    (19, "a spare vanishes", lose_spare),
     (63, "a spare is never taken", lambda record: record.truth["short_of"].append({})),
     (64, "a job grows too far", edit("entered", size=99)),
     (65, "one rank gets another answer", edit("asked", leaving=[99])),
@@ -488,7 +507,33 @@ def change_news(record: judge_elastic.Record) -> None:
             seen.add(str(earlier.news))
 
 
+def add_twice_in_killed(record: judge_elastic.Record) -> None:
+    name, image = next((name, image[0]) for name, image in record.images.items() if image["tallies"].any())
+    record.truth["faults"].append(dict(kind="kill", lives=[name], inner=[2**61] * 2, outer=[2**61] * 2))
+    shot = int(image["tallies"].argmax())
+    image["sums"][:2] += judge_elastic.values_of(shot, np.arange(2))
+
+
+def blame_other_team(record: judge_elastic.Record) -> None:
+    """A last epoch, which lacks an entry, ends when a rank of another team is killed."""
+    entry = only(record.events, "entered")[-1]
+    teams = {event.process: event.team for event in only(record.events, "joined")}
+    at = record.events[-1].at + 60 * SECOND
+    for epoch in 10**6, 10**6 + 1:
+        record.events.append(Event(**vars(entry) | dict(at=at, epoch=epoch, rank=0, size=2)))
+    record.events.append(Event(**vars(record.events[-1]) | dict(at=at + 2, what="failed", code="revoked")))
+    stranger = next(name for name, team in teams.items() if team != teams[entry.process])
+    record.truth["faults"].append(dict(kind="kill", lives=[stranger], inner=[at + 1] * 2, outer=[at + 1] * 2))
+
+
+def stand_still(record: judge_elastic.Record) -> None:
+    only(record.events, "saved")[0].at -= 60 * SECOND
+
+
 TEAMS = [
+    (66, "another team's kill ends an epoch", blame_other_team),
+    (66, "a team stands still", stand_still),
+    (70, "a shot counts twice in a rank that was killed", add_twice_in_killed),
     (67, "an event is missed", change_news),
     (68, "a team that is gone still adds", edit("added", what="buried", gone=0, later=1)),
     (68, "an error is late", edit("added", what="missed", began=0)),

@@ -116,6 +116,7 @@ class ElasticJob(Job):
 
     def end(self) -> None:
         self.fills_up()
+        self.truth["lasted"] = [name for host in self.launchers for name in self.ranks(host).values()]
         self.suffer(0, [], [])
         wait_for(lambda: all(launcher.poll() is not None for launcher in self.launchers.values()), 15)
         self.note_statuses(list(self.launchers))
