@@ -19,6 +19,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [dead_spares_outvote_the_job](dead_spares_outvote_the_job.md) | fixed | Spares that were already lost were admitted, and took the job's quorum |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
+| [late_root_is_taken_for_gone](late_root_is_taken_for_gone.md) | fixed | A root that started late never heard that a rank had failed |
 | [libfabric_writes_fail_at_busy_target](libfabric_writes_fail_at_busy_target.md) | fixed | Accepted writes with immediate data failed while their target computed |
 | [mpich_graph_gets_wrong_edges](mpich_graph_gets_wrong_edges.md) | fixed | On MPICH, `MPI_Dist_graph_create` gave ranks wrong edges |
 | [nccl_exit_fails_delivered_send](nccl_exit_fails_delivered_send.md) | fixed | An NCCL rank that finished and exited gave its sender `ncclRemoteError` |
@@ -175,6 +176,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [verify_calls_live_folder_lost](verify_calls_live_folder_lost.md) | fixed | `verify` called a running job's checkpoint lost |
 | [verify_merges_teams](verify_merges_teams.md) | fixed | `verify` took teams for disks of one checkpoint |
 | [verify_skips_emptied_checkpoint](verify_skips_emptied_checkpoint.md) | fixed | `verify` passed over a checkpoint that had lost its version |
+| [very_late_root_waits_out_join](very_late_root_waits_out_join.md) | open | A root that starts after a failed rank's launcher has gone waits out its join |
 
 ## Reproduced in version 0.3
 

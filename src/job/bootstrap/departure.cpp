@@ -36,13 +36,16 @@ void report_own_end(int status, void* /*unused*/) {
     end->at_exit.emplace(AtExit::Actions{.close = [end] {
       if (end->departures) end->departures->flush();
     }});
-    end->departures.emplace(end->settings, end->root).report(end->self, end->job, end->name);
+    end->departures.emplace(end->settings, end->root, true).report(end->self, end->job, end->name);
   });
 }
 
 }  // namespace
 
-Departures::Departures(const Settings& settings, const Address& root) : fabric_(settings), root_(root) {}
+Departures::Departures(const Settings& settings, const Address& root, bool was_reached)
+    : fabric_(settings),
+      mailbox_(domain_, Address{fabric_.default_address().ip}, 0, kLibraryEpoch, was_reached),
+      root_(root) {}
 
 void Departures::flush() { mailbox_.endpoint().close(kReportTimeout); }
 

@@ -8,7 +8,8 @@ namespace sennit::bootstrap {
 
 class Departures {
  public:
-  Departures(const Settings& settings, const Address& root);
+  /// Unless a rank has reached the server, a vacant port may mean that it is late.
+  Departures(const Settings& settings, const Address& root, bool was_reached);
   ~Departures() { flush(); }
 
   /// Does not wait. `job` is 0 for a rank that never joined.
@@ -19,7 +20,7 @@ class Departures {
  private:
   Fabric fabric_;
   Domain domain_{fabric_};
-  Mailbox mailbox_{domain_, Address{fabric_.default_address().ip}};
+  Mailbox mailbox_;
   const Address root_;
 };
 

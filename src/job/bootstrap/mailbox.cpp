@@ -26,12 +26,13 @@ void expect_long_wait(CompletionQueue& queue) {
 
 }  // namespace
 
-Mailbox::Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation, std::uint32_t epoch)
+Mailbox::Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation, std::uint32_t epoch,
+                 bool peers_have_started)
     : peers_(domain),
       queue_(domain),
       endpoint_(domain, peers_, queue_,
                 {.address = address,
-                 .peers_have_started = true,
+                 .peers_have_started = peers_have_started,
                  .epoch = epoch,
                  .incarnation = incarnation,
                  .deepest_queues = true,

@@ -38,7 +38,8 @@ struct TransferResult {
 class Mailbox {
  public:
   /// By default it is in the library's own epoch, so that nothing it sends can reach an application's endpoint.
-  Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0, std::uint32_t epoch = kLibraryEpoch);
+  Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0, std::uint32_t epoch = kLibraryEpoch,
+          bool peers_have_started = true);
   /// Makes the mailbox of a new epoch, which takes over the predecessor's sockets as `Endpoint::successor` does.
   Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch);
   ~Mailbox();

@@ -141,7 +141,8 @@ class EndReporter {
     const int index = rank - options_.first_rank_of(options_.node_rank);
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
     if (record && !record->referral.members.empty()) return;  // A job that survives failures announces its own end.
-    if (!departures_ && !std::exchange(tried_, true)) open(record ? record->root.to_string() : root_);
+    if (!departures_ && !std::exchange(tried_, true))
+      open(record ? record->root.to_string() : root_, record.has_value());
     if (!departures_) return;
     using Kind = bootstrap::Request::Kind;
     const bootstrap::RankAddress process{.incarnation = record ? record->incarnation : 0};
@@ -153,9 +154,10 @@ class EndReporter {
   }
 
  private:
-  void open(const std::string& root) {
+  void open(const std::string& root, bool was_reached) {
     if (settings_.interface.empty()) settings_.interface = bootstrap::interface_towards(root, {}, now());
-    departures_.emplace(settings_, bootstrap::resolve_root(root, Fabric(settings_).default_address(), now()));
+    departures_.emplace(settings_, bootstrap::resolve_root(root, Fabric(settings_).default_address(), now()),
+                        was_reached);
   }
 
   const RunOptions& options_;

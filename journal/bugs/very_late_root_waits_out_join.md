@@ -1,0 +1,9 @@
+# A root that starts after a failed rank's launcher has gone waits out its join
+
+Found with [late_root_is_taken_for_gone](late_root_is_taken_for_gone.md). In a script, the machines then stay one job apart, and every later job fails. No two jobs mix.
+
+**Cause.** Only that launcher knows of the failure, and it stays for 6 s.
+
+**Not tried.** The next launcher could report it from a file. But a name may be used again, and an old failure must not end a new job.
+
+**Test.** The scenario of this name is an expected failure.
