@@ -10,3 +10,5 @@ In the two whose output was read, the root waited out its join for a rank that h
 **Test.** The scenario of this name.
 
 **What is left.** The launcher stays for 6 s, so [a root that is later still](very_late_root_waits_out_join.md) is not told.
+
+**Why the older test failed only now and then.** Alone in its network namespace it missed the report in 6 of 6 runs. By reading, a port can be shown to be vacant only while no address of the machine uses it, and other tests use the same one.
