@@ -42,6 +42,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [doctor_passes_bad_settings](doctor_passes_bad_settings.md) | fixed | `sennit doctor` passed settings under which no job starts |
 | [doctor_passes_broken_tcp_path](doctor_passes_broken_tcp_path.md) | fixed | With `tcp`, `sennit doctor` passed a blocked port and misnamed a wrong key |
 | [doctor_passes_stateful_firewall](doctor_passes_stateful_firewall.md) | fixed | `sennit doctor` passed a firewall that lets only replies in |
+| [later_failure_hides_first_status](later_failure_hides_first_status.md) | fixed | A later failure replaced the first as the status of `sennit run` |
+| [starting_spare_ends_recovered_job](starting_spare_ends_recovered_job.md) | fixed | A spare that was still starting made `sennit run` kill a recovered job |
+| [run_waits_for_written_off_rank](run_waits_for_written_off_rank.md) | fixed | With spares, the grace never ended a frozen rank |
+| [python_with_gives_bystanders_status](python_with_gives_bystanders_status.md) | open | Under `with sennit.join()`, `sennit run` gives a bystander's status |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [farm_ends_without_its_sum](farm_ends_without_its_sum.md) | fixed | The farm ended with no shots, or never, if its keeper failed near the end |
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |

@@ -4,7 +4,7 @@
 
 **Cause.** A launcher did not report a rank that had failed for good, and a closed port at the root counted as a partition.
 
-**Fix.** The launcher reports it. After 20 s of either, a `recover` without a timeout throws `closed`. That time is a judgement: it lets a scheduler start the rank again.
+**Fix.** The launcher reports it. After the peer timeout of either, a `recover` without a timeout throws `closed`, as any wait for a dead peer would. The first fix waited 20 s, a constant that had been chosen to fit the check, and was replaced.
 
 **Test.** The scenario `recover_waits_for_rank_that_failed_for_good`.
 

@@ -42,9 +42,6 @@ namespace {
 
 // A rank that rejoins tells the ranks that may still wait in so many earlier epochs.
 constexpr std::uint32_t kEpochsToAbort = 4;
-// How long `recover` waits by default for a rank or server that is known to be gone. A scheduler may start the rank
-// again, and a firewall can make a port seem closed.
-constexpr Duration kTimeToComeBack = std::chrono::seconds(20);
 constexpr Duration kPauseBeforeStartingOver = std::chrono::milliseconds(100);
 
 /// Overwrites the launch's rank and size, which came from the environment, with what PMIx says. Returns null if there
@@ -683,7 +680,7 @@ Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
     constexpr std::string_view kAwaited =
         "failed ranks to restart, and for all to reach the bootstrap server in `recover`";
     if (now() >= deadline) throw Error(Errc::timed_out, fmt::format("waited in vain for {}", kAwaited));
-    if (deadline == kNever && !obstacle.empty() && now() - last_hope >= kTimeToComeBack)
+    if (deadline == kNever && !obstacle.empty() && now() - last_hope >= fabric.settings().peer_timeout)
       throw Error(Errc::closed,
                   fmt::format("the job cannot recover: {}; to wait longer, give `recover` a timeout", obstacle));
     if (const auto seconds = reminder.take()) {

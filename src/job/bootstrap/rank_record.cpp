@@ -125,7 +125,7 @@ RankRecord::Standing RankRecord::standing() const { return Standing{read_byte(of
 
 void RankRecord::forget_process() {
   write_byte(offsetof(Page, is_leaving), 0);
-  note(Standing::halted);
+  note(Standing::unknown);
 }
 
 void RankRecord::write_byte(off_t at, std::uint8_t value) {

@@ -25,8 +25,8 @@ class RankRecord {
     membership::SavedNames checkpoints{};
   };
 
-  /// Where a rank of a job with spares or teams stands. Any other rank is `halted`.
-  enum class Standing : std::uint8_t { halted, spare, running };
+  /// Where a rank of a job with spares or teams stands. It is `unknown` until the process has joined.
+  enum class Standing : std::uint8_t { unknown, halted, spare, running };
 
   /// For a launcher: makes the file, which the programs that it starts inherit. Throws `Error`.
   static FileDescriptor make_file();

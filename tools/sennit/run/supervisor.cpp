@@ -26,6 +26,11 @@ std::string describe(int wait_status) {
 
 void say(const std::string& text) { write_to_stderr("sennit run: " + text + '\n'); }
 
+bool is_stopped(pid_t child) {
+  siginfo_t change{};
+  return waitid(P_PID, child, &change, WSTOPPED | WNOHANG | WNOWAIT) == 0 && change.si_pid == child;
+}
+
 bool is_ignored(int signal) {
   struct sigaction action{};
   return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
@@ -128,17 +133,19 @@ bool Supervisor::restart_or_end(Running running, int wait_status) {
 void Supervisor::note_failure(const Running& failed, int wait_status) {
   if (status_ == 0 && !policy_.keep_going && !has_notice_) deadline_ = halted_since_ = now();
   status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
-  const bool may_be_bystander = !failed.may_be_cause && !failed.record().is_leaving();
+  // An error makes a program exit or abort. Any other signal has a cause of its own.
+  const bool ended_itself = WIFEXITED(wait_status) || WTERMSIG(wait_status) == SIGABRT;
+  const bool may_be_bystander = ended_itself && !failed.may_be_cause && !failed.record().is_leaving();
   for (auto& [pid, other] : running_) other.may_be_cause = may_be_bystander && other.record().is_leaving();
 }
 
 bool Supervisor::goes_on() const {
   using Standing = bootstrap::RankRecord::Standing;
-  bool has_members = policy_.has_other_machines;
+  bool has_members = false;
   for (const auto& [pid, running] : running_) {
-    const Standing standing = running.record().standing();
+    const Standing standing = is_stopped(pid) ? Standing::unknown : running.record().standing();
     if (standing == Standing::halted) return false;
-    has_members |= standing == Standing::running;
+    has_members |= standing == Standing::running || (standing == Standing::spare && policy_.has_other_machines);
   }
   return has_members;
 }

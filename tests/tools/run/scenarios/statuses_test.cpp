@@ -1,0 +1,30 @@
+// Which failure gives `sennit run` its status, and when its grace ends a job.
+#include "scenario/scenario.hpp"
+
+static const sennit::test::Scenarios kTable{
+    {.name = "later_failure_hides_first_status", .seconds = 12, .script = R"sh(
+      trial() { logged job 60 -n 2 -- fails_later "$@"; is $? 137; }
+      control trial
+      trial lets-go
+    )sh"},
+
+    {.name = "python_with_gives_bystanders_status",
+     .open = "the status is that of a rank which failed because of it",
+     .script = R"sh(
+      trial() { for _ in {1..8}; do logged job 60 -n 4 -- "$python" "$here/exits_in_with.py" $1; is $? 42; done; }
+      control trial plain
+      trial with
+    )sh"},
+
+    {.name = "starting_spare_ends_recovered_job", .seconds = 20, .script = R"sh(
+      trial() { logged job 90 --grace 4 -n 5 --start-with 3 -- "$python" "$here/recovered_rank.py" $1; has 3 ^finished; }
+      control trial prompt
+      trial slow
+    )sh"},
+
+    {.name = "run_waits_for_written_off_rank", .seconds = 35, .script = R"sh(
+      trial() { logged job 70 --grace 4 -n 5 "$@" -- "$python" "$here/recovered_rank.py" stuck; is $? 137; }
+      control trial
+      trial --start-with 4
+    )sh"},
+};
