@@ -98,6 +98,8 @@ Four of 150,000 fresh seeds still failed. Two are fixed, each by one change alon
 
 ## What remains
 
+[Leases for ports](port-leases.md) have since mended the two staged causes below.
+
 **A hub's blocked port is reported late on saturated cores.** `sennit chaos trials --seed 940025 blocked_hub` shows it beside a sweep of seeds. Three blocks of 12 s, with the versions side by side, had 501 late operations before these fixes and 276 after.
 Most of those that were printed had no error until the block ended.
 In one logged block of large packets, the hub never found its port blocked. For 6 s it changed partners without learning that any had run. Then it had fresh echoes again, and was often behind.

@@ -10,6 +10,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
 | [added_rank_repeats_counts](added_rank_repeats_counts.md) | open | An added rank repeats rank 0's counts |
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
+| [being_behind_hides_cut](being_behind_hides_cut.md) | partly fixed | A process that was always behind kept a cut from being reported |
 | [call_after_disagreement_succeeds](call_after_disagreement_succeeds.md) | fixed | A collective that overtook a disagreement succeeded with another call's data |
 | [c_counter_misses_refused_request](c_counter_misses_refused_request.md) | fixed | A counter did not count a request that was refused |
 | [begin_starts_second_job](begin_starts_second_job.md) | partly fixed | `--begin` on a fresh first machine started a second job of one name |
@@ -35,6 +36,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_uneven_rounds_wait_in_recv](survive_uneven_rounds_wait_in_recv.md) | fixed | A `recv` waited for a rank that was waiting to commit |
 | [old_lifes_message_arrives_after_restart](old_lifes_message_arrives_after_restart.md) | open | A killed life's message is delivered while its successor runs |
 | [python_closed_receive_reorders_messages](python_closed_receive_reorders_messages.md) | open | The message of a closed Python receive comes after a later result |
+| [own_pause_puts_error_off](own_pause_puts_error_off.md) | partly fixed | A waiter's own pause put its error off after it woke |
+| [small_answers_hide_narrowed_port](small_answers_hide_narrowed_port.md) | fixed | A blocked port went unnoticed |
 | [tcp_stranger_gets_live_ranks_packets](tcp_stranger_gets_live_ranks_packets.md) | fixed | Over `tcp`, a caller without the key took a live endpoint's packets |
 | [idle_connections_use_up_descriptors](idle_connections_use_up_descriptors.md) | fixed | Over `tcp`, idle connections without the key used up a rank's descriptors |
 | [tcp_fails_at_mtu_black_hole](tcp_fails_at_mtu_black_hole.md) | fixed | Over `tcp`, a path that silently dropped large packets failed live peers |

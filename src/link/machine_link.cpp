@@ -18,8 +18,8 @@ constexpr std::uint64_t kMostLeadMs = 1000;  // A neighbour may have read the cl
 constexpr Duration kLongestReplay = std::chrono::hours(1);
 
 // In `RemoteProcess::report`.
-constexpr std::uint64_t kBehind = 1 << 16, kExited = 1 << 17;
-constexpr int kTimeShift = 18;
+constexpr std::uint64_t kBehind = 1 << 16, kExited = 1 << 17, kStarved = 1 << 18;
+constexpr int kTimeShift = 19;
 
 std::uint64_t ms_of(Time time) { return std::chrono::floor<milliseconds>(time.time_since_epoch()).count(); }
 std::uint16_t low_bits(std::uint64_t number) { return static_cast<std::uint16_t>(number); }
@@ -121,9 +121,9 @@ wire::Heartbeat MachineLink::compose(Purpose purpose, Time now) const {
           .age_unit_ms = static_cast<std::uint32_t>(std::chrono::ceil<milliseconds>(options_.timeout / 100).count())};
 }
 
-std::optional<Time> MachineLink::time_of(std::uint64_t stamp, Time now) const {
+std::optional<Time> MachineLink::time_of(std::uint64_t stamp, Duration oldest, Time now) const {
   const milliseconds age((ms_of(now) + state_.identity - stamp) & kStampMask);
-  if (age >= options_.timeout) return std::nullopt;
+  if (age >= oldest) return std::nullopt;
   return std::chrono::floor<milliseconds>(now) - age;
 }
 
@@ -138,9 +138,10 @@ void MachineLink::send_with_roster(wire::Heartbeat heartbeat, const Address& to,
     const Duration age = std::max(now - mark.at, Duration::zero());
     const bool has_run = mark.state == Roster::State::awake || mark.state == Roster::State::behind;
     const auto units = std::min<Duration::rep>((age + unit - Duration(1)) / unit, Listed::kUnknownAge);
+    const bool behind = mark.state == Roster::State::behind && age < options_.timeout / 2;
     heartbeat.processes.push_back({mark.port, mark.incarnation,
-                                   has_run ? static_cast<std::uint8_t>(units) : Listed::kUnknownAge,
-                                   mark.state == Roster::State::behind && age < options_.timeout / 2});
+                                   has_run ? static_cast<std::uint8_t>(units) : Listed::kUnknownAge, behind,
+                                   behind && starved});
     if (heartbeat.processes.size() < options_.processes_in_packet && &mark != &marks.back()) continue;
     client_.send(heartbeat, to, is_overdue, now);
     heartbeat.processes.clear();
@@ -159,12 +160,10 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   wire::Heartbeat answer = compose(purpose == Purpose::ping ? Purpose::pong : Purpose::answer, now);
   answer.echo = heartbeat.stamp;
   answer.held_ms = static_cast<std::uint32_t>((now - arrived) / milliseconds(1));
+  // However late, since the asker's lease may depend on it.
+  if (purpose == Purpose::ping) return client_.send(answer, from, false, now);
   // A process that is far behind would never catch up if it answered what has been asked again since.
   const bool is_stale = now - arrived > interval();
-  if (purpose == Purpose::ping) {
-    if (!is_stale || !behind_) client_.send(answer, from, false, now);
-    return;
-  }
   if (purpose == Purpose::inquiry) {
     if (is_stale) return;
     begin_marking(from, now);
@@ -174,9 +173,12 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   }
 
   RemoteMachine& machine = state_.machine_at(from, now);
-  const std::optional<Time> echo = time_of(heartbeat.echo, now);
+  // The port is judged as of what has been read, so a pong counts however long it has lain here.
+  const Duration oldest = options_.timeout + (purpose == Purpose::pong ? now - arrived : Duration::zero());
+  const std::optional<Time> echo = time_of(heartbeat.echo, oldest, now);
+  if (echo && own_port_.is_outside(from)) state_.echoed_at.raise(*echo);
   if (purpose == Purpose::pong) {
-    if (!echo) return own_port_.on_stale_pong();
+    if (!echo) return;
     pace_.take_machines(from, heartbeat.machines, now);
     if (machine.ponged_at.raise(*echo)) {
       machine.ponged_port = from.port;
@@ -230,7 +232,8 @@ void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heart
     const Time ran_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
     const bool runs = listed.behind || (process.report & kBehind) != 0 || listed.port == heartbeat.from.port;
     const Time alive_at = last_within_reach(machine, process, ran_at, age, runs);
-    const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) | listed.incarnation;
+    const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) |
+                                 (listed.starved ? kStarved : 0) | listed.incarnation;
     std::uint64_t seen = process.report;
     if ((seen & kExited) != 0 && low_bits(seen) == listed.incarnation) continue;
     // The newest word may take an earlier one back, since a process takes a while to find its port blocked.
@@ -260,15 +263,17 @@ std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, s
   const Time alive_at = std::min(Time(milliseconds(report >> kTimeShift)), now);
   const RemoteMachine& machine = state_.machine_at(peer, now);
   const bool is_heard = since_heard(machine.heard, now) < options_.timeout / 4;
+  const bool behind = is_heard && (report & kBehind) != 0 && now - alive_at < options_.timeout;
   return Report{.alive_at = alive_at,
-                .behind = is_heard && (report & kBehind) != 0 && now - alive_at < options_.timeout,
+                .behind = behind,
+                .starved = behind && (report & kStarved) != 0,
                 .overloaded = is_heard && pace_.is_overloaded(machine),
                 .exited = (report & kExited) != 0};
 }
 
-void MachineLink::on_echo(const Address& peer, Time then) {
+void MachineLink::on_echo(const Address& peer, Time then, bool padded) {
   own_port_.on_contact(peer);
-  take_echo(peer, then);
+  if (padded) take_echo(peer, then);
   if (!unanswered_ || then <= unanswered_->at || unanswered_->to.ip != peer.ip) return;
   unanswered_.reset();
   ask_again_ = peer;
@@ -339,14 +344,7 @@ void MachineLink::take_echo(const Address& peer, Time then) {
 }
 
 Time MachineLink::check_own_port(Time now) {
-  own_port_.note_echoes(now);
-  if (const std::optional<Address> awaited = own_port_.awaited()) {
-    const RemoteMachine& machine = state_.machine_at(*awaited, now);
-    const Time ponged_at = machine.ponged_port == awaited->port ? machine.ponged_at.get() : Time{};
-    const auto report = report_on(*awaited, 0, now);
-    own_port_.judge(std::max(ponged_at, report && !report->behind ? report->alive_at : Time{}),
-                    behind_ ? client_.read_lag(now) : Duration::zero(), now);
-  }
+  own_port_.judge(client_.read_until(), now);
   const bool is_blocked = blocked_since() != kNever, needs_echo = !own_port_.has_recent_echo(now);
   const std::optional<Address> partner = own_port_.partner(now), contact = own_port_.contact();
   const std::optional<Address> target = partner ? partner : contact;
@@ -362,9 +360,10 @@ Time MachineLink::check_own_port(Time now) {
     own_port_.on_ping(*target, now);
     client_.send(compose(Purpose::ping, now), *target, false, now);
   }
-  // Only the flow to the partner may be broken, or all who could be partners may have died since.
+  // Only the flows to the partner and the contact may be broken, or all who could be partners may have died since.
   if (partner && is_blocked && now - blocked_since() > options_.timeout / 4) {
-    if (const std::optional<Address> other = contact_has_time() ? contact : own_port_.draw(random_))
+    const bool tries_contact = random_.chance(0.5) && contact_has_time();
+    if (const std::optional<Address> other = tries_contact ? contact : own_port_.draw(random_))
       client_.send(compose(Purpose::ping, now), *other, false, now);
   }
   const bool retries = is_blocked && now - blocked_since() < options_.timeout;

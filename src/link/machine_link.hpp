@@ -43,15 +43,16 @@ class MachineLink {
     virtual void send(const wire::Heartbeat& heartbeat, const Address& to, bool is_overdue, Time now) = 0;
     /// Whether, since the last call, this endpoint has left packets unread or unanswered for want of time.
     virtual bool has_been_behind() = 0;
-    /// For how long packets have lately lain unread, or zero if this endpoint keeps up with its reading.
-    virtual Duration read_lag(Time now) const = 0;
+    /// Packets that have arrived since may still be unread.
+    virtual Time read_until() const = 0;
   };
 
   /// What a peer's machine has said of it.
   struct Report {
     Time alive_at;
-    bool behind = false;      ///< Whether it is now, so that its own silence shows nothing.
-    bool overloaded = false;  ///< Whether heartbeats stand in a long queue, which makes that so too.
+    bool behind = false;      ///< Whether it is now, so that its answers may be late.
+    bool starved = false;     ///< Whether that is because it waits for a core, and so gives none.
+    bool overloaded = false;  ///< Whether heartbeats stand in a long queue, which makes answers late too.
     bool exited = false;      ///< Whether a neighbour of ours has had proof of that.
   };
 
@@ -75,14 +76,19 @@ class MachineLink {
 
   /// Call with each heartbeat that has been verified.
   [[gnu::noinline]] void take(const wire::Heartbeat& heartbeat, Time arrived, Time now);
-  /// Call when the peer has answered, in a session, a packet that left at `then`, and so shown that data can pass.
-  void on_echo(const Address& peer, Time then);
+  /// Call when the peer has answered, in a session, a packet that left at `then`. Only a `padded` exchange shows that
+  /// data can pass.
+  void on_echo(const Address& peer, Time then, bool padded);
+  /// Call when the peer has asked whether we are alive.
+  void on_probe(const Address& peer) { own_port_.on_contact(peer); }
   /// Call with proof that this incarnation has exited, so that the neighbours may fetch their own at once.
   void on_exit(const Address& peer, std::uint64_t incarnation);
 
   void run(Time now);
   Time next_deadline() const { return next_run_; }
 
+  /// How many this machine has.
+  std::size_t endpoints() const { return state_.roster.size(); }
   Pace& pace() { return pace_; }
   Duration interval() const { return pace_.interval(); }
 
@@ -104,7 +110,7 @@ class MachineLink {
   wire::Heartbeat compose(Purpose purpose, Time now) const;
   void send_with_roster(wire::Heartbeat heartbeat, const Address& to, bool is_overdue, Time now);
   /// The time that one of our stamps stands for, unless it is too old to prove anything.
-  std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
+  std::optional<Time> time_of(std::uint64_t stamp, Duration oldest, Time now) const;
   void take_list(RemoteMachine& machine, const wire::Heartbeat& heartbeat, Time echo, Time now);
   /// As of when a process that is listed as having run at `ran_at` counts as alive. It `runs` if anything but the `age`
   /// of its mark suggests so.

@@ -58,7 +58,7 @@ struct RemoteMachine {
 
 /// What another machine has said of the process at one of its ports.
 struct RemoteProcess {
-  /// From the top: the milliseconds of our clock as of which it ran, two flags, and the low bits of its incarnation.
+  /// From the top: the milliseconds of our clock as of which it ran, three flags, and the low bits of its incarnation.
   std::atomic<std::uint64_t> report;
   std::atomic<std::uint64_t> listed_by;  ///< The identity of the machine that said so.
   SharedTime asked_at;                   ///< When it was last sent a heartbeat of its own, because no other listed it.
@@ -96,6 +96,7 @@ struct MachineState {
   std::atomic<std::uint32_t> machines_met;
   std::atomic<std::uint32_t> partners_tried;  ///< It chooses the process against which ports are checked.
   SharedTime watched_at;                      ///< When a question was last sent or received.
+  SharedTime echoed_at;                       ///< The newest of our times that any heartbeat or pong has echoed.
   SharedTime wake_turn;                       ///< When the sleepers of the roster were last woken.
   SharedTime starvation_turn;                 ///< When the kernel was last asked about those whose marks are overdue.
   SharedTime spot_turn;                       ///< As in `RemoteMachine`, towards all machines together.

@@ -5,15 +5,17 @@ namespace {
 
 // In a job of two machines, one choice in 65,536 finds nobody on the other.
 constexpr std::uint64_t kDraws = 16;
+// So many reach back further than the timeout.
+constexpr std::size_t kPingsKept = 128;
 
 }  // namespace
 
 void OwnPort::on_echo(const Address& peer, Time then) {
   if (!is_outside(peer)) return;
-  has_new_echo_ |= then > echoed_at_;
   echoed_at_ = std::max(echoed_at_, then);
-  if (then > blocked_since_) blocked_since_ = kNever, overtaken_at_ = {};
+  if (then > blocked_since_) blocked_since_ = kNever;
   if (ping_ && then + kStampTick > ping_->since) ping_.reset();
+  std::erase_if(unanswered_, [&](const Departure& ping) { return then + kStampTick > ping.stamped; });
 }
 
 std::optional<Address> OwnPort::partner(Time now) {
@@ -45,18 +47,21 @@ std::optional<Address> OwnPort::draw(Random& random) const {
 }
 
 void OwnPort::on_ping(const Address& to, Time now) {
+  if (unanswered_.size() < kPingsKept) unanswered_.push_back({now});
   if (!ping_ || ping_->to != to) ping_ = {to, now};
 }
 
 // The longest harmless outage may follow, so a block is not dated back by more than leaves time for that.
-// A process that reads late waits instead, at most until there is just time left to tell its peers.
-void OwnPort::judge(Time alive_at, Duration read_lag, Time now) {
-  const Time earliest = now - 4 * interval_ - std::min(read_lag, 8 * interval_);
-  if (ping_ && alive_at > ping_->since) overtaken_at_ = std::max(overtaken_at_, alive_at);
-  if (overtaken_at_ <= echoed_at_ || now - overtaken_at_ > 7 * interval_) {
+// Where one process reads late, others do too, so it gives their pongs as much more time as it takes itself.
+void OwnPort::judge(Time read_until, Time now) {
+  if (unanswered_.empty()) return;
+  unanswered_.back().gone_by = std::min(unanswered_.back().gone_by, now);
+  const Departure& oldest = unanswered_.front();
+  const Time due = std::max(oldest.stamped + interval_ / 2, oldest.gone_by - interval_ / 2) + (now - read_until);
+  if (read_until <= due || state_.echoed_at.get() <= oldest.stamped) {
     blocked_since_ = kNever;
-  } else if (blocked_since_ == kNever && (read_lag == Duration::zero() || echo_read_at_ <= earliest)) {
-    blocked_since_ = std::max(echoed_at_, earliest);
+  } else if (blocked_since_ == kNever) {
+    blocked_since_ = std::max(echoed_at_, read_until - (now - read_until) - 4 * interval_);
   }
 }
 

@@ -53,6 +53,8 @@ Duration Pace::retry_gap(const RemoteMachine& machine, bool urgent) const {
   return urgent ? fastest() : paced(gap_for_loss(machine), machine);
 }
 
+bool Pace::is_crowd(std::size_t peers) const { return kSlowestKeepaliveGap * peers > timeout_ / 2; }
+
 Pace::Admission Pace::admit_keepalive(const Address& peer, const Request& request, Time now) {
   const auto [need, urgent, waited, queueing_delay] = request;
   RemoteMachine& machine = state_.machine_at(peer, now);

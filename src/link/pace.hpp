@@ -52,6 +52,8 @@ class Pace {
   /// The time between two heartbeats while all is well, and between two marks.
   Duration interval() const { return timeout_ / 14; }
   Duration fastest() const { return timeout_ / 128; }
+  /// Whether so many peers are more than a process that is behind can answer in the time that an outage leaves.
+  bool is_crowd(std::size_t peers) const;
   /// Lengthens a gap if the heartbeats wait in a queue, which shows that one of the machines is sent too much.
   Duration paced(Duration gap, const RemoteMachine& machine) const;
   bool is_overloaded(const RemoteMachine& machine) const;

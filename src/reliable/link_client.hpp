@@ -5,7 +5,6 @@
 
 #include "link/machine_link.hpp"
 #include "paths/paths.hpp"
-#include "reliable/congestion/read_lag.hpp"
 #include "reliable/loss/probe_pacer.hpp"
 #include "reliable/options.hpp"
 #include "reliable/send/packet_builder.hpp"
@@ -16,15 +15,13 @@ namespace sennit::reliable {
 class LinkClient final : public link::MachineLink::Client {
  public:
   LinkClient(const Options& options, const DatagramProvider& provider, PacketBuilder& packet_builder,
-             paths::Paths& paths, const ProbePacer& pacer, const NetworkEstimates& network, const ReadLag& read_lag,
-             Statistics& statistics)
+             paths::Paths& paths, const ProbePacer& pacer, const NetworkEstimates& network, Statistics& statistics)
       : options_(options),
         provider_(provider),
         packet_builder_(packet_builder),
         paths_(paths),
         pacer_(pacer),
         network_(network),
-        read_lag_(read_lag),
         statistics_(statistics) {}
 
   link::MachineLink::Options link_options() const;
@@ -35,6 +32,7 @@ class LinkClient final : public link::MachineLink::Client {
 
   /// Call when a packet has lain unread for long, or more peers are owed an answer than one pass serves.
   void note_behind() { behind_ = true; }
+  void note_read_until(Time then) { read_until_ = then; }
 
   /// Whether any heartbeat waits for room in the provider.
   bool has_unsent() const { return !unsent_.empty(); }
@@ -42,7 +40,7 @@ class LinkClient final : public link::MachineLink::Client {
 
   void send(const wire::Heartbeat& heartbeat, const Address& to, bool is_overdue, Time now) override;
   bool has_been_behind() override;
-  Duration read_lag(Time now) const override { return read_lag_.at(now); }
+  Time read_until() const override { return read_until_; }
   Duration min_round_trip() const override { return network_.min_rtt(); }
   std::size_t job_size() const override { return pacer_.job_size(); }
 
@@ -61,10 +59,10 @@ class LinkClient final : public link::MachineLink::Client {
   paths::Paths& paths_;
   const ProbePacer& pacer_;
   const NetworkEstimates& network_;
-  const ReadLag& read_lag_;
   Statistics& statistics_;
 
   std::list<Unsent> unsent_;
+  Time read_until_{};
   bool behind_ = false;
   std::uint64_t drops_ = 0;         ///< The provider's, at the last `has_been_behind`.
   std::uint64_t packets_read_ = 0;  ///< Likewise.

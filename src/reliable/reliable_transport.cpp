@@ -71,6 +71,7 @@ class ReliableTransport final : public Transport {
       read_on(count, now);
     } else {
       liveness_.set_unread({});
+      link_client_.note_read_until(count != 0 ? now - waited(arrivals_[0], now) : now);
       if (count == 0 && ready_list_.empty()) read_lag_.caught_up();
       // All that came before this packet has been read, so no earlier timer has an answer among what is left.
       if (count != 0) timer_slack_ = std::min(waited(arrivals_[0], now), kTimerSlack);
@@ -241,7 +242,7 @@ class ReliableTransport final : public Transport {
       if (statistics_.packets_received >= most_packets || (enough && waited(arrivals_[count - 1], now) <= kFarBehind))
         break;
     }
-    liveness_.set_unread(count != 0 ? waited(arrivals_[count - 1], now) : Duration{});
+    note_unread(count != 0 ? waited(arrivals_[count - 1], now) : Duration{}, now);
     lane_input_.notice_bulk(now);
   }
 
@@ -257,9 +258,14 @@ class ReliableTransport final : public Transport {
     }
     more_may_have_arrived_ = last_wait.has_value();
     timer_slack_ = kTimerSlack;
-    liveness_.set_unread(last_wait.value_or(Duration::zero()));
+    note_unread(last_wait.value_or(Duration::zero()), now);
     if (!last_wait && ready_list_.empty()) read_lag_.caught_up();
     return last_wait.has_value();
+  }
+
+  void note_unread(Duration span, Time now) {
+    liveness_.set_unread(span);
+    link_client_.note_read_until(now - span);
   }
 
   /// Ends the sessions that were aborted, and starts those that are wanted.
@@ -316,7 +322,7 @@ class ReliableTransport final : public Transport {
                                   mtu_cache_,
                                   options_.most_waiters,
                                   options_.fixed_policy ? &*options_.fixed_policy : nullptr};
-  LinkClient link_client_{options_, provider_, packet_builder_, paths_, pacer_, network_, read_lag_, statistics_};
+  LinkClient link_client_{options_, provider_, packet_builder_, paths_, pacer_, network_, statistics_};
   link::MachineLink link_{*machine_, link_client_, link_client_.link_options()};
   ProofOfLife proof_of_life_{liveness_, paths_, link_, pacer_};
   Carrier carrier_{options_, sessions_, machine_->roster, packet_builder_, statistics_};

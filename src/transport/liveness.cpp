@@ -21,6 +21,7 @@ constexpr Duration kBound = milliseconds(10'000);  // Of promise P4.
 constexpr Duration kLatestError = milliseconds(9750);
 constexpr Duration kListenAfterShortPause = milliseconds(1500);
 constexpr Duration kLongestListening = milliseconds(1750);  // After a short pause. P4 allows 2 s.
+constexpr Duration kLastLook = milliseconds(200);           // For an answer to what is asked on waking.
 constexpr Duration kListenAfterLongPause = milliseconds(5500);
 // If no more of a silence is left uncounted, the longest harmless outage still leaves time to listen within the bound.
 constexpr Duration kMostUncounted = milliseconds(2500);
@@ -169,10 +170,17 @@ Duration Liveness::time_until(Time end, Duration listening, Time now) const {
   return end - now + clock_.stopped_since(end - scaled(listening));
 }
 
+// Listening that was done before a pause is not done again after it.
+Duration Liveness::time_until_bound(Time then, Duration listening, Time now) const {
+  const Time bound = then + scaled(kLatestError), first_asked = then + longest_unchecked();
+  const Duration unheard = time_until(first_asked + scaled(listening), listening, now);
+  return std::max(time_until(bound, kLastLook, now), std::min(time_until(bound, listening, now), unheard));
+}
+
 Duration Liveness::time_left_at_most(Time then, Time now) const {
   const Duration bound = scaled(kLatestError);
   const Duration left =
-      std::min(time_until(then + bound, kLongestListening, now), bound - clock_.awake_between(then, now));
+      std::min(time_until_bound(then, kLongestListening, now), bound - clock_.awake_between(then, now));
   return std::max(time_left(then, now), unread_ + left);
 }
 
@@ -196,7 +204,7 @@ Duration Liveness::time_left(PeerIndex peer, Time best, Time now) const {
 // too.
 Duration Liveness::time_left(Time then, Time now) const {
   const Duration awake = clock_.awake_between(then, now);
-  Duration left = std::min(time_until(then + scaled(kLatestError), kListenAfterShortPause, now), deadline_ - awake);
+  Duration left = std::min(time_until_bound(then, kListenAfterShortPause, now), deadline_ - awake);
   if (const std::optional<Time> woke = clock_.woke_since(then, scaled(kBound))) {
     const Duration span = scaled(kListenAfterLongPause);
     left = std::max(left, std::min(time_until(*woke + span, kListenAfterShortPause, now), deadline_ + span - awake));
@@ -248,25 +256,30 @@ Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time
   const Time presses_at = now + left - (deadline_ - short_silence_);
   const bool pressing = now >= presses_at;
   const Asked asked = subject.ask(peer, {in_doubt, evidence.overtaken, urgent, pressing, left < deadline_ / 2}, now);
+  const Time own = own_proof(peer, now);
+  const Time refused_at = hearsay.asked_at != 0 ? std::max(own, time_of(hearsay.asked_at, now)) : own;
   if (hearsay.limit != 0) {
     discount(peer, asked, now);
-  } else if (has_question || asked.sent) {
+  } else if (const Duration paused = held_by_pause(refused_at, scaled(kMostUncounted), asked, now);
+             has_question || asked.sent) {
     // The wait for a turn to ask counts no more than that for a repeat.
-    const Time own = own_proof(peer, now);
-    const Time refused_at = hearsay.asked_at != 0 ? std::max(own, time_of(hearsay.asked_at, now)) : own;
     hearsay.uncounted_ms = 0;
-    leave_uncounted(hearsay, now - own - longest_unchecked() - held_by_pause(refused_at, asked));
+    leave_uncounted(hearsay, now - own - longest_unchecked() - paused);
     judge_overload(peer, now);
     open_question(peer, asked, now);
+  } else if (paused == Duration::zero()) {
+    hearsay.asked_at = ticks(now);
   }
-  if (asked.sent || hearsay.limit == 0) hearsay.asked_at = ticks(now);
+  if (asked.sent) hearsay.asked_at = ticks(now);
   // While the machine link is in use, its checks come often enough.
   const Time at_latest = asked.at_latest != kNever || pressing ? asked.at_latest : presses_at;
   return std::min(jittered(std::max(asked.again, now), now), std::max(at_latest, now));
 }
 
-Duration Liveness::held_by_pause(Time since, const Asked& asked) const {
-  return asked.sent && !asked.excused ? clock_.stopped_since(since) : Duration::zero();
+// A process that has just woken wants all its turns at once, so the first refusals show no overload.
+Duration Liveness::held_by_pause(Time since, Duration usual_wait, const Asked& asked, Time now) const {
+  const Duration stopped = clock_.stopped_since(since);
+  return !asked.excused && (asked.sent || now - since - stopped <= usual_wait) ? stopped : Duration::zero();
 }
 
 void Liveness::open_question(PeerIndex peer, const Asked& asked, Time now) {
@@ -285,7 +298,7 @@ void Liveness::discount(PeerIndex peer, const Asked& asked, Time now) {
     return open_question(peer, asked, now);
   }
   if (asked.at_latest == kNever) return;
-  const Duration unasked = now - asked_at - held_by_pause(asked_at, asked) - asked.longest_gap;
+  const Duration unasked = now - asked_at - held_by_pause(asked_at, asked.longest_gap, asked, now) - asked.longest_gap;
   if (unasked <= Duration::zero()) return;
   leave_uncounted(hearsay, unasked);
   hearsay.limit = ticks(time_of(hearsay.limit, now) + unasked);

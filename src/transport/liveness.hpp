@@ -4,7 +4,7 @@
 // A peer is watched for as long as something depends on it. Only an answer to something that we sent proves that it is
 // alive, and only as of when we sent that, so a path that fails in one direction is found too. Its machine's word, over
 // the machine link, counts as well, but only up to the first *question* that the peer itself leaves unanswered. The
-// time in which either side was behind, or there was no packet to spare for that question, does not count against it.
+// time in which either side was swamped, or there was no packet to spare for that question, does not count against it.
 // But it puts the error off beyond the promised bound only if it is a large part of the silence: see `judge_overload`.
 // The peer is given
 // up once a whole deadline has passed since the last proof, and this process has listened for long enough since its
@@ -54,7 +54,7 @@ class Liveness {
 
   struct Asked {
     bool sent = false;
-    bool excused = false;  ///< Whether either side is behind, so that the peer's own silence shows nothing.
+    bool excused = false;  ///< Whether either side is swamped, so that the peer's own silence shows nothing.
     /// Nor does it from so long after the last question that was sent.
     Duration longest_gap = kForever;
     Time again;               ///< About when to ask again.
@@ -174,8 +174,9 @@ class Liveness {
   void check(PeerIndex peer, Time now, Subject& subject);
   /// Has the subject ask a silent peer, and returns when to check that again.
   Time ask(PeerIndex peer, const Evidence& evidence, Duration left, Time now, Subject& subject);
-  /// For how long nothing but our own pause has held a question up. `time_left` allows for that.
-  Duration held_by_pause(Time since, const Asked& asked) const;
+  /// For how long our own pause has held a question up that needed no more than the `usual_wait` otherwise. `time_left`
+  /// allows for that.
+  Duration held_by_pause(Time since, Duration usual_wait, const Asked& asked, Time now) const;
   void open_question(PeerIndex peer, const Asked& asked, Time now);
   /// Takes the time in which an open question was excused, or could not be repeated, off the peer's account.
   void discount(PeerIndex peer, const Asked& asked, Time now);
@@ -191,6 +192,8 @@ class Liveness {
   void close_question(PeerIndex peer);
   /// What is left until `end`, if the last span of `listening` before that passes only while this process runs.
   Duration time_until(Time end, Duration listening, Time now) const;
+  /// What is left of the promised bound on a silence since `then`. It is overstepped only to make up `listening`.
+  Duration time_until_bound(Time then, Duration listening, Time now) const;
   /// What is left until the latest moment at which the promise lets a silence since `then` be reported.
   Duration time_left_at_most(Time then, Time now) const;
   void unwatch(PeerIndex peer);

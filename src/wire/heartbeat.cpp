@@ -12,6 +12,7 @@ constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kHeaderBytes = Heartbeat::kFixedBytes - kSignatureBytes;  // Its last byte counts the processes.
 constexpr int kPurposeShift = 4;                                                // Beside the kind.
 constexpr unsigned kBehind = 0x80;                                              // Beside an age.
+constexpr unsigned kStarved = kBehind | 0x40;
 
 std::size_t signed_end(std::size_t processes) { return kHeaderBytes + processes * Heartbeat::kBytesPerProcess; }
 
@@ -37,8 +38,10 @@ std::vector<std::byte> sign(const Heartbeat& heartbeat, const Address& to, const
       .put<2>(heartbeat.machines)
       .put_clamped<3>(heartbeat.age_unit_ms)
       .put<1>(heartbeat.processes.size());
-  for (const Heartbeat::Process& process : heartbeat.processes)
-    writer.put<2>(process.port).put<2>(process.incarnation).put<1>(process.age | (process.behind ? kBehind : 0));
+  for (const Heartbeat::Process& process : heartbeat.processes) {
+    const unsigned flags = process.starved ? kStarved : process.behind ? kBehind : 0;
+    writer.put<2>(process.port).put<2>(process.incarnation).put<1>(process.age | flags);
+  }
   std::copy_n(signature_of(packet, end, to, job_key).begin(), kSignatureBytes, &packet[end]);
   add_checksum(packet);
   return packet;
@@ -68,9 +71,10 @@ std::optional<Heartbeat> verify_heartbeat(ConstBytes packet, const Address& to, 
   for (Heartbeat::Process& process : heartbeat.processes) {
     process.port = static_cast<std::uint16_t>(reader.get<2>());
     process.incarnation = static_cast<std::uint16_t>(reader.get<2>());
-    const std::uint64_t age_and_flag = reader.get<1>();
-    process.age = static_cast<std::uint8_t>(age_and_flag % kBehind);
-    process.behind = age_and_flag >= kBehind;
+    const std::uint64_t age_and_flags = reader.get<1>();
+    process.behind = age_and_flags >= kBehind;
+    process.starved = age_and_flags >= kStarved;
+    process.age = static_cast<std::uint8_t>(process.behind ? age_and_flags & ~kStarved : age_and_flags);
   }
   return heartbeat;
 }

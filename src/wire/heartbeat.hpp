@@ -32,7 +32,9 @@ struct Heartbeat {
     std::uint16_t incarnation = 0;  ///< Its low bits.
     /// How long ago it last ran with a port that worked, in units of `age_unit_ms`, rounded up.
     std::uint8_t age = 0;
-    bool behind = false;  ///< Whether it is leaving packets unread or unanswered for want of time.
+    /// Whether it is leaving packets unread or unanswered for want of time. The age is then below 64.
+    bool behind = false;
+    bool starved = false;  ///< Whether it is behind because the kernel keeps it waiting for a core.
 
     bool operator==(const Process&) const = default;
   };

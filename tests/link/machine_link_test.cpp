@@ -37,7 +37,7 @@ class Machines : public testing::Test, paths::Directory {
       if (is_local || world.passes(own, to)) world.ranks.at(to).socket.emplace_back(now + world.delay, heartbeat);
     }
     bool has_been_behind() override { return behind; }
-    Duration read_lag(Time) const override { return lag; }
+    Time read_until() const override { return world.now - lag; }
     Duration min_round_trip() const override { return 2 * kStep; }
     std::size_t job_size() const override { return world.ranks.size(); }
 
@@ -264,8 +264,7 @@ TEST_F(Machines, AProcessThatIsBehindButReadsPromptlyFindsItsPortBlockedWithTime
   EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), 4500ms);
 }
 
-// The scenario `slow_partners_hide_blocked_port` expects this to fail.
-TEST_F(Machines, DISABLED_ABlockedPortIsFoundAlthoughAllWhoCouldBePingedAreBehind) {
+TEST_F(Machines, ABlockedPortIsFoundAlthoughAllWhoCouldBePingedAreBehind) {
   add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
   watch_all(1, 0);
   for (auto& [own, rank] : ranks) {

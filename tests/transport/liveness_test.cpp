@@ -177,6 +177,21 @@ TEST_F(Watch, AShortPauseOfOursDoesNotPutTheErrorBeyondTenSeconds) {
   EXPECT_TRUE(given_up);
 }
 
+TEST_F(Watch, ListeningThatWasDoneBeforeAPauseOfOursIsNotDoneAgain) {
+  for (const Duration woke : {8500ms, 9500ms, 9750ms, 11'000ms}) {
+    for (Duration stopped = 2250ms; stopped <= 7500ms; stopped += 250ms) {
+      const Time began = now;
+      given_up.reset();
+      liveness.watch(kPeer, now);
+      run_for(stopped);
+      now = began + woke, probes = 0;
+      run_for(10s);
+      ASSERT_LT(given_up.value() - began, std::max<Duration>(10s, woke + 250ms));
+      ASSERT_GE(probes, 3);
+    }
+  }
+}
+
 TEST_F(Watch, AfterAPauseOfAlmostTenSecondsWeListenForOneToTwo) {
   run_for(1s);
   now += 9500ms;

@@ -36,11 +36,11 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   // up unasked.
   const bool word_is_void = report && standing.half_spent && now - report->alive_at < liveness_.deadline() / 4 &&
                             link_.blocked_towards(address) != kNever;
-  const bool is_behind = report && (report->behind || report->overloaded) && !report->exited && !word_is_void;
+  const bool is_behind = report && !report->exited && !word_is_void && is_swamped(peer, *report);
+  const bool we_are_behind = report && link_.is_behind() && link_.pace().is_crowd(pacer_.crowd().peers());
   const Duration interval = liveness_.interval(), since_probe = now - pacer_.last_probed(peer, now);
-  Liveness::Asked asked{.excused = is_behind || (report && link_.is_behind()),
-                        .longest_gap = interval,
-                        .again = due(peer, standing, now)};
+  Liveness::Asked asked{
+      .excused = is_behind || we_are_behind, .longest_gap = interval, .again = due(peer, standing, now)};
   bool needs_link = is_behind || (report && standing.in_doubt);
   // A peer that is behind is spared, unless its proof is too old to outlast an outage. And however long that lasts,
   // only the peer can say whether it still holds the session.
@@ -63,6 +63,14 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   if (needs_link) asked.at_latest = link_.watch(address, standing.urgent, now);
   if (!needs_link && liveness_.silence(peer, now) > liveness_.deadline() / 4) link_.inquire(address, now);
   return asked;
+}
+
+// Until a peer has said how many it has met, that may be the whole job. A link carries the neighbours' sessions too.
+bool Keepalive::is_swamped(PeerIndex peer, const link::MachineLink::Report& report) {
+  const std::uint32_t said = pacer_.crowd_of(peer).peers(), peers = said != 0 ? said : pacer_.job_size();
+  const std::size_t on_link = std::max(peers, pacer_.crowd().peers()) * link_.endpoints();
+  return report.starved || (report.behind && link_.pace().is_crowd(peers)) ||
+         (report.overloaded && link_.pace().is_crowd(on_link));
 }
 
 bool Keepalive::seems_gone(PeerIndex peer, Time now) const {

@@ -42,6 +42,8 @@ class Keepalive final : public Liveness::Subject {
  private:
   /// When this session may next be sent a keepalive, whatever the other sessions want.
   Time due(PeerIndex peer, const Liveness::Standing& standing, Time now);
+  /// Whether the peer cannot be expected to answer all who wait for it. Being behind is not enough if they are few.
+  bool is_swamped(PeerIndex peer, const link::MachineLink::Report& report);
   /// Whether this machine has heard that the peer has exited, or that another incarnation has its address.
   bool seems_gone(PeerIndex peer, Time now) const;
   link::Pace::Admission admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind, Time now);

@@ -46,7 +46,7 @@ bool ProofOfLife::answered(const ActiveSession& active, Time then, bool padded, 
     pacer_.answered(active.peer, then, now);
     link_.pace().measure_keepalive(*active.address, now - then, now);
   }
-  link_.on_echo(*active.address, then);
+  link_.on_echo(*active.address, then, padded);
   return liveness_.answered(active.peer, then, now, streams);
 }
 
@@ -76,6 +76,7 @@ void ProofOfLife::take_echo(ActiveSession& active, const wire::AckFrame& ack, Fi
 
 void ProofOfLife::take_padded_probe(ActiveSession& active, const wire::AckFrame& ack, Time now) {
   active.padding.owe_answer();
+  link_.on_probe(*active.address);
   // If we need a proof too, our probe is piggybacked on the answer. That saves a packet, and gives one more try under
   // heavy loss.
   if (!ack.padded_answer && long_silent(active.peer, now) && !pacer_.overloaded(now)) active.padding.owe_probe();

@@ -1,9 +1,13 @@
 #include "chaos/check/deadline.hpp"
 
+#include <algorithm>
+
 namespace sennit::chaos {
 namespace {
 
 constexpr Instant kListening = 2 * kSecond, kListeningAfterLongPause = 6 * kSecond;
+/// One that has run for so long since the fault began has listened already, and only waits for one more answer.
+constexpr Instant kLeastRunning = 2700 * kMillisecond, kLastLook = 450 * kMillisecond;
 /// A process knows the length of its pause only to within the gap between two keepalives.
 constexpr Instant kGap = 750 * kMillisecond, kGapAmongHubs = 1750 * kMillisecond;
 
@@ -19,9 +23,14 @@ Deadline::Deadline(const Digest& owner, Spans excused)
 
 Instant Deadline::by_the_clock(Instant begin) const {
   Instant due = excused_.advance(begin, kDeadline);
+  Instant least = kLastLook;
   for (const auto& [stopped, woke] : pauses_) {
-    const Instant listening = woke - stopped >= long_pause_ ? kListeningAfterLongPause : kListening;
-    if (stopped <= due) due = std::max(due, excused_.advance(woke, listening));
+    if (stopped > due) break;
+    const bool is_long = woke - stopped >= long_pause_;
+    if (is_long && woke > begin) least = kListening;
+    const Instant ran = stopped > begin ? stopped - begin - away_.overlap({begin, stopped}) : 0;
+    const Instant listening = is_long ? kListeningAfterLongPause : std::clamp(kLeastRunning - ran, least, kListening);
+    due = std::max(due, excused_.advance(woke, listening));
   }
   return due;
 }

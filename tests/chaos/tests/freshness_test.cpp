@@ -112,8 +112,8 @@ TEST_F(OwnPause, AddsOnlyItsListeningToTheDeadlineWhateverTheFault) {
     SCOPED_TRACE(fault);
     EXPECT_FALSE(is_late(fault, 2, 3.9));
     EXPECT_TRUE(is_late(fault, 2, 4.1));
-    EXPECT_FALSE(is_late(fault, 9, 1.9));
-    EXPECT_TRUE(is_late(fault, 9, 2.1));
+    EXPECT_FALSE(is_late(fault, 9, 0.4));
+    EXPECT_TRUE(is_late(fault, 9, 0.5));
     EXPECT_FALSE(is_late(fault, 10, 5.9));
     EXPECT_TRUE(is_late(fault, 10, 6.1));
   }

@@ -137,7 +137,7 @@ SENNIT_PROGRAM(crowd_of_hubs) {
 
 // A's peer is cut off for good, and A posts an atomic to it. A itself is stopped a second later, for 4 s.
 namespace paused_waiter {
-static int run(int posted_pipe) {
+static int run(int posted_pipe, double limit) {
   Node a = udp_node("127.0.0.2:7000"), b = udp_node("127.0.0.3:7000");
   const Peer to_b = a.peers.insert(b.endpoint.address());
   std::uint64_t counter = 0, before = 0;
@@ -151,19 +151,20 @@ static int run(int posted_pipe) {
   const double took = seconds_since(posted);
   printf("the atomic to a peer that was cut off ended as %s after %.1f s\n", std::string(name(status.code())).c_str(),
          took);
-  flush_and_exit(status.ok() ? 2 : took > 10);
+  flush_and_exit(status.ok() ? 2 : took > limit);
 }
 
 SENNIT_PROGRAM(paused_waiter) {
+  const int before_ms = std::stoi(argv[1]), pause_ms = std::stoi(argv[2]);
   int ends[2], status = 0;
   if (pipe(ends) != 0) return 2;
   const pid_t a = fork();
-  if (a == 0) _exit(run(ends[1]));
+  if (a == 0) _exit(run(ends[1], std::max(10, (before_ms + pause_ms) / 1000 + 1)));
   close(ends[1]);
   if (char byte; read(ends[0], &byte, 1) != 1) return 2;
-  sleep(1);
+  usleep(before_ms * 1000);
   kill(a, SIGSTOP);
-  sleep(4);
+  usleep(pause_ms * 1000);
   kill(a, SIGCONT);
   waitpid(a, &status, 0);
   return WIFEXITED(status) ? WEXITSTATUS(status) : 2;

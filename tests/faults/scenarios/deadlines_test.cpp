@@ -12,7 +12,15 @@ static const sennit::test::Scenarios kTable{
     {.name = "closed_peer_reported_exited", .script = "closing_server"},
 
     // An operation to an unreachable peer must fail within 10 s, also if its own process was paused from second 1 to 5.
-    {.name = "own_pause_delays_error", .script = "paused_waiter"},
+    {.name = "own_pause_delays_error", .script = "paused_waiter 1000 4000"},
+
+    // The same, with a pause from second 7 to 9.3.
+    {.name = "own_pause_puts_error_off", .script = "paused_waiter 7000 2300"},
+    {.name = "long_own_pause_puts_error_off",
+     .cases = {"8800", "10200"},
+     .seconds = 20,
+     .open = "A waiter that was paused for nearly all of the 10 s listens for its peer before it reports an error",
+     .script = "paused_waiter 100 $1"},
 
     // A partition that is followed at once by a one-way black hole must fail a read within 10 s. CONTROL=1: B stays
     // quiet.

@@ -49,6 +49,9 @@ class RationedKeepalives : public testing::TestWithParam<std::uint64_t> {
   void overflow_socket_of(Node node) {
     for (int packet = 0; packet < 1000; ++packet) cluster_[node].process().socket().drop_damaged_packet();
   }
+  void keep_behind(Node node, Duration span) {
+    for (; span > 0s; span -= 100ms) overflow_socket_of(node), cluster_.run_for(100ms);
+  }
   /// Every process of the waiter's host waits for every one of the victim's, and the other way round.
   void wait_for_each_other() {
     for (Node here = 0; !is_absent(here); ++here) {
@@ -93,16 +96,28 @@ TEST_P(RationedKeepalives, APauseOfThePeerDoesNotPutThatOff) {
   EXPECT_TRUE(failed_at_.contains({kWaiter, kVictim}));
 }
 
-TEST_P(RationedKeepalives, APeerThatIsBehindForLongAfterItsPauseIsNotGivenUp) {
+TEST_P(RationedKeepalives, APeerThatIsBehindForLongAfterItsPauseDoesNotPutThatOff) {
   wait_for_each_other();
-  add_cut(kWaiter, kVictim, 15s);  // As its full socket would.
+  add_cut(kWaiter, kVictim, 15s);
   cluster_[kVictim].process().pause_until(cluster_.now() + 4900ms);
-  for (int step = 0; step < 150; ++step) {
-    overflow_socket_of(kVictim);
-    cluster_.run_for(100ms);
-  }
+  keep_behind(kVictim, 10s);
+  EXPECT_EQ(failed_at_.size(), 2U);
+  keep_behind(kVictim, 5s);
   cluster_.run_for(10s);
+  EXPECT_EQ(failed_at_.size(), 2U);
+}
+
+TEST_P(RationedKeepalives, AProcessThatIsAlwaysBehindOutlastsAShortCutAndReportsALongOneInTime) {
+  wait_for_each_other();
+  keep_behind(kVictim, 20s);
+  add_cut(kWaiter, kVictim, 4900ms);
+  keep_behind(kVictim, 20s);
   EXPECT_TRUE(failed_at_.empty());
+  add_cut(kWaiter, kVictim, 1h);
+  keep_behind(kVictim, 10s);
+  EXPECT_TRUE(failed_at_.contains({kWaiter, kVictim}));
+  EXPECT_TRUE(failed_at_.contains({kVictim, kWaiter}));
+  EXPECT_EQ(failed_at_.size(), 2U);
 }
 
 TEST_P(RationedKeepalives, ReplayedHeartbeatsDoNotPutThatOff) {
@@ -195,8 +210,7 @@ class NarrowedHub : public RationedKeepalives {
 
 TEST_P(NarrowedHub, IsReportedWithinTenSeconds) { EXPECT_EQ(narrow(false), kPerHost / 2); }
 
-// The scenario `small_answers_hide_narrowed_port` expects this to fail.
-TEST_P(NarrowedHub, DISABLED_SmallMessagesDoNotPutThatOff) { EXPECT_EQ(narrow(true), kPerHost / 2); }
+TEST_P(NarrowedHub, SmallMessagesDoNotPutThatOff) { EXPECT_EQ(narrow(true), kPerHost / 2); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NarrowedHub, testing::Values(1));
 

@@ -1,6 +1,7 @@
 // P4. No operation stays pending for 10 s while its peer is dead, paused or cut off. An owner that was itself paused
-// may first listen for 2 s, or for 6 s after a long pause. Within the same time, whatever a dead peer had left here is
-// gone, so that no later receive meets it, unless it was adopted when that peer closed.
+// gets a quarter of a second on waking, or up to 2 s if it has yet to run for 2.5 s in all, or 6 s after a long pause.
+// Within the same time, whatever a dead peer had left here is gone, so that no later receive meets it, unless it was
+// adopted when that peer closed.
 #include <algorithm>
 
 #include "sim/faults/checkers/checker.hpp"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kBound = std::chrono::seconds(10);
 constexpr Duration kListening = std::chrono::seconds(2), kListeningAfterLongPause = std::chrono::seconds(6);
+constexpr Duration kLastLook = std::chrono::milliseconds(250), kLeastRunning = std::chrono::milliseconds(2500);
 // A process knows the length of its pause only to within the gap between two of its keepalives, which is
 // longer at a hub.
 constexpr Duration kLongPause = kBound - std::chrono::milliseconds(750);
@@ -65,12 +67,19 @@ class Bounded final : public Checker {
   /// When the 10 s began in which the operation's owner must notice something that happened at `begin`.
   Time counts_from(const Op& op, Time begin) const {
     const Duration long_pause = has_hubs(ledger_.plan.seed) ? kLongPauseWithHubs : kLongPause;
+    const Time from = begin;
     Time stopped{}, woke{};  // Pauses that overlap are one.
+    Duration ran{}, least = kLastLook;
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind != Fault::Kind::pause || fault.node != op.owner->node || fault.begin > begin + kBound) continue;
       if (fault.begin > woke) stopped = fault.begin;
+      ran += std::max(fault.begin - std::max(woke, from), Duration::zero());
       woke = std::max(woke, fault.end);
-      begin = std::max(begin, woke + (woke - stopped >= long_pause ? kListeningAfterLongPause : kListening) - kBound);
+      const bool is_long = woke - stopped >= long_pause;
+      if (is_long && woke > from) least = kListening;
+      const Duration listening =
+          is_long ? kListeningAfterLongPause : std::clamp(kLeastRunning - ran, least, kListening);
+      begin = std::max(begin, woke + listening - kBound);
     }
     return begin;
   }

@@ -105,7 +105,7 @@ static const sennit::test::Scenarios kTable{
       logged sennit sim faults --seed 7105556 || { control has + "VIOLATION of P4-bounded"; false; }
     )sh"},
 
-    // journal/late-errors.md describes the next six. A change of timing may make a seed another run.
+    // journal/late-errors.md describes the next four. A change of timing may make a seed another run.
     {.name = "unmeasured_loss_adds_to_outage",
      .open = "In a large job, heartbeats are retried too seldom for heavy loss that has yet to be measured",
      .script = "logged sennit sim faults --seed 1840303827"},
@@ -115,12 +115,6 @@ static const sennit::test::Scenarios kTable{
     {.name = "untraced_seed_breaks_promise",
      .open = "Amid heavy loss, a waiter that was paused gives a paused peer up too early",
      .script = "logged sennit sim faults --seed 1871000071"},
-    {.name = "small_answers_hide_narrowed_port",
-     .open = "A hub that is behind, and exchanges small messages, does not find that its port drops large packets",
-     .script = "unit_test test_sim '*NarrowedHub.*SmallMessages*'"},
-    {.name = "slow_partners_hide_blocked_port",
-     .open = "A blocked port is found late if all who could be pinged read their packets a second late",
-     .script = "unit_test test_link '*AllWhoCouldBePingedAreBehind'"},
     {.name = "starved_gather_fails_on_some_seeds",
      .open = "A gather to a root that takes 6 ms to send a packet fails in one of eight runs",
      .script = kFigure + R"sh(

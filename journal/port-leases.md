@@ -1,0 +1,38 @@
+# Leases for ports, and fewer excuses
+
+## The problem
+
+[Errors were late](late-errors.md#what-remains) where a machine went on vouching for a process that nobody could reach. A port counted as healthy until it was proven blocked, and being behind began a deadline again for ever.
+Figures are simulated unless they say otherwise. The *starved gather* is that of the scenario `starved_root_is_given_up`, whose root reads up to 9 s late.
+
+## When a lease lapses
+
+| option | result |
+|---|---|
+| Whenever a ping is unanswered. | A cut of the whole machine blocks all its ports. A silent machine got 8.4 packets a second where 3 are allowed. One with a round trip of 4 s got 25 where 3.6 are, and its word grew 8 s old. |
+| Only if the machine has been answered since, by anybody. | The link's tests pass unchanged, with the two that were expected to fail. A machine that nobody answers can vouch for nobody anyway. This was chosen. |
+
+Five details each failed first.
+
+- Estimating when the oldest unanswered ping had left made a word 10.1 s old at a round trip of 4 s. The times are now kept.
+- Judging by `ReadLag` failed the starved gather in 3 of 4 seeds, since that estimate trails a growing queue by 2 to 5 s. The wait of the packet that was read last failed none of those.
+- With real processes, the scenario `slow_root_is_given_up` on three busy cores then failed in 3 of 3 runs. The root lost its core for 2.7 s between reading and judging, and took its port for blocked for 10 s. It now keeps the *time* up to which it has read, counts a ping as gone only by the next check, and allows a pong as much delay as it has itself.
+- A port whose partner was dead and whose contact was cut off seemed blocked for 3 s. It now tries processes of the directory as often as its contact.
+- A process that waits for nobody would keep a dead contact. Whoever probes it now becomes its contact. This was found by reading.
+
+A process that is behind now answers old pings too, since a lease may depend on them.
+
+## Who is excused
+
+| option | the starved gather |
+|---|---|
+| Being behind excuses nothing, and only the wait for a turn does. | It failed in 3 of 3 seeds, with 2,025 to 2,513 failures. |
+| The same, and a peer in doubt is asked harder. | It failed in 3 of 3, with over 3,000. |
+| The excuse ends after four timeouts. | It failed in 4 of 4, with 1,002 to 2,265. |
+| Only a process with more peers than it can answer is excused. | It failed in none of 4. This was chosen. |
+
+Keepalives already slow down to 40 a second for the slowest process, which serves 170 peers in half a timeout. A link counts the sessions of all its processes. Without that, 128 ranks on two slow hosts failed nothing, but took 34 s to simulate in place of 6.
+
+So a cut of one pair of ports at a hub is still not reported while the hub is behind. Its waiters cannot tell that from a question that waits in the hub's queue. That needs the hub to say how far it has *answered*, which was not built.
+
+A process that waits for a core keeps [its excuse](starved-processes.md), which has a bound. Heartbeats now tell it from one that is only behind.
