@@ -16,6 +16,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [begin_starts_second_job](begin_starts_second_job.md) | partly fixed | `--begin` on a fresh first machine started a second job of one name |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
+| [crash_off_direct_path_is_late](crash_off_direct_path_is_late.md) | partly fixed | A crash behind a detour or a second adapter took the whole timeout |
 | [dead_ranks_sends_reach_another_job](dead_ranks_sends_reach_another_job.md) | fixed | Sends to a dead rank succeeded in another job |
 | [dead_spares_outvote_the_job](dead_spares_outvote_the_job.md) | fixed | Spares that were already lost were admitted, and took the job's quorum |
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |

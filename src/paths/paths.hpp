@@ -80,6 +80,8 @@ class Paths {
   void session_ended(const Address& peer, Time now);
   /// Opens an envelope and acts on it. Returns the packet inside, if there is one for reliability.
   [[gnu::noinline]] std::optional<Unwrapped> take(Bytes bytes, std::uint8_t adapter, Time arrived, Time now);
+  /// See `Relay::take_notice`.
+  void take_notice(const Address& exited, ConstBytes notice) { relay_.take_notice(exited, notice); }
   /// Whether the start of a packet, as ICMP returns it, is a trial that we have lately sent straight to this peer.
   bool is_own_envelope(Bytes quoted, const Address& peer, Time now) const;
   /// Whether the packet has the same envelope as the last that was opened, as the packets of one burst do.

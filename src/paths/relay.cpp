@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/try_allocating.hpp"
+
 namespace sennit::paths {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr int kBudgetBurst = 2048;
 constexpr Duration kNeededAfterForwarding = 250ms;
 // Those who still need a relay by then are not about to finish, and must find another.
 constexpr Duration kLongestLinger = 1s;
+// A witness answers each packet, so a notice that has had to make room comes again.
+constexpr std::size_t kMostNotices = 256;
 
 }  // namespace
 
@@ -43,6 +47,17 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
     last_out_ = seal_onward(envelope, key_);
   }
   pass_on(envelope, last_out_, bytes, now);
+  const auto notice = notices_.extract(envelope.via);
+  if (!notice || !options_.directory->contains(envelope.source)) return;
+  const Path back = peers_.direct_path_to(envelope.source, now);
+  client_.send({back.next_hop, back.adapter, back.flow}, notice.mapped());
+}
+
+void Relay::take_notice(const Address& exited, ConstBytes notice) {
+  const bool has_relayed = last_in_.purpose == wire::Envelope::Purpose::forward;
+  if (!has_relayed) return;
+  if (notices_.size() == kMostNotices) notices_.clear();
+  try_allocating([&] { std::ranges::copy(notice, notices_[exited].begin()); });
 }
 
 bool Relay::forward_for_guest(Bytes bytes, Time now) {

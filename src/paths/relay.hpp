@@ -6,6 +6,8 @@
 // out of one budget, and beyond that it drops, which the sender's congestion control sees as a full queue.
 #pragma once
 
+#include <map>
+
 #include "base/rate_limit.hpp"
 #include "paths/client.hpp"
 #include "paths/machine_notes.hpp"
@@ -14,6 +16,7 @@
 #include "paths/relay_pool.hpp"
 #include "sennit/statistics.hpp"
 #include "wire/envelope.hpp"
+#include "wire/exit_notice.hpp"
 
 namespace sennit::paths {
 
@@ -28,6 +31,8 @@ class Relay {
   void forward(const wire::Envelope& envelope, ConstBytes bytes, Time now);
   /// Does the same for a packet that our own key does not open. Returns false unless one of the `Guests` asks for that.
   bool forward_for_guest(Bytes bytes, Time now);
+  /// Call with a verified notice of an exit. The next who asks for a packet to be relayed there is sent it.
+  void take_notice(const Address& exited, ConstBytes notice);
 
   /// Call when the endpoint begins to close. If it has been relaying it stays for a moment, since the others may have
   /// no other relay.
@@ -54,6 +59,7 @@ class Relay {
   Time needed_until_ = kNever;
   Time leave_by_ = kNever;
   bool closing_ = false;
+  std::map<Address, wire::ExitNotice::Packet> notices_;
   // The packets of a burst all have the same envelope, so it is sealed again only once.
   wire::Envelope last_in_;
   wire::Envelope::Sealed last_out_{};

@@ -28,6 +28,14 @@ std::optional<Address> claimed_source(ConstBytes bytes) {
   return Reader(&bytes[kSourceAt]).get_address();
 }
 
+std::optional<Address> claimed_relay(ConstBytes bytes) {
+  if (!claimed_source(bytes) || Envelope::Purpose(bytes[kSignedFrom] >> 4) != Envelope::Purpose::relayed)
+    return std::nullopt;
+  Reader reader(&bytes[kSourceAt]);
+  reader.get_address();
+  return reader.get_address();
+}
+
 EnvelopeKey::EnvelopeKey(const Secret& job_key)
     : hash_(hash_for("sennit path 1", job_key)),
       mask_hash_(hash_for("sennit path mask 1", job_key)),

@@ -66,6 +66,8 @@ bool is_path_trial(ConstBytes bytes);
 
 /// The source that the envelope names, if the bytes begin with one. Nothing is checked.
 std::optional<Address> claimed_source(ConstBytes bytes);
+/// Likewise the relay that it has come by, if any.
+std::optional<Address> claimed_relay(ConstBytes bytes);
 
 /// Signs and checks envelopes with a key derived from the job's. The tag also covers the address of the one endpoint
 /// that may accept it, so an envelope that was sent to one is worthless at any other.

@@ -56,16 +56,18 @@ ExitNotice::Packet make_exit_query(std::uint64_t challenge, std::uint16_t own_po
   return packet;
 }
 
-std::optional<WitnessReply> answer_for(ExitNotice notice, const Address& from, ConstBytes packet,
-                                       const Secret& job_key) {
+std::optional<WitnessReply> answer_for(ExitNotice notice, const Address& from, ConstBytes packet, const Secret& job_key,
+                                       bool at_own_address) {
   if (packet.size() < kPrefixBytes || is_answer(kind_of(packet))) return std::nullopt;
   // A query, or a packet in an envelope, may have left from a port that receives nothing.
   Address to{from.ip, claimed_source(packet).value_or(from).port};
   if (is_about_exit(packet)) to.port = static_cast<std::uint16_t>(Reader(&packet[kPrefixBytes]).get<2>());
-  notice.echo = id_of(packet);
+  if (const std::optional<Address> relay = claimed_relay(packet)) to.port = relay->port;
+  if (at_own_address) notice.echo = id_of(packet);
   const auto reply = [&](const auto& bytes) { return WitnessReply{to, {bytes.begin(), bytes.end()}}; };
   if (packet.size() >= ExitNotice::kBytes) return reply(sign(notice, job_key));
-  if (kind_of(packet) == Kind::session) return reply(make_rejection(Kind::stateless_reset, notice.echo));
+  if (at_own_address && kind_of(packet) == Kind::session)
+    return reply(make_rejection(Kind::stateless_reset, notice.echo));
   return std::nullopt;
 }
 

@@ -41,14 +41,15 @@ ExitNotice::Packet make_exit_query(std::uint64_t challenge, std::uint16_t own_po
 
 /// What a witness sends back for a packet that was addressed to an endpoint that has exited.
 struct WitnessReply {
-  /// Where the sender of that packet receives: the IP address that it came from, with the port that it named, if any.
+  /// Where its sender or relay receives: the IP address that it came from, with the port that it named, if any.
   Address to;
   std::vector<std::byte> packet;
 };
 
 /// What a witness answers, if anything, to a packet that found nobody at the notice's address. The answer is never
 /// larger than the packet. So a small one gets a stateless reset, to which its sender replies with a hello.
-std::optional<WitnessReply> answer_for(ExitNotice notice, const Address& from, ConstBytes packet,
-                                       const Secret& job_key);
+/// A packet that came to another adapter does not show that the address is still vacant, and so is not echoed.
+std::optional<WitnessReply> answer_for(ExitNotice notice, const Address& from, ConstBytes packet, const Secret& job_key,
+                                       bool at_own_address = true);
 
 }  // namespace sennit::wire

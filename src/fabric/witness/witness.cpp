@@ -128,16 +128,18 @@ void Witness::serve(StandIn& stand_in) {
   for (int i = 0; i < kPacketsInTurn; ++i) {
     const auto packet = stand_in.port.receive();
     if (!packet) return;
-    if (packet->start.empty()) continue;
+    // Only its own address proves the exit, but peers may know the endpoint by another adapter's.
+    const bool at_own_address = packet->to == entry.address;
+    if (!at_own_address && stand_in.announcements == 0) continue;
     table_.mark_gone(entry);
     if (stand_in.announcements == 0) announce(stand_in);
     const auto notice = notice_of(entry);
     if (!notice || packet->from == entry.address || !answers_.allows(now())) continue;
-    const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_);
+    const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_, at_own_address);
     if (!reply || answers_pile_up(stand_in)) continue;
     if (!takes_another_flow(*reply, random_) ||
-        !udp::VacantPort::send_from_fresh_port(entry.address, ports_, reply->to, reply->packet))
-      stand_in.port.send(reply->to, reply->packet);
+        !udp::VacantPort::send_from_fresh_port(packet->to, ports_, reply->to, reply->packet))
+      stand_in.port.send(packet->to, reply->to, reply->packet);
   }
 }
 

@@ -52,11 +52,11 @@ FileDescriptor open_unbound(bool ipv4) {
   return tells_destination && set_option(fd, SOL_SOCKET, SO_REUSEPORT) ? std::move(socket) : FileDescriptor();
 }
 
-bool was_sent_to(const Address& address, const msghdr& message) {
+Address destination_of(const msghdr& message, const Address& own) {
   const cmsghdr* note = CMSG_FIRSTHDR(&message);
-  if (note == nullptr) return false;
-  if (!address.is_ipv4()) return load<decltype(Address::ip)>(CMSG_DATA(note)) == address.ip;
-  return load<in_pktinfo>(CMSG_DATA(note)).ipi_addr.s_addr == load<in_addr_t>(&address.ip[kIpv4Offset]);
+  if (note == nullptr) return wildcard(own.is_ipv4(), own.port);
+  if (!own.is_ipv4()) return {load<decltype(Address::ip)>(CMSG_DATA(note)), own.port};
+  return Address::ipv4(ntohl(load<in_pktinfo>(CMSG_DATA(note)).ipi_addr.s_addr), own.port);
 }
 
 template <class Info>
@@ -86,7 +86,7 @@ std::optional<VacantPort::Packet> VacantPort::receive() {
   msghdr message{&from, sizeof from, &piece, 1, control, sizeof control, 0};
   const ssize_t size = ::recvmsg(descriptor(), &message, 0);
   if (size < 0) return std::nullopt;
-  return Packet{to_address(from.generic), std::span(start_).first(was_sent_to(address_, message) ? size : 0)};
+  return Packet{to_address(from.generic), destination_of(message, address_), std::span(start_).first(size)};
 }
 
 bool VacantPort::send_from_fresh_port(const Address& host, const PortRange& range, const Address& to,
@@ -98,15 +98,15 @@ bool VacantPort::send_from_fresh_port(const Address& host, const PortRange& rang
   return true;
 }
 
-void VacantPort::send(const Address& to, ConstBytes packet) const {
+void VacantPort::send(const Address& from, const Address& to, ConstBytes packet) const {
   SocketAddress remote = SocketAddress::from(to);
   iovec piece{const_cast<std::byte*>(packet.data()), packet.size()};
   alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(in6_pktinfo))]{};
   msghdr message{&remote, remote.size(), &piece, 1, control, 0, 0};
   if (address_.is_ipv4()) {
-    attach(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = load<in_addr>(&address_.ip[kIpv4Offset])});
+    attach(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = load<in_addr>(&from.ip[kIpv4Offset])});
   } else {
-    attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = load<in6_addr>(address_.ip.data())});
+    attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = load<in6_addr>(from.ip.data())});
   }
   ::sendmsg(descriptor(), &message, 0);
 }

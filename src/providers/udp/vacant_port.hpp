@@ -19,8 +19,8 @@ class VacantPort {
  public:
   struct Packet {
     Address from;
-    /// The packet's first bytes, good until the next call. Empty if it was meant for another address of this machine.
-    ConstBytes start;
+    Address to;        ///< It may be another address of this machine, with the same port.
+    ConstBytes start;  ///< The packet's first bytes, good until the next call.
   };
 
   /// Tries one address after another, at one system call for each that is in use.
@@ -36,7 +36,9 @@ class VacantPort {
   int descriptor() const { return socket_.get(); }
   std::optional<Packet> receive();
   /// Sends from the vacant address, or drops the packet.
-  void send(const Address& to, ConstBytes packet) const;
+  void send(const Address& to, ConstBytes packet) const { send(address_, to, packet); }
+  /// The same from any address of this machine.
+  void send(const Address& from, const Address& to, ConstBytes packet) const;
   /// Sends a packet from a free port of `host`, and so by another flow each time. Returns false if there is none.
   static bool send_from_fresh_port(const Address& host, const PortRange& range, const Address& to, ConstBytes packet);
   /// The memory that the kernel holds for packets from `send` that have yet to leave, as while it looks for a

@@ -5,17 +5,18 @@
 
 namespace sennit::reliable {
 
-void ExitProofs::take(ConstBytes packet) {
-  if (wire::kind_of(packet) == wire::Kind::exit_query) return;
+std::optional<Address> ExitProofs::take(ConstBytes packet) {
+  if (wire::kind_of(packet) == wire::Kind::exit_query) return std::nullopt;
   const auto notice = wire::verify_exit_notice(packet, options_.witness_key.value_or(options_.job_key));
   if (!notice) {
     ++statistics_.dropped_foreign;
-    return;
+    return std::nullopt;
   }
   if (notice->last_words != 0 && options_.directory != nullptr && options_.directory->contains(notice->address))
     try_allocating([&] { words_left_[notice->address] = notice->last_words; });
   const auto peer = sessions_.peer_at(notice->address);
   if (const Session* session = peer ? sessions_.find(*peer) : nullptr) take(*peer, *session, *notice);
+  return notice->address;
 }
 
 void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice) {

@@ -33,7 +33,8 @@ class ExitProofs {
         statistics_(statistics) {}
 
   /// Takes in an exit notice, and aborts the session or the attempt that it proves to be over. A query is ignored.
-  [[gnu::noinline]] void take(ConstBytes packet);
+  /// Returns the address that a valid notice is about.
+  [[gnu::noinline]] std::optional<Address> take(ConstBytes packet);
   /// Call when ICMP reports the port of `to` unreachable. `quoted` is the start of the packet of ours that it returns.
   /// That must bear the session's id, or else have been in an envelope that we sealed, as a path trial is.
   [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, bool in_own_envelope, Time now);

@@ -84,7 +84,7 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
       statistics_.packets_received += more;
       rest = rest.subspan(more * packet_bytes);
     } else if (wire::is_about_exit(packet)) {
-      exit_proofs_.take(packet);
+      if (const std::optional<Address> exited = exit_proofs_.take(packet)) paths_.take_notice(*exited, packet);
     } else if (wire::is_heartbeat(packet)) {
       if (const auto heartbeat = link_client_.verify(packet)) link_.take(*heartbeat, arrived, now);
     } else if (wire::is_survey(packet)) {

@@ -11,6 +11,22 @@ static const std::string kWithoutTable = R"sh(
   trial() { control together speak {0,1}" 7000"; netlab unplug 1 0; together speak {0,1}" 7001"; }
 )sh";
 
+static const std::string kCrashOffPath = R"sh(
+  RAILS=2 lab 3 clean
+  direct() { :; }; detour() { netlab cut 0 1; }; adapter() { netlab unplug 1 0; }
+  export SENNIT_INTERFACE=eth0,eth1
+  [ $1 != detour ] || SENNIT_INTERFACE=eth0
+  machines 3 7000 90 -n 6 --keep-going -- "$python" "$here/steady_sender.py" >>$log
+  control await 40 1 ^PID
+  sleep 1
+  control $1
+  sleep 10
+  control has 0 ^ENDED
+  netlab on 1 kill -KILL $(awk '/^PID/ { print $2 }' $log)
+  await 2 1 ^ENDED
+  is "$(grep -m1 ^ENDED $log)" "ENDED peer_exited"
+)sh";
+
 static const sennit::test::Scenarios kTable{
     // Two ranks of a job exchange a message while the first adapter of one is unplugged.
     {.name = "first_adapter_dead", .cases = {"met", "strangers"}, .seconds = 20, .script = R"sh(
@@ -23,6 +39,17 @@ static const sennit::test::Scenarios kTable{
       await 40 2 . result{1,2}
       has 2 '^ok$' result{1,2}
     )sh"},
+
+    // A job goes on by a detour or a second adapter, and then a rank is killed. Its sender must get the proof.
+    {.name = "crash_off_direct_path_is_late",
+     .cases = {"direct", "detour", "adapter"},
+     .seconds = 20,
+     .script = kCrashOffPath},
+    {.name = "attempt_behind_detour_misses_crash",
+     .cases = {"detour"},
+     .seconds = 20,
+     .open = "Behind a detour, a send to a crashed process with which there is no session takes the whole timeout",
+     .script = kCrashOffPath + "await 2 2 '^ENDED peer_exited'"},
 
     // A peer that a working adapter reaches must not be given up, even if no address table has named that adapter.
     {.name = "first_adapter_dead_without_table", .script = kWithoutTable + "trial"},
