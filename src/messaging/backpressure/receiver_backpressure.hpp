@@ -29,7 +29,7 @@
 // more, the sender is released.
 //
 // A message that was put back counts as held while a forgotten one may be older: it goes only to a receive before the
-// watermark, in place of a younger candidate, or to a new receive that asks for no more than the one that first had it.
+// watermark, in place of a younger candidate, or to a receive that asks for no more than the one that first had it.
 #pragma once
 
 #include <array>

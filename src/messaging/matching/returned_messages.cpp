@@ -88,14 +88,19 @@ bool ReturnedMessages::is_behind_held(PeerIndex peer, Claim place) const {
   return peer_state && peer_state->backpressure && place > peer_state->backpressure->earliest_held;
 }
 
-bool ReturnedMessages::needs_no_match_request(const Receive& receive, Claim place) {
-  const auto entry = messages_.find(place);
+bool ReturnedMessages::is_earliest_match(const Receive& receive, Messages::const_iterator entry) const {
   const Envelope& envelope = entry->second.header.envelope;
   const auto is_rival = [&](const auto& older) {
     const Envelope& other = older.second.header.envelope;
     return !older.second.claimed && other.peer == envelope.peer && receive.pattern.matches(other);
   };
-  return (receive.pattern.ignore & ~entry->second.ignore) == 0 && std::none_of(messages_.begin(), entry, is_rival) &&
+  return (receive.pattern.ignore & ~entry->second.ignore) == 0 && std::none_of(messages_.begin(), entry, is_rival);
+}
+
+bool ReturnedMessages::needs_no_match_request(const Receive& receive, Claim place) {
+  const auto entry = messages_.find(place);
+  const Envelope& envelope = entry->second.header.envelope;
+  return is_earliest_match(receive, entry) &&
          receives_.posted().earliest(*peer_states_.find(envelope.peer), envelope) == nullptr;
 }
 
@@ -109,7 +114,8 @@ void ReturnedMessages::offer_all(const PeerState& peer_state) {
 void ReturnedMessages::offer(const PeerState& peer_state, Messages::iterator entry) {
   const bool behind_held = is_behind_held(peer_state.peer, entry->first);
   while (Receive* receive = receives_.posted().earliest(peer_state, entry->second.header.envelope)) {
-    if ((behind_held && receive->order >= peer_state.backpressure->watermarks[0]) || give(*receive, entry)) return;
+    const bool is_unasked = behind_held && receive->order >= peer_state.backpressure->watermarks[0];
+    if ((is_unasked && !is_earliest_match(*receive, entry)) || give(*receive, entry)) return;
   }
 }
 

@@ -39,7 +39,6 @@ class ReturnedMessages {
   /// Whether the peer may be holding, under backpressure, a message that is older than the one at this place.
   bool is_behind_held(PeerIndex peer, Claim place) const;
   /// Whether the message at this place is due to a receive that is not posted yet, whatever its sender is holding.
-  /// The receive that first had it left no older match held, so there is none for one that asks for no more.
   bool needs_no_match_request(const Receive& receive, Claim place);
   /// Gives the peer's returned messages to the posted receives for which they need no longer wait behind held ones.
   void offer_all(const PeerState& peer_state);
@@ -69,6 +68,8 @@ class ReturnedMessages {
   bool is_followed(PeerIndex from, Claim place) const;
   /// Gives the message to the earliest posted receive that matches, unless its sender may hold an older match.
   void offer(const PeerState& peer_state, Messages::iterator entry);
+  /// The receive that first had the message left no older match held for one that asks for no more.
+  bool is_earliest_match(const Receive& receive, Messages::const_iterator entry) const;
   /// Completes the receive or peek with a returned message. Returns whether that consumed it: a plain peek does not.
   bool give(Receive& receive, Messages::iterator entry);
 

@@ -62,6 +62,13 @@ static const sennit::test::Scenarios kTable{
       is "$(py 30 unawaited_receive_swallows.py $1 |& tail -n 1)" 'all 3 sends succeeded; received \[0, 1, 2]'
     )sh"},
 
+    // A loop of timed receives gets a held message over a round trip of 200 ms.
+    {.name = "python_timed_receive_misses_held_message", .cases = {"wait", "wait_for"}, .script = R"sh(
+      lab 2 wire; control netlab delay 100000
+      machines 2 7000 60 -n 2 -- "$python" "$here/timed_polls.py" $1 >>$log 2>&1
+      wait "${launchers[@]}"; has 1 'the loop got'
+    )sh"},
+
     // A thread is not shown a later message while a task may still hand an earlier one back.
     {.name = "python_thread_overtakes_task", .script = "py 60 thread_overtakes_task.py"},
 
