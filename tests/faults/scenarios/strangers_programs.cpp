@@ -29,7 +29,8 @@ SENNIT_PROGRAM(stranger_at_named_port) {
   const Identity dead = Node(settings).endpoint.identity();
   Node stranger(settings, {.address = dead.address});
   const Request receive = stranger.endpoint.async_receive(kAnyPeer, 1, {});
-  verdict(!sender.endpoint.async_send(sender.peers.insert(dead), 1, {}).wait().status.ok(), "the send fails");
+  for (int tries = 0; tries < 2; ++tries)
+    verdict(!sender.endpoint.async_send(sender.peers.insert(dead), 1, {}).wait().status.ok(), "the send fails");
   const Peer named = sender.peers.insert(stranger.endpoint.identity());
   verdict(sender.endpoint.async_send(named, 1, {}).wait().status.ok(), "it is reached once it is named");
   return 0;
