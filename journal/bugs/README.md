@@ -22,6 +22,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [destructor_swallows_failed_finish](destructor_swallows_failed_finish.md) | fixed | `~Job` and `sennit_leave` ignored a failed `finish` |
 | [dead_ranks_port_leaks_payloads](dead_ranks_port_leaks_payloads.md) | fixed | Another user read what was sent to a dead rank's port |
 | [late_root_is_taken_for_gone](late_root_is_taken_for_gone.md) | fixed | A root that started late never heard that a rank had failed |
+| [job_refuses_peer_at_freed_rank](job_refuses_peer_at_freed_rank.md) | fixed | A peer that had inherited a rank's number was ignored |
 | [libfabric_writes_fail_at_busy_target](libfabric_writes_fail_at_busy_target.md) | fixed | Accepted writes with immediate data failed while their target computed |
 | [mpich_graph_gets_wrong_edges](mpich_graph_gets_wrong_edges.md) | fixed | On MPICH, `MPI_Dist_graph_create` gave ranks wrong edges |
 | [nccl_exit_fails_delivered_send](nccl_exit_fails_delivered_send.md) | fixed | An NCCL rank that finished and exited gave its sender `ncclRemoteError` |

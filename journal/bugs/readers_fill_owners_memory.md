@@ -12,4 +12,4 @@
 
 **Failed attempt.** With the dynamic thresholds of `FairBudget`, the owner grew by 91 MiB for 800 readers, and one run took 52 s in place of 28 s.
 
-**Cost.** Once 16 MiB of copies are in flight, a peer gets 32 KiB in a round trip.
+**Cost.** Once 16 MiB of copies are in flight, a peer gets 32 KiB in a round trip. For 800 readers the owner then grew by 58 MiB. But they took 60 s in place of 14 s, in one run of each, as endpoints of one process on three overloaded cores. Letting readers take turns with larger pieces was not tried.

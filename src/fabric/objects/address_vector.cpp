@@ -68,6 +68,7 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   const Status moved = renumber(peer, address);
   const PeerIndex now_at = *index_of(peer);
   if (now_at == *was_at) return moved;
+  admission_.reassigned.insert(peer);
   note_lost_number(*was_at);
   if (!origin.incarnations.empty()) origins_.insert_or_assign(peer, std::move(origin));
   if (auto announced = unconfirmed_.extract(*was_at)) {
@@ -265,6 +266,7 @@ Status AddressVectorState::remove(Peer peer) try {
   write_out_entries();
   note_lost_number(*index);
   release_number(peer, *index);
+  admission_.reassigned.insert(peer);
   free_numbers_.push(peer);
   origins_.erase(peer);
   numbers_[*index] = {};

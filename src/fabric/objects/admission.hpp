@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 
 #include "sennit/address.hpp"
 
@@ -22,7 +23,7 @@ struct Admission {
   /// `named` is the incarnation that the vector gives for the peer, or 0. The last two are from the handshake.
   bool admits(Peer peer, std::uint64_t named, std::uint64_t incarnation, std::uint64_t seat) const {
     if (peer == kUnlistedPeer) return rule != Rule::only_members;
-    if (rule == Rule::anyone || incarnation == named) return true;
+    if (rule == Rule::anyone || incarnation == named || reassigned.contains(peer)) return true;
     const auto rank = static_cast<std::uint32_t>(peer);
     if (rule == Rule::same_rank) return rank >= ranks || seat == first_seat + rank;
     if (rule == Rule::nobody && rank >= ranks) return true;
@@ -32,6 +33,7 @@ struct Admission {
   Rule rule = Rule::anyone;
   std::uint32_t ranks = 0;  ///< For `same_rank` and `nobody`. Higher numbers are peers that the application has added.
   std::uint64_t own_seat = 0, first_seat = 0;
+  std::set<Peer> reassigned{};  ///< The numbers that the application has removed or replaced. They stand for no rank.
 };
 
 }  // namespace sennit::fabric

@@ -79,3 +79,17 @@ SENNIT_PROGRAM(slow_server) {
     (void)wide.send(std::exchange(last, asker), 2, {});
   }
 }
+
+// Rank 0 frees the number of rank 1, which an endpoint outside the job then gets.
+SENNIT_PROGRAM(service_at_freed_number) {
+  Job job = Job::join();
+  if (job.rank() == 0) {
+    Node service(job.settings());
+    service.endpoint.receive(kAnyPeer, 1, {}).check();
+    job.peers().remove(Peer(1)).check();
+    const Peer peer = job.peers().insert(service.endpoint.address());
+    verdict(peer == Peer(1) && job.endpoint().async_send(peer, 1, {}).wait().status.ok(), "the service is reached");
+  }
+  job.barrier();
+  return 0;
+}

@@ -36,4 +36,6 @@ static const sennit::test::Scenarios kTable{
       must await 400 60 '^right|WRONG'
       all_right
     )sh"},
+
+    {.name = "job_refuses_peer_at_freed_rank", .script = "pair 60 -- service_at_freed_number; all_right"},
 };
