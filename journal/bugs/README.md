@@ -30,6 +30,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [flush_denies_delivered_injects](flush_denies_delivered_injects.md) | fixed | A flush said "did not happen" although some of its injects were delivered |
 | [ipv6_name_cannot_be_inserted_again](ipv6_name_cannot_be_inserted_again.md) | fixed | Over IPv6, `fi_av_insert` refused a closed peer's name the second time |
 | [later_segment_replaces_lost_one](later_segment_replaces_lost_one.md) | fixed | A collective's later segment could take the place of a lost one |
+| [open_mpi_5_window_takes_no_detour](open_mpi_5_window_takes_no_detour.md) | fixed | On Open MPI 5, one-sided calls took no detour |
 | [python_answer_reaches_other_peer](python_answer_reaches_other_peer.md) | fixed | An answer to a completion's peer reached another client |
 | [python_counter_outwaits_closing](python_counter_outwaits_closing.md) | fixed | A wait for a Python counter went on after its endpoint had closed |
 | [python_timed_receive_misses_held_message](python_timed_receive_misses_held_message.md) | fixed | On a long round trip, a loop of timed receives never got a held message |

@@ -1,9 +1,14 @@
-// Refuses the windows that Open MPI 4's osc/rdma gets wrong.
+// Wraps the call by which osc/rdma makes a window.
+#include <cstdlib>
+#include <mutex>
+
 #include "bindings/libfabric/open_mpi/repairs.hpp"
 #include "bindings/libfabric/open_mpi/tables.hpp"
 
 namespace sennit::plugin::open_mpi {
 namespace {
+
+constexpr std::size_t kSelectSlot = 35;  // `osc_select` in `ompi_osc_base_component_t`.
 
 /// It is collective, and returns 0 if a call fails.
 int count_hosts(void* group) {
@@ -21,7 +26,7 @@ int count_hosts(void* group) {
   return error == 0 ? hosts : 0;
 }
 
-/// The component spreads its directory of ranks over the hosts by one formula, and reads it by another. They agree if
+/// Version 4 spreads its directory of ranks over the hosts by one formula, and reads it by another. They agree if
 /// the number of hosts divides that of the ranks.
 struct MakeWindow {
   static int repaired(void* window, void** base, std::size_t size, int unit, void* group, void* info, int flavor,
@@ -41,11 +46,30 @@ struct MakeWindow {
   static inline decltype(&repaired) original;
 };
 
+/// Version 5 gives btl/ofi a peer only at its first use, but a detour needs a relay that knows both of its ends.
+struct MakeWindowWithAllPeers {
+  static int repaired(void* window, void** base, std::size_t size, int unit, void* group, void* info, int flavor,
+                      int* model) {
+    static std::once_flag added;
+    std::call_once(added, [] {
+      constexpr std::size_t kAddSlot = 1;  // `bml_add_proc` in `mca_bml_base_module_t`.
+      const auto* const table = static_cast<int (*const*)(void*)>(find_in_mpi("mca_bml"));
+      auto* const list = function_of_mpi<void**(std::size_t*)>("ompi_proc_world");
+      if (table == nullptr || table[kAddSlot] == nullptr || list == nullptr) return;
+      std::size_t count = 0;
+      void** const processes = list(&count);
+      for (void* const process : std::span(processes, count)) table[kAddSlot](process);
+      std::free(static_cast<void*>(processes));
+    });
+    return original(window, base, size, unit, group, info, flavor, model);
+  }
+  static inline decltype(&repaired) original;
+};
+
 }  // namespace
 
-void refuse_faulty_windows(void** component) {
-  constexpr std::size_t kSelectSlot = 35;  // `osc_select` in `ompi_osc_base_component_t`.
-  install<MakeWindow>(component[kSelectSlot]);
-}
+void add_peers_for_windows(void** component) { install<MakeWindowWithAllPeers>(component[kSelectSlot]); }
+
+void refuse_faulty_windows(void** component) { install<MakeWindow>(component[kSelectSlot]); }
 
 }  // namespace sennit::plugin::open_mpi

@@ -23,6 +23,8 @@ void repair_canceled_sends(void** table);
 
 /// Takes Open MPI 4's component osc/rdma.
 void refuse_faulty_windows(void** component);
+/// Takes that of Open MPI 5.
+void add_peers_for_windows(void** component);
 /// Takes the table from which osc/pt2pt copies that of each window.
 void repair_osc_pt2pt(void** first);
 /// The same for osc/rdma. It gains nothing unless btl/ofi's endpoint has had `watch_for_accumulates`.

@@ -86,6 +86,14 @@ static const Scenarios kTable{
       trial() { logged across 30 h0,h1 -np 2 $program $1; has 2 ^right; }
       each trial put get
     )sh"},
+    {.name = "open_mpi_5_window_takes_no_detour", .versions = {kOpenMpi5}, .seconds = 15, .cores = 4, .script = R"sh(
+      . "$here/mpi.sh"
+      compile put_to_next_host
+      lab 3 clean
+      netlab cut 1 2
+      passes ^right across 90 h0:4,h1:4,h2:4 --mca mpi_yield_when_idle 1 -np 12 $program
+      has 12 ^right
+    )sh"},
 };
 
 }  // namespace sennit::test
