@@ -19,7 +19,7 @@ default, and would have weakened such programs silently. `std::optional<bool>` w
   to an active session only while it is not, so they now share a word (`ActiveLink`). A floor of 40 bits would have wrapped within days.
 - A simulated incast of 999 messages of 4 KiB takes 2.25 times the ideal time, against 1.12 without encryption. The first guess was an allowance counted in the wrong bytes. In fact the
   999 first requests, each 24 bytes longer, overflow a switch's queue of 128 KiB, and 2% of the packets are dropped. That is recorded as a cost, and nothing was tuned. The test of that limit
-  keeps the mode in which it was written.
+  keeps the mode in which it was written, and its encrypted twin is an expected failure.
 - Tests that read or forge packets, the simulated meshes, and the conformance suite's plain networks also keep their mode, so that the short path is still tested.
 
 **Verdicts on the other recorded weaknesses,** model-labelled:

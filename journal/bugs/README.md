@@ -52,6 +52,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [starting_spare_ends_recovered_job](starting_spare_ends_recovered_job.md) | fixed | A spare that was still starting made `sennit run` kill a recovered job |
 | [run_waits_for_written_off_rank](run_waits_for_written_off_rank.md) | fixed | With spares, the grace never ended a frozen rank |
 | [python_with_gives_bystanders_status](python_with_gives_bystanders_status.md) | open | Under `with sennit.join()`, `sennit run` gives a bystander's status |
+| [top_blames_finished_ranks](top_blames_finished_ranks.md) | open | `sennit top` names a machine whose ranks have finished |
+| [doctor_passes_bad_links_over_tcp](doctor_passes_bad_links_over_tcp.md) | open | With `tcp`, `sennit doctor` passes a path that drops large packets, and one with 20% loss |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [farm_ends_without_its_sum](farm_ends_without_its_sum.md) | fixed | The farm ended with no shots, or never, if its keeper failed near the end |
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |

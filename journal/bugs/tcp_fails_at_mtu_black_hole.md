@@ -4,6 +4,8 @@
 
 **Cause.** The kernel joins our small packets into full segments, and each fresh connection stalled as the last had.
 
-**Fix.** A connection that stood and then stalled is replaced at once by one that announces segments of 1,024 bytes, which holds for both directions. Nothing is remembered: in a cut the replacement fails too, and the next connection has full segments again. After a short cut or a pause the replacement may keep small segments needlessly, which costs only speed.
+**Fix.** A connection that stood and then stalled is replaced at once by one that announces segments of 536 bytes, which holds for both directions. Nothing is remembered: in a cut the replacement fails too, and the next connection has full segments again. After a short cut or a pause the replacement may keep small segments needlessly, which costs only speed.
+
+The first fix took 1,024 bytes. A model that tested it showed that a port of 1,000 bytes then still failed `tcp`, and not `udp`.
 
 **Test.** The scenario `tcp_fails_at_mtu_black_hole`.

@@ -3,6 +3,7 @@
 
 #include "harness/target.hpp"
 #include "observe/survey_desk.hpp"
+#include "paths/directory.hpp"
 
 namespace sennit::fuzz {
 namespace {

@@ -19,8 +19,8 @@ using namespace std::chrono_literals;
 // tried at once, also takes another flow, and is new to a firewall that has forgotten the old one.
 constexpr int kStallsInPeerTimeout = 8;
 constexpr Duration kShortestStall = 250ms, kLongestStall = 4s;
-// The size from which RFC 4821, section 7.2, starts on a path that may drop large packets.
-constexpr int kSmallSegmentBytes = 1024;
+// What TCP may assume of any path (RFC 9293, section 3.7.1).
+constexpr int kSmallSegmentBytes = 536;
 
 void set_option(const FileDescriptor& socket, int level, int name, int value = 1) {
   ::setsockopt(socket.get(), level, name, &value, sizeof value);

@@ -29,6 +29,10 @@ static const sennit::test::Scenarios kTable{
       trial ==
     )sh"},
 
+    {.name = "encrypted_incast_overflows_queue", .open = "it takes 2.25 times the ideal time", .script = R"sh(
+      unit_test test_sim '*SmallEncryptedMessagesFinishWithinTwiceTheIdealTime'
+    )sh"},
+
     // Another user of a server's machine connects to a client from the server's port.
     {.name = "tcp_stranger_gets_live_ranks_packets", .seconds = 10, .script = kStranger + R"sh(
       export SENNIT_PROVIDERS=shm,tcp
@@ -87,7 +91,8 @@ static const sennit::test::Scenarios kTable{
         has 2 '^ok$'
       }
       control trial 9000
-      trial 1500
+      SENNIT_PROVIDERS=shm,udp control trial 1500
+      each trial 1500 1000
     )sh"},
 
     // Clients of `sennit top --listen` read no answers, or hold many connections. The job's name is in Latin-1.

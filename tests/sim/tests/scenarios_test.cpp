@@ -43,7 +43,11 @@ TEST(Incast, SmallMessagesFinishWithinTwiceTheIdealTime) {
   EXPECT_LE(run_incast({.settings = {.encrypt = false}}, {.message_bytes = 4096})["times_ideal"], 2);
 }
 
-// With their trailers, the 999 requests for grants do not all fit into the switch's queue.
+// Open: with their trailers, the 999 requests for grants do not all fit into the switch's queue.
+TEST(Incast, DISABLED_SmallEncryptedMessagesFinishWithinTwiceTheIdealTime) {
+  EXPECT_LE(run_incast({}, {.message_bytes = 4096})["times_ideal"], 2);
+}
+
 TEST(Incast, SmallEncryptedMessagesAllArrive) { EXPECT_EQ(run_incast({}, {.message_bytes = 4096})["delivered"], 999); }
 
 TEST(Incast, EightReceiversShareOnePort) {
