@@ -6,6 +6,14 @@
 #include "fabric/stack/stack.hpp"
 
 namespace sennit::fabric {
+namespace {
+
+thread_local int destructors_of_thread = 0;
+
+}  // namespace
+
+ProgramWatch::InDestructor::InDestructor() { ++destructors_of_thread; }
+ProgramWatch::InDestructor::~InDestructor() { --destructors_of_thread; }
 
 void ProgramWatch::lock_and_note_wait() {
   if (!is_watching_.load(std::memory_order_relaxed)) return;
@@ -14,7 +22,7 @@ void ProgramWatch::lock_and_note_wait() {
 }
 
 void ProgramWatch::take_wait() {
-  if (is_library_thread()) return;
+  if (is_library_thread() || destructors_of_thread != 0) return;
   awaits_wait_ = false;
   if (closer_ == std::this_thread::get_id()) goes_on();
   is_watching_ = closer_ != std::thread::id();

@@ -16,7 +16,16 @@ class ProgramWatch {
  public:
   explicit ProgramWatch(DomainState& domain) : domain_(domain) {}
 
-  /// Call when a thread waits or polls, unless a destructor of ours makes it.
+  /// While one exists, a destructor of ours makes this thread's waits, so they do not show that the program goes on.
+  class InDestructor {
+   public:
+    InDestructor();
+    InDestructor(const InDestructor&) = delete;
+    InDestructor& operator=(const InDestructor&) = delete;
+    ~InDestructor();
+  };
+
+  /// Call when a thread waits or polls.
   void note_wait() {
     if (is_watching_.load(std::memory_order_relaxed)) [[unlikely]] {
       take_wait();

@@ -21,7 +21,7 @@ Completion pending_as(const RequestState& state, Errc code) {
   return pending;
 }
 
-inline Completion await(RequestState& state, Duration timeout, bool is_asked_for) {
+inline Completion await(RequestState& state, Duration timeout) {
   if (state.inherited() && !state.ended()) return pending_as(state, Errc::closed);
   if (state.advance) {
     const Time deadline = deadline_after(now(), timeout);
@@ -31,7 +31,7 @@ inline Completion await(RequestState& state, Duration timeout, bool is_asked_for
   }
   if (!state.ended()) {
     const auto locked = state.lock();
-    if (is_asked_for) state.domain().program.note_wait();
+    state.domain().program.note_wait();
     const auto ended = [&state] { return state.ended(); };
     if (!ended() && !state.progress().wait(ended, timeout, state.waiters)) return pending_as(state, Errc::timed_out);
   }
@@ -70,7 +70,8 @@ Request& Request::operator=(Request&& other) noexcept {
 Request::~Request() {
   if (!state_ || state_->ended()) return;
   cancel();
-  await(*state_, kForever, false);
+  const fabric::ProgramWatch::InDestructor in_destructor;
+  await(*state_, kForever);
 }
 
 bool Request::test() {
@@ -88,7 +89,7 @@ bool Request::test() {
 
 Completion Request::wait(Duration timeout) {
   if (!state_) return {};
-  const Completion completion = await(*state_, timeout, true);
+  const Completion completion = await(*state_, timeout);
   state_->domain().program.note_reported(completion.status);
   return completion;
 }

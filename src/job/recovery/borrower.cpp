@@ -85,7 +85,8 @@ std::optional<bootstrap::Message> Borrower::ask(Lender& lender, ConstBytes quest
     const auto result = ask_once(lender.monitor, Topic::disk, question, most_bytes, on_wait);
     if (result.status.ok()) return std::move(*result.message);
     pause(on_wait);
-    if (result.status == Errc::peer_exited) exited.insert(lender.monitor);
+    if (result.status == Errc::peer_exited || result.status == Errc::peer_closed || result.status == Errc::peer_refused)
+      exited.insert(lender.monitor);
     const auto is_there = [&](const Member& each) { return machine_with(each) == machine_with(lender); };
     const bool has_member = std::ranges::any_of(monitor_.ask(&Membership::view)->members, is_there);
     if (result.status == Errc::peer_unreachable && !has_member) return std::nullopt;

@@ -22,7 +22,7 @@ int main(int argc, char** argv) {
   if (rank == 1) {
     if (is_canceled) MPI_Cancel(&request);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
-    puts(message[0] == !is_canceled ? "right" : "WRONG");
+    dprintf(1, "%s\n", message[0] == !is_canceled ? "right" : "WRONG");
   }
   return MPI_Finalize();
 }
