@@ -166,3 +166,22 @@ SENNIT_PROGRAM(shared_error) try {
 } catch (const Error& error) {
   return report(error);
 }
+
+// outlives_other_team tells|silent. Of three teams, the last dies early, which a receive on the wide endpoint may tell.
+// Later rank 1 of team 0 dies in its last computation, while the others leave `finish` to the destructor.
+SENNIT_PROGRAM(outlives_other_team) {
+  Job job = Job::join({.survive = true, .team_size = 2});
+  const auto die = [] {
+    std::this_thread::sleep_for(2s);
+    (void)std::raise(SIGKILL);
+  };
+  const Peer doomed = job.teams().at(2).peers.at(0);
+  if (job.team() == 2) die();
+  long result = 0;
+  if (std::string(argv[1]) == "tells") (void)job.wide_endpoint().async_receive(doomed, 0, bytes_of(result)).wait();
+  for (auto teams = job.teams(); teams.size() == 3 && !teams[2].peers.empty(); teams = job.teams())
+    std::this_thread::sleep_for(10ms);
+  job.barrier();
+  if (job.team() == 0 && job.rank() == 1) die();
+  return 0;
+}

@@ -80,7 +80,7 @@ static const sennit::test::Scenarios kTable{
 
     // Only an owner that seems to have failed may cost a recovery, and only one.
     {.name = "closed_region_recovers_for_ever", .cases = {"shm", "udp"}, .seconds = 15, .script = R"sh(
-      trial() { rm -f closed* answered*; must logged job 60 -n 2 --providers $1 -- stale_key $2 $3; has 1 "^bad_key in epoch $4"; }
+      trial() { rm -f closed* answered*; must logged job 40 -n 2 --providers $1 -- stale_key $2 $3; has 1 "^bad_key in epoch $4"; }
       each "trial $1" {plain,survive}" "{"barrier 0","throws 1"} "plain computes 0" "survive computes 1"
     )sh"},
 
@@ -132,10 +132,64 @@ child.join()
 sys.exit(child.exitcode)
 END
       trial() {
-        machines 4 $((7000 + $1)) 90 --name sum$1 -n 4 -- "$python" rank.py >>"$log" 2>&1
+        machines 4 $((7000 + $1)) 40 --name sum$1 -n 4 -- "$python" rank.py >>"$log" 2>&1
         wait "${launchers[@]}"
         has 4 '^sum 4'
       }
       for run in {1..10}; do together trial $run $((run + 10)); done
+    )sh"},
+
+    {.name = "other_teams_death_hides_failed_finish", .seconds = 10, .open = "the status is 0", .script = R"sh(
+      trial() {
+        logged job 60 -n 6 --keep-going -- sh -c "outlives_other_team $1; echo rank \$SENNIT_JOB_RANK status \$?"
+        has 1 '^rank 0 status 1$'
+      }
+      control trial silent
+      trial tells
+    )sh"},
+
+    // The third team's machine is cut off, or in the control killed, and a fresh one takes its place.
+    {.name = "cut_off_team_ends_its_successor", .seconds = 60, .open = "the new team's save is refused", .script = R"sh(
+      cat >rank.py <<'END'
+"""Teams of one save and flush steps in a shared folder, until `stop` exists."""
+import os, sys, time, sennit
+job = sennit.join(survive=True, team_size=1)
+say = lambda text: job.rank == 0 and os.write(1, f"team {job.team} {text}\n".encode())
+checkpoint = sennit.Checkpoint(job, folder="night")
+try:
+    step = checkpoint.restore().get("step", 0)
+    say(f"restored {step}")
+    while not job.world.all_reduce(int(os.path.exists("stop"))):
+        time.sleep(1)
+        step += 1
+        checkpoint.save(step=step)
+        checkpoint.flush()
+        say(f"flushed {step}")
+    job.finish()
+except sennit.Error as error:
+    say(f"has {type(error).__name__}: {error}")
+    sys.exit(1)
+END
+      start() {
+        control netlab on $1 mount -t tmpfs tmpfs /var/tmp
+        netlab on $1 sh -c 'echo $$ >$0; exec "$@"' launcher$1 "$sennit" run --name night -n 3 --nodes 3 --node-rank $2 \
+          --root h0:7000 $3 -- "$python" "$tmp/rank.py" >>"$log" 2>&1 &
+      }
+      trial() {
+        export NETLAB=$1
+        log=$tmp/log-$1
+        mkdir $1; cd $1
+        lab 4
+        for host in 0 1 2; do start $host $host --begin; done
+        control await 60 1 'team 2 flushed 3'
+        if [[ $1 == cut ]]; then control netlab cut 2; else control netlab on 2 kill $(<launcher2); fi
+        sleep 15
+        start 3 2 ''
+        await 60 1 'team 3 (flushed|has)'
+        sleep 3; touch stop
+        has + 'team 3 flushed'
+      }
+      control trial killed
+      trial cut
     )sh"},
 };

@@ -1,20 +1,23 @@
 // Ranks that are told to leave.
 #include "scenario/scenario.hpp"
 
+// The last ranks to leave get `data_lost` if the state is only in memory.
 constexpr const char* kSecondNotice = R"sh(
       lab 2 clean
+      storage=$3
       trial() {
         log=$tmp/log-$1
+        [[ $storage == memory ]] || export FOLDER=$tmp/saved-$1
         for host in 0 1; do
-          FOLDER=$tmp/saved-$1 STOP=never WAIT_SECONDS=$1 netlab on $host "$sennit" run --name waits-$1 --nodes 2 --node-rank $host \
+          STOP=never WAIT_SECONDS=$1 netlab on $host "$sennit" run --name waits-$1 --nodes 2 --node-rank $host \
             --root h0:$((7000 + $1)) -n 4 --notice USR1 -- elastic_rank >>"$log" 2>&1 &
         done
         control await 40 4 'epoch 0 part'
         netlab on 1 sh -c 'kill -USR1 $(ps -o ppid= -C elastic_rank | uniq)'
         control await 40 2 'left at step'
         netlab on 0 sh -c 'kill -USR1 $(ps -o ppid= -C elastic_rank | uniq)'
-        await $2 4 'left at step'
-        has 4 'left at step'
+        await $2 4 'left at step|is lost with them'
+        if [[ $storage == memory ]]; then has 2 'left at step'; has 2 'is lost with them'; else has 4 'left at step'; fi
         wait
       }
       control trial 0 40
@@ -22,8 +25,16 @@ constexpr const char* kSecondNotice = R"sh(
     )sh";
 
 static const sennit::test::Scenarios kTable{
-    {.name = "second_notice_outwaits_replacements", .cases = {"600 5"}, .seconds = 10, .script = kSecondNotice},
-    {.name = "second_notice_outlasts_endless_wait", .cases = {"-1 12"}, .seconds = 17, .script = kSecondNotice},
+    {.name = "second_notice_outwaits_replacements",
+     .cases = {"600 5 folder", "600 5 memory"},
+     .seconds = 10,
+     .script = kSecondNotice},
+    {.name = "second_notice_outlasts_endless_wait", .cases = {"-1 12 folder"}, .seconds = 17, .script = kSecondNotice},
+    {.name = "second_notice_without_folder_outlasts_endless_wait",
+     .cases = {"-1 12 memory"},
+     .seconds = 17,
+     .open = "the last ranks wait on",
+     .script = kSecondNotice},
 
     // Each launcher has one rank, so that a machine's ranks can get notice apart. Only rank 0 stays.
     {.name = "notice_in_endless_wait_loses_state", .seconds = 8, .script = R"sh(
@@ -142,5 +153,97 @@ static const sennit::test::Scenarios kTable{
       touch go
       must wait $!
       has 2 'the worker has lived'
+    )sh"},
+
+    // Four machines have their own disks. Two are given back, and a later job runs on the two that stayed.
+    {.name = "resize_flushes_to_leavers_disks", .seconds = 10, .open = "the later job gets `data_lost`", .script = R"sh(
+      cat >rank.py <<'END'
+"""rank.py FOLDER ORDER: a resizable loop that saves each step. The odd ranks get notice at step 5."""
+import os, sys, sennit
+folder, order = sys.argv[1:]
+job = sennit.join(survive=True)
+say = lambda text: job.rank == 0 and os.write(1, f"{text}\n".encode())
+checkpoint = sennit.Checkpoint(job, copies=1, folder=folder)
+if order == "read":
+    try:
+        say(f"restored step {checkpoint.restore().get('step')}")
+    except sennit.DataLost as error:
+        say(f"DataLost: {error}")
+    sys.exit(job.finish())
+checkpoint.restore()
+for step in range(1, 6):
+    if step == 5 and job.rank % 2:
+        job.give_notice()
+    if order == "save_first":
+        checkpoint.save(step=step)
+    job.should_resize()
+    if order == "ask_first":
+        checkpoint.save(step=step)
+job.resize()
+if not job.recover(0).has_left:
+    say(f"{job.size} ranks go on at step {checkpoint.restore()['step']}; durable() is {checkpoint.durable()}")
+    job.finish()
+END
+      lab 4
+      mkdir local disk{0..3}
+      for host in {0..3}; do control netlab on $host mount --bind "$tmp/disk$host" "$tmp/local"; done
+      run() {  # MACHINES FOLDER ORDER
+        : >"$log"
+        for ((host = 0; host < $1; ++host)); do
+          netlab on $((host * 4 / $1)) timeout 60 "$sennit" run --name $2-$3 -n $1 --nodes $1 --node-rank $host \
+            --root h0:7000 -- "$python" rank.py "$tmp/local/$2" $3 >>"$log" 2>&1 &
+        done
+        wait
+      }
+      trial() {
+        run 4 $1 $1; control has 1 'step 5; durable\(\) is 5'
+        run 2 $1 read; has 1 'restored step 5'
+      }
+      control trial ask_first
+      trial save_first
+    )sh"},
+
+    // All ranks get notice, and what they have saved is only in memory.
+    {.name = "all_leave_with_state_and_succeed", .cases = {"teams", "input"}, .open = "the status is 0", .script = R"sh(
+      cat >rank.py <<'END'
+"""rank.py KIND: saves each step in memory, until notice comes."""
+import os, sys, time, sennit
+kind = sys.argv[1]
+job = sennit.join(survive=True, team_size=2 if kind == "teams" else 0)
+checkpoint = sennit.Checkpoint(job, name="work")
+if kind == "input":  # It looks for an input on disk, and is done with that.
+    source = sennit.Checkpoint(job, name="input", folder="input")
+    source.restore()
+    source.close()
+step = 0
+while True:
+    try:
+        step = checkpoint.restore().get("step", 0)
+        while True:
+            step += 1
+            resizes = job.should_resize()
+            checkpoint.save(step=step)
+            open(f"{kind}-{job.team}-{job.rank}", "w").close()
+            if resizes:
+                break
+            time.sleep(0.05)
+        job.resize()
+    except sennit.PeerFailed:
+        pass
+    if job.recover(0).has_left:
+        os.write(1, f"left at step {step}\n".encode())
+        break
+END
+      all_have_saved() { (($(ls | grep -c "^$1-") == 4)); }
+      trial() {
+        "$sennit" run -n 4 --notice USR1 -- "$python" rank.py $1 >"$log" 2>&1 &
+        control within 60 all_have_saved $1
+        kill -USR1 $!
+        wait $!
+        is $? 1
+        has + DataLost
+      }
+      control trial plain
+      trial $1
     )sh"},
 };

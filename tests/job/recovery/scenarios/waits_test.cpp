@@ -61,7 +61,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "srun_pmix_ends_surviving_job", .seconds = 20, .script = R"sh(
       touch crash
       (await 60 3 'of 3 goes on in epoch 1' && sleep 4; touch stop) &
-      "$project/tests/job/bootstrap/slurm-cluster" "cd $tmp; SENNIT_JOB_FIRST_SIZE=3 timeout 60 \
+      "$project/tests/job/bootstrap/slurm-cluster" "cd $tmp; SENNIT_JOB_FIRST_SIZE=3 timeout 30 \
         srun --mpi=pmix --no-kill --kill-on-bad-exit=0 --wait=0 -N 2 -n 4 sh -c \
         '[ \$SLURM_PROCID = 3 ] || sleep 2; exec $python $here/spares.py'" >>"$log" 2>&1
       control has + 'goes on in epoch 0'
@@ -98,15 +98,19 @@ END
     )sh"},
 
     // Rank 1 is paused inside `recover`, while the others recover and rank 2 crashes again.
-    {.name = "plain_recover_gives_other_lists", .script = R"sh(
-      logged job 40 -n 3 --restart 5 -- crashes_twice &
-      control await 20 2 ^pid
-      sleep 1; kill -STOP $(pid_of 1); touch go
-      control await 20 2 restarting; sleep 1
-      kill -CONT $(pid_of 1)
-      must wait $!
-      has 2 '^rank 0: 1 lost'
-      is "$(sed -n 's/^rank 1://p' "$log")" "$(sed -n 's/^rank 0://p' "$log")"
+    {.name = "plain_recover_gives_other_lists", .seconds = 10, .script = R"sh(
+      trial() {
+        mkdir $1; cd $1; : >"$log"
+        logged job 40 -n 3 --restart 5 -- crashes_twice &
+        control await 20 2 ^pid
+        sleep 1; kill -STOP $(pid_of 1); touch go
+        control await 20 2 restarting; sleep 1
+        kill -CONT $(pid_of 1)
+        must wait $!
+        has 2 '^rank 0: 1 lost'
+        is "$(sed -n 's/^rank 1://p' "$log")" "$(sed -n 's/^rank 0://p' "$log")"
+      }
+      each trial 1 2 3
     )sh"},
 
     {.name = "revoke_waits_for_locked_reduction", .open = "`revoke` hangs", .script = R"sh(

@@ -1,0 +1,9 @@
+# All ranks leave with state that is only in memory, and succeed
+
+**Found by** an independent test of 38b7dbca, made by a model. All ranks got notice while their work was saved only in memory. `sennit run` exited with 0 if the job had teams, or had once looked into an empty folder with another checkpoint. Without either, the ranks got `data_lost`.
+
+**Cause.** `secure_checkpoints` exempts teams, and `saves_only_in_memory` asks whether the job has ever had a folder, and not whether each checkpoint has one.
+
+**Fix.** There is none yet.
+
+**Test.** The scenario `all_leave_with_state_and_succeed`, which is expected to fail.

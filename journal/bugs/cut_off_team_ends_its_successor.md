@@ -1,0 +1,9 @@
+# A cut-off team of one ends the team that replaces it
+
+**Found by** an independent test of 38b7dbca, made by a model. A team of one was cut off from the job but not from the shared folder, and was written off. A fresh machine took its place and restored. The old team flushed once more, and the first save of the new one got `invalid_argument`. With the old machine killed, the new team went on.
+
+**Cause.** The folder passes to the successor, but the collectives of a group of one never fail, so its `save` and `flush` go on succeeding.
+
+**Fix.** There is none yet.
+
+**Test.** The scenario `cut_off_team_ends_its_successor`, which is expected to fail.

@@ -1,0 +1,9 @@
+# Another team's death hides a failed `finish`
+
+**Found by** an independent test of 38b7dbca, made by a model. A receive on the wide endpoint failed because another team had died. Later the rank's team mate died in its last computation. `~Job` could not finish, logged nothing, and the rank exited with 0. Without that receive it exited with 1.
+
+**Cause.** A failure that any endpoint of the domain reports sets `knows_of_failure`, and only a new epoch of the rank's own team clears it. The destructor then takes the program for aware.
+
+**Fix.** There is none yet.
+
+**Test.** The scenario `other_teams_death_hides_failed_finish`, which is expected to fail.
