@@ -16,6 +16,7 @@ A restore used to survey only its members' readable disks. Spares, other teams a
 A job that has none of the disks sees exactly what a first job sees, so no rule can give it `data_lost`.
 The same holds for a machine whose processes all fail before the restore. The first form of the scenario `chained_jobs` let faults strike then, and had two alarms in ten runs. In one, a team that had shrunk to one machine
 lost that machine's disk so, and got an older version. The other was a `data_lost`, whose record was not kept. The scenario's faults now wait until each team has restored. Four chains of 75 jobs, two of them with teams, then had no alarm.
+The first form lives on as the expected failure `chained_jobs_with_early_faults`. Its second case holds one team's restore back, which gives the older version.
 Only the job may decide that a member's disk is gone. The wait for that ends with the team's epoch. At first it did not, so a team of one that woke after its job had finished waited for ever. The scenario `written_off_team_restores_nothing` shows that.
 
 ## Berths

@@ -9,3 +9,5 @@ Found by an independent test of c69290e7, made by a model. The ranks ended with 
 **Test.** The scenarios `notice_kills_forked_workers` and of this name.
 
 **Cost.** Others cannot end such a child by that signal. A fork server's worker is protected only once it has started.
+
+**Left.** Outside `survive`, PyTorch's own handler still ends a worker on `TERM`. The expected failure `term_kills_own_loaders_workers` shows that.

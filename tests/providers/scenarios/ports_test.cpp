@@ -72,4 +72,32 @@ static const sennit::test::Scenarios kTable{
       control await 60 2 joined long
       for short in {1..15}; do must logged quiet_job 60 -n 16 -- finisher; done
     )sh"},
+
+    {.name = "restart_with_taken_port_is_unreachable",
+     .seconds = 25,
+     .open = "Sends to it fail until `refresh`",
+     .script = R"sh(
+      trial() {
+        rm -f old-port is-back
+        logged quiet_job 60 -n 2 --restart 1 --providers udp -- $python $here/displaced_rank.py "$@"
+        control test -e is-back
+        has 1 ^received
+      }
+      control each trial free "taken refresh"
+      trial taken
+    )sh"},
+
+    {.name = "srun_root_has_one_port",
+     .seconds = 25,
+     .open = "The job does not start, although its range has room",
+     .script = R"sh(
+      source "$here/site.sh"
+      lab 2
+      export SENNIT_PORT=20000-20099
+      under_srun finisher stays >long 2>&1 &
+      control await 60 4 joined long
+      trial() { logged under_srun env SLURM_JOB_ID=$1 SENNIT_JOB_NAME=job-$1 timeout 20 finisher; has 4 ^joined; }
+      control trial 8
+      trial 107
+    )sh"},
 };

@@ -180,6 +180,56 @@ static const Scenarios kTable{
       lab 2
       holds "$(across 60 h0,h1 -np 2 $program single)" '<' 40
     )sh"},
+    {.name = "mpi_small_send_succeeds_unreceived",
+     .open = "MPI_Send succeeds, and its message is never received",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile unmatched_send
+      trial() { control says ^sending yielding 60 2 $program crash $1; has 0 ^succeeded; }
+      control trial 32000
+      trial 8
+    )sh"},
+    {.name = "mpi_wait_before_receive_hangs",
+     .seconds = 20,
+     .open = "MPI_Wait hangs, although it returns over TCP",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile unmatched_send
+      control passes ^returned timeout 60 mpirun -np 2 --oversubscribe --mca pml ob1 --mca btl tcp,self \
+        --mca btl_tcp_if_include lo $program barrier 32000
+      control says ^sending yielding 15 2 $program barrier 32000
+      has 1 ^returned
+    )sh"},
+    {.name = "open_mpi_5_truncated_mrecv_hangs",
+     .versions = {kOpenMpi5},
+     .seconds = 20,
+     .open = "A synchronous send hangs if its MPI_Mrecv is too small",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile unmatched_send
+      control passes ^returned yielding 60 2 $program mrecv 8
+      control says ^sending yielding 15 2 $program mrecv 16
+      has 1 ^returned
+    )sh"},
+    {.name = "mpich_late_library_gets_wrong_edges",
+     .versions = {kMpich},
+     .cores = 2,
+     .open = "MPI_Dist_graph_create gives wrong edges in a library that is loaded after MPI_Init",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile distributed_graph
+      lab 2
+      trial() { control says ' wrong$' across 60 h0,h1 -np 2 "$@"; has 2 '^0 wrong'; }
+      control trial $program
+      printf '#include <mpi.h>\n#define MPI_Init(...)\n#define main graphs\n' >as_library.h
+      compile distributed_graph -shared -fPIC -include as_library.h
+      control mpicc -include mpi.h -include dlfcn.h -o loader -x c - -x none -ldl <<<'
+        int main(int argc, char** argv) {
+          MPI_Init(&argc, &argv);
+          return ((int (*)(int, char**))dlsym(dlopen(argv[1], RTLD_NOW), "graphs"))(argc, argv);
+        }'
+      trial $tmp/loader $program
+    )sh"},
 };
 
 }  // namespace sennit::test

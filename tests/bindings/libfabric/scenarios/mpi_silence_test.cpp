@@ -167,6 +167,15 @@ static const Scenarios kTable{
       . "$here/busy_workers.sh"
       lose_last_host 3 h0,h1,h2 2
     )sh"},
+    {.name = "mpi_win_wait_ends_job_for_finished_origin",
+     .seconds = 35,
+     .open = "On Open MPI 4, MPI_Win_wait ends the job for a paused rank that has completed its access",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile finished_origin
+      control passes ^finished yielding 60 3 $program 3
+      says ^finished yielding 60 3 $program 14
+    )sh"},
 };
 
 }  // namespace sennit::test

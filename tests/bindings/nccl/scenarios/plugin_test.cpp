@@ -6,6 +6,33 @@ static const std::string kRanks = R"sh(
   ranks() { rank 1 "$@" & other=$!; rank 0 "$@"; }
 )sh";
 
+static const std::string kEarlyLoss = kRanks + R"sh(
+  lab 2
+  ranks $1 $2 &
+  control await 60 1 leaving
+  is_lost() { ! netlab on 1 pgrep -r D,R,S -x proxy; }
+  control within 10 is_lost
+  touch lost
+  await 30 1 '^error 6 after' || fail "rank 0 still waits"
+  holds "$(awk '/^error/ { print $4 }' "$log")" '<=' 10
+)sh";
+
+static const std::string kLastSend = kRanks + R"sh(
+  lab 2
+  last_send() {
+    : >"$log"; rm -f lost handle.*
+    ranks 12 $1 &
+    control await 60 2 ready
+    control netlab on 0 nft 'add table inet trial; add chain inet trial in { type filter hook input priority 0; policy drop; }'
+    touch lost
+    control await 4 1 leaving
+    sleep 0.2
+    netlab on 0 nft delete table inet trial
+    await 30 1 'exact|error'
+    has 1 exact
+  }
+)sh";
+
 static const sennit::test::Scenarios kTable{
     {.name = "every_byte_arrives",
      .cases = {"9 lossy", "10 lossy", "11 lossy", "12 lossy", "12 clean"},
@@ -55,26 +82,17 @@ static const sennit::test::Scenarios kTable{
     {.name = "nccl_accept_outlasts_lost_rank",
      .cases = {"12 stop_early", "9 kill_early"},
      .seconds = 12,
-     .script = kRanks + R"sh(
-      lab 2
-      ranks $1 $2 &
-      control await 60 1 leaving
-      is_lost() { ! netlab on 1 pgrep -r D,R,S -x proxy; }
-      control within 10 is_lost
-      touch lost
-      await 30 1 '^error 6 after' || fail "rank 0 still waits"
-      holds "$(awk '/^error/ { print $4 }' "$log")" '<=' 10
-    )sh"},
-    {.name = "nccl_exit_fails_delivered_send", .cores = 2, .script = kRanks + R"sh(
-      lab 2
-      ranks 12 exit &
-      control await 60 2 ready
-      control netlab on 0 nft 'add table inet trial; add chain inet trial in { type filter hook input priority 0; policy drop; }'
-      touch lost
-      control await 4 1 leaving
-      sleep 0.2
-      netlab on 0 nft delete table inet trial
-      await 30 1 'exact|error'
-      has 1 exact
-    )sh"},
+     .script = kEarlyLoss},
+    {.name = "nccl_exit_fails_delivered_send", .cores = 2, .script = kLastSend + "last_send exit"},
+    {.name = "nccl_abrupt_exit_fails_delivered_send",
+     .seconds = 15,
+     .cores = 2,
+     .open = "A send that was received fails",
+     .script = kLastSend + "control last_send exit; last_send _exit"},
+    // Its control is nccl_accept_outlasts_lost_rank.
+    {.name = "nccl_listener_outlasts_lost_rank",
+     .cases = {"12 kill_sender"},
+     .seconds = 32,
+     .open = "A rank that only accepts still waits",
+     .script = kEarlyLoss},
 };

@@ -3,6 +3,7 @@
 // Then, by ENDING, they `close`; or rank 1 is sent `stop` or `kill`; or rank 0 does an `abort`, or posts a `short`
 // receive. With `stop_early` or `kill_early`, rank 1 is lost before it connects, and rank 0 waits for the file `lost`.
 // With `exit`, both wait for that file, and rank 1 receives a last message and exits without closing.
+// With `_exit`, it runs no exit handlers either. `kill_sender` is `kill_early` with a rank 0 that only accepts.
 #include <dlfcn.h>
 #include <unistd.h>
 
@@ -69,7 +70,7 @@ bool is_done(void* request, int* size = nullptr) {
 
 struct Channel {
   /// Rank 1 gets `signal`, unless that is 0, before it connects.
-  explicit Channel(int number, int signal = 0) {
+  explicit Channel(int number, int signal = 0, bool connects = true) {
     const auto file = [&](int of) { return "handle." + std::to_string(2 * of + number); };
     char handle[kHandleBytes] = {};
     void* listener = nullptr;
@@ -82,9 +83,11 @@ struct Channel {
     }
     while (signal != 0 && !std::ifstream("lost")) std::this_thread::sleep_for(1ms);
     began = Clock::now();
-    if (version == 9) call(net->connect, 0, handle, &out, nullptr);
-    if (version == 10) call(net->connect, 0, nullptr, handle, &out, nullptr);
-    if (version >= 11) call(net->connect, context, 0, handle, &out, nullptr);
+    if (connects) {
+      if (version == 9) call(net->connect, 0, handle, &out, nullptr);
+      if (version == 10) call(net->connect, 0, nullptr, handle, &out, nullptr);
+      if (version >= 11) call(net->connect, context, 0, handle, &out, nullptr);
+    }
     while (in == nullptr) check(net->accept(listener, &in, nullptr));
     check(net->close_listener(listener));
     check(net->register_memory(in, landing.data(), landing.size(), kHostMemory, &region));
@@ -185,7 +188,8 @@ int main(int, char** argv) {
   if (version == 10) call(net->init, print, nullptr);
   if (version >= 11) call(net->init, &context, std::uint64_t{1}, nullptr, print, nullptr);
 
-  Channel first(0, ending == "stop_early" ? SIGSTOP : ending == "kill_early" ? SIGKILL : 0), second(1);
+  const int early_signal = ending == "stop_early" ? SIGSTOP : ending.starts_with("kill_") ? SIGKILL : 0;
+  Channel first(0, early_signal, ending != "kill_sender"), second(1);
   const Phase bulk{"256 MiB each way", 1 << 20, 4, 128, false};
   for (const Phase& phase : {Phase{"nothing", 0, 2, 10, false},
                              {"1,000 small steps", 16, 1, 1000, true},
@@ -198,13 +202,14 @@ int main(int, char** argv) {
     void* request = rank == 0 ? first.receive(first.landing.data(), 8) : first.send(first.landing.data(), 64);
     while (!is_done(request)) std::this_thread::yield();
   }
-  if (ending == "exit") {
+  if (ending.ends_with("exit")) {
     std::puts("ready");
     while (!std::ifstream("lost")) std::this_thread::sleep_for(1ms);
     void* request = rank == 1 ? first.receive(first.landing.data(), 8) : first.send(first.landing.data(), 8);
     while (!is_done(request)) std::this_thread::yield();
     if (rank == 1) {
       std::puts("leaving");
+      if (ending == "_exit") _exit(0);
       return 0;
     }
   }

@@ -15,6 +15,7 @@ team_size, size, fault, victim = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
 job = sennit.join(survive=True, team_size=team_size)
 checkpoints = {name: sennit.Checkpoint(job, name=name, folder="own/a") for name in ("mesh", "field")}
 is_struck = os.environ["SENNIT_JOB_RANK"] == victim or fault == "power"
+faults_wait = team_size > 0 and "EARLY_FAULTS" not in os.environ
 
 
 def restore(name: str) -> int:
@@ -44,7 +45,7 @@ def work() -> bool:
     for step in range(1, 4):
         strikes = is_struck and job.epoch == 0 and step == 2
         # A machine that goes takes its disk along, and another team may not have one to spare before it has restored.
-        while strikes and team_size and not all(os.path.exists(f"restored-{team}") for team in (0, 1)):
+        while strikes and faults_wait and not all(os.path.exists(f"restored-{team}") for team in (0, 1)):
             time.sleep(0.01)
         if strikes and fault == "notice":
             job.give_notice()
@@ -61,6 +62,8 @@ def work() -> bool:
     return True
 
 
+if fault == "crash" and job.team == 0:
+    time.sleep(int(os.environ.get("FIRST_TEAMS_DELAY", "0")))
 while True:
     try:
         if work():

@@ -113,6 +113,46 @@ static const sennit::test::Scenarios kTable{
       has 2 'restored 9 '
     )sh"},
     {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .seconds = 30, .script = kOwnDisks + ". $here/chained_jobs.sh"},
+    // The first case leaves the race to chance. In the second, team 0 restores 5 s after a crash in the other.
+    {.name = "chained_jobs_with_early_faults",
+     .cases = {"2 10", "2 3 1 5"},
+     .seconds = 30,
+     .open = "Now and then a team gets an older version, if a machine fails before that team has restored",
+     .script = kOwnDisks + R"sh(
+      on_machines 01 '' teams 9 flush; on_machines 10 '' teams; control has 2 'restored 9'
+      rm -r disk?/a
+      export EARLY_FAULTS=1 FIRST_TEAMS_DELAY=${4:-0}
+      . $here/chained_jobs.sh
+    )sh"},
+    {.name = "late_spare_gives_older_version",
+     .seconds = 15,
+     .open = "Step 9 is restored, although 10 was durable",
+     .script = kOwnDisks + R"sh(
+      on_machines 0 '' 9 flush; on_machines 10 '--start-with 1' 10 flush
+      on_machines 01 '--start-with 1' await_spare; control has 1 'restored 10'
+      on_machines 01 '--start-with 1' await_spare late; has 0 'restored 9'
+    )sh"},
+    {.name = "early_failure_gives_older_version",
+     .open = "Step 9 is restored, although 10 was durable",
+     .script = kOwnDisks + R"sh(
+      on_machines 01 '' 9 flush; on_machines 201 '--start-with 1' 10 flush
+      on_machines 012 --keep-going; control has 1 'restored 10'
+      on_machines 012 --keep-going early_crash; has 0 'restored 9'
+    )sh"},
+    {.name = "job_without_disks_finds_nothing_saved",
+     .open = "The job begins afresh, and gets no `data_lost`",
+     .script = kOwnDisks + R"sh(
+      on_machines 01 '' 9 flush
+      on_machines 21 ''; control has 2 'restored 9'
+      on_machines 23 ''; has 0 'restored nothing'
+    )sh"},
+    {.name = "further_ranks_restore_nothing",
+     .open = "The third rank's restore counts as true, and has no data",
+     .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py a 00 9 flush
+      logged job 40 -n 2 -- $python $here/on_disks.py a 00; control has 2 'restored 9'
+      logged job 40 -n 3 -- $python $here/on_disks.py a 000; has 0 'restored None'
+    )sh"},
     {.name = "unseen_version_is_not_restored",
      .cases = {"spare", "teams"},
      .open = "A disk under another path is not seen",

@@ -8,6 +8,8 @@ import time
 import sennit
 
 folder, disks, *words = sys.argv[1:]
+if "late" in words and os.environ["SENNIT_JOB_RANK"] == "1":
+    time.sleep(8)
 job = sennit.join(survive=True, team_size=int("teams" in words))
 checkpoint = sennit.Checkpoint(job, folder=folder.replace("@", disks[int(os.environ["SENNIT_JOB_RANK"])]))
 
@@ -17,15 +19,30 @@ def restore() -> None:
     os.write(1, f"restored {restored.get('step') if restored else 'nothing'} in team {job.team}\n".encode())
 
 
+def lose_third_rank() -> None:
+    try:
+        job.barrier()
+        if job.rank == 2:
+            os.kill(os.getpid(), signal.SIGKILL)
+        job.barrier()
+    except sennit.PeerFailed:
+        job.recover(0)
+
+
 if "oversleep" in words and job.team == 1:
     os.write(1, f"pid 1 {os.getpid()}\n".encode())
     os.kill(os.getpid(), signal.SIGSTOP)
+if "early_crash" in words:
+    lose_third_rank()
 restore()
 for word in words:
     if word.isdigit():
         checkpoint.save(step=int(word))
     elif word == "flush":
         checkpoint.flush()
+    elif word == "await_spare":
+        while not job.should_resize():
+            time.sleep(0.05)
     elif word == "grow" and job.epoch == 0:
         while not job.should_resize():
             time.sleep(0.05)
@@ -44,13 +61,7 @@ for word in words:
     elif word == "crash":
         while not os.path.exists("stalled"):
             time.sleep(0.05)
-        try:
-            job.barrier()
-            if job.rank == 2:
-                os.kill(os.getpid(), signal.SIGKILL)
-            job.barrier()
-        except sennit.PeerFailed:
-            job.recover(0)
+        lose_third_rank()
         restore()
         os.makedirs("mended", exist_ok=True)
         while checkpoint.durable() == 0:

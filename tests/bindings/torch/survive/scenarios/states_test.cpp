@@ -175,6 +175,20 @@ const Scenarios kTable{
       : >$log
       trial $1 2,4
     )sh"},
+    {.name = "term_kills_own_loaders_workers",
+     .seconds = 20,
+     .open = "Outside sennit.torch.survive, notice by TERM ends a loader's workers, and so their ranks",
+     .script = R"sh(
+      trial() {
+        : >$log
+        OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/own_loader.py >$log 2>&1 &
+        control await 100 2 '^rank .* worker'
+        kill -$1 $(grep '^rank .* worker' $log | cut -d ' ' -f $2) $!
+        must wait $!
+      }
+      control each trial "TERM 2" "USR1 2,4"
+      trial TERM 2,4
+    )sh"},
 };
 
 }  // namespace
