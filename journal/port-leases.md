@@ -36,3 +36,8 @@ Keepalives already slow down to 40 a second for the slowest process, which serve
 So a cut of one pair of ports at a hub is still not reported while the hub is behind. Its waiters cannot tell that from a question that waits in the hub's queue. That needs the hub to say how far it has *answered*, which was not built.
 
 A process that waits for a core keeps [its excuse](starved-processes.md), which has a bound. Heartbeats now tell it from one that is only behind.
+
+## Results
+
+The starved gather passed on network seeds 26 to 43. One real run of `blocked_hub` with seed 940025, on three saturated cores, had no violation, and `slow_root_is_given_up` passed its one run there.
+Two sweeps of 8,000 fresh seeds had no late error, and one needless failure each, both with broken relays. Seed 2000670000521 fails without these changes too. Seed 2000680000159 passes without these changes, and is not traced.
