@@ -564,6 +564,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_forged_fortran_array_hangs](python_forged_fortran_array_hangs.md) | fixed |
 | [python_gather_believes_length](python_gather_believes_length.md) | fixed |
 | [python_gather_stalls_behind_large_message](python_gather_stalls_behind_large_message.md) | fixed |
+| [python_gathered_writes_take_quadratic_time](python_gathered_writes_take_quadratic_time.md) | fixed |
 | [python_given_up_receive_counts_after_recovery](python_given_up_receive_counts_after_recovery.md) | fixed |
 | [python_given_up_receive_hides_cut](python_given_up_receive_hides_cut.md) | fixed |
 | [python_given_up_receive_hides_gap](python_given_up_receive_hides_gap.md) | fixed |
@@ -582,6 +583,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_polling_tasks_told_in_turn](python_polling_tasks_told_in_turn.md) | fixed |
 | [python_refused_collective_revokes](python_refused_collective_revokes.md) | fixed |
 | [python_saved_checkpoint_cannot_be_restored](python_saved_checkpoint_cannot_be_restored.md) | fixed |
+| [python_second_restart_strands_message](python_second_restart_strands_message.md) | fixed |
 | [python_second_wait_shows_early_failure](python_second_wait_shows_early_failure.md) | fixed |
 | [python_shared_buffer_overwritten](python_shared_buffer_overwritten.md) | fixed |
 | [python_shared_lists_slow_keys](python_shared_lists_slow_keys.md) | fixed |
@@ -595,6 +597,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_thread_overtakes_task](python_thread_overtakes_task.md) | fixed |
 | [python_truncated_receive_stays_behind](python_truncated_receive_stays_behind.md) | fixed |
 | [python_truncation_swallowed](python_truncation_swallowed.md) | fixed |
+| [python_withdrawn_receive_takes_other_peers_message](python_withdrawn_receive_takes_other_peers_message.md) | fixed |
 | [races_flood_slow_detour](races_flood_slow_detour.md) | fixed |
 | [rank_outwaits_dead_root](rank_outwaits_dead_root.md) | fixed |
 | [ranks_act_while_guard_searches](ranks_act_while_guard_searches.md) | fixed |

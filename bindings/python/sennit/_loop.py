@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import itertools
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -90,6 +91,27 @@ def change_in(request: _core.Request) -> Iterator[asyncio.Future[None]]:
     finally:
         request.unsubscribe(token)
         sleepers.futures.pop(token, None)
+
+
+_lines: dict[tuple[asyncio.AbstractEventLoop, _core.Endpoint], deque[asyncio.Future[None]]] = {}
+
+
+async def in_line(endpoint: _core.Endpoint, must_wait: Callable[[], bool]) -> None:
+    """Waits for something that takes a few turns of the loop. Only the first task in the endpoint's line is awake."""
+    loop = asyncio.get_running_loop()
+    line, turn = _lines.setdefault((loop, endpoint), deque()), loop.create_future()
+    try:
+        line.append(turn)
+        if line[0] is not turn:
+            await turn
+        while must_wait():
+            await asyncio.sleep(0)
+    finally:
+        line.remove(turn)
+        if not line:
+            del _lines[loop, endpoint]
+        elif not line[0].done() and not loop.is_closed():
+            line[0].set_result(None)
 
 
 async def soon(changed: asyncio.Future[None]) -> None:

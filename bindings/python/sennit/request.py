@@ -10,7 +10,7 @@ from collections.abc import Callable, Coroutine, Generator
 from typing import Any, TypeVar, cast
 
 from . import _core
-from ._loop import change_in, running_task, seconds, soon, watching
+from ._loop import change_in, in_line, running_task, seconds, soon, watching
 from .errors import Truncated, error_for
 
 T = TypeVar("T")
@@ -78,7 +78,11 @@ class Request(Coroutine[Any, Any, T]):
 
     async def _until(self, over: Callable[[], bool]) -> None:
         self._endpoint.drain()
+        loop = id(asyncio.get_running_loop())
         while not over():
+            if self._core.is_behind_transit(loop):
+                await in_line(self._endpoint, lambda: self._core.is_behind_transit(loop))
+                continue
             with change_in(self._core) as changed:
                 if over():  # Another thread may have taken the completion meanwhile.
                     return

@@ -158,8 +158,9 @@ class AwaitedWrite final : public Awaitable {
     }
     return result_.has_value();
   }
-  bool look_in_loop(std::uint64_t loop) override {
-    return result_ || (!owner().in_transit.hold_back(topic(), {loop, {}, 0}) && look());
+  bool look_in_loop(std::uint64_t loop) override { return !is_behind_transit(loop) && look(); }
+  bool is_behind_transit(std::uint64_t loop) const override {
+    return !result_ && owner().in_transit.contains({loop, {}, 0});
   }
   const std::optional<Completion>& result() const override { return result_; }
   void accept() override {
@@ -263,6 +264,7 @@ void define_requests(py::module_& module) {
       .def("begin_transit", &Awaitable::begin_transit, py::keep_alive<0, 1>())
       .def("resume", &Awaitable::resume)
       .def("look", &Awaitable::look_in_loop)
+      .def("is_behind_transit", &Awaitable::is_behind_transit)
       .def("is_delayed", &Awaitable::is_delayed)
       .def("ask_holders", &Awaitable::ask_holders)
       // Python runs a signal's handler after a call, but not after an attribute has been read or set.

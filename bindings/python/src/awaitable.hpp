@@ -39,6 +39,8 @@ class Awaitable {
   virtual void resume() {}
   /// As `look`, in such a wait. `loop` is a number that stands for the event loop.
   virtual bool look_in_loop(std::uint64_t /*loop*/) { return look(); }
+  /// Whether it is a write that must let one in transit reach its caller first. Nothing wakes it when that is over.
+  virtual bool is_behind_transit(std::uint64_t /*loop*/) const { return false; }
   /// Whether it waits for another thread or task to run. Nothing wakes it if that never does, so it must look again.
   virtual bool is_delayed() const { return false; }
   /// A sender that is holding messages, for lack of room here, gives one only to a receive that stays posted for a

@@ -150,8 +150,7 @@ void Receives::enter(Receive& receive) {
   }
   follow_removed_source(receive);
   if (receive.claimed && receive.order == 0) receive.pattern.source = owner_.with_present_number(*receive.claimed).peer;
-  if (receive.pattern.names_peer())
-    receive.source_address = owner_.peers().address_of(receive.pattern.source).value_or(Address{});
+  if (receive.pattern.names_peer()) receive.tenure = tenure_of(receive.pattern.source);
   receive.room = view ? view->bytes() : Bytes{};
   if (!receive.room.empty()) {
     if (view->strides() == nullptr && occupants_of(receive.room).empty()) {
@@ -170,11 +169,22 @@ void Receives::enter(Receive& receive) {
   if (!must_wait(receive)) post(receive).check();
 }
 
+std::shared_ptr<Tenure> Receives::tenure_of(Peer peer) {
+  std::shared_ptr<Tenure>& tenure = tenures_[peer];
+  if (!tenure) tenure = std::make_shared<Tenure>();
+  return tenure;
+}
+
+void Receives::note_removed(Peer peer, const Address& address) {
+  tenure_of(peer)->removed_at = address;
+  tenures_.erase(peer);
+}
+
 /// The number of a peer that was removed may be another's by now. A call that names an address inserts it.
 void Receives::follow_removed_source(Receive& receive) {
-  const auto removal = removed_.find(receive.source_address);
-  if (removal == removed_.end() || removal->second < receive.order) return;
-  const Peer source = owner_.peers().insert(receive.source_address);
+  if (!receive.tenure || !receive.tenure->removed_at) return;
+  const Peer source = owner_.peers().insert(receive.tenure->removed_at.value());
+  receive.tenure = tenure_of(source);
   if (unseen_.contains(receive.order)) {
     ++unseen_patterns_[key_of({source, receive.pattern.tag, receive.pattern.ignore})];
     uncount_pattern(receive.pattern);

@@ -33,6 +33,11 @@ struct CounterReader {
   std::uint64_t loop = 0;
 };
 
+/// The time for which a peer has its number, wherever it moves.
+struct Tenure {
+  std::optional<Address> removed_at;  ///< The peer's last address, once it has been removed.
+};
+
 struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   enum class Kind : std::uint8_t { plain, of_claimed, looking_peek, claiming_peek };
   enum class Stage : std::uint8_t {
@@ -54,7 +59,7 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
 
   Kind kind = Kind::plain;
   Pattern pattern;
-  Address source_address;               ///< What the number in `pattern` stood for when it was last entered.
+  std::shared_ptr<Tenure> tenure;       ///< That of the number in `pattern`.
   std::optional<Completion> claimed;    ///< The peek whose message it receives.
   py::object memory;                    ///< What `buffer` is a view of. It is null for a peek.
   CounterHandle* counted_by = nullptr;  ///< What `counter` holds.
@@ -119,7 +124,7 @@ class Receives {
   /// Call when the program has said that the peer has restarted, so that its messages follow it to its new address.
   /// A rank's number never changes hands, and so needs no `former` address.
   void note_restart(Peer peer, std::optional<Address> former = {});
-  void note_removed(const Address& address) { removed_[address] = entered_; }
+  void note_removed(Peer peer, const Address& address);
   void end_epoch();
   /// Whether this is of a message that an earlier receive has had and given back.
   bool has_gone_back(const Completion& message) const { return uncut_.contains(message.claim); }
@@ -138,6 +143,7 @@ class Receives {
   using Stage = Receive::Stage;
 
   Status post(Receive& receive);
+  std::shared_ptr<Tenure> tenure_of(Peer peer);
   void follow_removed_source(Receive& receive);
   void uncount_pattern(const Pattern& pattern);
   bool match_after_closing(Receive& receive);
@@ -177,7 +183,7 @@ class Receives {
 
   EndpointHandle& owner_;
   std::uint64_t entered_ = 0;
-  std::map<Address, std::uint64_t> removed_;        ///< The peers that were removed, each with `entered_` at that time.
+  std::map<Peer, std::shared_ptr<Tenure>> tenures_;
   std::uint64_t shown_ = 0;                         ///< How many results have been shown.
   std::map<std::uint64_t, Receive*> unseen_;        ///< By `order`.
   std::map<Pattern, std::size_t> unseen_patterns_;  ///< How many of those have each. All with a mask count as one.

@@ -39,6 +39,7 @@ class ResultsInTransit {
 
   explicit ResultsInTransit(Requests& requests) : requests_(requests) {}
 
+  bool contains(const Key& key) const { return followers_.contains(key); }
   /// Whether a result with this key is in transit, but for the ignored bits of its tag. If so, its end wakes the topic.
   bool hold_back(Requests::Topic topic, const Key& key, Tag ignore = 0) {
     const auto& [loop, sender, tag] = key;

@@ -194,8 +194,8 @@ std::optional<PeerIndex> Stack::sender_of(const Completion& received) {
 
 Status Stack::put_back(const Completion& received, ConstBytes bytes, Tag ignore) {
   std::optional<PeerIndex> from = sender_of(received);
-  if (const auto last = renumbered_.find(received.peer); last != renumbered_.end() && last->second.restarted_from) {
-    const bool has_moved = from ? from == last->second.restarted_from : received.claim >= last->second.previous;
+  if (const auto last = renumbered_.find(received.peer); last != renumbered_.end() && last->second.is_restart) {
+    const bool has_moved = from ? last->second.restarted_from.contains(*from) : received.claim >= last->second.previous;
     if (has_moved) from = peers_->index_of(received.peer);
   }
   return from ? messenger_.put_back(*from, received, bytes, ignore) : Errc::unknown_peer;
@@ -394,7 +394,9 @@ void Stack::fence_old_incarnation(const Restart& restart) {
   successors_.erase(now_at);
   if (!restart.is_only_suspected) successors_.emplace(now_at, restart.successor);
   if (was_at != now_at) {
-    renumbered_[peers_->number_of(now_at)].restarted_from = was_at;
+    Renumbering& last = renumbered_[peers_->number_of(now_at)];
+    last.is_restart = true;
+    last.restarted_from.insert(was_at);
     router_.abort(was_at, Errc::peer_restarted);
     messenger_.move_returned_messages(was_at, now_at);
   }

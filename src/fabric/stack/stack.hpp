@@ -63,7 +63,9 @@ class Stack {
   /// Call when a peer number is given to another address, so that it no longer names the sender of any earlier message.
   void renumbered(Peer peer) {
     Renumbering& last = renumbered_[peer];
-    last = {.at = messenger_.next_claim(), .previous = last.at};
+    if (!last.is_restart) last = {.previous = last.at};
+    last.is_restart = false;
+    last.at = messenger_.next_claim();
     reporter_.renumbered(last.at);
   }
 
@@ -143,8 +145,10 @@ class Stack {
   messaging::Messenger messenger_;
   Router router_;
   struct Renumbering {
-    Claim at{}, previous{};  ///< The first claims after this change of the number's address, and after the one before.
-    std::optional<PeerIndex> restarted_from{};  ///< The former address, if the change was a restart.
+    Claim at{};               ///< The first claim after the latest change of the number's address.
+    bool is_restart = false;  ///< Whether that was a restart. The rest is of the unbroken run of restarts that it ends.
+    Claim previous{};         ///< The first claim after the change before the run.
+    std::set<PeerIndex> restarted_from{};
   };
   std::map<Peer, Renumbering> renumbered_;
   /// The peers for which another incarnation may be meant than was last met, and which have not been found to have it.

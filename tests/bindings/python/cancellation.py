@@ -70,6 +70,19 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             await asyncio.gather(note(asyncio.wait_for(requests[0], 30), seen, 0), note(requests[1], seen, turns))
             self.assertEqual(seen, [0, 1], (writes, turns))
 
+    async def test_gathered_writes_take_a_few_steps_each_though_some_tasks_are_cancelled(self) -> None:
+        count, region = 200, self.receiver.allocate(1, np.uint8)
+        for number in range(count):
+            self.sender.write(self.receiver.address, region.remote, b"x", immediate=number).wait()
+        with unittest.mock.patch.object(sennit.Request, "send", autospec=True, side_effect=sennit.Request.send) as step:
+            tasks = [asyncio.ensure_future(self.receiver.next_write()) for _ in range(2 * count)]
+            await asyncio.sleep(0)
+            for task in tasks[1::2]:
+                task.cancel()
+            writes = await asyncio.wait_for(asyncio.gather(*tasks[::2]), 60)
+        self.assertCountEqual([write.immediate for write in writes], range(count))
+        self.assertLess(step.call_count, 20 * count)
+
     async def test_awaiting_a_withdrawn_receive_posts_it_again(self):
         request = self.receiver.receive(ANY_PEER, 1, bytearray(9))
         with self.assertRaises(asyncio.TimeoutError):

@@ -45,6 +45,27 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(request.wait(30).address, self.client.address)
         self.server.receive(0, 1, bytearray(2)).wait(30)
 
+    def test_a_withdrawn_receive_follows_a_peer_that_restarts_and_is_then_removed(self) -> None:
+        successor, other = self.enterContext(sennit.Endpoint()), self.enterContext(sennit.Endpoint())
+        request = self.server.receive(self.client.address, 1, bytearray(2))
+        self.assertRaises(sennit.TimedOut, request.wait, 0)
+        self.server.peers.restarted(0, successor.identity)
+        self.server.peers.remove(0)
+        self.assertEqual(self.server.peers.insert(other.address), 0)
+        for sender in other, successor:
+            sender.inject(self.server.address, 1, b"hi")
+        self.assertEqual(request.wait(30).address, successor.address)
+        self.server.receive(0, 1, bytearray(2)).wait(30)
+
+    def test_a_confirmed_message_follows_its_senders_number_through_many_restarts(self) -> None:
+        request, buffer = self.server.receive(self.client.address, 1, bytearray(3)), bytearray(3)
+        self.client.send(self.server.address, 1, b"old").wait(30)
+        for _ in range(3):
+            self.server.peers.restarted(0, self.enterContext(sennit.Endpoint()).identity)
+        request.close()
+        self.server.receive(0, 1, buffer).wait(30)
+        self.assertEqual(buffer, b"old")
+
     async def test_closing_ends_the_waits_for_a_counter(self) -> None:
         counter = self.server.counter()
         counter.add(1)
