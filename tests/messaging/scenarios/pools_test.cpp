@@ -31,4 +31,23 @@ static const sennit::test::Scenarios kTable{
      .script = "SENNIT_PROVIDERS=$1 inject_after_flood"},
 
     {.name = "c_counter_misses_refused_request", .script = "counted_refusal"},
+
+    {.name = "many_writers_fail_at_busy_target",
+     .seconds = 60,
+     .cores = sennit::test::kOwnCores,
+     .open = "Accepted writes fail with out_of_resources",
+     .script = R"sh(
+      needs "20,000 descriptors" ulimit -n 20000
+      export SENNIT_PROVIDERS=udp
+      trial() {
+        rm -rf target read
+        busy_target >target &
+        control within 30 test -s target
+        control logged timeout 200 many_writers "$(<target)" $1
+        kill $!
+        has 1 '^0 failed'
+      }
+      control trial 500
+      trial 1500
+    )sh"},
 };

@@ -68,6 +68,17 @@ static const Scenarios kTable{
       . "$here/busy_workers.sh"
       flags="--with-ft ulfm" lose_last_host 9 h0:3,h1:3,h2:3 8 7 6
     )sh"},
+    {.name = "lost_daemon_ends_ulfm_job",
+     .versions = {kOpenMpi5},
+     .seconds = 20,
+     .cores = 4,
+     .open = "The launcher ends the survivors too",
+     .script = R"sh(
+      . "$here/ulfm.sh"
+      lose_daemon() { netlab on 3 kill -KILL $(netlab on 3 pgrep -x prted) $(ranks_on 3); }
+      control stencil 3 signal_ranks KILL 3
+      stencil 3 control lose_daemon
+    )sh"},
 };
 
 }  // namespace sennit::test

@@ -144,6 +144,16 @@ static const Scenarios kTable{
       holds "$took" '>' 0
       holds "$took" '<' 10.5  # The receive looks at its watches twice a second.
     )sh"},
+
+    {.name = "torch_all_to_all_ignores_shapes",
+     .seconds = 10,
+     .open = "A block of 2 by 3 fills one of 3 by 2",
+     .script = R"sh(
+      . "$here/torch.sh"
+      ranks 100 2 other_shapes.py 2; control has 2 ^succeeded
+      ranks 100 2 other_shapes.py 3; control has + ^joined
+      has 0 ^succeeded
+    )sh"},
 };
 
 }  // namespace sennit::test

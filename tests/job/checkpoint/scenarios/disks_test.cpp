@@ -174,4 +174,17 @@ static const sennit::test::Scenarios kTable{
       logged job 10 -n 2 -- $python $here/on_disks.py a 00 1 disagree
       holds $? '<' 124
     )sh"},
+    {.name = "stalled_disk_blocks_flush",
+     .seconds = 25,
+     .open = "`flush` waits for as long as the disk stalls",
+     .script = R"sh(
+      control cc -shared -fPIC -include unistd.h -include sys/stat.h -o stall.so -x c - <<<'
+        int fsync(int file) { while (!access("broken", F_OK)) mkdir("stalled", 0700), sleep(1); return fdatasync(file); }'
+      trial() { logged job 20 -n 2 -- env LD_PRELOAD=$tmp/stall.so $python $here/on_disks.py $1 00 7 flush; }
+      control trial a
+      touch broken
+      trial b; status=$?
+      control test -d stalled
+      holds $status '<' 124
+    )sh"},
 };

@@ -157,4 +157,26 @@ END
       together "trial $1" {0..4}
       together "trial $1" {5..9}
     )sh"},
+
+    {.name = "recover_hangs_under_other_launcher", .seconds = 40, .open = "`recover` still waits", .script = R"sh(
+      printf '%s\n' 'import os, sennit' 'job = sennit.join()' 'try:' '  job.barrier()' '  if job.rank: os._exit(1)' \
+        '  job.barrier()' 'except sennit.PeerFailed:' '  print("recovers", flush=True)' '  job.recover()' >rank.py
+      logged job 60 -n 2 --keep-going -- "$python" rank.py; control is $? 1
+      export WORLD_SIZE=2 MASTER_ADDR=127.0.0.1
+      RANK=1 "$python" rank.py &
+      RANK=0 logged timeout 25 "$python" rank.py; status=$?
+      control has 1 ^recovers
+      is $status 1
+    )sh"},
+
+    // The first job's rank 1 fails before it joins, and its machine goes on to the second job.
+    {.name = "jobs_of_one_name_share_ranks", .seconds = 15, .open = "a job has ranks of both", .script = R"sh(
+      export WORLD_SIZE=2 MASTER_ADDR=127.0.0.1
+      rank() {
+        RANK=$1 LABEL=$2 SENNIT_JOB_NAME=$3 timeout 10 "$python" -c 'import os, sennit; print(sennit.join().all_gather(os.environ["LABEL"]))'
+      }
+      trial() { rank 1 second $2 & logged rank 0 first $1; wait; has 0 'first.*second'; }
+      control trial one other
+      trial same same
+    )sh"},
 };
