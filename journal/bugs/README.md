@@ -15,9 +15,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [c_counter_misses_refused_request](c_counter_misses_refused_request.md) | fixed | A counter did not count a request that was refused |
 | [begin_starts_second_job](begin_starts_second_job.md) | partly fixed | `--begin` on a fresh first machine started a second job of one name |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
-| [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | open | `resize` flushes some parts only to the disks of machines that leave |
-| [other_teams_death_hides_failed_finish](other_teams_death_hides_failed_finish.md) | open | Another team's death hides a failed `finish` |
-| [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | open | All ranks leave with state that is only in memory, and succeed |
+| [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | partly fixed | `resize` flushes some parts only to the disks of machines that leave |
+| [other_teams_death_hides_failed_finish](other_teams_death_hides_failed_finish.md) | fixed | Another team's death hides a failed `finish` |
+| [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | fixed | All ranks leave with state that is only in memory, and succeed |
 | [cut_off_team_ends_its_successor](cut_off_team_ends_its_successor.md) | open | A cut-off team of one ends the team that replaces it |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
 | [crash_off_direct_path_is_late](crash_off_direct_path_is_late.md) | partly fixed | A crash behind a detour or a second adapter took the whole timeout |

@@ -4,6 +4,8 @@
 
 **Cause.** `secure_checkpoints` exempts teams, and `saves_only_in_memory` asks whether the job has ever had a folder, and not whether each checkpoint has one.
 
-**Fix.** There is none yet.
+**Fix.** A team whose leaving ends the job gets `data_lost`, as a job without teams does. A folder counts only once its checkpoint has had a version.
 
-**Test.** The scenario `all_leave_with_state_and_succeed`, which is expected to fail.
+**Test.** The scenario `all_leave_with_state_and_succeed`.
+
+**What remains.** A job that has a version on disk may still leave with another checkpoint that is only in memory, as `all_leave_with_unwritten_checkpoint` demands. A team that leaves before the others gets no error.

@@ -4,6 +4,8 @@
 
 **Cause.** A failure that any endpoint of the domain reports sets `knows_of_failure`, and only a new epoch of the rank's own team clears it. The destructor then takes the program for aware.
 
-**Fix.** There is none yet.
+**Fix.** Only a failure within the rank's own team makes the program aware. The wide endpoint marks the failures that it gives to requests and counters, and those do not count. Its queue never did.
 
-**Test.** The scenario `other_teams_death_hides_failed_finish`, which is expected to fail.
+**Test.** The scenario `other_teams_death_hides_failed_finish`.
+
+**What remains.** The scenario tries a request, and no test tries a counter. A failure on an endpoint that the program has opened in the job's domain still counts.

@@ -37,7 +37,8 @@ std::uint64_t Counter::errors() {
   const auto locked = state_->lock();
   refresh(*state_, &fabric::CounterState::Counts::successes);
   state_->failure_unseen = false;
-  if (state_->errors != 0) state_->domain().program.note_reported(state_->last_failure);
+  if (state_->errors != 0 && state_->failure_concerns_team)
+    state_->domain().program.note_reported(state_->last_failure);
   return state_->errors;
 }
 
@@ -84,7 +85,7 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
   if (counter.successes >= threshold) return {};
   counter.failure_unseen = false;
   const Status failure = cut_off() ? remote_failure : counter.last_failure;
-  counter.domain().program.note_reported(failure);
+  if (counter.failure_concerns_team || cut_off()) counter.domain().program.note_reported(failure);
   return failure;
 }
 

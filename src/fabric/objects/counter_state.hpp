@@ -15,12 +15,13 @@ class CounterState : public InDomain {
 
   using InDomain::InDomain;
 
-  void count(Status status) {
+  void count(Status status, bool concerns_team = true) {
     if (status.ok()) {
       ++successes;
     } else {
       ++errors;
       last_failure = status;
+      failure_concerns_team = concerns_team;
       failure_unseen = true;
       reach.reset();
     }
@@ -37,6 +38,7 @@ class CounterState : public InDomain {
   std::uint64_t errors = 0;
   Counts at_last_read;  ///< The counts when `value`, `errors` or `wait` last returned.
   Status last_failure;
+  bool failure_concerns_team = true;  ///< See `Reporter::span_teams`.
   /// Whether a failure has been counted that neither `errors` nor `wait` has reported yet. It ends the next wait at
   /// once.
   bool failure_unseen = false;

@@ -21,6 +21,8 @@ class EndpointState : public InDomain {
   ~EndpointState();
 
   void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
+  /// Call it under the lock, once the endpoint is enabled.
+  void span_teams() { stack_->reporter().span_teams(); }
   void count_remote_accesses(const Counter* reads, const Counter* writes);
   void count_late_failures(const Counter* counter);
   const Address& address() const { return port_.address(); }

@@ -66,11 +66,11 @@ void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, 
   if (silent_ || (suspended_ && put_off({completion, peer, counter, enqueue}))) return;
   if (!completion.status.ok()) {
     note_failure(completion, peer);
-    if (completion.buffered && late_failures_) late_failures_->count(completion.status);
+    if (completion.buffered && late_failures_) late_failures_->count(completion.status, concerns_team_);
   }
   if (counter != nullptr) {
     if (counter == RequestState::marker()) return finish_request(completion, peer);
-    Access::state(*counter)->count(completion.status);
+    Access::state(*counter)->count(completion.status, concerns_team_);
   }
   QueueState* queue = queue_for(completion);
   if (!enqueue || queue == nullptr) return;
@@ -122,11 +122,12 @@ inline void Reporter::name_peer(Completion& completion, PeerIndex peer) const {
 
 void Reporter::finish_request(Completion& completion, PeerIndex peer) {
   auto& request = *static_cast<RequestState*>(completion.context);
-  if (request.counter != nullptr) Access::state(*request.counter)->count(completion.status);
+  if (request.counter != nullptr) Access::state(*request.counter)->count(completion.status, concerns_team_);
   name_peer(completion, peer);
   if (reads_no_events_ && is_peer_failure(completion.status.code()))
     static_cast<void>(try_allocating([&] { failed_requests_[peer] = request.self; }));
   request.origin = peers_.origin(peer);
+  request.concerns_team = concerns_team_;
   request.finish(completion);
 }
 

@@ -90,7 +90,7 @@ bool Request::test() {
 Completion Request::wait(Duration timeout) {
   if (!state_) return {};
   const Completion completion = await(*state_, timeout);
-  state_->domain().program.note_reported(completion.status);
+  if (state_->ended() && state_->concerns_team) state_->domain().program.note_reported(completion.status);
   return completion;
 }
 

@@ -254,10 +254,13 @@ struct Checkpoint::State {
     epoch->is_offered = true;
   }
 
-  /// Offers the restored version if the end of an epoch has cut off a write that was due.
+  /// Offers the restored version if the end of an epoch has cut off a write that was due, or if ranks that have left
+  /// may have taken parts of the last write with them.
   void resume_write(const OnWait& on_wait) {
     const std::uint64_t every = store.disk_every();
-    if (epoch->writer || folder->job == 0 || store.committed().number / every <= folder->durable / every) return;
+    const bool is_due = store.committed().number / every > folder->durable / every;
+    const bool is_exposed = folder->exposed_write != 0 && folder->exposed_write == folder->writes;
+    if (epoch->writer || folder->job == 0 || !(is_due || is_exposed)) return;
     if (!start_writer({}, on_wait)) offer();
   }
 
@@ -290,6 +293,8 @@ struct Checkpoint::State {
     if (gave_up_in == job.epoch()) return;
     end_save(on_wait);
     if (epoch && epoch->is_whole && store.committed().number != 0) flush(on_wait);
+    note_writes();
+    if (store.committed().placed_for != Leavers{job.epoch(), job.leaving()}) folder->exposed_write = folder->writes;
   }
 
   /// Runs a `Restore` or a `TwoLevelRestore`.

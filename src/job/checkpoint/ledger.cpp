@@ -30,7 +30,6 @@ Ledger::Claim::~Claim() {
 void Ledger::Claim::attach(const Store& store) {
   const std::scoped_lock lock(ledger_->mutex_);
   ledger_->stores_[hash_] = &store;
-  ledger_->has_had_folder_ |= store.disk_every() != 0;
 }
 
 std::uint64_t Ledger::Claim::vote_of_parcels() const {
@@ -118,9 +117,14 @@ std::map<std::uint64_t, Ledger::Flush> Ledger::due_flushes() const {
   const std::scoped_lock lock(mutex_);
   std::map<std::uint64_t, Flush> flushes;
   for (const auto& [hash, store] : stores_) {
-    if (store->flush() && !claimed_.at(hash)) flushes[hash] = store->flush();
+    if (store->flush()) flushes[hash] = store->flush();
   }
   return flushes;
+}
+
+void Ledger::note_version_with_folder() {
+  const std::scoped_lock lock(mutex_);
+  has_had_folder_ = true;
 }
 
 bool Ledger::has_had_folder() const {

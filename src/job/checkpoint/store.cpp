@@ -116,6 +116,7 @@ Version& Store::new_candidate(std::uint32_t parts) {
 void Store::commit() {
   spare_ = std::exchange(committed_, std::exchange(candidate_, {})).copies;
   knows_history_ = true;
+  if (disk_every_ != 0) ledger_->note_version_with_folder();
 }
 
 void Store::forget() {

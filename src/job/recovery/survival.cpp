@@ -448,7 +448,7 @@ std::vector<membership::Member> Survival::ranks_among(const membership::SlotSet&
 bool Survival::secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait) {
   flush_checkpoints(job_, in_world(on_wait), on_wait);
   const std::vector<membership::Member> staying = ranks_among(view_->slots() - leavers);
-  takes_last_copies_ = staying.empty() && !view_->has_teams() && saves_only_in_memory(job_, in_world(on_wait));
+  takes_last_copies_ = staying.empty() && saves_only_in_memory(job_, in_world(on_wait));
   if (staying.empty() || !is_leaving_) return true;
   const auto is_over = [this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; };
   for (int round = 0; !hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, job_.leaving}); ++round) {
@@ -493,7 +493,8 @@ Recovery Survival::recover(const RecoveryOptions& options) {
     reminder_.emplace();
   }
   if (!unreported_ && agree_on_next_epoch(options, deadline)) {
-    if (has_left_ && takes_last_copies_) {
+    // A team may leave with its state while others go on.
+    if (has_left_ && takes_last_copies_ && (!view_->has_teams() || has_finished())) {
       throw Error(Errc::data_lost,
                   "all ranks have left on notice, and what the job had saved is lost with them: give the checkpoint a "
                   "folder, from which a later job can go on");

@@ -139,7 +139,7 @@ END
       for run in {1..10}; do together trial $run $((run + 10)); done
     )sh"},
 
-    {.name = "other_teams_death_hides_failed_finish", .seconds = 10, .open = "the status is 0", .script = R"sh(
+    {.name = "other_teams_death_hides_failed_finish", .seconds = 10, .script = R"sh(
       trial() {
         logged job 60 -n 6 --keep-going -- sh -c "outlives_other_team $1; echo rank \$SENNIT_JOB_RANK status \$?"
         has 1 '^rank 0 status 1$'

@@ -156,7 +156,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Four machines have their own disks. Two are given back, and a later job runs on the two that stayed.
-    {.name = "resize_flushes_to_leavers_disks", .seconds = 10, .open = "the later job gets `data_lost`", .script = R"sh(
+    {.name = "resize_flushes_to_leavers_disks", .seconds = 10, .script = R"sh(
       cat >rank.py <<'END'
 """rank.py FOLDER ORDER: a resizable loop that saves each step. The odd ranks get notice at step 5."""
 import os, sys, sennit
@@ -204,7 +204,7 @@ END
     )sh"},
 
     // All ranks get notice, and what they have saved is only in memory.
-    {.name = "all_leave_with_state_and_succeed", .cases = {"teams", "input"}, .open = "the status is 0", .script = R"sh(
+    {.name = "all_leave_with_state_and_succeed", .cases = {"teams", "input"}, .script = R"sh(
       cat >rank.py <<'END'
 """rank.py KIND: saves each step in memory, until notice comes."""
 import os, sys, time, sennit
