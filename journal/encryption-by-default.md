@@ -42,3 +42,7 @@ stores, seats in the handshake, capped pools and `ActiveLink`. The host was busy
 | `lossy`, 4 x 2 | 0.343 (0.314-0.354) | 0.366 (0.342-0.474) | 0.307 (0.292-0.332) |
 | `shallow`, 4 x 2 | 0.846 (0.828-0.869) | 0.883 (0.837-0.887) | 0.854 (0.806-0.877) |
 | `clean`, 3 x 8 | 1.14 (1.14-1.19) | 1.75 (1.55-2.36) | 1.24 (1.06-1.74) |
+
+A second comparison, of c69290e7 with 506d3340, adds the leases of ports and the changes to queues and collectives. `clean` at 4 x 2 went from 0.642 (0.611-0.672) to 1.01 (0.955-1.42), or to
+0.728 (0.632-0.783) without encryption. `lossy` went from 0.347 (0.326-0.437) to 0.505 (0.396-0.518), or to 0.403 (0.325-0.403). Messages of 8 bytes through shared memory went from 8.18 (6.61-8.58)
+to 8.35 (6.38-8.38) million a second.

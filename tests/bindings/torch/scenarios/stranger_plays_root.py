@@ -18,7 +18,8 @@ if OFFERS_KEY:  # It uses that key as it is, as a rank would that took it from t
     join = sennit.torch._joining.join
     sennit.torch._joining.join = lambda *given, manual, **more: join(*given, manual=type(manual)(*manual[:4]), **more)
 timeout = datetime.timedelta(seconds=20)
-theirs = dist.PrefixStore("default_pg", dist.TCPStore("127.0.0.1", 29500, None, False, timeout))
+# It counts as the second client, so the real rank 0 publishes its address before rank 1 starts.
+theirs = dist.PrefixStore("default_pg", dist.TCPStore("127.0.0.1", 29500, 2, False, timeout))
 own = dist.HashStore()
 require = sennit.torch._joining.require_same_store  # It leaves its mark in the victim's store.
 sennit.torch._joining.require_same_store = lambda job, _, limit: require(job, dist.PrefixStore("0", theirs), limit)
@@ -27,6 +28,7 @@ sennit.torch._joining.require_same_store = lambda job, _, limit: require(job, di
 def invite() -> None:
     own.wait(["0/sennit/root/1"])
     root, nonce = own.get("0/sennit/root/1").decode().split(" ")
+    theirs.wait(["0/sennit/root/1"])
     theirs.set("0/sennit/root/1", f"{root} {KEY if OFFERS_KEY else nonce}")
     for store in own, theirs:
         store.add("store_based_barrier_key:1", 1)
