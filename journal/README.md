@@ -156,4 +156,3 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [ways-of-leaving.md](ways-of-leaving.md): what a closed region and a destroyed job tell the others.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 
-The fixes since c69290e7 have two more pages: [disks that cannot be seen](unseen-disks.md), and [fixes that are unfinished](unfinished-fixes.md).
