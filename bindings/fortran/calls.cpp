@@ -278,8 +278,11 @@ int sennit_gfortran_check_place_(const GnuDescriptor* array, const std::int64_t*
 // NOLINTNEXTLINE(readability-identifier-naming): as above.
 int sennit_gfortran_mend_text_(GnuDescriptor* first, int may_be_expression, const std::size_t* lengths, int* error,
                                GnuDescriptor* second) {
-  const auto mend = [](GnuDescriptor& text, std::size_t length) {
+  bool has_length = true;
+  const auto mend = [&](GnuDescriptor& text, std::size_t length) {
     if (text.rank != 0) return;
+    if (length == 0 && text.element_size != 0) has_length = false;
+    if (!has_length) return;  // The descriptor is the caller's, which may pass it again.
     text.span = text.element_size = length * (text.type == GnuDescriptor::kInteger ? text.element_size : 1);
     text.type = GnuDescriptor::kCharacter;
   };
@@ -293,9 +296,12 @@ int sennit_gfortran_mend_text_(GnuDescriptor* first, int may_be_expression, cons
       may_be_expression == 0 || first->rank != 0 || first->type != GnuDescriptor::kInteger || first->element_size != 1;
   report(error, [&] {
     require(is_clear, "gfortran passes an empty text and an integer(1) scalar alike: pass an array, such as [x]");
+    require(has_length,
+            "gfortran passes an empty substring and a scalar text that came through a type(*) argument alike: pass an "
+            "array");
     return SENNIT_OK;
   });
-  return is_clear ? 1 : 0;
+  return is_clear && has_length ? 1 : 0;
 }
 
 int sennit_fortran_blames_peer(int error) { return sennit_is_peer_failure(error); }

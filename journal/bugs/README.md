@@ -66,6 +66,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |
 | [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |
 | [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
+| [fortran_text_loses_length](fortran_text_loses_length.md) | open | In Fortran, a scalar text of kind 4, or one behind a `type(*)` argument, loses its length |
+| [fortran_refuses_derived_type_arrays](fortran_refuses_derived_type_arrays.md) | open | In Fortran, an array of a derived type is refused where it is used after the call |
 | [fortran_component_moves_array](fortran_component_moves_array.md) | fixed | In Fortran, sending `cells%vx` moved the caller's array |
 | [fortran_pointer_section_sends_other_bytes](fortran_pointer_section_sends_other_bytes.md) | fixed | A section of a pointer to a component sent another component |
 | [fortran_request_sends_freed_expression](fortran_request_sends_freed_expression.md) | fixed | A Fortran send of an expression with a request sent freed memory |
@@ -92,6 +94,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
 | [mpich_rget_completes_early](mpich_rget_completes_early.md) | fixed | On MPICH, an `MPI_Rget` into a sparse datatype completed without its data |
 | [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
+| [mpirun_kills_slower_saver](mpirun_kills_slower_saver.md) | open | `sennit mpirun` kills a rank that is saving, once a quicker one has ended |
+| [mpirun_outlasts_machine_lost_after_finalize](mpirun_outlasts_machine_lost_after_finalize.md) | open | `sennit mpirun` does not end if a machine is lost after `MPI_Finalize` |
+| [mpirun_witness_breaks_wrappers](mpirun_witness_breaks_wrappers.md) | open | A finished MPI job hangs under `strace -f`, and fails in PID namespaces |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
 | [no_unlisted_peers_stops_join](no_unlisted_peers_stops_join.md) | fixed | With `SENNIT_UNLISTED_PEERS=0`, `join` waited out its timeout |
 | [nan_bits_depend_on_length](nan_bits_depend_on_length.md) | fixed | The bits of a reduced NaN depended on the array's length |
@@ -185,6 +190,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | fixed | Teams missed their versions when the machines came back in another order |
 | [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
+| [ulfm_allgatherv_succeeds_without_data](ulfm_allgatherv_succeeds_without_data.md) | open | Under ULFM, a small `MPI_Allgatherv` succeeds without its data |
 | [ulfm_allreduce_succeeds_with_wrong_sum](ulfm_allreduce_succeeds_with_wrong_sum.md) | fixed | Under ULFM, `MPI_Allreduce` succeeded with a wrong sum |
 | [ulfm_job_without_survivors_succeeds](ulfm_job_without_survivors_succeeds.md) | fixed | Under ULFM, `sennit mpirun` exited with 0 when no rank had survived |
 | [ulfm_mpirun_kills_scripts_and_succeeds](ulfm_mpirun_kills_scripts_and_succeeds.md) | fixed | After a survived failure, `sennit mpirun` killed the ranks' scripts and exited with 0 |

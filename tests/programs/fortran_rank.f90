@@ -1,7 +1,7 @@
 ! Two ranks try every procedure of the module. With the argument "unchecked" it makes a mistake that has no `error`,
 ! with "survive" rank 1 dies once, and with "disk" it counts its runs in the folder "saved". With "sum" and "parts" any
-! number of ranks add to a total there, the first without asking for the parts. "components", "pointers" and
-! "expressions" try the arguments that the compiler passes in ways of its own.
+! number of ranks add to a total there, the first without asking for the parts. "components", "pointers",
+! "derived", "expressions", "wide" and "wrapped" try the arguments that the compiler passes in ways of its own.
 program fortran_rank
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use sennit
@@ -32,6 +32,10 @@ program fortran_rank
     call pointers
   else if (mode == "expressions") then
     call expressions
+  else if (mode == "derived") then
+    call derived_types
+  else if (mode == "wide" .or. mode == "wrapped") then
+    call scalar_text
   else
     call messages
     call remote_memory
@@ -187,7 +191,68 @@ contains
     call check(error == SENNIT_INVALID_ARGUMENT, "a request would fill other elements")
   end subroutine
 
+  subroutine derived_types
+    type box
+      integer :: label
+      type(cell) :: inner
+    end type
+    type(cell), volatile :: row(4)
+    type(cell), allocatable, volatile :: grid(:, :)
+    type(box), target :: boxes(4)
+    type(cell), pointer :: inners(:)
+    type(sennit_request) :: request
+    type(sennit_region) :: region
+    type(sennit_remote) :: remote, remotes(0:1)
+    type(sennit_checkpoint) :: checkpoint
+    integer :: i, error
+    row = [(cell(i, rank, 0), i = 1, 4)]
+    allocate (grid(0:1, 4), source=cell(0, 0, 0))
+    call sennit_checkpoint_open(job, checkpoint, 1)
+    call sennit_checkpoint_add(checkpoint, "row", row)
+    call sennit_checkpoint_add(checkpoint, "grid", grid)
+    call sennit_register(job, row, region, remote)
+    call sennit_all_gather(job, remote, remotes)
+    call sennit_read(job, other, remotes(other), grid(1, :), request=request)
+    call sennit_wait(request)
+    call sennit_receive(job, other, 1, grid(0, 4:1:-1), request)
+    call sennit_send(job, other, 1, row)
+    call sennit_wait(request)
+    call sennit_deregister(region)
+    call sennit_checkpoint_save(checkpoint)
+    grid = cell(0, 0, 0)
+    row = cell(0, 0, 0)
+    call sennit_checkpoint_restore(checkpoint)
+    call check(all(transfer(row, [0]) == [(i, rank, 0, i = 1, 4)]), "the row is wrong")
+    call check(all(transfer(grid, [0]) == [(5 - i, other, 0, i, other, 0, i = 1, 4)]), "the grid is wrong")
+    call sennit_checkpoint_add(checkpoint, "inner", boxes%inner, error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a component of a derived type was added")
+    inners => boxes%inner
+    call sennit_checkpoint_add(checkpoint, "inner", inners, error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a pointer to a component was added")
+    call sennit_receive(job, other, 1, inners(2:3), request, error=error)
+    call check(error == SENNIT_INVALID_ARGUMENT, "a request would fill other elements")
+    call sennit_checkpoint_close(checkpoint)
+  end subroutine
+
+  subroutine scalar_text
+    character(len=6) :: word
+    character(kind=4, len=4) :: wide
+    word = merge("abcdef", "------", rank == 0)
+    wide = merge(4_"wxyz", 4_"----", rank == 0)
+    if (mode == "wide") call sennit_broadcast(job, wide, 0)
+    if (mode == "wrapped") call share(word)
+    call check(word == "abcdef" .or. wide == 4_"wxyz", "the text did not arrive")
+  end subroutine
+
+  subroutine share(values, error)
+    type(*), intent(inout) :: values(..)
+    integer, intent(out), optional :: error
+    call sennit_broadcast(job, values, 0, error)
+    call sennit_broadcast(job, values, 0, error)  ! A refusal must not have emptied the descriptor.
+  end subroutine
+
   subroutine expressions
+    integer :: error
     integer, allocatable :: a(:), got(:), reused(:)
     character(len=5), asynchronous :: words(3), word
     type(cell), asynchronous :: one
@@ -211,6 +276,8 @@ contains
     if (rank == 1) call sennit_receive(job, 0, 3, word(2:3))
     call sennit_broadcast(job, word(1:2), 1)
     call check(word == merge("afxne", "afone", rank == 1), "a substring has the wrong length")
+    call share(word, error)
+    call check(error == SENNIT_INVALID_ARGUMENT .or. word == "afone", "a text without its length was taken for empty")
   end subroutine
 
   subroutine add_up

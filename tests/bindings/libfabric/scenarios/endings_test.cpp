@@ -90,6 +90,91 @@ static const Scenarios kTable{
       must yielding 30 2 sh -c '"$0" 2>&1 | cat >&2' $program
       must yielding 30 2 sh -c '"$0" & wait 2>/dev/null' $program
     )sh"},
+    {.name = "ulfm_allgatherv_succeeds_without_data",
+     .versions = {kOpenMpi5},
+     .seconds = 15,
+     .cores = 2,
+     .open = "Open MPI drops the error of the broadcast",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile killed_in_allgatherv
+      lab 2
+      run() { logged across 15 h0:2,h1:2 --with-ft ulfm --mca mpi_yield_when_idle 1 "${@:2}" -np 4 $program $1; }
+      run -1
+      control has 4 ^right
+      run 3 --mca coll_tuned_allgatherv_algorithm 2
+      control has 3 ^error
+      for _ in {1..5}; do
+        run 3
+        control has 3 '^(error|WRONG)'
+        has 0 ^WRONG
+      done
+    )sh"},
+    {.name = "mpirun_kills_slower_saver",
+     .versions = {kDebian, kOpenMpi5},
+     .seconds = 45,
+     .open = "The job ends with the first rank that saw the outage",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile two_savers
+      trial() {
+        export NETLAB=lab$1
+        lab 3
+        : >$log
+        TMPDIR=$(mktemp -d) logged across 50 h0,h1,h2 --mca mpi_yield_when_idle 1 -np 3 $program $1 &
+        control await 20 3 ^started
+        sleep 1
+        control netlab cut 1
+        wait $!
+        control has 1 'saving 0'
+        has 1 'saved 0'
+      }
+      control trial 10
+      trial 0
+    )sh"},
+    {.name = "mpirun_outlasts_machine_lost_after_finalize",
+     .versions = {kDebian, kOpenMpi5, kMpich},
+     .seconds = 40,
+     .open = "No endpoint is open, so nobody reports the loss",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile late_results
+      export OMPI_MCA_mpi_yield_when_idle=1
+      [[ $version != OPEN_MPI_5 ]] || ulfm="--with-ft ulfm"
+      lab 3
+      trial() {
+        : >$log
+        logged across 30 h0,h1,h2 $ulfm -np 3 $program 3 &
+        control await 20 1 ^finished
+        sleep 1
+        control "$@"
+        wait $!
+      }
+      control trial true
+      trial netlab cut 1
+      case $? in 124 | 137) fail "sennit mpirun had not ended after 30 s" ;; esac
+    )sh"},
+    // The reaper waits for all of its descendants, as `strace -f` does.
+    {.name = "mpirun_witness_breaks_wrappers",
+     .cases = {"namespace", "reaper"},
+     .versions = {kOpenMpi5, kMpich},
+     .seconds = 20,
+     .open = "A rank's witness dies with its namespace, or waits for a wrapper that waits for it",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile reaper
+      wrapper=$program
+      [[ $1 == reaper ]] || wrapper="unshare --pid --fork --mount-proc"
+      compile late_results
+      export OMPI_MCA_mpi_yield_when_idle=1
+      over_tcp="mpirun --mca pml ob1 --mca btl tcp,self"
+      [[ $version != MPICH ]] || over_tcp="FI_PROVIDER=tcp MPIR_CVAR_CH4_NETMOD=ofi mpirun"
+      lab 2
+      trial() { passes ^saved across 15 h0,h1 -np 2 "$@" $program 0; has 2 ^saved; }
+      mpirun="env -u FI_PROVIDER_PATH $over_tcp" control trial $wrapper
+      control trial env
+      trial $wrapper
+    )sh"},
 };
 
 }  // namespace sennit::test
