@@ -1,0 +1,183 @@
+"""Loops that keep all in `State`, and which a failure still changes. The victim is killed in step 7.
+
+The case's first word names the loop. A second word names the trigger, and without one the loop is the control.
+"""
+
+import copy
+import os
+import random
+from collections.abc import Callable
+from typing import Any
+
+import torch
+import torch.distributed as dist
+import trial
+from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
+from trial import State, has
+
+rank = int(os.environ["RANK"])
+data = torch.randn(40, 8)
+torch.manual_seed(rank)
+random.seed(rank)
+model = nn.Sequential(nn.Linear(8, 8), nn.Tanh(), nn.Linear(8, 8))
+optimizer = torch.optim.Adam(model.parameters(), lr=0.01)
+
+
+def strike(state: State) -> None:
+    trial.strike(state.step == 7)
+
+
+def learn(forward: Callable[[Tensor], Tensor], inputs: Tensor, learner: torch.optim.Optimizer = optimizer) -> float:
+    learner.zero_grad()
+    loss = (forward(inputs) - inputs.flip(1)).square().mean()
+    loss.backward()
+    learner.step()
+    return loss.item()
+
+
+def run(train: Callable[[State], object], options: dict[str, Any] | None = None, **attributes: Any) -> None:
+    trial.run(train, options, model=model, optimizer=optimizer, **attributes)
+
+
+def thawing() -> None:
+    def train(state: State) -> None:
+        ddp = DistributedDataParallel(model, find_unused_parameters=True)
+        for step in state.steps(16):
+            strike(state)
+            model[0].requires_grad_(step >= (9 if has("late") else 5))
+            learn(ddp, torch.randn(6, 8))
+
+    run(train)
+
+
+def gan() -> None:
+    critic = nn.Linear(8, 8)
+
+    def train(state: State) -> None:
+        ddp, judge = DistributedDataParallel(model), DistributedDataParallel(critic)
+        for _ in state.steps(16):
+            strike(state)
+            critic.requires_grad_(True)
+            learn(judge, model(torch.randn(6, 8)).detach(), state.for_critic)
+            critic.requires_grad_(False)
+            learn(lambda inputs: critic(ddp(inputs)), torch.randn(6, 8))
+
+    run(train, critic=critic, for_critic=torch.optim.Adam(critic.parameters()))
+
+
+def constants() -> None:
+    def read() -> tuple[float, nn.Module]:
+        return optimizer.param_groups[0]["lr"], copy.deepcopy(model).requires_grad_(False)
+
+    early = read()
+
+    def train(state: State) -> None:
+        rate = (read() if has("rate") else early)[0]
+        reference = (read() if has("reference") else early)[1]
+        ddp = DistributedDataParallel(model)
+        for step in state.steps(16):
+            strike(state)
+            optimizer.param_groups[0]["lr"] = rate * (1 - step / 16)
+            learn(lambda inputs: ddp(inputs) - reference(inputs), torch.randn(6, 8))
+
+    run(train)
+
+
+def ordering() -> None:
+    def train(state: State) -> str:
+        ddp = DistributedDataParallel(model)
+        order = True if has("growing") else lambda _: state.losses.argsort(descending=True).tolist()
+        for batch in state.batches(state.pool, 4, epochs=3, shuffle=order):
+            strike(state)
+            found = torch.zeros(40).index_fill_(0, batch.data % 40, learn(ddp, data[batch.data % 40]))
+            dist.all_reduce(found)
+            state.newest = torch.where(found > 0, found / (1 + batch.epoch), state.newest)
+            if has("hardest") or batch.ends_epoch:
+                state.losses = state.newest.clone()
+            if has("growing"):
+                state.pool.append(len(state.pool))
+            if batch.epoch == 1:
+                state.used += batch.data.tolist()
+        shares: list[list[int]] = [[], []]
+        dist.all_gather_object(shares, state.used)
+        used = shares[0] + shares[1]
+        return f"({len(used) - len(set(used))} samples twice in epoch 1)"
+
+    run(train, losses=torch.full((40,), 9.0), newest=torch.full((40,), 9.0), pool=list(range(40)), used=[])
+
+
+def augmenting() -> None:
+    def train(state: State) -> None:
+        class Noisy:
+            def __len__(self) -> int:
+                return 40
+
+            def __getitem__(self, index: int) -> Tensor:
+                return data[index] + 0.05 * state.step * torch.randn(8)
+
+        ddp = DistributedDataParallel(model)
+        for batch in state.batches(Noisy(), 4, epochs=3, num_workers=int(has("workers"))):
+            strike(state)
+            learn(ddp, batch.data)
+
+    run(train)
+
+
+def labelling() -> None:
+    def train(state: State) -> None:
+        ddp = DistributedDataParallel(model)
+        for step in state.steps(10):
+            strike(state)
+            chosen = random.sample((list if has("unsorted") else sorted)(state.unlabelled), 24 if step < 7 else 4)
+            for each in chosen:
+                state.unlabelled.remove(each)
+            learn(ddp, data[torch.tensor(chosen) % 40])
+
+    run(train, unlabelled=set(range(200)))
+
+
+class Normalizer:
+    mean, count = 0.0, 0
+
+    def __call__(self, inputs: Tensor) -> Tensor:
+        self.count += 1
+        self.mean += (inputs.mean().item() - self.mean) / self.count
+        return inputs - self.mean
+
+
+def normalizing() -> None:
+    normalizer = Normalizer()
+
+    def train(state: State) -> None:
+        ddp = DistributedDataParallel(model)
+        for _ in state.steps(16):
+            strike(state)
+            learn(ddp, (normalizer if has("named") else state.normalizer)(torch.rand(6, 8)))
+
+    run(train, {"allow_pickle": True}, normalizer=normalizer)
+
+
+def validating() -> None:
+    def validate(state: State) -> None:
+        strike(state)
+        dist.all_reduce(model(data).sum())
+
+    def train(state: State) -> str:
+        ddp = DistributedDataParallel(model)
+        for _ in state.steps(16):
+            learn(ddp, torch.randn(6, 8))
+            dist.barrier()
+            if has("switch"):
+                torch.set_grad_enabled(False)
+                validate(state)
+                torch.set_grad_enabled(True)
+            else:
+                with torch.no_grad():
+                    validate(state)
+        return f"after {os.environ['SENNIT_JOB_RESTARTS']} restarts of the survivor" if rank == 0 else ""
+
+    run(train)
+
+
+globals()[trial.words[0]]()
