@@ -197,7 +197,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | fixed | Teams missed their versions when the machines came back in another order |
 | [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
-| [ulfm_allgatherv_succeeds_without_data](ulfm_allgatherv_succeeds_without_data.md) | open | Under ULFM, a small `MPI_Allgatherv` succeeds without its data |
+| [ulfm_allgatherv_succeeds_without_data](ulfm_allgatherv_succeeds_without_data.md) | fixed | Under ULFM, a small `MPI_Allgatherv` succeeded without its data |
+| [ulfm_inter_gather_succeeds_without_data](ulfm_inter_gather_succeeds_without_data.md) | fixed | Under ULFM, `MPI_Gather` on an intercommunicator succeeded without its data |
 | [ulfm_allreduce_succeeds_with_wrong_sum](ulfm_allreduce_succeeds_with_wrong_sum.md) | fixed | Under ULFM, `MPI_Allreduce` succeeded with a wrong sum |
 | [ulfm_job_without_survivors_succeeds](ulfm_job_without_survivors_succeeds.md) | fixed | Under ULFM, `sennit mpirun` exited with 0 when no rank had survived |
 | [ulfm_mpirun_kills_scripts_and_succeeds](ulfm_mpirun_kills_scripts_and_succeeds.md) | fixed | After a survived failure, `sennit mpirun` killed the ranks' scripts and exited with 0 |

@@ -1,4 +1,4 @@
-# Under ULFM, a small `MPI_Allgatherv` succeeds without its data
+# Under ULFM, a small `MPI_Allgatherv` succeeded without its data
 
 **Found by** a model that tested 70c993dd.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Open MPI's `ompi_coll_base_allgatherv_intra_basic_default`, which serves small data, drops the result of its broadcast. That was read in public copies of the source, and not in 5.0.11 itself.
 
-**State.** It is open. With `--mca coll_tuned_allgatherv_algorithm 2` all survivors get errors, so `sennit mpirun` could choose that under ULFM.
+**Fix.** Under ULFM, `sennit mpirun` passes `--mca coll_tuned_allgatherv_algorithm 2`, and all survivors get errors. Its speed was not measured.
 
-**Test.** The scenario of this name is expected to fail.
+**Test.** The scenario of this name.

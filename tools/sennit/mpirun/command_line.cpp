@@ -137,7 +137,8 @@ std::vector<std::pair<const char*, const char*>> open_mpi_parameters(int version
   parameters.emplace_back("btl", needs_btl ? "ofi,self" : "self");
   if (version >= 5 && wants_fault_tolerance(arguments)) {
     parameters.insert(parameters.end(), {{"pml", "ob1"}, {"btl_ofi_mode", "2"}});  // pml/cm knows nothing of ULFM.
-    parameters.emplace_back("coll", "^han");  // It drops the errors of its inner collectives.
+    // These two components, and the default for a small MPI_Allgatherv, drop the errors of their inner collectives.
+    parameters.insert(parameters.end(), {{"coll", "^han,inter"}, {"coll_tuned_allgatherv_algorithm", "2"}});
   } else {
     // From version 5 on only `ob1` starts `btl/ofi`, which `osc/rdma` needs. So it must be tried, and `cm` then
     // outranks it. A list of both would be read as its first name.

@@ -94,7 +94,6 @@ static const Scenarios kTable{
      .versions = {kOpenMpi5},
      .seconds = 15,
      .cores = 2,
-     .open = "Open MPI drops the error of the broadcast",
      .script = R"sh(
       . "$here/mpi.sh"
       compile killed_in_allgatherv
@@ -107,6 +106,23 @@ static const Scenarios kTable{
       for _ in {1..5}; do
         run 3
         control has 3 '^(error|WRONG)'
+        has 0 ^WRONG
+      done
+    )sh"},
+    {.name = "ulfm_inter_gather_succeeds_without_data",
+     .versions = {kOpenMpi5},
+     .seconds = 30,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile killed_in_gather
+      lab 2
+      run() { logged across 15 h0:2,h1:2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 4 $program $1; }
+      run -1
+      control has 4 ^right
+      for _ in {1..15}; do
+        run 3
+        control has 3 '^(error|WRONG|right)'
         has 0 ^WRONG
       done
     )sh"},
