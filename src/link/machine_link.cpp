@@ -177,6 +177,7 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   const Duration oldest = options_.timeout + (purpose == Purpose::pong ? now - arrived : Duration::zero());
   const std::optional<Time> echo = time_of(heartbeat.echo, oldest, now);
   if (echo && own_port_.is_outside(from)) state_.echoed_at.raise(*echo);
+  if (echo && own_port_.is_remote(from)) state_.echoed_remotely_at.raise(*echo);
   if (purpose == Purpose::pong) {
     if (!echo) return;
     pace_.take_machines(from, heartbeat.machines, now);

@@ -97,6 +97,7 @@ struct MachineState {
   std::atomic<std::uint32_t> partners_tried;  ///< It chooses the process against which ports are checked.
   SharedTime watched_at;                      ///< When a question was last sent or received.
   SharedTime echoed_at;                       ///< The newest of our times that any heartbeat or pong has echoed.
+  SharedTime echoed_remotely_at;              ///< The same, of those from other machines.
   SharedTime wake_turn;                       ///< When the sleepers of the roster were last woken.
   SharedTime starvation_turn;                 ///< When the kernel was last asked about those whose marks are overdue.
   SharedTime spot_turn;                       ///< As in `RemoteMachine`, towards all machines together.

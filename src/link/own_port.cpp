@@ -1,5 +1,7 @@
 #include "link/own_port.hpp"
 
+#include "base/interface.hpp"
+
 namespace sennit::link {
 namespace {
 
@@ -9,6 +11,10 @@ constexpr std::uint64_t kDraws = 16;
 constexpr std::size_t kPingsKept = 128;
 
 }  // namespace
+
+bool OwnPort::is_remote(const Address& peer) const {
+  return peer.ip != own_.ip && is_loopback(peer) == is_loopback(own_);
+}
 
 void OwnPort::on_echo(const Address& peer, Time then) {
   if (!is_outside(peer)) return;
@@ -58,7 +64,8 @@ void OwnPort::judge(Time read_until, Time now) {
   unanswered_.back().gone_by = std::min(unanswered_.back().gone_by, now);
   const Departure& oldest = unanswered_.front();
   const Time due = std::max(oldest.stamped + interval_ / 2, oldest.gone_by - interval_ / 2) + (now - read_until);
-  if (read_until <= due || state_.echoed_at.get() <= oldest.stamped) {
+  const SharedTime& answered = ping_ && is_remote(ping_->to) ? state_.echoed_remotely_at : state_.echoed_at;
+  if (read_until <= due || answered.get() <= oldest.stamped) {
     blocked_since_ = kNever;
   } else if (blocked_since_ == kNever) {
     blocked_since_ = std::max(echoed_at_, read_until - (now - read_until) - 4 * interval_);

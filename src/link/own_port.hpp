@@ -52,6 +52,8 @@ class OwnPort {
 
   /// Packets within the machine prove nothing about those from outside, unless there are none.
   bool is_outside(const Address& peer) const { return peer.ip != own_.ip || !contact_ || contact_->ip == own_.ip; }
+  /// Whether the peer is on another machine. The launcher's relay has an address of its own, on loopback, and is not.
+  bool is_remote(const Address& peer) const;
 
  private:
   struct Ping {
