@@ -63,6 +63,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [pending_collective_gives_readers_bad_key](pending_collective_gives_readers_bad_key.md) | fixed | A rank that returned 1 with a collective pending gave its readers `bad_key` |
 | [pauses_in_turn_fail_distant_peer](pauses_in_turn_fail_distant_peer.md) | open | At a round trip of 300 ms, two pauses of 4.5 s in turn fail a live peer |
 | [local_echo_ends_lease](local_echo_ends_lease.md) | fixed | Answers within a machine made its port seem blocked |
+| [recover_is_late_after_lost_launcher](recover_is_late_after_lost_launcher.md) | open | Without `survive`, `recover` can take over 35 s to fail after the root's launcher is killed |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [farm_ends_without_its_sum](farm_ends_without_its_sum.md) | fixed | The farm ended with no shots, or never, if its keeper failed near the end |
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |

@@ -25,6 +25,31 @@ static const char* const kFreshFirstMachine = R"sh(
   must await 20 8 'of 8 goes on'
 )sh";
 
+static const std::string kFailedForGood = R"sh(
+      cat >rank.py <<'END'
+import os, time, sennit
+job = sennit.join()
+os.write(1, f"pid {job.rank} {os.getpid()}\npid launcher{job.rank} {os.getppid()}\n".encode())
+try:
+    while True:
+        job.barrier()
+        time.sleep(0.02)
+except sennit.PeerFailed:
+    job.recover()
+    job.barrier()
+    os.write(1, b"recovered\n")
+END
+      lab 3
+      machines 3 7000 0 -n 3 -- "$python" rank.py >>"$log" 2>&1
+      control await 30 6 ^pid
+      if [[ $1 == launcher ]]; then host=0 victim=launcher0; else host=2 victim=2; fi
+      control netlab on $host kill -KILL $(pid_of $victim)
+      [[ $1 == relaunched ]] || { must await 35 2 'Closed: the job cannot recover'; exit; }
+      wait "${launchers[2]}"
+      netlab on 2 "$sennit" run -n 3 --nodes 3 --node-rank 2 --root h0:7000 -- "$python" rank.py >>"$log" 2>&1 &
+      must await 30 3 ^recovered
+    )sh";
+
 static const sennit::test::Scenarios kTable{
     // Machine 0 has all three members. The spares are cut off so many seconds before they would be admitted.
     {.name = "dead_spares_outvote_the_job", .cases = {"0", "3"}, .seconds = 15, .script = R"sh(
@@ -70,32 +95,14 @@ static const sennit::test::Scenarios kTable{
 
     // Rank 2 is killed and has no restart left, or the first machine's launcher is. Or another launcher steps in.
     {.name = "recover_waits_for_rank_that_failed_for_good",
-     .cases = {"rank", "launcher", "relaunched"},
+     .cases = {"rank", "relaunched"},
      .seconds = 30,
-     .script = R"sh(
-      cat >rank.py <<'END'
-import os, time, sennit
-job = sennit.join()
-os.write(1, f"pid {job.rank} {os.getpid()}\npid launcher{job.rank} {os.getppid()}\n".encode())
-try:
-    while True:
-        job.barrier()
-        time.sleep(0.02)
-except sennit.PeerFailed:
-    job.recover()
-    job.barrier()
-    os.write(1, b"recovered\n")
-END
-      lab 3
-      machines 3 7000 0 -n 3 -- "$python" rank.py >>"$log" 2>&1
-      control await 30 6 ^pid
-      if [[ $1 == launcher ]]; then host=0 victim=launcher0; else host=2 victim=2; fi
-      control netlab on $host kill -KILL $(pid_of $victim)
-      [[ $1 == relaunched ]] || { must await 35 2 'Closed: the job cannot recover'; exit; }
-      wait "${launchers[2]}"
-      netlab on 2 "$sennit" run -n 3 --nodes 3 --node-rank 2 --root h0:7000 -- "$python" rank.py >>"$log" 2>&1 &
-      must await 30 3 ^recovered
-    )sh"},
+     .script = kFailedForGood},
+    {.name = "recover_is_late_after_lost_launcher",
+     .cases = {"launcher"},
+     .seconds = 30,
+     .open = "now and then, a rank takes several peer timeouts to find the server's port closed",
+     .script = kFailedForGood},
 
     // Rank 1 is paused inside `recover`, while the others recover and rank 2 crashes again.
     {.name = "plain_recover_gives_other_lists", .seconds = 10, .script = R"sh(
