@@ -58,7 +58,7 @@ TEST_P(Conformance, AccumulatesOfAnySizeFromSeveralRanksAllCount) {
       const std::vector<std::uint64_t> values = words(count, rank.id + 1);
       for (int i = 0; i < 2; ++i) rank.endpoint.accumulate(Peer(0), remote, values, kSumOfWords).check();
       rank.finish(2);
-      rank.fence_regions();
+      rank.barrier();
       if (rank.id != 0) continue;
       EXPECT_TRUE(std::ranges::equal(region.as<std::uint64_t>().first(count), words(count, 12))) << count;
       EXPECT_EQ(region.as<std::uint64_t>().back(), 0U);

@@ -157,7 +157,7 @@ TEST_P(Conformance, EachFetchAndAddIsAppliedExactlyOnce) {
     rank.finish(tickets.size());
     EXPECT_TRUE(std::ranges::is_sorted(tickets));
     std::vector<std::uint32_t> all, expected(kRanks * tickets.size());
-    for (const Tickets& some : rank.team.all_gather(tickets)) all.insert(all.end(), some.begin(), some.end());
+    for (const Tickets& some : rank.all_gather(tickets)) all.insert(all.end(), some.begin(), some.end());
     std::ranges::sort(all);
     std::iota(expected.begin(), expected.end(), 0);
     EXPECT_TRUE(all == expected);

@@ -91,13 +91,13 @@ TEST_P(Conformance, StridedReadsWritesAndAccumulatesTouchOnlyTheirElements) {
         EXPECT_TRUE(read.memory == seen);
         rank.finish(rank.endpoint.write(Peer(1), remote, local.view<ConstIoVec>(), options));
       }
-      rank.fence_regions();
+      rank.barrier();
       EXPECT_TRUE(target.memory == (rank.id == 1 ? written : before));
       const Buffer cleared = target.memory_with(Buffer(target.places.size()));
-      rank.fence_regions();
+      rank.barrier();
       const Accumulation how{AtomicOp::bit_xor, AtomicType::u32};
       if (rank.id == 0) rank.finish(rank.endpoint.accumulate(Peer(1), remote, local.view<ConstIoVec>(), how, options));
-      rank.fence_regions();
+      rank.barrier();
       EXPECT_TRUE(target.memory == (rank.id == 1 ? cleared : before));
     });
   });

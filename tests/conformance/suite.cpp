@@ -53,8 +53,8 @@ INSTANTIATE_TEST_SUITE_P(Over, Conformance, testing::ValuesIn(kNetworks), testin
 void add_outside_provider(Fabric& fabric) { fabric.add_provider("unix", example::make_unix_provider); }
 
 Rank::Rank(const Team& members, const Settings& settings)
-    : Node(settings, {}, add_outside_provider), team(members), id(members.rank()) {
-  team.introduce(*this);
+    : Node(settings, {}, add_outside_provider), id(members.rank()), team_(members) {
+  team_.introduce(*this);
 }
 
 void Conformance::SetUp() {

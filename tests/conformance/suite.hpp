@@ -36,24 +36,35 @@ struct Rank : Node {
 
   /// In a test of two.
   Peer other() const { return Peer(1 - id); }
-  void barrier() const { team.barrier(); }
-  /// A barrier around looks at a region. It takes the domain's lock, since the thread sanitizer cannot see that an
-  /// exchange with other processes orders this thread and the progress thread.
-  void fence_regions() {
-    endpoint.statistics();
-    barrier();
-    endpoint.statistics();
+  void barrier() const {
+    order_threads();
+    team_.barrier();
+    order_threads();
+  }
+  /// Every rank calls this, and gets what each gave.
+  template <class T>
+  std::vector<T> all_gather(const T& mine) const {
+    order_threads();
+    std::vector<T> all = team_.all_gather(mine);
+    order_threads();
+    return all;
   }
   /// Every rank calls this, and gets what `root` gave.
   template <class T>
   T from(int root, const T& mine) const {
-    return team.all_gather(mine)[root];
+    return all_gather(mine)[root];
   }
   /// Whether the queue stays empty for long enough that a wrong completion would have come.
   bool stays_quiet() { return !queue.next(50ms); }
 
-  const Team& team;
   const int id;
+
+ private:
+  /// Takes the domain's lock, since the thread sanitizer cannot see that an exchange with other processes orders this
+  /// thread and the progress thread.
+  void order_threads() const { endpoint.statistics(); }
+
+  const Team& team_;
 };
 
 class Conformance : public testing::TestWithParam<Network> {
