@@ -327,10 +327,11 @@ Of these 103, 102 are fixed and 1 is open.
 
 ## Found since
 
-These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers. Of the 401, 385 are fixed, 15 are open, and one is a rule of the interface.
+These were suspected in 0.3, met while fixing it, or found in the fixes by their reviewers.
 
 | bug | state |
 |---|---|
+| [conformance_race_is_false_alarm](conformance_race_is_false_alarm.md) | fixed |
 | [survive_misses_hidden_state](survive_misses_hidden_state.md) | fixed |
 | [python_close_drops_landing_message](python_close_drops_landing_message.md) | fixed |
 | [survive_misses_plain_changes](survive_misses_plain_changes.md) | fixed |
