@@ -78,6 +78,32 @@ TEST(Insider, CannotCreateUnboundedStateByInventingLocalPeers) {
 }
 
 TEST(Insider, CannotFillAQueueThatNobodyReads) {
+  constexpr std::size_t kWindow = messaging::kRmaWindow;
+  const Settings settings = private_settings("shm");
+  Victim victim(settings);
+  Process writer([&](const Channel& test) {
+    Node node(settings);
+    const Peer peer = node.peers.insert(victim.address());
+    const auto write = [&](std::size_t count) {
+      for (std::size_t i = 0; i < count; ++i) node.endpoint.write(peer, Victim::kForPeers, {}, {.data = 1}).check();
+    };
+    for (std::size_t posted = 0; posted < Limits::unread_completions; posted += kWindow) {
+      write(kWindow);
+      node.finish(kWindow);
+    }
+    write(3 * kWindow);
+    EXPECT_FALSE(node.queue.next(500ms));
+    test.put();
+    test.get();
+  });
+  writer.channel().get();
+
+  EXPECT_GE(victim.examine().messages, Limits::unread_completions);
+  writer.channel().put();
+  writer.join();
+}
+
+TEST(Insider, IsHeldBackAtAFullQueueUntilItIsRead) {
   Process([settings = private_settings("shm")](const Channel&) {
     Node writer(settings), target(settings);
     const MemoryRegion region = target.domain.allocate(8);

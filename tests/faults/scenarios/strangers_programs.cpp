@@ -48,17 +48,72 @@ SENNIT_PROGRAM(addressed_sends) {
       if (job.endpoint().async_receive(kAnyPeer, 1, bytes_of(meant)).wait().status.ok())
         verdict(meant == base + job.rank(), "the message was meant for this process");
     }
-    for (std::vector<bool> pending(job.size());; std::this_thread::sleep_for(200ms)) {
+    using Clock = std::chrono::steady_clock;
+    for (std::vector<std::optional<Clock::time_point>> posted(job.size());; std::this_thread::sleep_for(200ms)) {
       for (int rank = half; rank < job.size(); ++rank) {
         const int meant = base + rank;
-        if (!pending[rank]) job.endpoint().send(Peer(rank), 1, bytes_of(meant), {.copy = true}).check();
-        pending[rank] = true;
+        if (const auto since = posted[rank]) {
+          if (Clock::now() - *since > 11s) verdict(false, "a send ends within 10 s");
+          continue;
+        }
+        job.endpoint().send(Peer(rank), 1, bytes_of(meant), {.copy = true}).check();
+        posted[rank] = Clock::now();
       }
-      while (const auto end = job.queue().next(10ms)) pending[static_cast<int>(end->peer)] = false;
+      while (const auto end = job.queue().next(10ms)) posted[static_cast<int>(end->peer)].reset();
     }
   } catch (const Error& error) {
     verdict(false, error.what());
     return 1;
+  }
+}
+
+// The upper half of the ranks take one message each and crash. Rank 0 keeps sending to them.
+SENNIT_PROGRAM(offers_to_the_dead) {
+  setvbuf(stdout, nullptr, _IOLBF, 0);
+  Job job = Job::join();
+  Endpoint& endpoint = job.endpoint();
+  const int half = job.size() / 2;
+  if (job.rank() >= half) endpoint.async_receive(Peer(0), 1, {}).wait().check();
+  for (int rank = half; job.rank() == 0 && rank < job.size(); ++rank)
+    endpoint.async_send(Peer(rank), 1, {}).wait().check();
+  job.barrier();
+  if (job.rank() >= half) std::raise(SIGKILL);
+  std::this_thread::sleep_for(1s);
+  while (job.rank() == 0 && access("over", F_OK) != 0) {
+    for (int rank = half; rank < job.size(); ++rank) endpoint.send(Peer(rank), 1, {}).check();
+    while (const auto end = job.queue().next(500ms)) verdict(!end->status.ok(), "a send to a dead rank fails");
+  }
+  _exit(0);
+}
+
+// Nobody in this job sends anything.
+SENNIT_PROGRAM(expects_nothing) {
+  setvbuf(stdout, nullptr, _IOLBF, 0);
+  Job job = Job::join();
+  job.endpoint().receive(kAnyPeer, 1, {}).check();
+  puts("joined");
+  while (access("over", F_OK) != 0) {
+    if (const auto got = job.queue().next(200ms); got && got->status.ok()) verdict(false, "no message comes");
+  }
+  return 0;
+}
+
+// prompt_servers MS: teams 0 and 1 answer requests. Each later team asks once, so long after joining, and crashes.
+SENNIT_PROGRAM(prompt_servers) {
+  setvbuf(stdout, nullptr, _IOLBF, 0);
+  Job job = Job::join({.survive = true, .team_size = 1});
+  Endpoint& wide = job.wide_endpoint();
+  if (job.team() >= 2) {
+    std::this_thread::sleep_for(std::atoi(argv[1]) * 1ms);
+    const Peer server = job.teams()[job.team() % 2].peers.front();
+    wide.async_send(server, 1, {}).wait().check();
+    (void)wide.async_receive(server, 2, {}).wait(2s);
+    std::this_thread::sleep_for(20ms);
+    std::raise(SIGKILL);
+  }
+  while (true) {
+    const Peer asker = wide.async_receive(kAnyPeer, 1, {}).wait().check().peer;
+    verdict(wide.inject(asker, 2, {}).ok(), "a request names its sender");
   }
 }
 

@@ -14,21 +14,67 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Two jobs share a key and a range of ports. All their ranks on one machine are killed, again and again.
-    {.name = "restarts_swap_ports_in_range", .cases = {"udp", "tcp"}, .seconds = 30, .cores = 2, .script = R"sh(
-      lab 2
-      export SENNIT_PROVIDERS=shm,$1 SENNIT_PORT=20000-20099
-      for job in 1 3; do
-        machines 2 2000$job 0 --name job$job -n 16 --keep-going --restart 9999 -- addressed_sends ${job}00 >>"$log" 2>errors
-      done
-      for ((round = 1; round <= ${ROUNDS:-10}; round++)); do
-        must await 60 $((16 * round)) '^pid|WRONG'
-        sleep 1
+    {.name = "restarts_swap_ports_in_range", .cases = {"udp", "tcp"}, .seconds = 70, .cores = 2, .script = R"sh(
+      export SENNIT_PROVIDERS=shm,$1
+      trial() {
+        export NETLAB=lab$2 SENNIT_PORT=$1
+        lab 2
+        : >"$log"
+        for job in 1 3; do
+          machines 2 2000$job 0 --name job$job-$2 -n 32 --keep-going --restart 9999 -- addressed_sends ${job}00 >>"$log" 2>errors
+        done
+        for ((round = 1; round <= $2; round++)); do
+          must await 20 $((32 * round)) '^pid|WRONG'
+          sleep 1.5
+          all_right
+          netlab on 1 kill -KILL $(for rank in {116..131} {316..331}; do pid_of $rank; done)
+        done
+        sleep 13
         all_right
-        netlab on 1 kill -KILL $(for rank in {108..115} {308..315}; do pid_of $rank; done)
-      done
+        netlab down
+      }
+      control trial 0 4
+      trial 20000-20099 ${ROUNDS:-14}
     )sh"},
 
-    // This is the test of new_teams_message_has_no_sender too.
+    // The ranks of one machine crash, and that machine is given to another job with the same key and range of ports.
+    {.name = "dead_ranks_sends_reach_next_job", .seconds = 25, .cores = 2, .script = R"sh(
+      lab 3
+      export SENNIT_PORT=20000-20099
+      trial() {
+        local launch=(timeout 60 "$sennit" run -n 32 --nodes 2 --keep-going)
+        rm -f over; : >"$log"
+        netlab on 0 "${launch[@]}" --name first-$1 --node-rank 0 --root h0:20001 -- offers_to_the_dead >>"$log" 2>errors &
+        netlab on 1 "${launch[@]}" --name first-$1 --node-rank 1 --root h0:20001 -- offers_to_the_dead >/dev/null 2>&1
+        for node in 0 1; do
+          SENNIT_KEY=$2 netlab on $((2 - node)) "${launch[@]}" --name second-$1 --node-rank $node --root h2:20003 -- expects_nothing >>"$log" &
+        done
+        must await 60 32 '^joined'
+        sleep 8
+        must await 10 1 '^right|WRONG'
+        touch over
+        wait
+        all_right
+      }
+      control trial control another-key-for-this-trial
+      trial trial "$SENNIT_KEY"
+    )sh"},
+
+    {.name = "new_teams_message_has_no_sender", .seconds = 60, .cores = 2, .script = R"sh(
+      trial() {
+        export NETLAB=lab$1 SENNIT_LOG=off
+        lab 4
+        : >"$log"
+        for host in 0 1 2 3; do netlab on $host mount -t tmpfs tmpfs /var/tmp; done
+        machines 4 7000 0 -n 4 --restart 9999 -- prompt_servers $1 >>"$log" 2>errors
+        await $2 1 WRONG
+        all_right
+        netlab down
+      }
+      control trial 300 8
+      trial 0 50
+    )sh"},
+
     {.name = "lost_members_number_reaches_new_team", .seconds = 30, .script = R"sh(
       lab 2
       for host in 0 1; do netlab on $host mount -t tmpfs tmpfs /var/tmp; done

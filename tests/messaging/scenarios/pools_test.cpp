@@ -30,7 +30,11 @@ static const sennit::test::Scenarios kTable{
      .cases = {"shm", "udp"},
      .script = "SENNIT_PROVIDERS=$1 inject_after_flood"},
 
-    {.name = "c_counter_misses_refused_request", .script = "counted_refusal"},
+    {.name = "c_counter_misses_refused_request", .seconds = 10, .script = R"sh(
+      must counted_refusal
+      control job 40 -n 2 -- counted_sends 30000
+      job 40 -n 2 -- counted_sends 50000
+    )sh"},
 
     {.name = "many_writers_fail_at_busy_target",
      .seconds = 60,

@@ -30,3 +30,24 @@ SENNIT_PROGRAM(finisher) {
   job.finish();
   return 0;
 }
+
+// Runs barriers for ever, through failures.
+SENNIT_PROGRAM(recoverer) {
+  setvbuf(stdout, nullptr, _IOLBF, 0);
+  try {
+    Job job = Job::join({.survive = true});
+    printf("pid %d %d\n", job.rank(), getpid());
+    while (true) {
+      try {
+        job.barrier();
+        if (job.rank() == 0) puts("epoch");
+        for (;; std::this_thread::sleep_for(100ms)) job.barrier();
+      } catch (const PeerFailed&) {
+        job.recover();
+      }
+    }
+  } catch (const Error& error) {
+    verdict(false, error.what());
+    return 1;
+  }
+}

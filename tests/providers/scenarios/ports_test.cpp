@@ -66,11 +66,40 @@ static const sennit::test::Scenarios kTable{
     {.name = "other_users_flows_take_root_port", .script = "SENNIT_PORT=20000-20003 ports_of_flows"},
 
     // A long job keeps the last words of all the short ones.
-    {.name = "last_words_use_up_port_range", .seconds = 20, .cores = 2, .script = R"sh(
-      export SENNIT_PORT=20000-20099
-      quiet_job 500 -n 2 -- finisher stays >long &
-      control await 60 2 joined long
-      for short in {1..15}; do must logged quiet_job 60 -n 16 -- finisher; done
+    {.name = "last_words_use_up_port_range", .seconds = 25, .cores = 2, .script = R"sh(
+      trial() {
+        export SENNIT_PORT=$1
+        quiet_job 500 -n 2 -- finisher stays >long$2 &
+        control await 60 2 joined long$2
+        for ((short = 0; short < $2; short++)); do must logged quiet_job 10 -n 16 -- finisher; done
+      }
+      control trial 0 8
+      trial 20000-20099 15
+    )sh"},
+
+    // One machine's ranks are killed again and again, each time after the job has recovered.
+    {.name = "last_words_of_restarts_use_up_port_range",
+     .seconds = 50,
+     .cores = sennit::test::kOwnCores,
+     .script = R"sh(
+      trial() {
+        export NETLAB=lab$2 SENNIT_PORT=$1
+        lab 3
+        : >"$log"
+        machines 3 20001 0 --name words$2 -n 48 --keep-going --restart 100 -- recoverer >>"$log" 2>errors
+        for ((round = 0; ; round++)); do
+          must await 15 $((epochs + 1)) '^epoch|WRONG'
+          has 0 WRONG
+          ((round < $2)) || break
+          sleep 0.3
+          epochs=$(count ^epoch)
+          netlab on 1 kill -KILL $(for rank in {16..31}; do pid_of $rank; done)
+        done
+        netlab down
+      }
+      epochs=0
+      control trial 0 8
+      trial 20000-20099 15
     )sh"},
 
     {.name = "restart_with_taken_port_is_unreachable",

@@ -64,9 +64,15 @@ static const sennit::test::Scenarios kTable{
 
     // A loop of timed receives gets a held message over a round trip of 200 ms.
     {.name = "python_timed_receive_misses_held_message", .cases = {"wait", "wait_for"}, .script = R"sh(
-      lab 2 wire; control netlab delay 100000
-      machines 2 7000 60 -n 2 -- "$python" "$here/timed_polls.py" $1 >>$log 2>&1
-      wait "${launchers[@]}"; has 1 'the loop got'
+      trial() {
+        export NETLAB=delay$2
+        lab 2 wire; control netlab delay $2
+        : >$log
+        machines 2 7000 60 -n 2 -- "$python" "$here/timed_polls.py" $1 >>$log 2>&1
+        wait "${launchers[@]}"; has 1 'the loop got'
+      }
+      control trial $1 20000
+      trial $1 100000
     )sh"},
 
     // A thread is not shown a later message while a task may still hand an earlier one back.

@@ -3,6 +3,7 @@
 import array
 import asyncio
 import os
+import signal
 import sys
 import threading
 import time
@@ -137,6 +138,31 @@ def busy_executor() -> None:
 
     job = sennit.join()
     asyncio.run(add_up())
+
+
+def await_beside_threads() -> None:
+    """THREADS live|killed: so many jobs of the default executor wait for a sum, whose other rank comes late or dies."""
+
+    async def add_up() -> None:
+        has_sum = threading.Event()
+        workers = [asyncio.create_task(asyncio.to_thread(has_sum.wait)) for _ in range(int(sys.argv[2]))]
+        await asyncio.sleep(0.1)
+        try:
+            print("the sum is", await asyncio.wait_for(job.world.async_all_reduce(1), 9.5))
+        except sennit.PeerFailed:
+            print("the peer has failed")
+        finally:
+            has_sum.set()
+        await asyncio.gather(*workers)
+
+    job = sennit.join()
+    if job.rank == 0:
+        asyncio.run(add_up())
+        return
+    time.sleep(1)
+    if sys.argv[3] == "killed":
+        signal.raise_signal(signal.SIGKILL)
+    job.world.all_reduce(1)
 
 
 def failed_finish() -> None:

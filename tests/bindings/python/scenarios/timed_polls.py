@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sys
+import time
 
 import sennit
 
@@ -14,8 +15,9 @@ else:
     while job.peek(1, 2).wait() is None:
         pass
     assert job.statistics()["unexpected_held"] > 0
-    done = None
+    done, start = None, time.monotonic()
     while done is None:
+        assert time.monotonic() - start < 15
         request = job.receive(1, 2, bytearray(1))
         with contextlib.suppress(TimeoutError):
             if sys.argv[1] == "wait":
