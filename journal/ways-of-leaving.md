@@ -13,7 +13,7 @@ The rule now is that an answer which depends on how a rank ends waits until that
 | Hold it for a while, and then give `bad_key` | A slow destructor would still lose the checkpoint. |
 | **Hold it for half the peer timeout, and then give `revoked` once, if the program can recover** | Chosen. A wrong answer then costs one recovery, which also proves that the owner lives. |
 
-A destructor of the program's own that waits in the library, between the region's and the job's, looks like going on. Its readers get `bad_key`.
+A destructor of the program's own may wait in the library, between the region's and the job's. So where the program can recover, [a wait does not count as going on](bugs/waiting_destructor_gives_readers_bad_key.md).
 
 ## A job that is destroyed before `finish`
 

@@ -56,9 +56,13 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [later_failure_hides_first_status](later_failure_hides_first_status.md) | fixed | A later failure replaced the first as the status of `sennit run` |
 | [starting_spare_ends_recovered_job](starting_spare_ends_recovered_job.md) | fixed | A spare that was still starting made `sennit run` kill a recovered job |
 | [run_waits_for_written_off_rank](run_waits_for_written_off_rank.md) | fixed | With spares, the grace never ended a frozen rank |
-| [python_with_gives_bystanders_status](python_with_gives_bystanders_status.md) | open | Under `with sennit.join()`, `sennit run` gives a bystander's status |
-| [top_blames_finished_ranks](top_blames_finished_ranks.md) | open | `sennit top` names a machine whose ranks have finished |
-| [doctor_passes_bad_links_over_tcp](doctor_passes_bad_links_over_tcp.md) | open | With `tcp`, `sennit doctor` passes a path that drops large packets, and one with 20% loss |
+| [python_with_gives_bystanders_status](python_with_gives_bystanders_status.md) | fixed | Under `with sennit.join()`, `sennit run` gives a bystander's status |
+| [top_is_misled_by_standing_receive](top_is_misled_by_standing_receive.md) | fixed | A standing receive from any peer made `sennit top` blame an idle machine |
+| [waiting_destructor_gives_readers_bad_key](waiting_destructor_gives_readers_bad_key.md) | fixed | A destructor that waited gave a leaving rank's readers `bad_key` |
+| [begin_starts_second_job_behind_cut](begin_starts_second_job_behind_cut.md) | open | Behind a cut, a repeated `--begin` starts a second job |
+| [jobs_of_one_name_share_ranks](jobs_of_one_name_share_ranks.md) | open | Two jobs of one name at one root can share ranks |
+| [top_blames_finished_ranks](top_blames_finished_ranks.md) | fixed | `sennit top` names a machine whose ranks have finished |
+| [doctor_passes_bad_links_over_tcp](doctor_passes_bad_links_over_tcp.md) | fixed | With `tcp`, `sennit doctor` passes a path that drops large packets, and one with 20% loss |
 | [spare_on_notice_stalls_restore](spare_on_notice_stalls_restore.md) | fixed | Once a spare had left on notice, a restore from disk hung |
 | [pending_collective_gives_readers_bad_key](pending_collective_gives_readers_bad_key.md) | fixed | A rank that returned 1 with a collective pending gave its readers `bad_key` |
 | [pauses_in_turn_fail_distant_peer](pauses_in_turn_fail_distant_peer.md) | open | At a round trip of 300 ms, two pauses of 4.5 s in turn fail a live peer |

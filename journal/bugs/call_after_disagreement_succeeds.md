@@ -8,4 +8,4 @@ Found by a model that tested the collectives. Four times 1,000 added up to 2,002
 
 **Test.** The scenario of this name.
 
-**What is left.** An `exchange` does not wait so, since it may depend only on its neighbours.
+**Later.** An `exchange` was exempt, as if it depended only on its neighbours. It needs all ranks for its check of the sizes, so the exemption was deleted. The scenario is `exchange_overtakes_disagreement`.

@@ -4,6 +4,6 @@
 
 **Cause.** The provider changes to small segments within the check's 10 s, and loss is not measured over TCP.
 
-**Fix.** None has been tried.
+**Fix.** The doctor reads the kernel's account of its connection: the segments that were sent again, and whether they shrank although no router asked for that. The survey had skipped both over TCP. It now tries each pair from both ends, which `survey_passes_bad_links_over_tcp` tests.
 
-**Test.** The expected failure `doctor_passes_bad_links_over_tcp`.
+**Test.** The scenario `doctor_passes_bad_links_over_tcp`.

@@ -8,4 +8,4 @@
 
 **Test.** The scenario `other_teams_death_hides_failed_finish`.
 
-**What remains.** The scenario tries a request, and no test tries a counter. A failure on an endpoint that the program has opened in the job's domain still counts.
+**Later.** That mark missed the program's own endpoints, and peers that it had added to the job's. Now a failure counts only if the address vector lists its peer as a rank. `outsiders_death_hides_failed_finish` tries both, by request, counter and queue.

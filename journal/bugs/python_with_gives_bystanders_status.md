@@ -4,6 +4,6 @@
 
 **Cause.** `Job.close` fails the others before the launcher has been told that this rank leaves.
 
-**Fix.** None has been tried.
+**Fix.** The launcher must know before any peer can. So closing the job's endpoint or its groups tells it, in every language. The same fault showed without a `with`, for ranks that waited in a receive.
 
 **Test.** The scenario `python_with_gives_bystanders_status`.

@@ -4,6 +4,6 @@
 
 **Cause.** Ranks that have exited stay among the contacts, a silent rank counts as busy, and a receive from any peer makes every busy rank count.
 
-**Fix.** None has been tried.
+**Fix.** The command calls silent ranks directly. One whose call bounces is blamed only by those who name it. A stopped worker must still count, so silence alone could not decide. Where a firewall drops the bounces, nothing tells the two apart.
 
-**Test.** The expected failure `top_blames_finished_ranks`.
+**Test.** The scenario `top_blames_finished_ranks`.

@@ -125,6 +125,7 @@ Settings settings_under_launcher(const Settings& settings) try {
 struct Job::State : JobState {
   using JobState::JobState;
   ~State() {
+    program().set_on_closing({});
     if (!survival || !world) return;
     if (survival->has_finished()) {
       record.note_finish();
@@ -253,6 +254,8 @@ recovery::Teams& Job::State::teams() {
 }
 
 void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
+  program().set_on_closing([this] { tell_launcher_of_leaving(); });
+  fabric::Access::state(queue)->report_to_job();
   control = std::make_unique<Mailbox>(domain, Address{address.ip}, incarnation, 0);
   if (size > 1) joining.emplace(domain, Address{address.ip});
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
@@ -530,6 +533,7 @@ void Job::close_groups() {
   state_->owner.check();
   if (state_->survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `finish` in place of `close_groups`");
+  state_->tell_launcher_of_leaving();
   state_->collectives->close();
 }
 
@@ -558,7 +562,7 @@ Recovery Job::recover(const RecoveryOptions& options) {
 void Job::finish(const std::function<void()>& on_wait) {
   const Uncancelable uncancelable;
   Survival& survival = state_->surviving();
-  state_->program().lock_and_note_wait();
+  state_->program().note_joint_step();
   try {
     survival.finish(on_wait);
   } catch (const Error&) {

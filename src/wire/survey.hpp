@@ -23,7 +23,7 @@ struct RankSample {
   /// Those of the library's own endpoints beside it, or 0.
   std::array<std::uint16_t, 4> other_ports{};
   std::uint8_t is_waiting = 0;  ///< 1 if the program was in a wait or a poll, and had a core.
-  /// 1 if the program has a pending receive from any peer, or no pending operation names one.
+  /// 1 if no pending operation names a peer, or if a receive from any peer is younger than all that do.
   std::uint8_t may_wait_for_anybody = 0;
   /// 1 if an operation with `waits_for` needs nothing more of either program, and only the network holds it up.
   std::uint8_t is_transferring = 0;

@@ -105,6 +105,7 @@ class AddressVectorState : public InDomain,
   void note_met(PeerIndex index, std::uint64_t incarnation);
   /// Call before an endpoint forgets an incarnation that it has met.
   void keep_first_met(PeerIndex index, std::uint64_t incarnation);
+  const Admission& admission() const { return admission_; }
   void set_admission(const Admission& admission) { admission_ = admission; }
   std::uint64_t own_seat() const { return admission_.own_seat; }
   /// Whether a process that shows this incarnation and seat may open a session from the address, if that has an index.

@@ -30,6 +30,12 @@ struct Admission {
     return named == 0 || (rule == Rule::same_seat && seat == own_seat);
   }
 
+  /// Whether the vector is one of those that list a job's ranks, or with teams those of our own.
+  bool lists_ranks() const { return rule != Rule::anyone && rule != Rule::only_members; }
+  bool is_rank(Peer peer) const {
+    return rule == Rule::same_seat || (static_cast<std::uint32_t>(peer) < ranks && !reassigned.contains(peer));
+  }
+
   Rule rule = Rule::anyone;
   std::uint32_t ranks = 0;  ///< For `same_rank` and `nobody`. Higher numbers are peers that the application has added.
   std::uint64_t own_seat = 0, first_seat = 0;

@@ -49,8 +49,9 @@ inline std::size_t QueueState::take(std::span<Completion> out) {
   }
   const Entry* entry = entries_.data() + first_;
   for (Completion& completion : out.first(count)) completion = entry++->completion;
-  if (reports_to_job_) {
+  if (has_teams_failure_) [[unlikely]] {
     for (const Completion& completion : out.first(count)) domain().program.note_reported(completion.status);
+    has_teams_failure_ = count != size_;
   }
   first_ += count;
   size_ -= count;

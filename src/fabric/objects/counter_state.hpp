@@ -38,7 +38,7 @@ class CounterState : public InDomain {
   std::uint64_t errors = 0;
   Counts at_last_read;  ///< The counts when `value`, `errors` or `wait` last returned.
   Status last_failure;
-  bool failure_concerns_team = true;  ///< See `Reporter::span_teams`.
+  bool failure_concerns_team = true;  ///< See `Reporter::concerns_team`.
   /// Whether a failure has been counted that neither `errors` nor `wait` has reported yet. It ends the next wait at
   /// once.
   bool failure_unseen = false;

@@ -234,6 +234,7 @@ bool EndpointState::hand_over(Sends which, Duration timeout) {
 CloseReport EndpointState::close(Duration linger) {
   if (inherited()) return {};
   const auto locked = lock();
+  if (is_jobs_own() && health().ok()) domain().program.note_closing();
   if (stack_) {
     CloseReport report = stack_->close(linger);
     report.undelivered_injects += stack_->messenger().losses_reported_to_others(this_thread_number());

@@ -21,8 +21,6 @@ class EndpointState : public InDomain {
   ~EndpointState();
 
   void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
-  /// Call it under the lock, once the endpoint is enabled.
-  void span_teams() { stack_->reporter().span_teams(); }
   void count_remote_accesses(const Counter* reads, const Counter* writes);
   void count_late_failures(const Counter* counter);
   const Address& address() const { return port_.address(); }
@@ -130,8 +128,12 @@ class EndpointState : public InDomain {
     if (stack_) return stack_->health();
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;
   }
+  /// Whether the program reaches the job's ranks through it.
+  bool is_jobs_own() const {
+    return stack_ && stack_->peers().admission().lists_ranks() && !port_.options().buffers_outlast_exit;
+  }
   [[gnu::noinline]] Status refusal_of(const Counter* counter) const {
-    if (!port_.options().buffers_outlast_exit) domain().program.note_reported(health());
+    if (is_jobs_own()) domain().program.note_reported(health());
     return counter == nullptr || counter == RequestState::marker() || shares_domain_with(counter)
                ? health()
                : Errc::invalid_argument;

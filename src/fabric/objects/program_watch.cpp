@@ -24,8 +24,20 @@ void ProgramWatch::lock_and_note_wait() {
 void ProgramWatch::take_wait() {
   if (is_library_thread() || destructors_of_thread != 0) return;
   awaits_wait_ = false;
+  // A destructor of the program's own may wait too, so that sign is not enough where a checkpoint is at stake.
+  const bool ends_doubt = !domain_.regions.closed_keys().presumes_failure();
+  if (ends_doubt && closer_ == std::this_thread::get_id()) goes_on();
+  is_watching_ = ends_doubt && closer_ != std::thread::id();
+}
+
+void ProgramWatch::lock_and_go_on() {
+  const std::scoped_lock locked(domain_.progress);
   if (closer_ == std::this_thread::get_id()) goes_on();
-  is_watching_ = closer_ != std::thread::id();
+}
+
+void ProgramWatch::set_on_closing(std::function<void()> action) {
+  const std::scoped_lock locked(domain_.progress);
+  on_closing_ = std::move(action);
 }
 
 void ProgramWatch::watch_for_waits() { is_watching_ = awaits_wait_ = true; }
@@ -51,7 +63,7 @@ void ProgramWatch::region_closed() {
 }
 
 void ProgramWatch::goes_on() {
-  closer_ = {};
+  closer_ = std::thread::id();
   domain_.regions.closed_keys().owner_goes_on();
   if (!domain_.progress.has_alarm()) return;
   end_doubt();

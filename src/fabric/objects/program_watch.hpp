@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <thread>
 
 #include "sennit/status.hpp"
@@ -42,7 +43,19 @@ class ProgramWatch {
   void goes_on();
   void leaves();
 
+  /// Call as the program closes the job's endpoint, which fails the ranks that wait for it.
+  void note_closing() const {
+    if (on_closing_) on_closing_();
+  }
+
   // These need no lock.
+  void set_on_closing(std::function<void()> action);
+  /// Call when this thread has got through a collective, or is about to finish. A rank that fails does neither.
+  void note_joint_step() {
+    if (closer_.load(std::memory_order_relaxed) != std::thread::id()) [[unlikely]] {
+      lock_and_go_on();
+    }
+  }
   /// Call with a status that the program is being given.
   void note_reported(Status status) {
     if (!status.ok() && is_peer_failure(status.code())) [[unlikely]] {
@@ -54,10 +67,12 @@ class ProgramWatch {
 
  private:
   [[gnu::noinline]] void take_wait();
+  void lock_and_go_on();
   void end_doubt();
 
   DomainState& domain_;
-  std::thread::id closer_;                 ///< The thread that last closed a region, until it has waited again.
+  std::function<void()> on_closing_;
+  std::atomic<std::thread::id> closer_;    ///< The thread that last closed a region, until it has gone on.
   bool awaits_wait_ = false;               ///< From `watch_for_waits` until the program's next wait.
   std::atomic<bool> is_watching_ = false;  ///< Whether either of those two may be set.
   std::atomic<bool> knows_of_failure_ = false;

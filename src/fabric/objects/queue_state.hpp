@@ -37,8 +37,10 @@ class QueueState : public InDomain {
   bool has_unread_failure(const Address& peer) const;
   /// Needs no lock.
   void set_holding_failures(bool holding) { holding_failures_ = holding; }
-  /// Has the failures that are taken from here noted in the domain's `ProgramWatch`.
+  /// Has the failures of the team that are taken from here noted in the domain's `ProgramWatch`.
   void report_to_job() { reports_to_job_ = true; }
+  /// Call before pushing such a failure. Others are not noted, unless they are here at the same time.
+  void note_teams_failure() { has_teams_failure_ = reports_to_job_; }
 
  private:
   struct Entry {
@@ -63,7 +65,7 @@ class QueueState : public InDomain {
   ReadyFlag ready_;
   std::uint32_t waiters_ = 0;
   std::uint32_t interrupts_ = 0;
-  bool reports_to_job_ = false;
+  bool reports_to_job_ = false, has_teams_failure_ = false;
   bool interrupt_next_ = false;
   std::atomic<bool> holding_failures_ = false;
 };

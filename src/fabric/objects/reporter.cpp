@@ -62,19 +62,27 @@ inline QueueState* Reporter::queue_for(const Completion& completion) const {
   return is_outgoing(completion.operation) ? send_queue_.get() : receive_queue_.get();
 }
 
+inline bool Reporter::concerns_team(const Completion& completion, PeerIndex peer) const {
+  return !completion.status.ok() && peers_.admission().lists_ranks() &&
+         (peer == messaging::kAnySource || completion.status == Errc::revoked ||
+          peers_.admission().is_rank(peers_.number_of(peer)));
+}
+
 void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   if (silent_ || (suspended_ && put_off({completion, peer, counter, enqueue}))) return;
   if (!completion.status.ok()) {
     note_failure(completion, peer);
-    if (completion.buffered && late_failures_) late_failures_->count(completion.status, concerns_team_);
+    if (completion.buffered && late_failures_)
+      late_failures_->count(completion.status, concerns_team(completion, peer));
   }
   if (counter != nullptr) {
     if (counter == RequestState::marker()) return finish_request(completion, peer);
-    Access::state(*counter)->count(completion.status, concerns_team_);
+    Access::state(*counter)->count(completion.status, concerns_team(completion, peer));
   }
   QueueState* queue = queue_for(completion);
   if (!enqueue || queue == nullptr) return;
   name_peer(completion, peer);
+  if (concerns_team(completion, peer)) queue->note_teams_failure();
   queue->push(completion, peers_.origin(peer));
 }
 
@@ -122,12 +130,13 @@ inline void Reporter::name_peer(Completion& completion, PeerIndex peer) const {
 
 void Reporter::finish_request(Completion& completion, PeerIndex peer) {
   auto& request = *static_cast<RequestState*>(completion.context);
-  if (request.counter != nullptr) Access::state(*request.counter)->count(completion.status, concerns_team_);
+  if (request.counter != nullptr)
+    Access::state(*request.counter)->count(completion.status, concerns_team(completion, peer));
   name_peer(completion, peer);
   if (reads_no_events_ && is_peer_failure(completion.status.code()))
     static_cast<void>(try_allocating([&] { failed_requests_[peer] = request.self; }));
   request.origin = peers_.origin(peer);
-  request.concerns_team = concerns_team_;
+  request.concerns_team = concerns_team(completion, peer);
   request.finish(completion);
 }
 

@@ -31,8 +31,6 @@ class Reporter final : public messaging::Sink {
   void restart_told(PeerIndex peer) override;
   void needs_caller() override;
 
-  /// Makes this the wide endpoint's, whose failures tell the program nothing about its own team.
-  void span_teams() { concerns_team_ = false; }
   /// Sets the error with which operations complete from now on, in place of `canceled`.
   void blame(Status cause) { cancel_cause_ = cause; }
   /// Makes the descriptor of events readable for good, so that whoever sleeps on it learns that no more will come.
@@ -75,6 +73,8 @@ class Reporter final : public messaging::Sink {
   bool predates_renumbering(const Completion& completion) const {
     return completion.claim < renumbered_before_ && completion.operation == Operation::receive;
   }
+  /// Whether it tells the program of a failure among its own ranks, and not of another team's or an outsider's.
+  bool concerns_team(const Completion& completion, PeerIndex peer) const;
   QueueState* queue_for(const Completion& completion) const;
   void name_peer(Completion& completion, PeerIndex peer) const;
   void finish_request(Completion& completion, PeerIndex peer);
@@ -88,7 +88,6 @@ class Reporter final : public messaging::Sink {
   Claim renumbered_before_{};
   Status cancel_cause_ = Errc::canceled;
   bool events_ended_ = false;
-  bool concerns_team_ = true;
   bool silent_ = false;
   bool suspended_ = false;
   std::vector<PutOff> put_off_;

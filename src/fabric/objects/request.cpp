@@ -91,6 +91,8 @@ Completion Request::wait(Duration timeout) {
   if (!state_) return {};
   const Completion completion = await(*state_, timeout);
   if (state_->ended() && state_->concerns_team) state_->domain().program.note_reported(completion.status);
+  if (completion.operation == Operation::collective && completion.status.ok() && !state_->inherited())
+    state_->domain().program.note_joint_step();
   return completion;
 }
 

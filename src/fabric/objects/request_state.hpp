@@ -79,7 +79,7 @@ class RequestState : public InDomain {
   SuspensionList awaiting;
   WaitQueue waiters;  ///< Told when the request ends.
   bool returned_by_wait_any = false;
-  bool concerns_team = true;  ///< See `Reporter::span_teams`. It no longer changes once the request has ended.
+  bool concerns_team = true;  ///< See `Reporter::concerns_team`. It no longer changes once the request has ended.
 
  private:
   [[gnu::cold]] Completion renamed() const;

@@ -36,12 +36,13 @@ struct Wait {
   auto operator<=>(const Wait&) const = default;
 };
 
-void add_waits(Stack& stack, Time now, std::vector<Wait>& waits, wire::RankSample& sample) {
+/// `open_age` is lowered to the age of the latest receive from any peer.
+void add_waits(Stack& stack, Time now, std::vector<Wait>& waits, Duration& open_age) {
   Random random(now.time_since_epoch().count());
   for (const messaging::Pending& pending : stack.messenger().pending(kPendingOfAKind)) {
     if (pending.unexpected) continue;
     if (pending.peer == messaging::kAnySource) {
-      if (!is_librarys_own(stack)) sample.may_wait_for_anybody = 1;
+      if (!is_librarys_own(stack)) open_age = std::min(open_age, pending.age);
       continue;
     }
     // Messaging cannot tell a message that nobody has asked for from one that has yet to arrive.
@@ -52,13 +53,13 @@ void add_waits(Stack& stack, Time now, std::vector<Wait>& waits, wire::RankSampl
   }
 }
 
-void name_awaited_peers(std::vector<Wait> waits, wire::RankSample& sample) {
+void name_awaited_peers(std::vector<Wait> waits, Duration open_age, wire::RankSample& sample) {
   const auto take_likeliest = [&] {
     const Address peer = waits.empty() ? Address{} : std::ranges::min(waits).peer;
     std::erase_if(waits, [&](const Wait& wait) { return wait.peer == peer; });
     return peer;
   };
-  if (waits.empty()) sample.may_wait_for_anybody = 1;
+  sample.may_wait_for_anybody = std::ranges::all_of(waits, [&](const Wait& wait) { return open_age < wait.age; });
   sample.is_transferring = !std::ranges::all_of(waits, &Wait::needs_peers_program);
   sample.waits_for = take_likeliest();
   std::ranges::generate(sample.also_waits_for, take_likeliest);
@@ -115,6 +116,7 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
                           .is_starved = lag >= kStarvedRead};
   std::size_t others = 0;
   std::vector<Wait> waits;
+  Duration open_age = kForever;
   for (Stack* stack : stack_.peers().domain().inspector.stacks()) {
     if (stack != &stack_ && !is_auxiliary(*stack)) continue;
     if (stack != &stack_ && others < sample.other_ports.size())
@@ -128,9 +130,9 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
     Gauges gauges;
     if (stack->datagrams() != nullptr) stack->datagrams()->measure(gauges);
     if (stack == &stack_ || sample.rtt_us == 0) sample.rtt_us = static_cast<std::uint32_t>(gauges.rtt_us);
-    add_waits(*stack, now, waits, sample);
+    add_waits(*stack, now, waits, open_age);
   }
-  name_awaited_peers(std::move(waits), sample);
+  name_awaited_peers(std::move(waits), open_age, sample);
   return sample;
 }
 

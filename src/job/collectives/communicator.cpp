@@ -106,8 +106,7 @@ void Communicator::settle() {
     SENNIT_ASSERT(call.sequence() < oldest_sequence() + kCallWindow);
     if (!call.begun() && !call.held() && (i == 0 || !call.confirmed())) call.begin();
     if (call.stopped() && !call.done()) record(Failure(*call.failure()));
-    // An exchange may wait only for its neighbours, and an earlier call needs all ranks.
-    if (all_agreed || call.arguments().kind == Collective::Kind::exchange) call.allow_success();
+    if (all_agreed) call.allow_success();
     all_agreed = all_agreed && call.agreed();
     call.finish_if_idle();
     if (i == 0 && call.done()) {

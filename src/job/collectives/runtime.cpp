@@ -119,8 +119,12 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
   while (!call->done()) advance_call(lock, group, *call, kForever);
   // The process may exit at once, and its last messages must have left by then.
   if (channel_.may_hold_sends()) advance(lock, Duration::zero());
-  if (!call->failure()) return call;
-  fabric::Access::state(stop_)->domain().program.note_reported(call->failure()->code);
+  fabric::ProgramWatch& program = fabric::Access::state(stop_)->domain().program;
+  if (!call->failure()) {
+    program.note_joint_step();
+    return call;
+  }
+  program.note_reported(call->failure()->code);
   wake_waiters();
   return call;
 }

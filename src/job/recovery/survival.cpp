@@ -93,7 +93,6 @@ Survival::Survival(JobState& job)
                             .on_views = [this](Status status) { follow_views(status); },
                             .program_waits = [this](std::uint32_t question) { return program_waits(question); }}) {
   job.set_recoverable();
-  fabric::Access::state(job.queue)->report_to_job();
 }
 
 // The others refuse a process that has not finished with them, so there is nothing to linger for.

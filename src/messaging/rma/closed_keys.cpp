@@ -38,7 +38,7 @@ void ClosedKeys::owner_leaves() {
 }
 
 void ClosedKeys::owner_stays_away() {
-  if (in_doubt()) verdict_ = is_recoverable_ && !has_raised_false_alarm_ ? Errc::revoked : Errc::bad_key;
+  if (in_doubt()) verdict_ = presumes_failure() ? Errc::revoked : Errc::bad_key;
 }
 
 Errc ClosedKeys::refusal_of(RegionKey key) const {

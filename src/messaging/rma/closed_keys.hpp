@@ -23,6 +23,8 @@ class ClosedKeys {
   void begin_epoch(bool nobody_was_lost);
   /// Says that the program is written to recover, so that a needless recovery is the smaller harm.
   void set_recoverable() { is_recoverable_ = true; }
+  /// Whether a doubt that the owner does not end gives `revoked`.
+  bool presumes_failure() const { return is_recoverable_ && !has_raised_false_alarm_; }
   /// A rank that is leaving opens no region. It also makes room for the keys of so many, since `add` must not throw.
   void region_opens(std::size_t regions);
   void add(RegionKey key, Cause cause);

@@ -69,6 +69,11 @@ class TcpProvider final : public DatagramProvider {
   int wait_descriptor() const override { return connections_.poll_descriptor(); }
   bool prepare_to_sleep() override { return taken_ == arrived_.size(); }
 
+  int socket_to(const Address& peer) {
+    const Connection* connection = connections_.to(peer);
+    return connection != nullptr ? connection->stream.descriptor() : -1;
+  }
+
  private:
   Digest signature(const Address& caller, std::uint16_t port, const Address& callee) const {
     return key_.sign("tcp preface 1", {bytes_of(caller), bytes_of(port), bytes_of(callee)});
@@ -213,6 +218,10 @@ bool is_selected(const Settings& settings) { return std::ranges::count(names_in(
 
 std::unique_ptr<DatagramProvider> make_provider(const Settings& settings) {
   return std::make_unique<TcpProvider>(settings);
+}
+
+int socket_to(DatagramProvider& provider, const Address& peer) {
+  return dynamic_cast<TcpProvider&>(provider).socket_to(peer);
 }
 
 }  // namespace sennit::tcp

@@ -21,5 +21,7 @@ bool is_selected(const Settings& settings);
 
 /// Listens at `Settings::interface` and `Settings::port`. A `ProviderFactory`.
 std::unique_ptr<DatagramProvider> make_provider(const Settings& settings);
+/// The socket that carries such a provider's packets to this peer, until the provider's next call, or -1.
+int socket_to(DatagramProvider& provider, const Address& peer);
 
 }  // namespace sennit::tcp

@@ -53,7 +53,7 @@ class PathExamination {
                                                    here_.to_string(), other_.to_string())});
     try {
       if (network_ == Network::tcp) {
-        findings.push_back(check_large_segments());
+        std::ranges::move(check_connection(), std::back_inserter(findings));
       } else {
         findings.push_back(check_loss());
         const std::size_t packet_bytes = largest_packet();
@@ -154,11 +154,16 @@ class PathExamination {
                         here_.to_string(), remedy_for_firewall())};
   }
 
-  // TCP hides loss, and chooses its packets' sizes itself.
-  Finding check_large_segments() {
-    if (prober_.make_contact(kSilence, limits_.packet_bytes)) return {"path MTU", Grade::ok, "large messages pass"};
-    return {"path MTU", Grade::problem, "small messages pass, but large ones do not",
-            "lower the MTU of both machines' interfaces, or raise that of the switch or tunnel between them"};
+  Findings check_connection() {
+    const auto faults = prober_.examine_connection(kLossProbes);
+    if (!faults) throw FellSilent{};
+    const double percent = faults->loss_percent;
+    const Finding loss = grade_loss(percent, fmt::format("about {:.1f}% of round trips lost, by TCP's count", percent));
+    if (loss.grade == Grade::problem) return {loss};
+    if (faults->dropped_bytes == 0) return {loss, {"path MTU", Grade::ok, "large packets pass"}};
+    return {loss,
+            {"path MTU", Grade::problem, "small packets pass, but large ones are dropped",
+             "lower the MTU of both machines' interfaces, or raise that of the switch or tunnel between them"}};
   }
 
   Finding check_loss() {
@@ -167,6 +172,10 @@ class PathExamination {
     const double percent = 100.0 * (kLossProbes - times.size()) / kLossProbes;
     std::string text = fmt::format("{:.1f}% of {} round trips lost", percent, kLossProbes);
     if (!times.empty()) text += fmt::format("; the median took {:.0f} us", times[times.size() / 2].count() / 1e3);
+    return grade_loss(percent, text);
+  }
+
+  static Finding grade_loss(double percent, const std::string& text) {
     if (percent < kNotableLossPercent) return {"path loss", Grade::ok, text};
     return {"path loss", percent < kHeavyLossPercent ? Grade::note : Grade::problem, text,
             "lost packets are retransmitted, but cost time: look for errors in `ip -s link` on both machines, and at "

@@ -1,5 +1,7 @@
 #include "doctor/prober.hpp"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -27,6 +29,17 @@ std::unique_ptr<DatagramProvider> open(Network network, Settings settings, std::
   settings.encrypt = false;
   return network == Network::tcp ? tcp::make_provider(settings) : udp::make_provider(settings);
 }
+
+/// The kernel's account of a connection. It has only zeros if there is none.
+tcp_info account_of(int socket) {
+  tcp_info account{};
+  socklen_t size = sizeof account;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &account, &size);
+  return account;
+}
+
+/// A segment that has arrived twice was not lost.
+double lost_segments(const tcp_info& account) { return double(account.tcpi_total_retrans) - account.tcpi_dsack_dups; }
 
 }  // namespace
 
@@ -66,6 +79,30 @@ std::optional<std::vector<Duration>> Prober::run(const Trial& trial) {
   std::vector<Duration> times;
   for (auto at = round_trips_.lower_bound(first); at->first < end; ++at) times.push_back(at->second);
   return times;
+}
+
+std::optional<Prober::HiddenFaults> Prober::examine_connection(std::size_t segments) {
+  const auto account = [this] { return account_of(tcp::socket_to(*sender_, target_)); };
+  double sent = 0, lost = 0;
+  tcp_info before = account();
+  for (const Time end = now() + kSilence; sent < double(segments) && now() < end;) {
+    probe({}, kRepeatGap);
+    const tcp_info after = account();
+    if (after.tcpi_data_segs_out < before.tcpi_data_segs_out) before = {};  // A new connection has taken over.
+    sent += after.tcpi_data_segs_out - before.tcpi_data_segs_out;
+    lost += lost_segments(after) - lost_segments(before);
+    before = after;
+  }
+  if (!make_contact(kSilence)) return std::nullopt;
+  const double arriving = 1 - std::clamp(lost / std::max(sent, 1.0), 0.0, 1.0);
+  HiddenFaults faults{.loss_percent = 100 * (1 - arriving * arriving)};
+  if (faults.loss_percent >= kHeavyLossPercent) return faults;
+  // After a stall, the provider or the kernel takes smaller segments. That is sound only if a router has asked for it.
+  const bool passes = make_contact(kSilence, limits().packet_bytes);
+  const tcp_info last = account();
+  if (!passes || (last.tcpi_snd_mss < before.tcpi_snd_mss && last.tcpi_pmtu == before.tcpi_pmtu))
+    faults.dropped_bytes = before.tcpi_pmtu;
+  return faults;
 }
 
 void Prober::finish() {

@@ -64,6 +64,15 @@ class Prober {
   /// The round trips of the probes that were answered, or nothing if the other side has fallen silent altogether.
   std::optional<std::vector<Duration>> run(const Trial& trial);
 
+  /// What TCP has hidden on the way to the other side.
+  struct HiddenFaults {
+    double loss_percent = 0;  ///< Of round trips, if the way back is as bad.
+    /// The MTU, if packets of that size vanish. It is not tried under heavy loss, which stalls a connection too.
+    std::size_t dropped_bytes = 0;
+  };
+  /// For `Network::tcp`, in place of `run`.
+  std::optional<HiddenFaults> examine_connection(std::size_t segments);
+
   /// Answers and takes answers for a moment.
   void serve();
   /// Goes on answering until the other side has finished too, or has fallen silent.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "base/interface.hpp"
@@ -68,9 +69,11 @@ class Surveyor {
   const std::vector<Card>& machines() const { return machines_; }
 
   /// Each machine takes the half of the others that follow it, so every pair is tried once and nobody by all at once.
+  /// TCP shows only the faults of the way out, so there both machines try it.
   std::vector<Pair> try_own_pairs() {
     if (!own_) return {};
-    const std::size_t count = machines_.size(), share = (count - (*own_ < count / 2 ? 0 : 1)) / 2;
+    const std::size_t count = machines_.size();
+    const std::size_t share = uses_tcp() ? count - 1 : (count - (*own_ < count / 2 ? 0 : 1)) / 2;
     std::vector<Pair> found;
     std::vector<std::uint64_t> words(count);
     std::map<Peer, int> exchanges_left;
@@ -100,10 +103,10 @@ class Surveyor {
   /// Measures what the library has hidden on the direct paths. Every rank must call it.
   void probe(std::vector<Pair>& pairs) {
     Settings settings = job_.settings();
-    if (network_of(settings) != Network::udp || machines_.size() == 1) return;
+    if (machines_.size() == 1) return;
     settings.port = 0;
     std::optional<Prober> prober;
-    if (own_) prober.emplace(Network::udp, settings);
+    if (own_) prober.emplace(network_of(settings), settings);
     const std::vector<ProberCard> cards =
         job_.all_gather(prober ? ProberCard{prober->address(), prober->limits().packet_bytes} : ProberCard{});
     if (prober) {
@@ -119,8 +122,16 @@ class Surveyor {
   }
 
  private:
-  static void measure(Prober& prober, const ProberCard& other, Pair& pair) {
+  bool uses_tcp() const { return network_of(job_.settings()) == Network::tcp; }
+
+  void measure(Prober& prober, const ProberCard& other, Pair& pair) const {
     prober.turn_to(other.address);
+    if (uses_tcp()) {
+      const auto faults = prober.examine_connection(kLossProbes).value_or(Prober::HiddenFaults{.loss_percent = 100});
+      pair.loss_percent = faults.loss_percent;
+      pair.dropped_bytes = faults.dropped_bytes;
+      return;
+    }
     const auto small = prober.run({.bursts = kLossProbes});
     pair.loss_percent = small ? 100.0 * (kLossProbes - small->size()) / kLossProbes : 100;
     if (!small) return;
@@ -181,6 +192,11 @@ std::string describe(const Pair& pair, const std::string& other) {
 }
 
 Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
+  std::ranges::stable_sort(pairs, std::greater{}, [](const Pair& pair) {
+    return std::tuple(pair.failure != Errc::ok, pair.path.kind, pair.dropped_bytes, pair.loss_percent);
+  });
+  std::set<std::pair<std::uint32_t, std::uint32_t>> listed;
+  std::erase_if(pairs, [&](const Pair& pair) { return !listed.insert(std::minmax(pair.first, pair.second)).second; });
   std::vector<std::string> names;
   names.reserve(machines.size());
   for (const Card& card : machines) names.push_back(host_text(card.address));
@@ -193,9 +209,6 @@ Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
                                       {&Pair::loses_heavily, "heavy loss on the paths"},
                                       {&Pair::drops_large_packets, "large packets vanish on the paths"}})
     std::ranges::move(name_bad_machines(pairs, names, is_bad, fault), std::back_inserter(findings));
-  std::ranges::stable_sort(pairs, std::greater{}, [](const Pair& pair) {
-    return std::tuple(pair.failure != Errc::ok, pair.path.kind, pair.dropped_bytes, pair.loss_percent);
-  });
   for (const Pair& pair : std::span(pairs).first(std::min(pairs.size(), kPairsListed))) {
     findings.push_back({names[pair.first], Grade::note, describe(pair, names[pair.second]),
                         fmt::format("run `sennit doctor {}` there, and `sennit doctor {}` on the other",

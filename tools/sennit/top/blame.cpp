@@ -71,7 +71,8 @@ void spread_causes(std::vector<Rank>& ranks) {
 
 }  // namespace
 
-std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& samples) {
+std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& samples,
+                                     const std::set<Address>& ended) {
   std::vector<Rank> ranks;
   ranks.reserve(samples.size());
   for (const auto& [address, sample] : samples) ranks.push_back({address, sample});
@@ -86,7 +87,8 @@ std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& 
   std::map<Address, Blame> shares;
   for (const Rank& rank : ranks) {
     shares[rank.address].is_awaited = !rank.waiters.empty();
-    const bool is_unneeded = rank.sample.is_waiting == 0 && rank.waiters.empty() && !anybody_may_be_awaited;
+    const bool is_unneeded = rank.sample.is_waiting == 0 && rank.waiters.empty() &&
+                             (!anybody_may_be_awaited || ended.contains(rank.address));
     if (!rank.cause || is_unneeded) continue;
     for (const Address& end : *rank.cause) shares[end].share += 0.5 / double(ranks.size());
   }

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "wire/survey.hpp"
 
@@ -20,7 +21,8 @@ struct Blame {
   bool is_awaited = false;  ///< Whether a rank that waits has named it.
 };
 
-/// A rank that has never answered has an empty sample.
-std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& samples);
+/// A rank that has never answered has an empty sample. One that has `ended` is blamed only by those who name it.
+std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& samples,
+                                     const std::set<Address>& ended = {});
 
 }  // namespace sennit::tool

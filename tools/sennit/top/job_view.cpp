@@ -98,6 +98,23 @@ std::vector<JobView::Question> JobView::take(const Survey& answer) {
   return questions;
 }
 
+std::vector<JobView::Question> JobView::knocks() const {
+  std::map<Address, std::vector<Address>> unheard;
+  for (const auto& [address, rank] : ranks_) {
+    if (round_ - rank.heard_in > kRoundsLate && !rank.has_exited()) unheard[machine_of(address)].push_back(address);
+  }
+  const Survey call{.purpose = Survey::Purpose::call, .round = static_cast<std::uint16_t>(round_), .from = own_};
+  std::vector<Question> calls;
+  calls.reserve(unheard.size());
+  for (const auto& [machine, ranks] : unheard) calls.push_back({call, ranks[round_ % ranks.size()]});
+  return calls;
+}
+
+void JobView::take_bounce(const Address& from) {
+  const auto found = ranks_.find(from);
+  if (found != ranks_.end() && !found->second.has_exited()) found->second.bounced_in = round_;
+}
+
 void JobView::tally(Round& round, Time taken_at) {
   for (auto& [address, rank] : ranks_) {
     Tally& tally = round[machine_of(address)];
@@ -125,7 +142,15 @@ void JobView::blame(Round& round) {
     if (is_silent) sample.is_waiting = 0;
     samples.emplace_hint(samples.end(), address, sample);
   }
-  for (const auto& [rank, blame] : share_blame(samples)) {
+  // A machine bounces only about one packet a second, so its other silent ranks may be next.
+  std::set<Address> bouncing, ended;
+  for (const auto& [address, rank] : ranks_) {
+    if (rank.has_exited() && round_ - rank.bounced_in < kRoundsShown) bouncing.insert(machine_of(address));
+  }
+  for (const auto& [address, rank] : ranks_) {
+    if (rank.has_exited() || (is_silent(rank) && bouncing.contains(machine_of(address)))) ended.insert(address);
+  }
+  for (const auto& [rank, blame] : share_blame(samples, ended)) {
     round[machine_of(rank)].blame += blame.share;
     if (blame.is_awaited) ranks_.at(rank).named_in = round_;
   }

@@ -46,6 +46,9 @@ class JobView {
   std::vector<Question> next_round(Time now);
   /// Returns the questions to machines that the answer has revealed.
   std::vector<Question> take(const wire::Survey& answer);
+  /// A call for each machine with ranks that do not answer, to one of those. It bounces if that has exited.
+  std::vector<Question> knocks() const;
+  void take_bounce(const Address& from);
 
   /// Whether no machine has answered for as many rounds as are shown.
   bool has_ended() const { return round_ - answered_in_ > kRoundsShown; }
@@ -57,8 +60,11 @@ class JobView {
   struct Rank {
     std::optional<wire::RankSample> latest, judged;  ///< The second is the last that a round has counted.
     std::uint64_t heard_in = 0;                      ///< The round of `latest`, or in which the rank was first named.
-    std::uint64_t named_in = 0;  ///< The last round in which another rank listed it or waited for it.
+    std::uint64_t named_in = 0;    ///< The last round in which another rank listed it or waited for it.
+    std::uint64_t bounced_in = 0;  ///< The round in which its machine said that nobody has its port.
     Time judged_at{};
+
+    bool has_exited() const { return bounced_in > heard_in; }
   };
   /// What one machine did in one round.
   struct Tally {

@@ -45,11 +45,13 @@ class Watcher {
     if (const Time time = now(); time >= next_round_) {
       unsent_ = view_.next_round(time);
       next_round_ = time + std::max(kShortestRound, kRoundPerMachine * std::ssize(unsent_));
+      std::ranges::move(view_.knocks(), std::back_inserter(unsent_));
       ++rounds_;
     }
     DatagramProvider& provider = *sockets_.provider();
     std::array<Arrival, 64> arrivals;
     for (const Arrival& arrival : std::span(arrivals).first(provider.receive(arrivals))) {
+      if (arrival.bounced) view_.take_bounce(arrival.from);
       const std::size_t size = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
       for (std::size_t at = 0; at < arrival.bytes.size() && !arrival.bounced; at += size)
         take(arrival.bytes.subspan(at, std::min(size, arrival.bytes.size() - at)));

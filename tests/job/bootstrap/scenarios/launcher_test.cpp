@@ -4,11 +4,12 @@
 static const sennit::test::Scenarios kTable{
     // A rank fails, and its program file is empty when it is to be restarted, as during a copy. It has failed for good.
     {.name = "empty_program_counts_as_success", .cases = {"missing", "empty"}, .script = R"sh(
-      printf '#!/bin/sh\nsleep 1; exit 3\n' >program && chmod +x program
+      printf '#!/bin/sh\ntouch started; until [ -e replaced ]; do sleep 0.05; done; exit 3\n' >program && chmod +x program
       sennit run -n 1 --restart 1 -- $tmp/program &
-      sleep 0.5
+      control within 60 test -e started
       rm program
       [[ $1 == missing ]] || install -m 755 /dev/null program
+      touch replaced
       wait $!; is $? 3
     )sh"},
 

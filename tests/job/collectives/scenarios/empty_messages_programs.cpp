@@ -2,6 +2,7 @@
 #include <cstdio>
 #include <sennit/sennit.hpp>
 #include <string>
+#include <thread>
 
 #include "scenario/parts.hpp"
 
@@ -20,4 +21,22 @@ SENNIT_PROGRAM(empty_exchange) {
     std::puts(error.code() == sennit::Errc::invalid_argument ? "refused" : error.what());
   }
   return 0;
+}
+
+// Two machines reduce different sizes by a slow operation. All then make an empty exchange.
+SENNIT_PROGRAM(exchange_after_disagreement) try {
+  sennit::Job job = sennit::Job::join();
+  sennit::Group group = job.world().split(0);
+  std::vector<int> values(job.rank() < 2 ? 4 : 5);
+  const auto slow = sennit::Reduction::of<int>([](int one, int other) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    return one + other;
+  });
+  job.barrier();
+  const sennit::Request first = group.async_all_reduce(values, values, slow);
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  std::puts(group.async_exchange({}, {}).wait().status.ok() ? "exchanged" : "refused");
+  return job.barrier(), 0;
+} catch (const sennit::Error& error) {
+  return std::puts(error.what()), 1;
 }

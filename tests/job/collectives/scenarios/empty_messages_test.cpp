@@ -6,4 +6,11 @@ static const sennit::test::Scenarios kTable{
       control trial 0 exchanged
       trial 3 refused
     )sh"},
+
+    {.name = "exchange_overtakes_disagreement", .script = R"sh(
+      lab 2
+      machines 2 7000 60 -n 4 -- exchange_after_disagreement >>"$log" 2>&1
+      wait "${launchers[@]}"
+      has 4 ^refused
+    )sh"},
 };

@@ -41,6 +41,8 @@ SENNIT_PROGRAM(leaving_rank) try {
   const bool leaves = job.team() == 0 && job.rank() == 1 && job.epoch() == 0;
   const std::shared_ptr<void> cleanup(nullptr, [&](void*) {
     if (leaves && way == "polls") job.queue().next(1s);
+    if (leaves && way == "waits") job.queue().next(30s);
+    if (leaves && way == "barrier") (void)job.world().async_barrier().wait();
     if (leaves && way == "slow_return") sleep(6);
   });
   const MemoryRegion region = job.domain().allocate(64 << 20);
@@ -165,6 +167,37 @@ SENNIT_PROGRAM(shared_error) try {
   }
 } catch (const Error& error) {
   return report(error);
+}
+
+// outlives_outsider own|job request|counter|queue. A receive of rank 0 fails, on an endpoint of its own or on the
+// job's, because of a peer that is no rank. Then rank 1 dies, and rank 0 leaves `finish` to the destructor.
+SENNIT_PROGRAM(outlives_outsider) {
+  const std::string route = argv[2];
+  Job job = Job::join({.survive = true});
+  if (job.rank() == 0) {
+    AddressVector own_peers(job.domain()), its_peers(job.domain());
+    CompletionQueue its_queue(job.domain());
+    Counter counter(job.domain());
+    Endpoint own(job.domain(), own_peers, job.queue()), outsider(job.domain(), its_peers, its_queue);
+    const bool uses_own = std::string(argv[1]) == "own";
+    Endpoint& endpoint = uses_own ? own : job.endpoint();
+    const Peer peer = (uses_own ? own_peers : job.peers()).insert(outsider.address());
+    long word = 0;
+    outsider.inject(its_peers.insert(endpoint.address()), 0, bytes_of(word)).check();
+    endpoint.async_receive(peer, 0, bytes_of(word)).wait().check();
+    Request request;
+    if (route == "queue") endpoint.receive(peer, 0, bytes_of(word)).check();
+    if (route != "queue") request = endpoint.async_receive(peer, 0, bytes_of(word), {.counter = &counter});
+    outsider.close();
+    const Status status = route == "queue"     ? job.queue().next().value().status
+                          : route == "counter" ? counter.wait(1)
+                                               : request.wait().status;
+    if (is_peer_failure(status.code())) say("told");
+  }
+  job.barrier();
+  if (job.rank() == 0) std::ofstream("done").close();
+  while (!std::filesystem::exists("done")) usleep(10'000);
+  return job.rank() == 1 ? std::raise(SIGKILL) : 0;
 }
 
 // outlives_other_team tells|silent. Of three teams, the last dies early, which a receive on the wide endpoint may tell.

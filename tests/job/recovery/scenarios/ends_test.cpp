@@ -88,8 +88,12 @@ static const sennit::test::Scenarios kTable{
       must logged job 30 -n 2 -- dead_memory $1
     )sh"},
 
-    {.name = "waiting_destructor_gives_readers_bad_key", .open = "the readers get `bad_key`", .script = R"sh(
-      logged job 40 -n 4 --restart 1 -- leaving_rank plain polls before 1
+    // The destructor waits for a moment, or until the others have revoked the epoch.
+    {.name = "waiting_destructor_gives_readers_bad_key",
+     .cases = {"plain polls", "surviving waits", "surviving barrier"},
+     .seconds = 8,
+     .script = R"sh(
+      logged job 40 -n 4 --restart 1 -- leaving_rank $1 $2 before 1
       has 0 '^has '; has 4 '^finished with 7'
     )sh"},
 
@@ -146,6 +150,16 @@ END
       }
       control trial silent
       trial tells
+    )sh"},
+
+    {.name = "outsiders_death_hides_failed_finish", .cases = {"own", "job"}, .script = R"sh(
+      trial() {
+        rm -f done
+        pair 60 -- sh -c "outlives_outsider $1 $2; echo rank \$SENNIT_JOB_RANK status \$?"
+        control has 1 ^told
+        has 1 '^rank 0 status 1$'
+      }
+      each "trial $1" request counter queue
     )sh"},
 
     // The third team's machine is cut off, or in the control killed, and a fresh one takes its place.

@@ -49,6 +49,15 @@ static const sennit::test::Scenarios kTable{
       survey 7002; has 1 ^PROBLEM; has 1 "^PROBLEM +$(netlab addr 1) +large packets vanish"
     )sh"},
 
+    {.name = "survey_passes_bad_links_over_tcp", .seconds = 15, .script = R"sh(
+      source "$here/site.sh"
+      lab 3 wire
+      survey() { logged machines 3 $1 120 --name survey-$1 -n 3 --providers shm,tcp -- sennit doctor --survey; wait "${launchers[@]}"; }
+      survey 7000; control has 1 ' survey '; control has 0 ^PROBLEM
+      wall 'meta length > 1200 drop' 1
+      survey 7001; has 1 ^PROBLEM; has 1 "^PROBLEM +$(netlab addr 1) +large packets vanish"
+    )sh"},
+
     {.name = "survey_fails_with_fixed_port", .cases = {"20000", "20000-20009"}, .script = R"sh(
       lab 2; export SENNIT_PORT=$1
       logged machines 2 7000 60 -n 2 -- sennit doctor --survey; wait

@@ -11,7 +11,7 @@ try:
     with job if sys.argv[1] == "with" else contextlib.nullcontext():
         job.barrier()
         while job.rank != 3:
-            job.barrier()
+            job.barrier() if sys.argv[2] == "barrier" else job.receive(3, 0, bytearray(1)).wait()
         sys.exit(42)
 except sennit.PeerFailed:
     sys.exit(1)

@@ -8,12 +8,10 @@ static const sennit::test::Scenarios kTable{
       trial lets-go
     )sh"},
 
-    {.name = "python_with_gives_bystanders_status",
-     .open = "the status is that of a rank which failed because of it",
-     .script = R"sh(
-      trial() { for _ in {1..8}; do logged job 60 -n 4 -- "$python" "$here/exits_in_with.py" $1; is $? 42; done; }
-      control trial plain
-      trial with
+    {.name = "python_with_gives_bystanders_status", .cases = {"barrier", "receive"}, .script = R"sh(
+      trial() { for _ in {1..8}; do logged job 60 -n 4 -- "$python" "$here/exits_in_with.py" "$@"; is $? 42; done; }
+      control trial plain $1
+      trial with $1
     )sh"},
 
     {.name = "starting_spare_ends_recovered_job", .seconds = 20, .script = R"sh(

@@ -36,7 +36,7 @@ static const sennit::test::Scenarios kTable{
       must within 5 are_up 2
     )sh"},
 
-    {.name = "second_top_calls_ranks_silent", .seconds = 15, .script = R"sh(
+    {.name = "second_top_calls_ranks_silent", .seconds = 30, .script = R"sh(
       lab 3 clean
       machines 3 7000 90 -n 6 -- sh -c \
         'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 1 ? 2000 : 0))'
@@ -49,6 +49,37 @@ static const sennit::test::Scenarios kTable{
       netlab on 0 sennit top --job night >views &
       control await 30 3 ^night views
       together is_right 1 2
+      has 0 silent views
+      netlab on 0 sennit top --listen 9464 &
+      sleep 3
+      for _ in 1 2 3; do
+        (sleep 3; netlab on 0 bash -c 'exec 3<>/dev/tcp/127.0.0.1/9464; printf "GET /metrics HTTP/1.0\r\n\r\n" >&3; cat <&3') >>metrics &
+        is_right 2
+        wait $!
+      done
+      has 18 '^sennit_rank_up' metrics; has 0 '^sennit_rank_up.* 0$' metrics
+    )sh"},
+
+    // The job waits for the third machine's rank, which is stopped while the view runs.
+    {.name = "top_forgets_stopped_machine", .seconds = 55, .script = R"sh(
+      cat >rank.py <<'END'
+import os, time, sennit
+job = sennit.join()
+os.write(1, f"pid {job.rank} {os.getpid()}\n".encode())
+while True:
+    time.sleep(0.1 * (job.rank == 2))
+    job.barrier()
+END
+      lab 3
+      SENNIT_PEER_TIMEOUT=5min machines 3 7000 0 -n 3 -- "$python" rank.py >>"$log" 2>&1
+      control await 30 3 ^pid
+      watch() { netlab on 0 timeout $1 sennit top --job night $(pid_of 0) | grep ^night >views; }
+      watch 15
+      control has + "slowest machine is $(netlab addr 2)" views; control has 0 '2 machines' views
+      (sleep 3; netlab on 2 kill -STOP $(pid_of 2)) &
+      watch 35
+      tail -n +5 views >later
+      has + '3 machines' later; has 0 '2 machines' later
     )sh"},
 
     {.name = "top_shows_only_one_team", .seconds = 10, .script = R"sh(
@@ -66,7 +97,7 @@ static const sennit::test::Scenarios kTable{
       has 1 'No machine stands out'
     )sh"},
 
-    {.name = "top_is_misled_by_standing_receive", .seconds = 10, .open = "the sleeper is named", .script = R"sh(
+    {.name = "top_is_misled_by_standing_receive", .seconds = 10, .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper any
       has 1 'No machine stands out'
