@@ -13,4 +13,4 @@ The next receive got the adopted message, and nothing had said that one was miss
 
 **Cost.** None seen.
 
-**Not covered,** by reading. Such a peek delays no other receive. So one on another thread can be shown the later message while the peek still has the report.
+**Another thread (K22).** Such a peek delayed no other receive, so another thread got the later message and then the report. That was known by reading, and the scenario `python_thread_overtakes_gap` showed it. Whatever may hand something back must keep its turn, so a peek now does, as a receive does.

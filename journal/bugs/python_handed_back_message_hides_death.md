@@ -13,4 +13,4 @@ If it kept giving up a receive for that other message, no error had come after 2
 
 **Cost.** None.
 
-**Not changed.** By reading, taking an adopted message, or discarding a claimed one that was handed back, still ends the watch. Each message can do so once.
+**A suspicion that did not hold (K60).** By reading, taking an adopted message or discarding a claimed one would still end the watch. The scenario `python_leftover_hides_death` tries both. With a discard after 6 s, the error came after 8.5 s, as without it. The sender of an adopted message has closed, so the first poll fails at once.

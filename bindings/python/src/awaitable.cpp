@@ -54,19 +54,18 @@ class AwaitedReceive final : public Awaitable {
     return false;
   }
   bool done() override {
-    if (!receive_->keep_posted) receive_->checker = std::this_thread::get_id();
+    if (receive_->keeps_turn()) receive_->checker = std::this_thread::get_id();
     return Awaitable::done();
   }
   void begin_wait() override {
     ++receive_->waits;
-    if (!receive_->keep_posted) receive_->waiter = std::this_thread::get_id();
+    if (receive_->keeps_turn()) receive_->waiter = std::this_thread::get_id();
   }
   void end_wait() override {
     if (--receive_->waits != 0 || owner().inherited()) return;
     owner().receives.retract(*receive_);
-    if (receive_->keep_posted && !is_unseen_look()) return;
     receive_->waiter.reset();
-    give_up();
+    if (!receive_->keep_posted || is_unseen_look()) give_up();
   }
   void stop_expecting_wait() override {
     if (receive_->waits != 0 || owner().inherited()) return;
@@ -234,7 +233,7 @@ std::unique_ptr<Awaitable> await_receive(EndpointHandle& owner, std::shared_ptr<
   owner.requests.prepare_to_post();
   receive->epoch = owner.requests.epoch();
   receive->keep_posted = keep_posted;
-  if (receive->task != 0 && !keep_posted) receive->waiter = std::this_thread::get_id();
+  if (receive->task != 0 && receive->keeps_turn()) receive->waiter = std::this_thread::get_id();
   auto awaited = std::make_unique<AwaitedReceive>(owner, receive);
   owner.receives.enter(*receive);
   return awaited;

@@ -54,6 +54,8 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   void ended(EndpointHandle& owner) override;
   Poller poller() const { return {std::this_thread::get_id(), pattern, task}; }
   bool is_peek() const { return kind == Kind::looking_peek || kind == Kind::claiming_peek; }
+  /// Whether others wait for it, since what it has taken may go back. Any peek can take the report of a lost message.
+  bool keeps_turn() const { return !keep_posted || is_peek(); }
   /// Whether nothing of its message can be known to the program before it is shown, so that it may swap it for another.
   bool may_start_over() const { return kind != Kind::of_claimed && !returning && !settled && !offered; }
 

@@ -33,6 +33,10 @@ static const sennit::test::Scenarios kTable{
 
     // A loop that polls a silent peer must be told within 10 s, although it keeps handing back another of its messages.
     {.name = "python_handed_back_message_hides_death", .script = "py 60 handed_back_message_hides_death.py"},
+    {.name = "python_leftover_hides_death",
+     .cases = {"discarded", "adopted"},
+     .seconds = 10,
+     .script = "py 60 leftover_hides_death.py $1"},
 
     // A loop that polls a silent peer is told of that, whether or not it keeps its request.
     {.name = "python_poller_never_sees_death", .script = R"sh(
@@ -77,6 +81,7 @@ static const sennit::test::Scenarios kTable{
 
     // A thread is not shown a later message while a task may still hand an earlier one back.
     {.name = "python_thread_overtakes_task", .script = "py 60 thread_overtakes_task.py"},
+    {.name = "python_thread_overtakes_gap", .script = "py 60 thread_overtakes_gap.py"},
 
     {.name = "python_closed_receive_reorders_messages",
      .open = "the message of a closed receive comes after a later result that the program has taken",
