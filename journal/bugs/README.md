@@ -15,6 +15,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [c_counter_misses_refused_request](c_counter_misses_refused_request.md) | fixed | A counter did not count a request that was refused |
 | [begin_starts_second_job](begin_starts_second_job.md) | partly fixed | `--begin` on a fresh first machine started a second job of one name |
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
+| [late_spare_gives_older_version](late_spare_gives_older_version.md) | fixed | A late spare or an early failure gave an older version |
+| [lost_lender_calls_version_lost](lost_lender_calls_version_lost.md) | fixed | A machine that failed amid a restore made an intact version count as lost |
 | [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | partly fixed | `resize` flushes some parts only to the disks of machines that leave |
 | [other_teams_death_hides_failed_finish](other_teams_death_hides_failed_finish.md) | fixed | Another team's death hides a failed `finish` |
 | [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | fixed | All ranks leave with state that is only in memory, and succeed |

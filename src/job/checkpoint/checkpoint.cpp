@@ -109,7 +109,7 @@ class Epoch {
   }
 
   /// The disks of the job's other machines. The first call, and the first after `forget_borrowed`, is a collective.
-  std::span<BorrowedDisk> borrow(Lenders& lenders, const Path& named, const OnWait& on_wait) {
+  Loans& borrow(Lenders& lenders, const Path& named, const OnWait& on_wait) {
     while_borrowing_ = [this, &on_wait] {
       InOnWait::call(on_wait);
       group_.check();
@@ -119,17 +119,22 @@ class Epoch {
       starter()({.kind = Collective::Kind::broadcast, .out = bytes});
       await_collectives(on_wait);
     };
-    if (seat.rank == 0) lenders_ = lenders.find(while_borrowing_);
+    Lenders::Found found = seat.rank == 0 ? lenders.find(needs_absent_, while_borrowing_) : Lenders::Found();
+    lenders_ = std::move(found.lenders);
     lender_count_ = lenders_.size();
     broadcast(bytes_of(lender_count_));
     require_of_peers(lender_count_ <= kMostParts);
     lenders_.resize(lender_count_);
     broadcast(std::as_writable_bytes(std::span(lenders_)));
-    std::vector<BorrowedDisk>& disks = borrowed_.emplace();
-    for (const Lender& lender : lenders_) disks.emplace_back(lenders, lender, named, while_borrowing_);
-    return disks;
+    Loans& loans = borrowed_.emplace(Loans{{}, found.absent});
+    for (const Lender& lender : lenders_) loans.disks.emplace_back(lenders, lender, named, while_borrowing_);
+    return loans;
   }
-  void forget_borrowed() { borrowed_.reset(); }
+  /// `needs_absent` is as in `Lenders::find`.
+  void forget_borrowed(bool needs_absent) {
+    borrowed_.reset();
+    needs_absent_ = needs_absent;
+  }
 
   /// A new group of all ranks, as a collective.
   Group another_group(const OnWait& on_wait) { return collectives::Runtime::duplicate(group_, on_wait); }
@@ -159,7 +164,8 @@ class Epoch {
   std::uint64_t lender_count_ = 0;
   std::vector<Lender> lenders_;
   OnWait while_borrowing_;  ///< It is valid during the call that has last used `borrow`.
-  std::optional<std::vector<BorrowedDisk>> borrowed_;
+  std::optional<Loans> borrowed_;
+  bool needs_absent_ = false;
   AbandonedWriters& abandoned_;
   Group group_;
   std::vector<Request> requests_;
@@ -204,9 +210,21 @@ struct Checkpoint::State {
   Site site(const OnWait& on_wait) {
     note_writes();
     Site made{files, *folder, epoch->seat, epoch->starter()};
-    if (Lenders* lenders = store.ledger().team.lenders)
-      made.borrow = [this, lenders, &on_wait] { return epoch->borrow(*lenders, named, on_wait); };
+    if (Lenders* lenders = store.ledger().team.lenders) {
+      made.borrow = [this, lenders, &on_wait]() -> Loans& { return epoch->borrow(*lenders, named, on_wait); };
+      made.await_absent = [this] { epoch->forget_borrowed(true); };
+    }
+    made.tell_lenders = teller();
     return made;
+  }
+
+  BackgroundWriter::Tell teller() {
+    if (epoch->seat.rank != 0) return nullptr;
+    return [this](const Folder& state, const WriteId& id) {
+      Ledger::Team& team = store.ledger().team;
+      const std::shared_lock lock(team.lending);
+      if (team.lenders != nullptr) team.lenders->tell(request_to_mark(named, state, id));
+    };
   }
 
   void note_writes() {
@@ -241,7 +259,7 @@ struct Checkpoint::State {
       abandoned.reserve(abandoned.size() + 1);  // Giving up must not need memory.
       epoch->writer = std::make_unique<BackgroundWriter>(
           named, *folder, epoch->seat, epoch->another_group(on_wait),
-          [this, log](const Folder& state, const std::optional<Error>& error) { report(state, error, log); });
+          [this, log](const Folder& state, const std::optional<Error>& error) { report(state, error, log); }, teller());
       return std::nullopt;
     } catch (...) {
       epoch->give_up();
@@ -452,7 +470,7 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
     Restore restore(state_->store, epoch.seat, epoch.starter(), buffers);
     return state_->restore(restore, restore, on_wait);
   }
-  epoch.forget_borrowed();  // Further spares may have come.
+  epoch.forget_borrowed(false);  // Further spares may have come.
   TwoLevelRestore restore(state_->site(on_wait), state_->store, buffers);
   epoch.run(restore, on_wait, [&] { return restore.needs_disk(); });
   if (restore.needs_disk() && epoch.writer) {

@@ -12,6 +12,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 
 #include "job/checkpoint/parcel.hpp"
 #include "job/membership/saved_names.hpp"
@@ -80,10 +81,11 @@ class Ledger {
   void note_machine(std::uint32_t rank, std::uint32_t machine);
   std::uint32_t machine_id_of(std::uint32_t rank) const;
 
-  /// What a checkpoint on disk must know of an elastic job. It is set before `join` returns.
+  /// What a checkpoint on disk must know of a surviving job. It is set before `join` returns.
   struct Team {
     std::uint32_t berth = 0;  ///< As in `membership::Team`.
     Lenders* lenders = nullptr;
+    std::shared_mutex lending;  ///< A writer's thread holds it while it uses `lenders`, since it may outlast the job.
   } team;
 
   /// Has `keep` called with `saved` whenever a save or a restore has changed that.

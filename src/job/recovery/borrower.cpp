@@ -1,5 +1,7 @@
 #include "job/recovery/borrower.hpp"
 
+#include <ranges>
+
 #include "base/byte_order.hpp"
 
 namespace sennit::recovery {
@@ -12,12 +14,35 @@ using Topic = DiskLoans::Topic;
 
 Address machine_with(const auto& process) { return machine_of(process.monitor, process.machine); }
 
+bool may_have_spares(const membership::View& view, std::uint32_t slots) {
+  return view.is_elastic() && !view.members.empty() && view.members.size() != slots;
+}
+
+/// `enlisted` is the answer on the topic of spares.
+std::vector<Member> members_and_spares(const membership::View& view, ConstBytes enlisted) {
+  std::vector<Member> all(view.members.begin(), view.members.end());
+  const std::set<Member> lost(view.former.begin(), view.former.end());
+  for (; enlisted.size() >= sizeof(Member); enlisted = enlisted.subspan(sizeof(Member))) {
+    const auto spare = load<Member>(enlisted.data());
+    if (view.find(spare.slot) == nullptr && !lost.contains(spare)) all.push_back(spare);
+  }
+  return all;
+}
+
 }  // namespace
 
-void Borrower::enter_epoch(Table<Member> ranks) {
-  ranks_ = std::move(ranks);
-  spares_due_ = now() + peer_timeout_ / 4;
+Borrower::Borrower(Monitor& monitor, std::shared_ptr<checkpoint::Ledger> ledger, std::uint32_t slots,
+                   Duration peer_timeout)
+    : monitor_(monitor), ledger_(std::move(ledger)), slots_(slots), peer_timeout_(peer_timeout) {
+  ledger_->team.lenders = this;
 }
+
+Borrower::~Borrower() {
+  const std::scoped_lock lock(ledger_->team.lending);
+  ledger_->team.lenders = nullptr;
+}
+
+void Borrower::enter_epoch() { spares_due_ = now() + peer_timeout_ / 4; }
 
 bootstrap::TransferResult Borrower::ask_once(const Address& monitor, Topic topic, ConstBytes question,
                                              std::size_t most_bytes, const OnWait& on_wait) {
@@ -48,35 +73,62 @@ void Borrower::keep_waiting(const OnWait& on_wait) {
 std::vector<Member> Borrower::processes(const OnWait& on_wait) {
   for (;; pause(on_wait)) {
     const auto view = monitor_.ask(&Membership::view);
-    std::vector<Member> all(view->members.begin(), view->members.end());
-    if (all.size() == slots_) return all;
-    const auto result = ask_once(all.front().monitor, Topic::spares, {}, slots_ * sizeof(Member), on_wait);
+    if (!may_have_spares(*view, slots_)) return members_and_spares(*view, {});
+    const auto result = ask_once(view->members.front().monitor, Topic::spares, {}, slots_ * sizeof(Member), on_wait);
     // A spare that is admitted at once may never enlist.
-    if (!result.status.ok() || monitor_.ask(&Membership::view) != view) continue;
-    const std::set<Member> lost(view->former.begin(), view->former.end());
-    for (ConstBytes rest = *result.message; rest.size() >= sizeof(Member); rest = rest.subspan(sizeof(Member))) {
-      const auto spare = load<Member>(rest.data());
-      if (view->find(spare.slot) == nullptr && !lost.contains(spare)) all.push_back(spare);
-    }
-    return all;
+    if (result.status.ok() && monitor_.ask(&Membership::view) == view)
+      return members_and_spares(*view, *result.message);
   }
 }
 
-std::vector<Lender> Borrower::find(const OnWait& on_wait) {
-  std::vector<Member> all;
-  for (;; pause(on_wait)) {
-    const bool is_due = now() >= spares_due_;
-    all = processes(on_wait);
-    if (is_due || all.size() >= slots_) break;
-  }
+Borrower::Found Borrower::lenders_among(std::span<const Member> all) {
+  const auto [view, ranks] = monitor_.ask([](const Membership& each) {
+    return std::pair(each.view(), each.last_running_view()->ranks_with(each.self().slot));
+  });
   std::set<Address> machines;
-  for (const Member& rank : ranks_) machines.insert(machine_with(rank));
-  std::vector<Lender> lenders;
+  for (const Member& rank : ranks) machines.insert(machine_with(rank));
+  std::set<membership::Slot> known;
+  Found found;
   for (const Member& each : all) {
+    known.insert(each.slot);
     if (machines.insert(machine_with(each)).second)
-      lenders.push_back({.monitor = each.monitor, .machine = each.machine});
+      found.lenders.push_back({.monitor = each.monitor, .machine = each.machine});
   }
-  return lenders;
+  for (const Member& lost : view->former | std::views::reverse)
+    found.absent += known.insert(lost.slot).second && machines.insert(machine_with(lost)).second ? 1 : 0;
+  found.absent += slots_ - std::min<std::size_t>(known.size(), slots_);
+  return found;
+}
+
+Borrower::Found Borrower::find(bool needs_absent, const OnWait& on_wait) {
+  for (const Time due = needs_absent ? deadline_after(now(), peer_timeout_) : spares_due_;; pause(on_wait)) {
+    const bool is_due = now() >= due || !monitor_.ask(&Membership::view)->is_elastic();
+    if (Found found = lenders_among(processes(on_wait)); is_due || found.absent == 0) return found;
+  }
+}
+
+void Borrower::tell(ConstBytes question) {
+  const Duration patience = monitor_.ask(&Membership::patience);
+  const auto ask = [&](const Address& monitor, Topic topic, ConstBytes bytes, std::size_t most_bytes) {
+    return monitor_.with_disk_loans([&](DiskLoans& loans) { return loans.ask(monitor, topic, bytes, most_bytes); });
+  };
+  const auto comes_by = [&](const auto& answer, Time due) {
+    return monitor_.wait_until([&](const Membership&) { return is_ready(answer); }, due);
+  };
+  const auto view = monitor_.ask(&Membership::view);
+  if (!view->is_elastic()) return;
+  bootstrap::Message enlisted;
+  if (may_have_spares(*view, slots_)) {
+    auto answer = ask(view->members.front().monitor, Topic::spares, {}, slots_ * sizeof(Member));
+    if (comes_by(answer, now() + patience)) {
+      if (const auto result = answer.get(); result.status.ok()) enlisted = *result.message;
+    }
+  }
+  std::list<std::future<bootstrap::TransferResult>> answers;
+  for (const Lender& lender : lenders_among(members_and_spares(*view, enlisted)).lenders)
+    answers.push_back(ask(lender.monitor, Topic::disk, question, sizeof(int)));
+  const Time due = now() + patience;
+  for (const auto& answer : answers) comes_by(answer, due);
 }
 
 std::optional<bootstrap::Message> Borrower::ask(Lender& lender, ConstBytes question, std::size_t most_bytes,

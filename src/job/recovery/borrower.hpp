@@ -8,13 +8,14 @@ namespace sennit::recovery {
 
 class Borrower final : public checkpoint::Lenders {
  public:
-  Borrower(Monitor& monitor, std::uint32_t slots, Duration peer_timeout)
-      : monitor_(monitor), slots_(slots), peer_timeout_(peer_timeout) {}
+  Borrower(Monitor& monitor, std::shared_ptr<checkpoint::Ledger> ledger, std::uint32_t slots, Duration peer_timeout);
+  ~Borrower() override;
 
-  void enter_epoch(Table<membership::Member> ranks);
-  /// Spares that were started with the job hear of it only once it has begun. So while some slot has no process, this
-  /// waits until the epoch is a quarter of a peer timeout old.
-  std::vector<checkpoint::Lender> find(const OnWait& on_wait) override;
+  void enter_epoch();
+  /// While an elastic job lacks machines, this waits for them: for a peer timeout if they are needed. Otherwise it
+  /// waits only for spares that were started with the job, and hear of it in the first quarter of a peer timeout.
+  Found find(bool needs_absent, const OnWait& on_wait) override;
+  void tell(ConstBytes question) override;
   /// It waits for a member until the job has lost that.
   std::optional<bootstrap::Message> ask(checkpoint::Lender& lender, ConstBytes question, std::size_t most_bytes,
                                         const OnWait& on_wait) override;
@@ -22,6 +23,7 @@ class Borrower final : public checkpoint::Lenders {
  private:
   /// The members, followed by the spares that have enlisted.
   std::vector<membership::Member> processes(const OnWait& on_wait);
+  Found lenders_among(std::span<const membership::Member> all);
   bootstrap::TransferResult ask_once(const Address& monitor, DiskLoans::Topic topic, ConstBytes question,
                                      std::size_t most_bytes, const OnWait& on_wait);
   /// Waits for a moment, or until the view or the spares have changed.
@@ -30,9 +32,9 @@ class Borrower final : public checkpoint::Lenders {
   void keep_waiting(const OnWait& on_wait);
 
   Monitor& monitor_;
+  const std::shared_ptr<checkpoint::Ledger> ledger_;
   const std::uint32_t slots_;
   const Duration peer_timeout_;
-  Table<membership::Member> ranks_;
   Time spares_due_{};
 };
 

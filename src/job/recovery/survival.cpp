@@ -123,7 +123,7 @@ void Survival::join(const JoinWait& wait) {
   // A spare stays ready while epochs pass, so it may not have known which one it would enter.
   if (view->is_elastic() && prepare(view->epoch_of(slot_))) discard_completions();
   enter_epoch(view);
-  if (view->is_elastic()) job_.ledger->team = {view->roster.team_of(slot_)->berth, &borrower_};
+  if (view->is_elastic()) job_.ledger->team.berth = view->roster.team_of(slot_)->berth;
   if (!await_the_others(deadline, [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
     throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }
@@ -349,7 +349,7 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   job_.program().forget_failure();
   view_ = std::move(view);
   ranks_ = std::move(ranks);
-  borrower_.enter_epoch(ranks_);
+  borrower_.enter_epoch();
   epoch_ = epoch;
   job_.rank = static_cast<Rank>(view_->rank_of(slot_, slot_).value_or(0));
   job_.size = static_cast<std::uint32_t>(ranks_.size());

@@ -139,7 +139,7 @@ class Survival {
 
   /// The thread that runs the membership protocol. It uses the members above.
   Monitor monitor_;
-  Borrower borrower_{monitor_, job_.launch.size, job_.fabric.settings().peer_timeout};
+  Borrower borrower_{monitor_, job_.ledger, job_.launch.size, job_.fabric.settings().peer_timeout};
 };
 
 }  // namespace sennit::recovery

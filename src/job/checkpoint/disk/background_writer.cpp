@@ -14,12 +14,13 @@ void BackgroundWriter::change(Change change) {
   changed_.notify_all();
 }
 
-BackgroundWriter::BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report)
+BackgroundWriter::BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report, Tell tell_lenders)
     : named_(std::move(named)),
       folder_(std::move(folder)),
       seat_(std::move(seat)),
       group_(std::move(group)),
-      report_(std::move(report)) {
+      report_(std::move(report)),
+      tell_lenders_(std::move(tell_lenders)) {
   try {
     thread_ = start_library_thread("sennit-disk", [this] {
       run();
@@ -111,11 +112,13 @@ std::uint64_t BackgroundWriter::choose() {
 
 void BackgroundWriter::write(std::uint64_t number, const Version& version) {
   KernelFileSystem files(named_, abandoned_.get_token());
-  Write write({files, folder_, seat_, [this](const Collective& collective) { group_.run(collective); }}, version,
-              std::launch::async | std::launch::deferred);
+  Write write(
+      {files, folder_, seat_, [this](const Collective& collective) { group_.run(collective); }, {}, {}, tell_lenders_},
+      version, std::launch::async | std::launch::deferred);
   do {
     write.advance();
   } while (!write.done() && !write.is_durable());
+  if (write.is_durable()) tell_lenders_ = nullptr;
   change([&] {
     if (!abandoned_.stop_requested()) report_(folder_, write.refusal());
     refusal_ = write.refusal();

@@ -9,8 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "job/checkpoint/disk/folder.hpp"
-#include "job/checkpoint/procedure.hpp"
+#include "job/checkpoint/disk/steps.hpp"
 
 namespace sennit::checkpoint {
 
@@ -20,8 +19,11 @@ class BackgroundWriter {
   /// is not called after `abandon`.
   using Report = std::function<void(const Folder&, const std::optional<Error>&)>;
 
-  /// `named` is as in `KernelFileSystem`.
-  BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report);
+  using Tell = decltype(Site::tell_lenders);
+
+  /// `named` is as in `KernelFileSystem`. Only the first write that is committed is told to the lenders, since the
+  /// later ones go to the same disks.
+  BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report, Tell tell_lenders);
   /// Waits until the last offer is written, or after `abandon` until the thread's call to the disk has returned.
   ~BackgroundWriter();
 
@@ -53,6 +55,7 @@ class BackgroundWriter {
   const Seat seat_;
   Group group_;
   const Report report_;
+  Tell tell_lenders_;
   std::stop_source abandoned_;
 
   std::mutex mutex_;

@@ -32,6 +32,32 @@ std::vector<std::string> names_in(ConstBytes bytes) {
   return names;
 }
 
+Message message_of(const Question& question, const Path& named, const Path& path) {
+  Message message;
+  append(message, bytes_of(question));
+  append_name(message, named);
+  append_name(message, path);
+  return message;
+}
+
+void leave_mark(FileSystem& files, const Path& path, std::uint64_t replaced_version) {
+  const std::optional<Entry> mark = Entry::parse(path.filename());
+  const Path folder = path.parent_path();
+  require(mark && mark->kind == Entry::Kind::mark && folder.filename().string().starts_with(folder_name_of("")),
+          std::errc::protocol_error);
+  const Listing listing(files, folder);
+  if (listing.latest_committed() >= mark.value().id) return;
+  make_folders(files, folder);
+  files.make_file(path);
+  files.sync(folder);
+  sync_folders_above(files, folder);
+  for (const Entry& entry : listing.entries) {
+    if (entry.kind == Entry::Kind::mark && entry.id.version <= replaced_version &&
+        std::ranges::count(listing.entries, entry.id, &Entry::id) == 1)
+      files.remove(folder / entry.name());
+  }
+}
+
 Message look_up(ConstBytes bytes) {
   require(bytes.size() > sizeof(Question), std::errc::protocol_error);
   const auto question = load<Question>(bytes.data());
@@ -40,6 +66,7 @@ Message look_up(ConstBytes bytes) {
   KernelFileSystem files(paths[0]);
   const Path path = paths[1];
   Message answer;
+  if (question.kind == Question::Kind::mark) return leave_mark(files, path, question.offset), answer;
   if (question.kind == Question::Kind::names) {
     for (const std::string& name : files.list(path)) {
       if (format_in(name) != 0) append_name(answer, name);
@@ -77,6 +104,12 @@ Message answer_from_disk(ConstBytes question) {
   return answer;
 }
 
+// A job that was told of a version's loss counts from 1 again.
+Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id) {
+  return message_of({Question::Kind::mark, 0, std::max(id.version, folder.base_version)}, named,
+                    folder.path / Entry{id, Entry::Kind::mark}.name());
+}
+
 class BorrowedDisk::File final : public OpenFile {
  public:
   File(BorrowedDisk& disk, Path path, std::uint64_t size_bytes)
@@ -99,10 +132,7 @@ class BorrowedDisk::File final : public OpenFile {
 };
 
 std::optional<Message> BorrowedDisk::ask(const Question& question, const Path& path) {
-  Message message;
-  append(message, bytes_of(question));
-  append_name(message, named_);
-  append_name(message, path);
+  const Message message = message_of(question, named_, path);
   require(message.size() <= kMostQuestionBytes, std::errc::filename_too_long);
   std::optional<Message> answer;
   if (!is_lost_) answer = lenders_.ask(lender_, message, question.size_bytes + sizeof(int), on_wait_);

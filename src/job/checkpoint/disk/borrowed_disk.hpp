@@ -1,10 +1,12 @@
 // The latest version may lie on a machine that has no rank of the team, but a spare or a rank of another team. Such a
 // process *lends* its disk: it lists and reads checkpoints' files for the team, under the path that the asker names.
+// It also keeps the mark of each epoch's first durable version, so no later job takes what that disk has for the
+// latest.
 #pragma once
 
 #include "base/machine_id.hpp"
 #include "job/bootstrap/messages.hpp"
-#include "job/checkpoint/disk/file_system.hpp"
+#include "job/checkpoint/disk/folder.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::checkpoint {
@@ -15,12 +17,20 @@ struct Lender {
   MachineId machine = 0;
 };
 
-/// A rank's way to the lenders. Both calls wait, and call `on_wait` meanwhile, which throws if the epoch is over.
+/// A rank's way to the lenders. Calls that wait call `on_wait` meanwhile, which throws if the epoch is over.
 class Lenders {
  public:
+  struct Found {
+    std::vector<Lender> lenders;  ///< One for each of the job's machines that has no rank of this team.
+    /// How many machines the job may lack: those that it has lost, and one for each spare that has not come.
+    std::uint64_t absent = 0;
+  };
+
   virtual ~Lenders() = default;
-  /// One for each of the job's machines that has no rank of this team.
-  virtual std::vector<Lender> find(const OnWait& on_wait) = 0;
+  /// `needs_absent` says that the disks which the job has are known not to suffice.
+  virtual Found find(bool needs_absent, const OnWait& on_wait) = 0;
+  /// Puts the question to all lenders, and waits until each has answered or is overdue. Any thread may call it.
+  virtual void tell(ConstBytes question) = 0;
   /// Returns `answer_from_disk(question)` as of the lender's machine, or nothing if the job has lost that. It may turn
   /// to another lender there.
   virtual std::optional<bootstrap::Message> ask(Lender& lender, ConstBytes question, std::size_t most_bytes,
@@ -29,10 +39,12 @@ class Lenders {
 
 inline constexpr std::size_t kMostQuestionBytes = 16 << 10;
 
-/// What a lender does. It changes nothing, and reveals only names and files that belong to checkpoints.
+/// What a lender does. It changes only marks, and reveals only names and files that belong to checkpoints.
 bootstrap::Message answer_from_disk(ConstBytes question);
+/// The question that has a lender mark this write, which must be committed.
+bootstrap::Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id);
 
-/// The disk of a machine that the job has lost is empty.
+/// The disk of a machine that the job has lost seems empty, and `is_lost`.
 class BorrowedDisk final : public ReadableFiles {
  public:
   /// `named` is as in `KernelFileSystem`. The references must outlast this.
@@ -42,11 +54,12 @@ class BorrowedDisk final : public ReadableFiles {
   std::vector<std::string> list(const Path& folder) override;
   std::unique_ptr<OpenFile> open(const Path& path) override;
   const Address& address() const { return lender_.monitor; }
+  bool is_lost() const { return is_lost_; }
 
   struct Question {
-    enum class Kind : std::uint64_t { names, size, bytes } kind;
+    enum class Kind : std::uint64_t { names, size, bytes, mark } kind;
     std::uint64_t size_bytes;  ///< The most that the answer may have.
-    std::uint64_t offset = 0;
+    std::uint64_t offset = 0;  ///< For a mark, the highest version whose marks it replaces.
   };
 
  private:
@@ -60,6 +73,11 @@ class BorrowedDisk final : public ReadableFiles {
   const Path& named_;
   const OnWait& on_wait_;
   bool is_lost_ = false;
+};
+
+struct Loans {
+  std::vector<BorrowedDisk> disks;
+  std::uint64_t absent = 0;  ///< As in `Lenders::Found`. Only rank 0 knows it.
 };
 
 }  // namespace sennit::checkpoint

@@ -65,6 +65,25 @@ class KernelFile final : public OpenFile {
 
 }  // namespace
 
+bool make_folders(FileSystem& files, const Path& folder) try {
+  return files.make_folder(folder);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory || !folder.has_relative_path()) throw;
+  make_folders(files, folder.parent_path());
+  files.make_folder(folder);
+  return true;
+}
+
+void sync_folders_above(FileSystem& files, const Path& folder) {
+  for (Path path = folder; path.has_relative_path();) {
+    try {
+      files.sync(path = path.parent_path());
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
+    }
+  }
+}
+
 Path KernelFileSystem::below_named(const Path& path) const {
   const auto [unmatched, rest] = std::mismatch(named_.begin(), named_.end(), path.begin(), path.end());
   if (named_.empty() || (unmatched != named_.end() && !unmatched->empty())) return {};

@@ -56,6 +56,11 @@ class FileSystem : public ReadableFiles {
   virtual std::uint64_t identity(const Path& folder) = 0;
 };
 
+/// Makes a folder, and those above it. Returns false if it exists.
+bool make_folders(FileSystem& files, const Path& folder);
+/// Syncs those that this user can change.
+void sync_folders_above(FileSystem& files, const Path& folder);
+
 class KernelFileSystem final : public FileSystem {
  public:
   /// Below the folder that the user has `named`, it follows no link, enters only folders of this user or of root, and

@@ -75,11 +75,16 @@ std::optional<Entry> Entry::parse(const std::string& name) {
   return std::nullopt;
 }
 
-void Listing::add(ReadableFiles& files, const Path& folder) {
+Listing::Listing(ReadableFiles& files, const Path& folder) {
   for (const std::string& name : files.list(folder)) {
     if (const std::optional<Entry> entry = Entry::parse(name)) entries.push_back(*entry);
     if (const std::uint64_t format = format_in(name); format > kFormat) later_format = std::max(later_format, format);
   }
+}
+
+void Listing::add(const Listing& other) {
+  entries.insert(entries.end(), other.entries.begin(), other.entries.end());
+  later_format = std::max(later_format, other.later_format);
 }
 
 WriteId Listing::latest_committed() const {

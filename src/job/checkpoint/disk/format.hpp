@@ -48,9 +48,9 @@ struct Entry {
 /// The entries of one checkpoint's folder, on one disk or several.
 struct Listing {
   Listing() = default;
-  Listing(ReadableFiles& files, const Path& folder) { add(files, folder); }
+  Listing(ReadableFiles& files, const Path& folder);
 
-  void add(ReadableFiles& files, const Path& folder);
+  void add(const Listing& other);
   WriteId latest_committed() const;
   std::uint64_t latest_job() const;
   /// The highest version here of any job before the write's, if that is higher than the write's version.

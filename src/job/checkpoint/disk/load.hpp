@@ -19,6 +19,8 @@ class Load final : public DiskSteps {
   const WriteId& id() const { return id_; }
   /// The last failure of this rank to read a file that exists, in words, if it has had one.
   const std::string& damage() const { return damage_; }
+  /// After a refusal, whether any rank has had such a failure.
+  bool has_met_damage() const { return failure_ != 0; }
 
  private:
   /// Only a missing or damaged file is lost. Any other error leaves open what it holds.

@@ -21,7 +21,8 @@ void Mending::begin() {
       mark();
   });
   after_largest(failure_, [this] {
-    if (failure_ != 0) after_all_of(after_, [this] { conclude(); });
+    if (failure_ != 0) return after_all_of(after_, [this] { conclude(); });
+    if (site_.tell_lenders) site_.tell_lenders(site_.folder, before_.latest());
   });
 }
 

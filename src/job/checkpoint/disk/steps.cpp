@@ -45,25 +45,12 @@ std::string DiskSteps::failure_to(std::string_view what) const {
 }
 
 void DiskSteps::make_folders(const Path& path) const {
-  try {
-    if (site_.files.make_folder(path)) site_.folder.is_path_synced = false;
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory || !path.has_relative_path()) throw;
-    make_folders(path.parent_path());
-    site_.files.make_folder(path);
-  }
+  if (checkpoint::make_folders(site_.files, path)) site_.folder.is_path_synced = false;
 }
 
 // Whoever made them may have died before it could sync them.
 void DiskSteps::sync_folders_above() const {
-  if (site_.folder.is_path_synced) return;
-  for (Path path = site_.folder.path; path.has_relative_path();) {
-    try {
-      site_.files.sync(path = path.parent_path());
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
-    }
-  }
+  if (!site_.folder.is_path_synced) checkpoint::sync_folders_above(site_.files, site_.folder.path);
   site_.folder.is_path_synced = true;
 }
 

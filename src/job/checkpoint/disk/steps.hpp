@@ -19,7 +19,11 @@ struct Site {
   const Seat& seat;
   StartCollective start;
   /// If set, it gives every rank the same disks of the job's other machines. All ranks call it in the same step.
-  std::function<std::span<BorrowedDisk>()> borrow{};
+  std::function<Loans&()> borrow{};
+  /// It is set with `borrow`, and has the next call of that wait for the machines that the job lacks.
+  std::function<void()> await_absent{};
+  /// If set, it has the lenders mark a committed write.
+  std::function<void(const Folder&, const WriteId&)> tell_lenders{};
 };
 
 class DiskSteps {
@@ -71,7 +75,7 @@ class DiskSteps {
   /// Calls `use` with this rank's share of the borrowed disks, and their numbers, which follow those of the ranks. A
   /// failure is noted under that number.
   void for_each_borrowed(const std::function<void(ReadableFiles&, std::size_t)>& use);
-  std::span<BorrowedDisk> borrowed() const { return site_.borrow ? site_.borrow() : std::span<BorrowedDisk>(); }
+  std::span<BorrowedDisk> borrowed() const { return site_.borrow ? site_.borrow().disks : std::span<BorrowedDisk>(); }
   int failure_code() const { return static_cast<int>(failure_ & INT32_MAX); }
   /// The failure in words: "rank 3 cannot <what> <the folder>: <cause>".
   std::string failure_to(std::string_view what) const;

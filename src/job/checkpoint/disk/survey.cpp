@@ -13,18 +13,22 @@ constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &W
 }  // namespace
 
 void Survey::list() {
-  is_unreadable_.resize(site_.seat.placement.size() + borrowed().size());
-  const auto add = [this](ReadableFiles& files, std::size_t disk) {
-    is_unreadable_[disk] = 1;
+  const std::size_t ranks = site_.seat.placement.size();
+  findings_.resize(ranks + borrowed().size());
+  const auto add = [&](ReadableFiles& files, std::size_t disk) {
+    findings_[disk] = kUnreadable;
     attempt([&] {
-      listing_.add(files, site_.folder.path);
-      is_unreadable_[disk] = 0;
+      const Listing own(files, site_.folder.path);
+      listing_.add(own);
+      latest_on_[disk] = own.latest_committed();
+      findings_[disk] = disk >= ranks && borrowed()[disk - ranks].is_lost() ? kLost : kEmpty;
     });
   };
   add(site_.files, site_.seat.rank);
   for_each_borrowed(add);
   own_latest_ = listing_.latest_committed();
-  first_vote_ = {failure_, listing_.later_format, std::max(listing_.latest_job(), site_.folder.latest_job)};
+  first_vote_ = {failure_, listing_.later_format, std::max(listing_.latest_job(), site_.folder.latest_job),
+                 site_.borrow ? site_.borrow().absent : 0, std::ranges::count(findings_, kLost) != 0};
   after_largest(first_vote_, [this] { agree_from(0); });
 }
 
@@ -50,30 +54,42 @@ void Survey::judge() {
   after_largest(last_vote_, [this] {
     site_.folder.latest_job = first_vote_.latest_job;
     if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
-    if (first_vote_.failure == 0) return;
-    failure_ = first_vote_.failure;
-    after({Collective::Kind::all_reduce, is_unreadable_, is_unreadable_, ReduceOp::max}, [this] {
-      // The team does not write to a borrowed disk, so one that it can spare is in nobody's way.
-      const auto own = std::span(is_unreadable_).first(site_.seat.placement.size());
-      if (std::ranges::max(own) == 0 && can_spare_unreadable()) failure_ = 0;
-    });
+    if (first_vote_.failure != 0 || lacks_machines()) compare_disks();
   });
 }
 
-bool Survey::can_spare_unreadable() const {
-  const Placement& placement = site_.seat.placement;
-  std::vector<Rank> all, unreadable;  // One rank of each machine.
-  const auto add = [&](std::vector<Rank>& machines, Rank rank) {
-    if (std::ranges::none_of(machines, [&](Rank other) { return placement.share_machine(rank, other); }))
-      machines.push_back(rank);
-  };
-  for (Rank rank = 0; rank < placement.size(); ++rank) {
-    add(all, rank);
-    if (is_unreadable_[rank] != 0) add(unreadable, rank);
+void Survey::compare_disks() {
+  failure_ = first_vote_.failure;
+  for (const auto& [disk, id] : latest_on_) {
+    if (id) findings_[disk] = id.job == latest_.job && id.epoch == latest_.epoch ? kCurrent : kStale;
   }
-  const auto lent = std::span(is_unreadable_).subspan(placement.size());
-  const std::size_t count = unreadable.size() + std::ranges::count(lent, 1);
-  return std::cmp_less_equal(count, placement.protection().machines) && 2 * count < all.size() + lent.size();
+  after({Collective::Kind::all_reduce, findings_, findings_, ReduceOp::max}, [this] {
+    // The team writes no version to a borrowed disk, so one that it can spare is in nobody's way.
+    const auto own = std::span(findings_).first(site_.seat.placement.size());
+    if (std::ranges::count(own, kUnreadable) == 0 && can_spare_unreadable()) failure_ = 0;
+  });
+}
+
+std::size_t Survey::machines_with(std::optional<Finding> finding) const {
+  const Placement& placement = site_.seat.placement;
+  const auto counts = [&](std::uint8_t each) { return !finding || each == *finding; };
+  std::vector<Rank> machines;  // One rank of each.
+  for (Rank rank = 0; rank < placement.size(); ++rank) {
+    const auto is_beside = [&](Rank other) { return placement.share_machine(rank, other); };
+    if (counts(findings_[rank]) && std::ranges::none_of(machines, is_beside)) machines.push_back(rank);
+  }
+  return machines.size() + std::ranges::count_if(std::span(findings_).subspan(placement.size()), counts);
+}
+
+bool Survey::can_spare(std::size_t surveyed, std::size_t absent) const {
+  const std::size_t count = surveyed + absent;
+  return std::cmp_less_equal(count, site_.seat.placement.protection().machines) &&
+         2 * count < machines_with(std::nullopt) + absent;
+}
+
+bool Survey::may_be_outdated() const {
+  return lacks_machines() && !can_spare(machines_with(kUnreadable) + machines_with(kLost), first_vote_.absent) &&
+         machines_with(kStale) != 0 && std::cmp_less_equal(machines_with(kCurrent), site_.seat.placement.copies());
 }
 
 std::optional<Error> Survey::fork() const {

@@ -24,19 +24,30 @@ class Survey final : public DiskSteps {
   std::optional<Error> obstacle() const;
   /// Whether the disks that cannot be read may count as lost: they are those of at most `copies` machines, and of fewer
   /// than half. Otherwise those that can be read may all have sat out a later job.
-  bool can_spare_unreadable() const;
+  bool can_spare_unreadable() const { return can_spare(machines_with(kUnreadable), 0); }
+  /// Whether the job has lost a machine, or has a spare that has not come.
+  bool lacks_machines() const { return first_vote_.absent != 0 || first_vote_.has_lost_lender != 0; }
+  /// Whether the work may have passed to those: they are too many to count as lost, it is seen to have left one disk
+  /// behind, and the machines that know the epoch of `latest` are so few that a job could have outlived them all.
+  bool may_be_outdated() const;
   /// The refusal to choose, if a disk holds an earlier job's version with a higher number. The job of `latest`
   /// then did not go on from it.
   std::optional<Error> fork() const;
 
  private:
+  /// A disk is *current* if it commits any write of the epoch of `latest`, and *stale* if only earlier ones.
+  enum Finding : std::uint8_t { kEmpty, kStale, kCurrent, kUnreadable, kLost };
+
+  std::size_t machines_with(std::optional<Finding> finding) const;
+  bool can_spare(std::size_t surveyed, std::size_t absent) const;
   void list();
+  void compare_disks();
   /// Agrees on the fields of `latest` from this one on. Only ranks whose own has matched so far put a value forward.
   void agree_from(std::size_t field);
   void judge();
 
   struct {
-    std::uint64_t failure = 0, later_format = 0, latest_job = 0;
+    std::uint64_t failure = 0, later_format = 0, latest_job = 0, absent = 0, has_lost_lender = 0;
   } first_vote_;
   struct {
     std::uint64_t is_replaceable = 0, interrupted = 0;
@@ -44,7 +55,8 @@ class Survey final : public DiskSteps {
   } last_vote_;
   Listing listing_;
   WriteId own_latest_, latest_;
-  std::vector<std::uint8_t> is_unreadable_;  ///< For each rank's disk, and then each borrowed one.
+  std::map<std::size_t, WriteId> latest_on_;  ///< For each disk that this rank has listed.
+  std::vector<std::uint8_t> findings_;        ///< For each rank's disk, and then each borrowed one.
 };
 
 }  // namespace sennit::checkpoint

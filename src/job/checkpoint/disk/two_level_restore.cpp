@@ -34,7 +34,7 @@ void TwoLevelRestore::try_memory() {
 
 void TwoLevelRestore::try_disk() {
   const Folder& folder = site_.folder;
-  const WriteId& latest = survey_->latest();
+  const WriteId& latest = sought_ = std::max(sought_, survey_->latest());
   if (const std::optional<Error> obstacle = survey_->obstacle()) {
     if (!latest || obstacle->code() != Errc::system) return void(refusal_ = obstacle);
     if (!survey_->can_spare_unreadable()) {
@@ -55,6 +55,7 @@ void TwoLevelRestore::try_disk() {
         fmt::format("none of the job's disks has version {} in {}", folder.durable, folder.path.string()));
   }
   if (!latest) return void(refusal_ = from_memory_.refusal());
+  if (!survey_->is_replaceable() && survey_->may_be_outdated()) return ask_absent("may not be the latest");
   after_all_of(load_.emplace(site_, store_, latest), [this] { after_load(); });
 }
 
@@ -63,11 +64,25 @@ void TwoLevelRestore::refuse_for_loss(std::string_view cause) {
   if (!refusal_) refusal_.emplace(Errc::data_lost, fmt::format("{} is lost in memory, and {}", store_.title(), cause));
 }
 
+void TwoLevelRestore::ask_absent(std::string_view finding) {
+  if (!std::exchange(has_waited_, true)) {
+    site_.await_absent();
+    return survey([this] { try_disk(); });
+  }
+  refusal_.emplace(Errc::system,
+                   fmt::format("version {} of {} in {} {}, and the job cannot read the disks of the machines that it "
+                               "lacks, which have failed or are spares that have not come: start those, or to go on "
+                               "without what they hold, start a job that has no ranks for them",
+                               sought_.version, store_.title(), site_.folder.path.string(), finding));
+}
+
 void TwoLevelRestore::after_load() {
   if (load_->refusal()) {
     // A job that is still running removes a version once it has committed the next.
-    return survey([this] {
+    return survey([this, was_met = survey_->is_replaceable() && survey_->latest() == sought_] {
       if (survey_->latest() > load_->id()) return try_disk();
+      const bool is_unseen = !was_met && survey_->lacks_machines() && load_->refusal()->code() == Errc::data_lost;
+      if (is_unseen && !(has_waited_ && load_->has_met_damage())) return ask_absent("is not whole");
       refusal_ = survey_->obstacle() ? survey_->obstacle() : load_->refusal();
       if (refusal_->code() == Errc::data_lost) site_.folder.met = std::max(site_.folder.met, load_->id());
     });

@@ -26,14 +26,17 @@ class TwoLevelRestore final : public DiskSteps {
   void try_disk();
   void after_load();
   void refuse_for_loss(std::string_view cause);
+  /// The first time, it waits for the machines that the job lacks, and tries the disks again. Then it refuses.
+  void ask_absent(std::string_view finding);
 
   Store& store_;
   OpeningOnly opening_;
   Restore from_memory_, from_disk_;
   std::optional<Survey> survey_;
   std::optional<Load> load_;
+  WriteId sought_;  ///< The latest that any survey has found. A disk that goes does not take that back.
   Restored restored_;
-  bool needs_disk_ = false;
+  bool needs_disk_ = false, has_waited_ = false;
   std::vector<std::string> warnings_;
 };
 

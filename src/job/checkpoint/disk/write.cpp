@@ -52,6 +52,9 @@ std::uint64_t Write::overlooked_version() const {
   // The job before this one may still have committed, but no other.
   const WriteId base{.job = folder.base_job != 0 ? folder.base_job : folder.job, .version = folder.base_version};
   if (const std::uint64_t forked = listing.version_forked_from(base)) return forked;
+  // This job's mark does not show that it has looked at the disk, which may have been that of a late spare.
+  std::erase_if(listing.entries,
+                [&](const Entry& entry) { return entry.kind == Kind::mark && entry.id.job == folder.job; });
   if (listing.latest_job() >= folder.job) return 0;
   const WriteId latest = listing.latest_committed();
   return latest.job > folder.base_job || latest.version > folder.base_version ? latest.version : 0;
@@ -125,6 +128,7 @@ void Write::commit() {
 
 // A survivor may have voted before a written-off keeper committed, and have gone back to an older version since.
 void Write::announce() {
+  if (site_.tell_lenders) site_.tell_lenders(site_.folder, id_);
   after({Collective::Kind::barrier}, [this] {
     is_durable_ = true;
     site_.folder.durable = id_.version;

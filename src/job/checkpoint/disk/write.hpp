@@ -6,7 +6,7 @@
 //      version that the job has overlooked, such as that of a spare, is left as it is, and fails the write.
 //   2. Each writes and syncs its own part, and then any other that its disk lacks.
 //   3. Keepers sync the folder, and rename it `written`. Until then, a later write may remove it.
-//   4. Keepers commit, by another rename and a mark. Once every rank knows that, the version is durable.
+//   4. Keepers commit, by another rename and a mark. Once the lenders and every rank know that, the version is durable.
 //   5. Each rank removes its files of the version before, and keepers remove the rest.
 //
 // A vote follows each step. So a commit on any disk proves that every disk has synced its parts.

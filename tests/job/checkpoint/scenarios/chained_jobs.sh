@@ -10,15 +10,36 @@ for ((number = 0; number < $2; number++)); do
   fault=${faults[RANDOM % 5]} victim=$((RANDOM % first))
   echo "job $number: hosts ${order[*]}, from $first ranks to $size, $fault of $victim"
   rm -f restored-*
+  # A restore may be refused only if the victim takes the last disk that has some part of that team.
+  refusable=none
+  if [[ $EARLY_FAULTS && $fault =~ crash|notice ]]; then
+    for team in 0 1; do
+      folder=a; ((team == 0)) || folder=a/team-1
+      left=$(ls -d disk[!${order[victim]}]/$folder/checkpoint* 2>/dev/null)
+      [[ ! $left ]] || $sennit checkpoint verify $left >/dev/null || refusable+="|$team"
+    done
+  fi
+  [[ ! $EARLY_FAULTS || $fault != power ]] || refusable='0|1'
   for node in 0 1 2 3; do
     $netlab on ${order[node]} timeout 60 $sennit run --name job-$number -n 4 --start-with $first --nodes 4 --node-rank $node --begin \
       --keep-going --root h${order[0]}:$((7000 + number)) -- $python $here/chained_rank.py $1 $size $fault $victim &
     launchers[node]=$!
   done >$log 2>&1
-  wait ${launchers[@]:0:first}
-  kill ${launchers[@]:first} 2>/dev/null  # A spare would wait for a job that has lost its power.
-  wait
-  has 0 'WRONG|DataLost|InvalidArgument|checkpoint.s folder|not durable'
+  for node in 0 1 2 3; do
+    # A spare would wait for a job that has lost its power, or that has ended before it came.
+    if ((node >= first)) && [[ $fault == power || $(count "^joined $node") == 0 ]]; then
+      kill ${launchers[node]} 2>/dev/null; wait ${launchers[node]}
+    else
+      wait ${launchers[node]}; is $? $((137 * $(count "^dies $node")))
+    fi
+  done
+  has 0 'WRONG|Traceback|DataLost|InvalidArgument|checkpoint.s folder|not durable'
+  grep -m 1 ^refused $log
+  is $(count '^refused') $(count "^refused team ($refusable)")
+  # Each part has one reader, in every restore from which all ranks have returned.
+  must awk '$1 == "got" { key = $2; ranks[key]++; size[key] = $3; parts[key] = $4
+                          for (i = 5; i <= NF; i++) { read[key]++; if ($i >= $4 || seen[key, $i]++) bad = 1 } }
+            END { for (key in ranks) if (ranks[key] == size[key] && read[key] != parts[key]) bad = 1; exit bad }' $log
   [[ $fault == power ]] || has + ^ended
   if ((RANDOM % 3 == 0 && $(ls | grep -c ^spare-) == $(ls | grep -c ^floor-))); then rm -rf spare-* disk$((RANDOM % 4))/a; fi
 done

@@ -14,8 +14,15 @@ import sennit
 team_size, size, fault, victim = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3], sys.argv[4]
 job = sennit.join(survive=True, team_size=team_size)
 checkpoints = {name: sennit.Checkpoint(job, name=name, folder="own/a") for name in ("mesh", "field")}
-is_struck = os.environ["SENNIT_JOB_RANK"] == victim or fault == "power"
+slot = os.environ["SENNIT_JOB_RANK"]
+os.write(1, f"joined {slot}\n".encode())
+is_struck = slot == victim or fault == "power"
 faults_wait = team_size > 0 and "EARLY_FAULTS" not in os.environ
+
+
+def die() -> None:
+    os.write(1, f"dies {slot}\n".encode())
+    os.kill(os.getpid(), signal.SIGKILL)
 
 
 def restore(name: str) -> int:
@@ -26,6 +33,8 @@ def restore(name: str) -> int:
     is_whole = all(values["data"] == bytes([part, restored.version % 256]) * 9999 for part, values in parts.items())
     if restored.version < least or not is_whole:
         os.write(1, f"WRONG: team {job.team} got version {restored.version} of {name} after {least}\n".encode())
+    call = f"{job.team}/{job.epoch}/{name}"
+    os.write(1, f"got {call} {job.size} {restored.parts} {' '.join(map(str, parts))}\n".encode())
     return restored.version
 
 
@@ -40,7 +49,16 @@ def flush(name: str) -> None:
 
 def work() -> bool:
     """Returns whether the job has finished."""
-    versions = {name: restore(name) for name in checkpoints}
+    try:
+        versions = {name: restore(name) for name in checkpoints}
+    except sennit.Error as error:
+        if "machines that it lacks" not in str(error):
+            raise
+        os.write(1, f"refused team {job.team}: {error}\n".encode())
+        if is_struck and fault in ("crash", "power"):
+            die()
+        job.finish()
+        return True
     Path(f"restored-{job.team}").touch()
     for step in range(1, 4):
         strikes = is_struck and job.epoch == 0 and step == 2
@@ -53,7 +71,7 @@ def work() -> bool:
             if fault != "reader":
                 checkpoint.save(data=bytes([job.rank, (versions[name] + step) % 256]) * 9999)
             if strikes and fault in ("crash", "power"):
-                os.kill(os.getpid(), signal.SIGKILL)
+                die()
             flush(name)
         if job.should_resize(size):
             job.resize(size)
@@ -70,7 +88,7 @@ while True:
             break
     except sennit.PeerFailed:
         if fault == "power":
-            os.kill(os.getpid(), signal.SIGKILL)
+            die()
     if job.recover(wait_for_replacements=0).has_left:
         break
 os.write(1, b"ended\n")

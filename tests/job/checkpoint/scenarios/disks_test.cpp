@@ -10,13 +10,14 @@ static constexpr const char* kCrashBesideStalledDisk = R"sh(
 )sh";
 
 /// `on_machines ORDER OPTIONS WORD...` runs on_disks.py with a process on each of those hosts, and their own disks.
+/// The job has `absent` further spares, which never come.
 static const std::string kOwnDisks = R"sh(
   lab 4; mkdir own
   for host in 0 1 2 3; do mkdir disk$host; control netlab on $host mount --bind $tmp/disk$host $tmp/own; done
   on_machines() {
-    local order=$1 node options=$2
+    local order=$1 node options=$2 size=$((${#1} + absent))
     for ((node = 0; node < ${#order}; node++)); do
-      netlab on ${order:node:1} timeout 60 $sennit run --name job-$((jobs)) -n ${#order} --nodes ${#order} --node-rank $node --begin \
+      netlab on ${order:node:1} timeout 60 $sennit run --name job-$((jobs)) -n $size --nodes $size --node-rank $node --begin \
         --root h${order:0:1}:7000 $options -- $python $here/on_disks.py $tmp/own/a 0000 "${@:3}" &
     done >$log 2>&1
     wait; ((++jobs))
@@ -114,30 +115,54 @@ static const sennit::test::Scenarios kTable{
     )sh"},
     {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .seconds = 30, .script = kOwnDisks + ". $here/chained_jobs.sh"},
     // The first case leaves the race to chance. In the second, team 0 restores 5 s after a crash in the other.
-    {.name = "chained_jobs_with_early_faults",
-     .cases = {"2 10", "2 3 1 5"},
-     .seconds = 30,
-     .open = "Now and then a team gets an older version, if a machine fails before that team has restored",
-     .script = kOwnDisks + R"sh(
-      on_machines 01 '' teams 9 flush; on_machines 10 '' teams; control has 2 'restored 9'
-      rm -r disk?/a
+    {.name = "chained_jobs_with_early_faults", .cases = {"2 10", "2 3 1 5"}, .seconds = 30, .script = kOwnDisks + R"sh(
       export EARLY_FAULTS=1 FIRST_TEAMS_DELAY=${4:-0}
       . $here/chained_jobs.sh
     )sh"},
-    {.name = "late_spare_gives_older_version",
-     .seconds = 15,
-     .open = "Step 9 is restored, although 10 was durable",
-     .script = kOwnDisks + R"sh(
-      on_machines 0 '' 9 flush; on_machines 10 '--start-with 1' 10 flush
+    {.name = "late_spare_gives_older_version", .seconds = 15, .script = kOwnDisks + R"sh(
+      on_machines 0 '' 9 flush; SENNIT_PEER_TIMEOUT=100s on_machines 10 '--start-with 1' 10 flush
       on_machines 01 '--start-with 1' await_spare; control has 1 'restored 10'
-      on_machines 01 '--start-with 1' await_spare late; has 0 'restored 9'
+      SENNIT_PEER_TIMEOUT=20s on_machines 01 '--start-with 1' await_spare late; has 0 'restored 9'; has 1 'restored 10'
     )sh"},
-    {.name = "early_failure_gives_older_version",
+    {.name = "early_failure_gives_older_version", .script = kOwnDisks + R"sh(
+      on_machines 01 '' 9 flush; SENNIT_PEER_TIMEOUT=100s on_machines 201 '--start-with 1' 10 flush
+      on_machines 012 --keep-going; control has 1 'restored 10'
+      on_machines 012 --keep-going early_crash; has 0 '^restored|DataLost'; has + 'machines that it lacks'
+      on_machines 01 ''; has 0 '^restored'; has + DataLost
+      on_machines 012 ''; has 1 'restored 10'
+    )sh"},
+    // Host 1 has the only copy of team 0's version, and dies between listing and reading it.
+    {.name = "lost_lender_calls_version_lost", .seconds = 15, .script = kOwnDisks + R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' signal string unistd sys/syscall) -o die.so -x c - <<<'
+        int openat(int folder, const char* name, int flags, int mode) {
+          if (!strcmp(name, "part-0") && !faccessat(folder, "doomed", F_OK, 0)) raise(SIGKILL);
+          return syscall(SYS_openat, folder, name, flags, mode);
+        }'
+      on_machines 1 '' 9 flush; touch $(echo disk1/a/*/version-*-1)/doomed
+      LD_PRELOAD=$tmp/die.so on_machines 021 --keep-going teams; has 0 'in team 0|DataLost'; has 1 'machines that it lacks'
+      on_machines 021 '' teams; has 1 'restored 9 in team 0'
+    )sh"},
+    // The first two machines have dropped out in turn, so neither was told of the last version.
+    {.name = "absent_spares_give_older_version", .seconds = 15, .script = kOwnDisks + R"sh(
+      on_machines 01 '' 8 flush; on_machines 02 '' 9 flush
+      absent=2 on_machines 012 '--start-with 2'; control has 2 'restored 9'
+      on_machines 23 '' 10 flush
+      absent=2 on_machines 01 '--start-with 2'; has 0 '^restored'; has + 'machines that it lacks'
+    )sh"},
+    {.name = "stale_disk_alone_gives_older_version",
      .open = "Step 9 is restored, although 10 was durable",
      .script = kOwnDisks + R"sh(
-      on_machines 01 '' 9 flush; on_machines 201 '--start-with 1' 10 flush
-      on_machines 012 --keep-going; control has 1 'restored 10'
-      on_machines 012 --keep-going early_crash; has 0 'restored 9'
+      on_machines 01 '' 9 flush; on_machines 12 '' 10 flush
+      on_machines 02 ''; control has 2 'restored 10'
+      on_machines 03 ''; has 0 'restored 9'
+    )sh"},
+    {.name = "longer_history_hides_earlier_one", .open = "The earlier history is removed with no error", .script = R"sh(
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 flush
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; control has + 'two histories'
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 2 flush
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 3 flush
+      must test -s m0/checkpoint/version-2.*/part-0
     )sh"},
     {.name = "job_without_disks_finds_nothing_saved",
      .open = "The job begins afresh, and gets no `data_lost`",

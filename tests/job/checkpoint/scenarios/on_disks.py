@@ -7,6 +7,8 @@ import time
 
 import sennit
 
+# The ranks' tracebacks would be mixed word by word.
+sys.excepthook = lambda kind, error, _: os.write(2, f"{kind.__module__}.{kind.__name__}: {error}\n".encode())
 folder, disks, *words = sys.argv[1:]
 if "late" in words and os.environ["SENNIT_JOB_RANK"] == "1":
     time.sleep(8)
