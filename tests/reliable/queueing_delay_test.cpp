@@ -35,5 +35,15 @@ TEST_F(QueueGaugeTest, DelayOnTheOutboundPathDoesNotCountAsInboundQueueing) {
   EXPECT_NEAR(measure_us(5h, 0us, 800us), 0, 3);
 }
 
+TEST(QueueingDelay, ARoundTripCorrectsAWrongBaselineOnPathsOfAnyLength) {
+  for (const Duration round_trip : std::initializer_list<Duration>{50us, 60ms, 130ms, 500ms, 4s}) {
+    QueueingDelay gauge;
+    for (Time now{100h}; now < Time{101h}; now += 500s) {
+      const Duration waited = gauge.measure(wire::timestamp_of(now + 5h - round_trip / 2), now, round_trip);
+      EXPECT_LT(waited / 1us, 3) << round_trip / 1us << " us";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sennit::reliable

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <map>
 #include <span>
 #include <string>
@@ -38,5 +39,9 @@ using Command = Subcommand<struct Sennit>;
 
 /// The command line as it was given. `main` sets it before parsing.
 inline std::span<char* const> given_words;
+
+/// A command sets this if it has caught the terminal's Ctrl-C in order to clean up. If it then fails, `main` dies of
+/// that signal, since a shell would otherwise go on with its script.
+inline volatile std::sig_atomic_t caught_ctrl_c = 0;
 
 }  // namespace sennit::tool

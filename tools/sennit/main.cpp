@@ -47,9 +47,7 @@ void read_numbers_as_decimal(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands([](CLI::App*) { return true; })) read_numbers_as_decimal(*command);
 }
 
-}  // namespace
-
-int main(int argc, char** argv) try {
+int run(int argc, char** argv) try {
   CLI::App app("Sennit: reliable messages, remote memory and atomics for clusters", "sennit");
   app.failure_message(explain_failure);
   app.set_version_flag("--version", fmt::format("{} (wire version {})", SENNIT_VERSION, sennit::kWireVersion));
@@ -61,4 +59,22 @@ int main(int argc, char** argv) try {
 } catch (const std::exception& error) {
   fmt::print(stderr, "sennit: {}\n", error.what());
   return 1;
+}
+
+void die_of(int number) {
+  std::fflush(nullptr);
+  std::signal(number, SIG_DFL);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, number);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  std::raise(number);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const int status = run(argc, argv);
+  if (status != 0 && sennit::tool::caught_ctrl_c) die_of(SIGINT);
+  return status;
 }

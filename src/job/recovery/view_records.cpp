@@ -145,6 +145,7 @@ void ViewRecords::keep(const Record& record) {
   std::unique_lock lock(mutex_);
   if (record.last_words != expected_words_ || marks_.contains(record.last_words)) return;
   const bool is_marked = mknod((marks_[record.last_words] = mark_of(path)).c_str(), S_IFREG, 0) == 0;
+  if (!is_marked) marks_.erase(record.last_words);
   lock.unlock();
   if (!is_marked || std::rename(own_path_.c_str(), path.c_str()) != 0) return withdraw();
   lock.lock();

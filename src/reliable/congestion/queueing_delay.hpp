@@ -26,7 +26,7 @@ class QueueingDelay {
       period_ = period;
       shortest_ -= periods * kTicksInStep;
     }
-    std::int64_t waited = std::max(static_cast<std::int32_t>(transit - shortest_), 0);
+    std::int64_t waited = std::max(signed_ticks(transit - shortest_), 0);
     if (min_rtt_ == kUnknown) waited = 0;
     if (rtt) waited = std::min(waited, excess_of(*rtt, periods == 1));
     shortest_ = transit - static_cast<std::uint32_t>(waited);
@@ -36,7 +36,7 @@ class QueueingDelay {
   /// Lowers the minimum RTT to one measured on another path. In an incast, every sample of this one may have met a
   /// queue.
   void presume_min_rtt(Duration rtt) {
-    const std::uint16_t before = min_rtt_;
+    const std::uint32_t before = min_rtt_;
     excess_of(rtt, false);
     shortest_ -= (before - min_rtt_) * kTicksInStep;  // The shortest transit had met that queue too.
   }
@@ -52,21 +52,28 @@ class QueueingDelay {
   static constexpr Duration kPeriod = wire::kTick * kTicksInStep * 8192;
   /// The difference in periods when a packet's arrival time lies one period before that of the previous packet.
   static constexpr std::uint16_t kStepBack = 0xffff;
-  static constexpr std::uint16_t kUnknown = 0xffff;
+  /// These hold a wait of 8.6 s and a round trip of 4.3 s. No session outlasts more with the default peer timeout.
+  static constexpr int kTransitBits = 26, kRttBits = 22;
+  static constexpr std::uint32_t kUnknown = (1 << kRttBits) - 1;
+
+  /// The signed difference of two transit times.
+  static std::int32_t signed_ticks(std::uint32_t difference) {
+    return static_cast<std::int32_t>(difference << (32 - kTransitBits)) >> (32 - kTransitBits);
+  }
 
   /// Updates the minimum RTT with a sample, and returns by how many ticks the sample exceeds it. If `rises`, the
   /// minimum first goes up a step, in case the path has become longer.
   std::int64_t excess_of(Duration rtt, bool rises) {
     const std::int64_t steps = std::min<std::int64_t>(rtt / (wire::kTick * kTicksInStep), kUnknown - 1);
-    min_rtt_ = static_cast<std::uint16_t>(std::min<std::int64_t>(min_rtt_ + rises, steps));
+    min_rtt_ = std::min<std::int64_t>(min_rtt_ + rises, steps);
     return rtt / wire::kTick - min_rtt_ * kTicksInStep;
   }
 
   /// The shortest one-way transit time, including the offset between the two clocks, in ticks that wrap.
-  std::uint32_t shortest_ = 0;
-  std::uint16_t period_ = 0;  ///< The arrival time of the last packet measured, in units of `kPeriod`. It wraps.
+  std::uint64_t shortest_ : kTransitBits = 0;
+  std::uint64_t period_ : 16 = 0;  ///< The arrival time of the last packet measured, in units of `kPeriod`. It wraps.
   /// The minimum RTT in units of `kTicksInStep` ticks, or `kUnknown` before the first sample.
-  std::uint16_t min_rtt_ = kUnknown;
+  std::uint64_t min_rtt_ : kRttBits = kUnknown;
 };
 
 }  // namespace sennit::reliable

@@ -58,6 +58,7 @@ void forward_signals(pid_t child) {
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   action.sa_sigaction = [](int number, siginfo_t* origin, void*) {
     if (origin->si_code != SI_KERNEL) kill(target, number);
+    if (origin->si_code == SI_KERNEL && number == SIGINT) caught_ctrl_c = 1;
   };
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2}) sigaction(number, &action, nullptr);
 }

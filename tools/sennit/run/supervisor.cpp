@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
+#include "command.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool {
@@ -80,6 +81,7 @@ int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) 
     } else if (signal->si_signo == SIGTSTP) {
       suspend();
     } else {
+      if (signal->si_signo == SIGINT && signal->si_code == SI_KERNEL) caught_ctrl_c = 1;
       interrupt(signal->si_signo);
     }
   }

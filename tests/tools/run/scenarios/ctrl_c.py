@@ -11,4 +11,5 @@ printed = b""
 while b"ready" not in printed:
     printed += os.read(terminal, 1000)
 os.write(terminal, b"\3")
-sys.exit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+sys.exit(128 - status if status < 0 else status)  # As a shell tells it.

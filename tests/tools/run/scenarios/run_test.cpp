@@ -17,6 +17,14 @@ static const sennit::test::Scenarios kTable{
       py 60 ctrl_c.py 'exec sennit run -n 1 -- sh -c "echo ready; sleep 50"'; is $? 130
     )sh"},
 
+    {.name = "ctrl_c_runs_rest_of_script", .cases = {"run -n 2 --", "mpirun --allow-run-as-root -n 1"}, .script = R"sh(
+      [[ $1 == run ]] || needs mpirun command -v mpirun
+      echo '"$@" sh -c "echo ready; exec sleep 50"; touch went-on' >script
+      trial() { py 60 ctrl_c.py "exec bash script $*"; is $? 130; must test ! -e went-on; }
+      control trial
+      trial sennit "$@"
+    )sh"},
+
     {.name = "run_reports_bystanders_status", .cases = {"return", "exit", "_exit"}, .script = R"sh(
       for _ in {1..30}; do
         logged job 30 -n 4 -- first_to_fail $1; is $? 42
