@@ -8,7 +8,7 @@ Now each rank starts a witness, a shell in a session of its own, which reports t
 |---|---|
 | Trust the launcher. | It waits for a lost machine, and Open MPI 5's exits with 0 after a lost daemon. |
 | Start every rank under a wrapper. | MPICH has no flag for it, and it changes what the launcher says of signals. It is used under ULFM only, where nothing else gives a script's status. |
-| Heartbeats from the witnesses. | They would fill the files of `--output-filename`. Without them, a machine that is lost while no rank talks to it is left to the launcher. |
+| Heartbeats from the witnesses. | They would fill the files of `--output-filename`, so they [begin only once a rank has no endpoint](bugs/mpirun_outlasts_machine_lost_after_finalize.md). |
 
 These were wrong at first. The witness wrote to its script's standard error, which a script may have redirected; it now finds the launcher's pipe. A forked child kept that pipe open, and so held the job up.
 After `MPI_Abort` under ULFM with a lost machine the command still hung, so the rank now announces the abort itself.

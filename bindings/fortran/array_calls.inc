@@ -6,6 +6,7 @@
 ! - To a `class(*)` it passes no copy. The descriptor may be wrong, but it shows that this is a component.
 !
 ! So data that is needed only during the call is `type(*)`, and memory that is used later is `class(*)`, and checked.
+! The folder gfortran has the latter.
 
 interface
   subroutine sennit_c_send(job, to, tag, data, request, error) &
@@ -39,6 +40,8 @@ interface
     integer(c_int), intent(out), optional :: error
   end subroutine
 
+  ! Opens a contiguous array to peers that have `remote`. It must be VOLATILE or ASYNCHRONOUS, and stay allocated
+  ! until `sennit_deregister`.
   subroutine sennit_c_register(job, array, region, remote, error) &
       bind(c, name="sennit_fortran_register")
     import
@@ -114,6 +117,7 @@ interface
     integer(c_int), intent(out), optional :: error
   end subroutine
 
+  ! Adds contiguous data to what is saved and restored. It must be VOLATILE, and stay allocated.
   subroutine sennit_c_checkpoint_add(checkpoint, name, array, error) &
       bind(c, name="sennit_fortran_checkpoint_add")
     import
@@ -144,23 +148,16 @@ interface
     integer(c_int), intent(out), optional :: error
   end subroutine
 
-  ! Without `bind(c)`, so that it gets the compiler's own descriptor.
-  integer(c_int) function sennit_gfortran_check_place(array, bits, error)
+  subroutine sennit_c_refuse(remedy, error) bind(c, name="sennit_fortran_refuse")
     import
-    type(*), intent(in) :: array(..)
-    integer(c_int64_t), intent(in) :: bits
+    character(kind=c_char), intent(in) :: remedy(*)
     integer(c_int), intent(out), optional :: error
-  end function
+  end subroutine
 
-  ! Outside `bind(c)`, gfortran 12 gives a scalar text, such as a literal or a substring, a descriptor with the wrong
-  ! length. It passes the true lengths as hidden arguments, which a procedure finds as those of its `unused_1` and
-  ! `unused_2`. This puts them into the descriptors, and returns 0 if the call must fail.
-  integer(c_int) function sennit_gfortran_mend_text(first, may_be_expression, lengths, error, second)
+  ! Without `bind(c)`, so that it gets the compiler's own descriptor.
+  integer(c_int) function sennit_gfortran_is_exact(data, error)
     import
-    type(*) :: first(..)
-    integer(c_int), value :: may_be_expression
-    integer(c_size_t), intent(in) :: lengths(2)
+    type(*), intent(in), target :: data(..)
     integer(c_int), intent(out), optional :: error
-    type(*), optional :: second(..)
   end function
 end interface

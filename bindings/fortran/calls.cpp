@@ -20,6 +20,10 @@
 #include "sennit/checkpoint.h"
 #include "sennit/group.h"
 
+#ifdef SENNIT_GFORTRAN
+#include "gfortran/descriptors.hpp"
+#endif
+
 namespace {
 
 using Array = const CFI_cdesc_t;
@@ -63,6 +67,17 @@ void report(int* error, Call call) {
     std::fprintf(stderr, "sennit: %s\n", last_error.c_str());
     std::exit(1);  // NOLINT(concurrency-mt-unsafe): as Fortran's own ERROR STOP does.
   }
+}
+
+/// As `report`, for a `call()` that only makes the arguments of another procedure, which reports its own failure.
+template <class Call>
+void pass_on(int* error, Call call) {
+  int refusal = SENNIT_OK;
+  report(error != nullptr ? &refusal : nullptr, [&] {
+    call();
+    return SENNIT_OK;
+  });
+  if (error != nullptr && refusal != SENNIT_OK) *error = refusal;
 }
 
 template <class Handle>
@@ -235,19 +250,6 @@ int wait_for(std::span<sennit_request*> requests, sennit_completion* done) {
   return code;
 }
 
-/// The start of the descriptor that gfortran, since version 8, passes to a procedure without `bind(c)`.
-struct GnuDescriptor {
-  static constexpr signed char kInteger = 1, kCharacter = 6;
-
-  void* first;
-  std::ptrdiff_t offset;
-  std::size_t element_size;  ///< For a component it may be that of the whole element.
-  int version;
-  signed char rank, type;
-  short attribute;
-  std::size_t span;  ///< The unit of the strides, in bytes.
-};
-
 }  // namespace
 
 #pragma GCC visibility push(default)
@@ -259,49 +261,8 @@ void sennit_fortran_last_error(Array* text) {
   last_error.copy(room.data(), room.size());
 }
 
-// NOLINTNEXTLINE(readability-identifier-naming): gfortran appends the underscore.
-int sennit_gfortran_check_place_(const GnuDescriptor* array, const std::int64_t* bits, int* error) {
-  const bool is_whole = ((array->type == GnuDescriptor::kCharacter && array->rank != 0) ||
-                         std::cmp_equal(array->element_size, *bits / 8)) &&
-                        (array->rank == 0 || array->span == array->element_size);
-  report(error, [&] {
-    require(is_whole,
-            "this call uses the memory after it has returned, and gfortran cannot say where a component of an array, "
-            "such as cells%vx, a substring or a polymorphic scalar lies: pass a plain array or a section of one, or "
-            "receive "
-            "without a request");
-    return SENNIT_OK;
-  });
-  return is_whole ? 1 : 0;
-}
-
-// NOLINTNEXTLINE(readability-identifier-naming): as above.
-int sennit_gfortran_mend_text_(GnuDescriptor* first, int may_be_expression, const std::size_t* lengths, int* error,
-                               GnuDescriptor* second) {
-  bool has_length = true;
-  const auto mend = [&](GnuDescriptor& text, std::size_t length) {
-    if (text.rank != 0) return;
-    if (length == 0 && text.element_size != 0) has_length = false;
-    if (!has_length) return;  // The descriptor is the caller's, which may pass it again.
-    text.span = text.element_size = length * (text.type == GnuDescriptor::kInteger ? text.element_size : 1);
-    text.type = GnuDescriptor::kCharacter;
-  };
-  // A literal, or the result of a function, is described as an integer with the size of one character.
-  const bool second_is_text = second != nullptr && second->type == GnuDescriptor::kCharacter;
-  const bool first_is_text = first->type == GnuDescriptor::kCharacter ||
-                             (first->type == GnuDescriptor::kInteger && lengths[second_is_text ? 1 : 0] != 0);
-  if (first_is_text) mend(*first, lengths[0]);
-  if (second_is_text) mend(*second, lengths[first_is_text ? 1 : 0]);
-  const bool is_clear =
-      may_be_expression == 0 || first->rank != 0 || first->type != GnuDescriptor::kInteger || first->element_size != 1;
-  report(error, [&] {
-    require(is_clear, "gfortran passes an empty text and an integer(1) scalar alike: pass an array, such as [x]");
-    require(has_length,
-            "gfortran passes an empty substring and a scalar text that came through a type(*) argument alike: pass an "
-            "array");
-    return SENNIT_OK;
-  });
-  return is_clear && has_length ? 1 : 0;
+void sennit_fortran_refuse(const char* remedy, int* error) {
+  pass_on(error, [&] { require(false, remedy); });
 }
 
 int sennit_fortran_blames_peer(int error) { return sennit_is_peer_failure(error); }
@@ -509,6 +470,64 @@ void sennit_fortran_checkpoint_close(Checkpoint** checkpoint) {
   const std::unique_ptr<Checkpoint> own(std::exchange(*checkpoint, nullptr));
   if (own) sennit_checkpoint_close(own->handle);
 }
+
+#ifdef SENNIT_GFORTRAN
+using namespace sennit::gfortran;
+
+// NOLINTBEGIN(readability-identifier-naming, bugprone-macro-parentheses): gfortran appends the underscore.
+int sennit_gfortran_is_exact_(const Descriptor* data, int* error) {
+  bool is_exact = false;
+  report(error, [&] {
+    data->require_exact(data->element_size);
+    is_exact = true;
+    return SENNIT_OK;
+  });
+  return is_exact ? 1 : 0;
+}
+
+// The procedures of gfortran/lent.inc.in.
+#define SENNIT_LENT(rank, Given)                                                                                     \
+  void sennit_receive_##rank##_(sennit_job* const* job, int from, int tag, const Given* buffer,                      \
+                                sennit_request** request, Completion* completion, int* error) {                      \
+    pass_on(error,                                                                                                   \
+            [&] { sennit_fortran_receive(job, from, tag, Standard(buffer).get(), request, completion, error); });    \
+  }                                                                                                                  \
+  void sennit_read_##rank##_(sennit_job* const* job, int from, const sennit_remote* remote, const Given* buffer,     \
+                             const Descriptor* section, const Descriptor* array, sennit_request** request,           \
+                             int* error) {                                                                           \
+    pass_on(error, [&] {                                                                                             \
+      sennit_fortran_read(job, from, remote, Standard(buffer).get(), Standard(section).get(), Standard(array).get(), \
+                          request, error);                                                                           \
+    });                                                                                                              \
+  }                                                                                                                  \
+  void sennit_register_##rank##_(sennit_job* const* job, const Given* array, sennit_region** region,                 \
+                                 sennit_remote* remote, int* error) {                                                \
+    pass_on(error, [&] { sennit_fortran_register(job, Standard(array).get(), region, remote, error); });             \
+  }                                                                                                                  \
+  void sennit_checkpoint_add_##rank##_(Checkpoint* const* checkpoint, char* name, const Given* array, int* error,    \
+                                       std::size_t length) {                                                         \
+    pass_on(error, [&] {                                                                                             \
+      sennit_fortran_checkpoint_add(checkpoint, Standard(name, length).get(), Standard(array).get(), error);         \
+    });                                                                                                              \
+  }
+SENNIT_LENT(0, ScalarOfClass)
+SENNIT_LENT(1, ArrayOfClass)
+SENNIT_LENT(2, ArrayOfClass)
+SENNIT_LENT(3, ArrayOfClass)
+SENNIT_LENT(4, ArrayOfClass)
+SENNIT_LENT(5, ArrayOfClass)
+SENNIT_LENT(6, ArrayOfClass)
+SENNIT_LENT(7, ArrayOfClass)
+SENNIT_LENT(8, ArrayOfClass)
+SENNIT_LENT(9, ArrayOfClass)
+SENNIT_LENT(10, ArrayOfClass)
+SENNIT_LENT(11, ArrayOfClass)
+SENNIT_LENT(12, ArrayOfClass)
+SENNIT_LENT(13, ArrayOfClass)
+SENNIT_LENT(14, ArrayOfClass)
+SENNIT_LENT(15, ArrayOfClass)
+// NOLINTEND(readability-identifier-naming, bugprone-macro-parentheses)
+#endif
 
 }  // extern "C"
 #pragma GCC visibility pop

@@ -129,14 +129,10 @@ module sennit
 
   include "array_calls.inc"
 
-  interface sennit_receive
-    module procedure receive_now, receive_later
-  end interface
-  interface sennit_read
-    module procedure read_now, read_later
-  end interface
-  private :: receive_now, receive_later, read_now, read_later, is_in_place, bits_of
-  private :: unchecked_receive, unchecked_read, unchecked_register, unchecked_checkpoint_add
+  ! Programs call each procedure NAME_any by the generic name sennit_NAME. The arguments of `sennit_register`,
+  ! `sennit_checkpoint_add`, and a receive or read with a request are those of sennit_c_NAME, in array_calls.inc.
+  include "generics.inc"
+  private :: is_exact, is_integer
 
 contains
 
@@ -160,58 +156,29 @@ contains
   end subroutine
 
   ! A send ends only once its data is in the matching receive's buffer, so post receives first.
-  subroutine sennit_send(job, to, tag, data, request, error, unused_1, unused_2)
+  subroutine send_any(job, to, tag, data, request, error)
     type(sennit_job), intent(in) :: job
-    integer(c_int), value :: to
+    class(*), intent(in) :: to
     integer(c_int), value :: tag
     type(*), intent(in), asynchronous, target :: data(..)
     type(sennit_request), intent(out), optional :: request
     integer(c_int), intent(out), optional :: error
-    character(len=*), intent(in), optional :: unused_1, unused_2
-    if (IS_GFORTRAN) then
-      if (sennit_gfortran_mend_text(data, 1, [len(unused_1, c_size_t), len(unused_2, c_size_t)], &
-                                    error) == 0) return
-    end if
-    call sennit_c_send(job, to, tag, data, request, error)
+    integer(c_int) :: number
+    if (.not. is_integer(to, number, error)) return
+    if (is_exact(data, error)) call sennit_c_send(job, number, tag, data, request, error)
   end subroutine
 
   ! `completion` is set only if there is no `request`.
-  subroutine receive_now(job, from, tag, buffer, completion, error, unused_1, unused_2)
+  subroutine receive_any(job, from, tag, buffer, completion, error)
     type(sennit_job), intent(in) :: job
-    integer(c_int), value :: from
+    class(*), intent(in) :: from
     integer(c_int), value :: tag
     type(*), intent(inout), asynchronous, target :: buffer(..)
     type(sennit_completion), intent(out), optional :: completion
     integer(c_int), intent(out), optional :: error
-    character(len=*), intent(in), optional :: unused_1, unused_2
-    if (IS_GFORTRAN) then
-      if (sennit_gfortran_mend_text(buffer, 0, [len(unused_1, c_size_t), len(unused_2, c_size_t)], &
-                                    error) == 0) return
-    end if
-    call unchecked_receive(job, from, tag, buffer, completion=completion, error=error)
-  end subroutine
-
-  subroutine receive_later(job, from, tag, buffer, request, completion, error)
-    type(sennit_job), intent(in) :: job
-    integer(c_int), value :: from
-    integer(c_int), value :: tag
-    class(*), intent(inout), asynchronous, target :: buffer(..)
-    type(sennit_request), intent(inout) :: request
-    type(sennit_completion), intent(out), optional :: completion
-    integer(c_int), intent(out), optional :: error
-    if (is_in_place(buffer, bits_of(buffer), error)) &
-      call unchecked_receive(job, from, tag, buffer, request, completion, error)
-  end subroutine
-
-  subroutine unchecked_receive(job, from, tag, buffer, request, completion, error)
-    type(sennit_job), intent(in) :: job
-    integer(c_int), value :: from
-    integer(c_int), value :: tag
-    type(*), intent(inout), asynchronous, target :: buffer(..)
-    type(sennit_request), intent(out), optional :: request
-    type(sennit_completion), intent(out), optional :: completion
-    integer(c_int), intent(out), optional :: error
-    call sennit_c_receive(job, from, tag, buffer, request, completion, error)
+    integer(c_int) :: number
+    if (.not. is_integer(from, number, error)) return
+    if (is_exact(buffer, error)) call sennit_c_receive(job, number, tag, buffer, completion=completion, error=error)
   end subroutine
 
   ! Waits for a request, or all of an array, and gives the first error. An unused one counts as a success.
@@ -222,68 +189,20 @@ contains
     call sennit_c_wait(requests, completions, error)
   end subroutine
 
-  ! Opens a contiguous array to peers that have `remote`. It must be VOLATILE or ASYNCHRONOUS, and stay allocated
-  ! until `sennit_deregister`.
-  subroutine sennit_register(job, array, region, remote, error)
-    type(sennit_job), intent(in) :: job
-    class(*), intent(inout), asynchronous, target :: array(..)
-    type(sennit_region), intent(out) :: region
-    type(sennit_remote), intent(out) :: remote
-    integer(c_int), intent(out), optional :: error
-    if (is_in_place(array, bits_of(array), error)) &
-      call unchecked_register(job, array, region, remote, error)
-  end subroutine
-
-  subroutine unchecked_register(job, array, region, remote, error)
-    type(sennit_job), intent(in) :: job
-    type(*), intent(inout), asynchronous, target :: array(..)
-    type(sennit_region), intent(out) :: region
-    type(sennit_remote), intent(out) :: remote
-    integer(c_int), intent(out), optional :: error
-    call sennit_c_register(job, array, region, remote, error)
-  end subroutine
-
   ! In a read, write or accumulate the remote elements are contiguous, unless you name them by a `section` of an `array`
   ! of your own that has the shape of the peer's. Neither of those is touched.
-  subroutine read_now(job, from, remote, buffer, section, array, error, unused_1, unused_2)
+  subroutine read_any(job, from, remote, buffer, section, array, error)
     type(sennit_job), intent(in) :: job
     integer(c_int), value :: from
     type(sennit_remote), intent(in) :: remote
     type(*), intent(inout), asynchronous, target :: buffer(..)
     type(*), intent(in), optional, target :: section(..), array(..)
     integer(c_int), intent(out), optional :: error
-    character(len=*), intent(in), optional :: unused_1, unused_2
-    if (IS_GFORTRAN) then
-      if (sennit_gfortran_mend_text(buffer, 0, [len(unused_1, c_size_t), len(unused_2, c_size_t)], &
-                                    error, section) == 0) return
-    end if
-    call unchecked_read(job, from, remote, buffer, section, array, error=error)
+    if (.not. is_exact(section, error)) return
+    if (is_exact(buffer, error)) call sennit_c_read(job, from, remote, buffer, section, array, error=error)
   end subroutine
 
-  subroutine read_later(job, from, remote, buffer, section, array, request, error)
-    type(sennit_job), intent(in) :: job
-    integer(c_int), value :: from
-    type(sennit_remote), intent(in) :: remote
-    class(*), intent(inout), asynchronous, target :: buffer(..)
-    type(*), intent(in), optional, target :: section(..), array(..)
-    type(sennit_request), intent(inout) :: request
-    integer(c_int), intent(out), optional :: error
-    if (is_in_place(buffer, bits_of(buffer), error)) &
-      call unchecked_read(job, from, remote, buffer, section, array, request, error)
-  end subroutine
-
-  subroutine unchecked_read(job, from, remote, buffer, section, array, request, error)
-    type(sennit_job), intent(in) :: job
-    integer(c_int), value :: from
-    type(sennit_remote), intent(in) :: remote
-    type(*), intent(inout), asynchronous, target :: buffer(..)
-    type(*), intent(in), optional, target :: section(..), array(..)
-    type(sennit_request), intent(out), optional :: request
-    integer(c_int), intent(out), optional :: error
-    call sennit_c_read(job, from, remote, buffer, section, array, request, error)
-  end subroutine
-
-  subroutine sennit_write(job, to, remote, data, section, array, request, error, unused_1, unused_2)
+  subroutine write_any(job, to, remote, data, section, array, request, error)
     type(sennit_job), intent(in) :: job
     integer(c_int), value :: to
     type(sennit_remote), intent(in) :: remote
@@ -291,12 +210,8 @@ contains
     type(*), intent(in), optional, target :: section(..), array(..)
     type(sennit_request), intent(out), optional :: request
     integer(c_int), intent(out), optional :: error
-    character(len=*), intent(in), optional :: unused_1, unused_2
-    if (IS_GFORTRAN) then
-      if (sennit_gfortran_mend_text(data, 1, [len(unused_1, c_size_t), len(unused_2, c_size_t)], &
-                                    error, section) == 0) return
-    end if
-    call sennit_c_write(job, to, remote, data, section, array, request, error)
+    if (.not. is_exact(section, error)) return
+    if (is_exact(data, error)) call sennit_c_write(job, to, remote, data, section, array, request, error)
   end subroutine
 
   ! `op` is SENNIT_SUM unless you give it. `once` is a tally, an integer(8) of that peer's which starts at 0.
@@ -311,20 +226,16 @@ contains
     type(*), intent(in), optional, target :: section(..), array(..)
     type(sennit_request), intent(out), optional :: request
     integer(c_int), intent(out), optional :: error
-    call sennit_c_accumulate(job, to, remote, data, op, once, section, array, request, error)
+    if (.not. is_exact(section, error)) return
+    if (is_exact(data, error)) call sennit_c_accumulate(job, to, remote, data, op, once, section, array, request, error)
   end subroutine
 
-  subroutine sennit_broadcast(job, values, root, error, unused_1, unused_2)
+  subroutine broadcast_any(job, values, root, error)
     type(sennit_job), intent(in) :: job
     type(*), intent(inout), target :: values(..)
     integer(c_int), value :: root
     integer(c_int), intent(out), optional :: error
-    character(len=*), intent(in), optional :: unused_1, unused_2
-    if (IS_GFORTRAN) then
-      if (sennit_gfortran_mend_text(values, 0, [len(unused_1, c_size_t), len(unused_2, c_size_t)], &
-                                    error) == 0) return
-    end if
-    call sennit_c_broadcast(job, values, root, error)
+    if (is_exact(values, error)) call sennit_c_broadcast(job, values, root, error)
   end subroutine
 
   subroutine sennit_all_reduce(job, values, op, error)
@@ -332,38 +243,16 @@ contains
     type(*), intent(inout), target :: values(..)
     integer(c_int), value :: op
     integer(c_int), intent(out), optional :: error
-    call sennit_c_all_reduce(job, values, op, error)
+    if (is_exact(values, error)) call sennit_c_all_reduce(job, values, op, error)
   end subroutine
 
-  subroutine sennit_all_gather(job, mine, all, error, unused_1, unused_2)
+  subroutine all_gather_any(job, mine, all, error)
     type(sennit_job), intent(in) :: job
     type(*), intent(in), target :: mine(..)
     type(*), intent(inout), target :: all(..)
     integer(c_int), intent(out), optional :: error
-    character(len=*), intent(in), optional :: unused_1, unused_2
-    if (IS_GFORTRAN) then
-      if (sennit_gfortran_mend_text(mine, 1, [len(unused_1, c_size_t), len(unused_2, c_size_t)], &
-                                    error, all) == 0) return
-    end if
-    call sennit_c_all_gather(job, mine, all, error)
-  end subroutine
-
-  ! Adds contiguous data to what is saved and restored. It must be VOLATILE, and stay allocated.
-  subroutine sennit_checkpoint_add(checkpoint, name, array, error)
-    type(sennit_checkpoint), intent(in) :: checkpoint
-    character(kind=c_char, len=*), intent(in) :: name
-    class(*), intent(inout), asynchronous, target :: array(..)
-    integer(c_int), intent(out), optional :: error
-    if (is_in_place(array, bits_of(array), error)) &
-      call unchecked_checkpoint_add(checkpoint, name, array, error)
-  end subroutine
-
-  subroutine unchecked_checkpoint_add(checkpoint, name, array, error)
-    type(sennit_checkpoint), intent(in) :: checkpoint
-    character(kind=c_char, len=*), intent(in) :: name
-    type(*), intent(inout), asynchronous, target :: array(..)
-    integer(c_int), intent(out), optional :: error
-    call sennit_c_checkpoint_add(checkpoint, name, array, error)
+    if (.not. is_exact(mine, error)) return
+    if (is_exact(all, error)) call sennit_c_all_gather(job, mine, all, error)
   end subroutine
 
   ! `version` is 0 if nothing was ever saved. A part is what one rank saved. `part` is the one that this rank got, or -1
@@ -387,41 +276,41 @@ contains
   end subroutine
 
   ! After a restore, copies a variable of an inherited part into an array of the same size.
-  subroutine sennit_checkpoint_read(checkpoint, part, name, array, error, unused_1, unused_2)
+  subroutine checkpoint_read_any(checkpoint, part, name, array, error)
     type(sennit_checkpoint), intent(in) :: checkpoint
-    integer(c_int), value :: part
+    class(*), intent(in) :: part
     character(kind=c_char, len=*), intent(in) :: name
     type(*), intent(inout) :: array(..)
     integer(c_int), intent(out), optional :: error
-    character(len=*), intent(in), optional :: unused_1, unused_2
-    if (IS_GFORTRAN) then
-      if (sennit_gfortran_mend_text(array, 0, [len(unused_1, c_size_t), len(unused_2, c_size_t)], &
-                                    error) == 0) return
-    end if
-    call sennit_c_checkpoint_read(checkpoint, part, name, array, error)
+    integer(c_int) :: number
+    if (.not. is_integer(part, number, error)) return
+    if (is_exact(array, error)) call sennit_c_checkpoint_read(checkpoint, number, name, array, error)
   end subroutine
 
-  ! The size of an element. Outside `select type`, gfortran gives that of one character for text.
-  integer(c_int64_t) function bits_of(array)
-    class(*), intent(in) :: array(..)
-    bits_of = storage_size(array, c_int64_t)
-    select rank (array)
-    rank (0)
-      select type (array)
-      type is (character(len=*))
-        bits_of = 8 * len(array, c_int64_t)
-      end select
+  ! Three procedures take an integer as `class(*)`, since gfortran would else find them ambiguous with those for text.
+  logical function is_integer(given, number, error)
+    class(*), intent(in) :: given
+    integer(c_int), intent(out) :: number
+    integer(c_int), intent(out), optional :: error
+    is_integer = .false.
+    select type (given)
+    type is (integer(c_int))
+      number = given
+      is_integer = .true.
+    class default
+      call sennit_c_refuse("a rank or a part must be a default integer" // c_null_char, error)
     end select
   end function
 
-  ! Whether `array`, whose elements have so many bits, describes the memory that the caller named. If not, the call fails.
-  logical function is_in_place(array, bits, error)
-    type(*), intent(in) :: array(..)
-    integer(c_int64_t), intent(in) :: bits
+  ! Whether `data` describes the memory that the caller named. If not, the call fails.
+  logical function is_exact(data, error)
+    type(*), intent(in), optional, target :: data(..)
     integer(c_int), intent(out), optional :: error
-    is_in_place = .true.
-    if (IS_GFORTRAN) is_in_place = sennit_gfortran_check_place(array, bits, error) /= 0
+    is_exact = .true.
+    if (IS_GFORTRAN .and. present(data)) is_exact = sennit_gfortran_is_exact(data, error) /= 0
   end function
+
+  include "specifics.inc"
 
   ! The calling thread's latest failure: cause, peer and remedy.
   function sennit_last_error() result(text)

@@ -79,8 +79,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |
 | [flush_after_restore_leaves_one_copy](flush_after_restore_leaves_one_copy.md) | fixed | A flush after a restore mended no copies |
 | [flush_without_save_takes_folder](flush_without_save_takes_folder.md) | fixed | A reader's `flush` took the folder over |
-| [fortran_text_loses_length](fortran_text_loses_length.md) | open | In Fortran, a scalar text of kind 4, or one behind a `type(*)` argument, loses its length |
-| [fortran_refuses_derived_type_arrays](fortran_refuses_derived_type_arrays.md) | open | In Fortran, an array of a derived type is refused where it is used after the call |
+| [fortran_text_loses_length](fortran_text_loses_length.md) | fixed | In Fortran, a scalar text of kind 4, or one behind a `type(*)` argument, loses its length |
+| [fortran_refuses_derived_type_arrays](fortran_refuses_derived_type_arrays.md) | fixed | In Fortran, an array of a derived type is refused where it is used after the call |
 | [fortran_component_moves_array](fortran_component_moves_array.md) | fixed | In Fortran, sending `cells%vx` moved the caller's array |
 | [fortran_pointer_section_sends_other_bytes](fortran_pointer_section_sends_other_bytes.md) | fixed | A section of a pointer to a component sent another component |
 | [fortran_request_sends_freed_expression](fortran_request_sends_freed_expression.md) | fixed | A Fortran send of an expression with a request sent freed memory |
@@ -107,9 +107,12 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpich_mpirun_makes_jobs_of_one](mpich_mpirun_makes_jobs_of_one.md) | fixed | Under MPICH's `mpirun`, every rank silently became a job of one |
 | [mpich_rget_completes_early](mpich_rget_completes_early.md) | fixed | On MPICH, an `MPI_Rget` into a sparse datatype completed without its data |
 | [mpirun_hangs_after_failed_recv](mpirun_hangs_after_failed_recv.md) | fixed | `sennit mpirun` did not end when `MPI_Recv` lost a machine |
-| [mpirun_kills_slower_saver](mpirun_kills_slower_saver.md) | open | `sennit mpirun` kills a rank that is saving, once a quicker one has ended |
-| [mpirun_outlasts_machine_lost_after_finalize](mpirun_outlasts_machine_lost_after_finalize.md) | open | `sennit mpirun` does not end if a machine is lost after `MPI_Finalize` |
-| [mpirun_witness_breaks_wrappers](mpirun_witness_breaks_wrappers.md) | open | A finished MPI job hangs under `strace -f`, and fails in PID namespaces |
+| [mpirun_kills_slower_saver](mpirun_kills_slower_saver.md) | fixed | `sennit mpirun` kills a rank that is saving, once a quicker one has ended |
+| [mpirun_outlasts_machine_lost_after_finalize](mpirun_outlasts_machine_lost_after_finalize.md) | fixed | `sennit mpirun` does not end if a machine is lost after `MPI_Finalize` |
+| [mpirun_witness_breaks_wrappers](mpirun_witness_breaks_wrappers.md) | fixed | A finished MPI job hangs under `strace -f`, and fails in PID namespaces |
+| [mpich_abi_graph_gets_wrong_edges](mpich_abi_graph_gets_wrong_edges.md) | fixed | With the standard ABI, MPICH's calls were not repaired |
+| [ulfm_inter_scatter_crashes_root](ulfm_inter_scatter_crashes_root.md) | fixed | Under ULFM, `MPI_Scatter` on an intercommunicator crashed its root |
+| [fortran_hides_what_argument_is](fortran_hides_what_argument_is.md) | partly fixed | gfortran 12 describes some arguments only in part |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
 | [no_unlisted_peers_stops_join](no_unlisted_peers_stops_join.md) | fixed | With `SENNIT_UNLISTED_PEERS=0`, `join` waited out its timeout |
 | [nan_bits_depend_on_length](nan_bits_depend_on_length.md) | fixed | The bits of a reduced NaN depended on the array's length |
@@ -359,7 +362,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [loop_slips_after_failed_rank](loop_slips_after_failed_rank.md) | fixed |
 | [lossy_sender_slows_the_others](lossy_sender_slows_the_others.md) | fixed |
 | [mixed_commands_join_another_job](mixed_commands_join_another_job.md) | fixed |
-| [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | **open** |
+| [mpi_callback_deadlocks_with_threads](mpi_callback_deadlocks_with_threads.md) | fixed |
 | [mpi_receive_outlasts_finalized_rank](mpi_receive_outlasts_finalized_rank.md) | **open** |
 | [early_halt_hangs_joining_rank](early_halt_hangs_joining_rank.md) | fixed |
 | [early_halt_strands_lagging_rank](early_halt_strands_lagging_rank.md) | fixed |
@@ -386,7 +389,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [open_mpi_5_threads_share_requests](open_mpi_5_threads_share_requests.md) | fixed |
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
 | [proof_of_exits_expires](proof_of_exits_expires.md) | fixed |
-| [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | **open** |
+| [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | fixed |
 | [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
 | [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | fixed |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |

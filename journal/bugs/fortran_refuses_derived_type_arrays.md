@@ -6,7 +6,10 @@
 
 **Cause.** Since 7ab8704f these calls take a `class(*)` of assumed rank, and compare the distance between elements with their size. For a derived type, gfortran 12.2 leaves that distance unset, as its tree dump shows. So the stack's old contents decide, and could also let a pointer to a component of a derived type through.
 
-**State.** It is open. To assume that the distance is the size would take `p => boxes%inner` for a plain array, and overwrite other components, since nothing else in the two descriptors differs.
-We built a specific procedure for each rank. But gfortran makes a new descriptor when those pass the array on, without its type, size or distance, and calls that had worked were refused. Callers' arrays of assumed rank would also match none of them.
+**Fix.** Each rank of array has a specific procedure, to which gfortran does pass the distance. They are written in C++, which reads the compiler's descriptor itself.
 
-**Test.** The scenario of this name is expected to fail.
+**Failed attempt.** Written in Fortran, those procedures lost the type, size and distance when they passed the array on.
+
+**Cost.** A caller's array of assumed rank matches none of them, and fails to compile.
+
+**Test.** `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`.

@@ -6,7 +6,6 @@
 
 **Cause.** Since 7ab8704f, the size of a scalar text is taken from [its hidden length](../fortran-descriptors.md). That counts characters, and a `type(*)` argument passes none on.
 
-**State.** It is open in part. A text with a size and no length is now refused. So is an empty substring, which gfortran 12.2 passes in the same way. Trusting the descriptor's size would move the whole text in its place.
-A text of kind 4 and length 5 arrives just as the first 5 characters of a default text of length 20 do. To refuse it would refuse ordinary substrings.
+**Fix.** Scalar text of each kind has [specific procedures](../fortran-descriptors.md), and the hidden lengths are no longer used. Empty text and `integer(1)` scalars work again too.
 
-**Test.** `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused` shows the refusal. Both cases of the scenario of this name are expected to fail.
+**Test.** `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`.

@@ -6,6 +6,10 @@
 
 **Cause.** Since 537a2d94, `Roster::is_over` holds as soon as one rank that saw the outage is over.
 
-**State.** It is open, and no fix has been tried.
+**Fix.** The command waits for every rank that has been told of the outage or has finalized. The others get one peer timeout after the first of those is over, in which any that waited for the silent rank is told too.
 
-**Test.** The scenario of this name is expected to fail.
+**Limit.** A rank that has by then had no error is ended, since it may wait for ever for those that have left. A rank that exits with a failure still makes Open MPI end all others.
+
+**Cost.** Such a job ends up to 9.5 s later.
+
+**Test.** The scenario of this name.

@@ -6,6 +6,6 @@
 
 **Cause.** No endpoint is open, so nobody reports a failure, and `Roster::is_over` needs one. Under ULFM the launcher's keepalives are off too.
 
-**State.** It is open, and no fix has been tried.
+**Fix.** Once a rank has no endpoint, its witness gives a sign of life each second, through the launcher. A rank whose signs stop for the peer timeout is lost. The command fails the job when all other ranks are over.
 
-**Test.** The scenario of this name is expected to fail.
+**Test.** The scenario of this name.

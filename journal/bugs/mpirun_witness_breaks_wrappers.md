@@ -6,6 +6,6 @@
 
 **Cause.** By the code of 537a2d94, a rank's witness waits for the wrapper, while `strace` waits for all descendants, the witness among them. In a PID namespace the witness dies with the rank, and so never says that the rank is over.
 
-**State.** It is open, and no fix has been tried.
+**Fix.** A witness watches its rank's script only if no process of that lineage has adopted it or traces it. Otherwise it ends with the rank, and the rank's own word that it has finalized counts, together with the launcher's status.
 
-**Test.** The scenario of this name is expected to fail. In place of `strace` it has a small wrapper that waits for all of its descendants.
+**Test.** The scenario of this name. In place of `strace` it has a small wrapper that waits for all of its descendants.

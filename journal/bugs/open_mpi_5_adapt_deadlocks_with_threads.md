@@ -8,6 +8,6 @@ This came with [the lock for threads](open_mpi_5_persistent_send_loses_data.md).
 
 **Cause.** The first of [the same bug in version 4](mpi_callback_deadlocks_with_threads.md). One thread holds adapt's mutex and waits for the plug-in's lock. The reader holds that lock, and waits for the mutex in a callback.
 
-**Open.** The lock was kept, since without it threads lose data with the default settings. Version 4's page has an attempt to post without it. The test needs `OPEN_MPI_5` to name an Open MPI 5.
+**Fix.** Where it takes that lock, the plug-in turns `coll/adapt` off.
 
-**Test.** The scenario `open_mpi_5_adapt_deadlocks_with_threads`, an expected failure.
+**Test.** The scenario of this name.

@@ -1,7 +1,7 @@
 ! Two ranks try every procedure of the module. With the argument "unchecked" it makes a mistake that has no `error`,
 ! with "survive" rank 1 dies once, and with "disk" it counts its runs in the folder "saved". With "sum" and "parts" any
 ! number of ranks add to a total there, the first without asking for the parts. "components", "pointers",
-! "derived", "expressions", "wide" and "wrapped" try the arguments that the compiler passes in ways of its own.
+! "derived", "expressions" and "text" try the arguments that the compiler passes in ways of its own.
 program fortran_rank
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use sennit
@@ -34,7 +34,7 @@ program fortran_rank
     call expressions
   else if (mode == "derived") then
     call derived_types
-  else if (mode == "wide" .or. mode == "wrapped") then
+  else if (mode == "text") then
     call scalar_text
   else
     call messages
@@ -189,6 +189,19 @@ contains
     if (rank == 1) call check(all(cells%vx == [10, 20, 20, 30, 40]), "other elements were sent or received")
     call sennit_receive(job, other, 1, speeds(2:4), request, error=error)
     call check(error == SENNIT_INVALID_ARGUMENT, "a request would fill other elements")
+    call send_section(speeds)
+  end subroutine
+
+  ! Here the compiler cannot see that this points to a component, and so makes no copy.
+  subroutine send_section(speeds)
+    integer, pointer, intent(in) :: speeds(:)
+    type(sennit_request) :: request
+    integer :: got(2), error
+    call sennit_send(job, rank, 2, speeds(2:3), request, error)
+    if (error == SENNIT_INVALID_ARGUMENT) return
+    call sennit_receive(job, rank, 2, got)
+    call sennit_wait(request)
+    call check(got(1) == speeds(2) .and. got(2) == speeds(3), "a section of a dummy pointer sent other elements")
   end subroutine
 
   subroutine derived_types
@@ -235,24 +248,43 @@ contains
   end subroutine
 
   subroutine scalar_text
-    character(len=6) :: word
-    character(kind=4, len=4) :: wide
+    character(len=6), asynchronous :: word
+    character(kind=4, len=4), asynchronous :: wide, both(0:1)
+    type(sennit_request) :: request
+    type(sennit_completion) :: done
+    type(sennit_region) :: region
+    type(sennit_remote) :: remote, remotes(0:1)
     word = merge("abcdef", "------", rank == 0)
     wide = merge(4_"wxyz", 4_"----", rank == 0)
-    if (mode == "wide") call sennit_broadcast(job, wide, 0)
-    if (mode == "wrapped") call share(word)
-    call check(word == "abcdef" .or. wide == 4_"wxyz", "the text did not arrive")
+    call sennit_broadcast(job, wide, 0)
+    call share(word)
+    call sennit_all_gather(job, wide, both)
+    call check(word == "abcdef" .and. all(both == 4_"wxyz"), "the text did not arrive")
+    call sennit_receive(job, other, 1, wide(1:2), request)
+    call sennit_send(job, other, 1, both(0)(3:4))
+    call sennit_wait(request)
+    call check(wide == 4_"yzyz", "a wide substring did not arrive")
+    call sennit_send(job, other, 1, "", request)
+    call sennit_receive(job, other, 1, word(2:1), completion=done)
+    call sennit_wait(request)
+    call check(done%bytes == 0, "an empty text has bytes")
+    call sennit_send(job, other, 1, 65_1, request)
+    call sennit_receive(job, other, 1, word)
+    call sennit_wait(request)
+    call sennit_register(job, word, region, remote)
+    call sennit_all_gather(job, remote, remotes)
+    call sennit_write(job, other, remotes(other), "CD", section=word(3:4), array=word)
+    call sennit_barrier(job)
+    call sennit_deregister(region)
+    call check(word == "AbCDef", "a byte or a substring was not written")
   end subroutine
 
-  subroutine share(values, error)
+  subroutine share(values)
     type(*), intent(inout) :: values(..)
-    integer, intent(out), optional :: error
-    call sennit_broadcast(job, values, 0, error)
-    call sennit_broadcast(job, values, 0, error)  ! A refusal must not have emptied the descriptor.
+    call sennit_broadcast(job, values, 0)
   end subroutine
 
   subroutine expressions
-    integer :: error
     integer, allocatable :: a(:), got(:), reused(:)
     character(len=5), asynchronous :: words(3), word
     type(cell), asynchronous :: one
@@ -276,8 +308,6 @@ contains
     if (rank == 1) call sennit_receive(job, 0, 3, word(2:3))
     call sennit_broadcast(job, word(1:2), 1)
     call check(word == merge("afxne", "afone", rank == 1), "a substring has the wrong length")
-    call share(word, error)
-    call check(error == SENNIT_INVALID_ARGUMENT .or. word == "afone", "a text without its length was taken for empty")
   end subroutine
 
   subroutine add_up

@@ -16,6 +16,7 @@
 #include <fstream>
 #include <mutex>
 #include <set>
+#include <vector>
 
 #include "bindings/libfabric/provider.hpp"
 #include "sennit/status.hpp"
@@ -26,14 +27,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Its arguments are the announcement, the rank's address, and the standard error of the rank's script in /proc. It
-/// runs in the background, so that it is no child for which the program might wait.
+/// Its arguments are the announcement, the rank's address, and the rank's lineage if its output leads straight to the
+/// launcher. It runs in the background, so that it is no child for which the program might wait. A wrapper that adopts
+/// or traces it may still wait for it or kill it, and it then watches only the rank.
 constexpr char kWitness[] = R"(exec 3<&0; {
-  say() { printf '%s\n%s\n' "$0 $1 ." "$0 $1 ."; }
-  while read -r line <&3; do state=$line; done
-  say "exited $1 $state"
-  while [ -e "$2" ]; do sleep 0.1; done
-  say "over $1"
+  rank=$1; shift
+  say() { printf '%s\n%s\n' "$0 $1 $rank $2 ." "$0 $1 $rank $2 ."; }
+  beat() { [ -z "$1" ] || [ "$heart" ] || { while [ -e "/proc/$1" ] && say alive; do sleep 1 >/dev/null; done & heart=$!; }; }
+  read -r state <&3
+  while read -r field id; do
+    case $field in PPid: | TracerPid:) case " $* " in *" $id "*) set -- ;; esac ;; esac
+  done </proc/self/status
+  [ -z "$1" ] || say watched
+  while read -r line <&3; do state=$line; case $state in 1*) beat "$1" ;; esac; done
+  say exited "$state"
+  while [ "$2" ] && [ -e "/proc/$1/fd/2" ]; do beat "$1"; sleep 0.1; done
+  say over
+  [ -z "$heart" ] || kill -KILL "$heart"
 } &)";
 
 // None of these has a destructor: the program's exit handlers may still call MPI.
@@ -52,8 +62,9 @@ void announce(std::string_view news) {
 
 void tell_witness() {
   if (witness < 0) return;
-  const std::string line = fmt::format("{:d} {}\n", open_endpoints == 0, exit_status.load());
+  const std::string state = fmt::format("{:d} {}", open_endpoints == 0, exit_status.load()), line = state + '\n';
   send(witness, line.data(), line.size(), MSG_NOSIGNAL);
+  if (open_endpoints == 0 || exit_status >= 0) announce(fmt::format("leaving {} {}", own_address.to_string(), state));
 }
 
 /// The rest of the first entry with this prefix, in a file of /proc. It is empty if there is none.
@@ -71,7 +82,8 @@ std::string errors_of(const std::string& process) { return fmt::format("/proc/{}
 
 /// The process that the launcher has started, the others between it and this one, and then this one.
 std::deque<std::string> lineage() {
-  for (std::deque<std::string> processes{"self"};;) {
+  std::error_code ignored;
+  for (std::deque<std::string> processes{fs::read_symlink("/proc/self", ignored).string()};;) {
     std::string parent = parent_of(processes.front());
     if (entry_of(parent, "environ", 0, "OMPI_COMM_WORLD_RANK=").empty() &&
         entry_of(parent, "environ", 0, "MPI_LOCALRANKID=").empty())
@@ -97,11 +109,10 @@ int open_launchers_pipe(const std::deque<std::string>& processes) {
 }
 
 void start_witness() {
-  const std::deque<std::string> processes = lineage();
-  std::string script = processes.size() > 1 ? errors_of(processes.front()) : "";
-  launcher = script.empty() ? -1 : open_launchers_pipe(processes);
+  std::deque<std::string> processes = lineage();
+  launcher = open_launchers_pipe(processes);
   if (launcher < 0) {
-    script.clear();
+    processes.clear();
     launcher = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
   }
   int ends[2];
@@ -115,7 +126,9 @@ void start_witness() {
   });
 
   const std::string prefix(announcement()), address = own_address.to_string();
-  const char* const words[] = {"sh", "-c", kWitness, prefix.c_str(), address.c_str(), script.c_str(), nullptr};
+  std::vector<const char*> words{"sh", "-c", kWitness, prefix.c_str(), address.c_str()};
+  for (const std::string& process : processes) words.push_back(process.c_str());
+  words.push_back(nullptr);
   const char* const own_path = std::getenv("PATH");
   std::string path = fmt::format("PATH=/usr/bin:/bin:{}", own_path != nullptr ? own_path : "/");
   char* const variables[] = {path.data(), nullptr};
@@ -132,7 +145,7 @@ void start_witness() {
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);  // The launcher kills a rank's whole process group.
   pid_t shell = 0;
-  errno = posix_spawn(&shell, "/bin/sh", &actions, &attributes, const_cast<char* const*>(words), variables);
+  errno = posix_spawn(&shell, "/bin/sh", &actions, &attributes, const_cast<char* const*>(words.data()), variables);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (shell == 0) throw_system_error("start /bin/sh, which reports this rank's end to sennit mpirun");
@@ -152,10 +165,10 @@ AnnouncedRank::AnnouncedRank(const Address& own, bool survives_failures) {
     on_exit([](int status, void*) { announce_exit(status); }, nullptr);
   });
   ++open_endpoints;
-  tell_witness();
   const char* const wrapper = std::getenv("FI_SENNIT_WRAPPER_NAME");
   announce(fmt::format("joined {} {} {:d} {}", own_address.to_string(), own.to_string(), survives_failures,
                        wrapper != nullptr ? wrapper : "-"));
+  tell_witness();
 }
 
 AnnouncedRank::~AnnouncedRank() {

@@ -2,6 +2,7 @@
 
 #include <link.h>
 
+#include <cstdint>
 #include <numeric>
 
 #include "bindings/libfabric/mpi/client.hpp"
@@ -10,17 +11,30 @@
 namespace sennit::plugin {
 namespace {
 
-// In MPICH's ABI, where handles are ints.
-constexpr int kInt = 0x4c000405, kThreadMultiple = 3, kNoMemory = 34;
+struct OwnAbi {
+  using Handle = int;
+  static constexpr Handle kInt = 0x4c000405;
+  static constexpr int kThreadMultiple = 3, kNoMemory = 34;
+  static const int* unweighted() { return *static_cast<int* const*>(find_in_mpi("MPI_UNWEIGHTED")); }
+};
+
+/// That of MPI 5.0, in libmpi_abi.so.
+struct StandardAbi {
+  using Handle = std::intptr_t;
+  static constexpr Handle kInt = 0x209;
+  static constexpr int kThreadMultiple = 4096, kNoMemory = 39;
+  static const int* unweighted() { return reinterpret_cast<const int*>(10); }
+};
 
 // Below this density MPICH gets data into a buffer of its own. It unpacks that only when the window is synchronized,
 // although the request of an MPI_Rget has completed by then.
+template <class Abi>
 void avoid_packed_gets() {
   constexpr int kDensity = 0;
   int index = 0, unused = 0;
   void* handle = nullptr;
   // There is no MPI_T_finalize: within MPI_Init it would free all of MPICH's variables.
-  if (call_mpi("PMPI_T_init_thread", kThreadMultiple, &unused) != 0 ||
+  if (call_mpi("PMPI_T_init_thread", Abi::kThreadMultiple, &unused) != 0 ||
       call_mpi("PMPI_T_cvar_get_index", "MPIR_CVAR_CH4_IOV_DENSITY_MIN", &index) != 0 ||
       call_mpi("PMPI_T_cvar_handle_alloc", index, nullptr, &handle, &unused) != 0)
     return;
@@ -29,27 +43,29 @@ void avoid_packed_gets() {
 }
 
 /// Sends each rank its list, and joins those that come in the order of their senders.
-int trade(int group, const std::vector<std::vector<int>>& lists, std::vector<int>& got) {
+template <class Abi>
+int trade(typename Abi::Handle group, const std::vector<std::vector<int>>& lists, std::vector<int>& got) {
   std::vector<int> sent, counts, starts, got_counts(lists.size()), got_starts(lists.size());
   for (const std::vector<int>& list : lists) {
     starts.push_back(static_cast<int>(sent.size()));
     counts.push_back(static_cast<int>(list.size()));
     sent.insert(sent.end(), list.begin(), list.end());
   }
-  if (const int error = call_mpi("PMPI_Alltoall", counts.data(), 1, kInt, got_counts.data(), 1, kInt, group))
+  if (const int error = call_mpi("PMPI_Alltoall", counts.data(), 1, Abi::kInt, got_counts.data(), 1, Abi::kInt, group))
     return error;
   std::exclusive_scan(got_counts.begin(), got_counts.end(), got_starts.begin(), 0);
   got.resize(got_starts.back() + got_counts.back());
   sent.reserve(1);  // MPICH takes two null buffers for the same one.
-  return call_mpi("PMPI_Alltoallv", sent.data(), counts.data(), starts.data(), kInt, got.data(), got_counts.data(),
-                  got_starts.data(), kInt, group);
+  return call_mpi("PMPI_Alltoallv", sent.data(), counts.data(), starts.data(), Abi::kInt, got.data(), got_counts.data(),
+                  got_starts.data(), Abi::kInt, group);
 }
 
 /// MPI_Dist_graph_create. MPICH probes for the edges from any rank, and then receives from any rank, which may be
 /// another. So this tells both ends of each edge, and makes the graph from what each rank then knows.
-int create_graph(int group, int count, const int* sources, const int* degrees, const int* destinations,
-                 const int* weights, int info, int reorder, int* graph) try {
-  const int* const unweighted = *static_cast<int* const*>(find_in_mpi("MPI_UNWEIGHTED"));
+template <class Abi>
+int create_graph(typename Abi::Handle group, int count, const int* sources, const int* degrees, const int* destinations,
+                 const int* weights, typename Abi::Handle info, int reorder, void* graph) try {
+  const int* const unweighted = Abi::unweighted();
   const auto report_mistake = [&] {
     return call_mpi("PMPI_Dist_graph_create", group, count, sources, degrees, destinations, weights, info, reorder,
                     graph);
@@ -71,7 +87,7 @@ int create_graph(int group, int count, const int* sources, const int* degrees, c
     }
   }
   std::vector<int> own, ends[2], end_weights[2];
-  if (const int error = trade(group, lists, own)) return error;
+  if (const int error = trade<Abi>(group, lists, own)) return error;
   for (std::size_t at = 0; at < own.size(); at += 3) {
     ends[own[at]].push_back(own[at + 1]);
     end_weights[own[at]].push_back(own[at + 2]);
@@ -83,10 +99,11 @@ int create_graph(int group, int count, const int* sources, const int* degrees, c
                   weights_of(kIn), static_cast<int>(ends[kOut].size()), ends[kOut].data(), weights_of(kOut), info,
                   reorder, graph);
 } catch (const std::bad_alloc&) {
-  call_mpi("PMPI_Comm_call_errhandler", group, kNoMemory);
-  return kNoMemory;
+  call_mpi("PMPI_Comm_call_errhandler", group, Abi::kNoMemory);
+  return Abi::kNoMemory;
 }
 
+template <class Abi>
 void repair_graphs() {
   std::vector<const void*> objects;
   const auto add = [](dl_phdr_info* object, std::size_t, void* list) {
@@ -96,18 +113,23 @@ void repair_graphs() {
   dl_iterate_phdr(add, &objects);
   const bool is_profiled = find_in_mpi("MPI_Dist_graph_create") != find_in_mpi("PMPI_Dist_graph_create");
   for (const void* object : objects) {
-    redirect_import(object, "PMPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph));
-    if (!is_profiled) redirect_import(object, "MPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph));
+    redirect_import(object, "PMPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph<Abi>));
+    if (!is_profiled) redirect_import(object, "MPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph<Abi>));
   }
 }
 
 }  // namespace
 
 void configure_mpich() {
-  // Only MPICH's own ABI has the first name.
-  if (find_in_mpi("MPIR_Dup_fn") == nullptr || find_in_mpi("PMPI_T_cvar_get_index") == nullptr) return;
-  avoid_packed_gets();
-  repair_graphs();
+  if (find_in_mpi("PMPI_T_cvar_get_index") == nullptr) return;
+  if (find_in_mpi("MPIR_Dup_fn") != nullptr) {
+    avoid_packed_gets<OwnAbi>();
+    repair_graphs<OwnAbi>();
+  } else if (int major = 0, minor = 0; find_in_mpi("PMPI_Abi_get_version") != nullptr &&
+                                       call_mpi("PMPI_Abi_get_version", &major, &minor) == 0 && major == 1) {
+    avoid_packed_gets<StandardAbi>();
+    repair_graphs<StandardAbi>();
+  }
 }
 
 }  // namespace sennit::plugin

@@ -74,6 +74,8 @@ void lock_requests(void** table) {
   RequestLock::enable();
   // A read of the queue needs room for the entry that releases the lock.
   if (int* const room = find_parameter<int>("mtl_ofi_progress_event_cnt")) *room = std::max(*room, 2);
+  // coll/adapt loses callbacks that another thread runs, and takes its own lock before ours. Others then serve.
+  if (int* const priority = find_parameter<int>("coll_adapt_priority")) *priority = -1;
   install<MakeReceive<struct Persistent, int, int, void*>>(table[kRecvInitSlot]);
   install<MakeReceive<struct Immediate, int, int, void*>>(table[kIrecvSlot]);
   install<MakeReceive<struct Matched, void*>>(table[kImrecvSlot]);

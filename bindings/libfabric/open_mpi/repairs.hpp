@@ -40,4 +40,6 @@ void stage_all_to_all(void** selected_table);
 /// Returns false if the faulty function is out of reach, as in a program that is linked statically.
 bool repair_local_copies();
 
+void repair_scatter_between_groups();
+
 }  // namespace sennit::plugin::open_mpi

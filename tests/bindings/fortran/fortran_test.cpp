@@ -16,8 +16,8 @@ TEST(Fortran, EveryProcedureWorksOnSections) {
 }
 
 TEST(Fortran, TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused) {
-  for (const char* arguments : {" components", " pointers", " expressions"}) {
-    const ShellResult result = shell(std::string("sennit run -n 2 -- ") + kRank + arguments);
+  for (const char* arguments : {" components", " pointers", " expressions", " derived", " text"}) {
+    const ShellResult result = shell(std::string("SENNIT_LOG=off sennit run -n 2 -- ") + kRank + arguments);
     EXPECT_EQ(result.output, "ok\nok\n") << arguments;
     EXPECT_EQ(result.status, 0);
   }

@@ -17,6 +17,7 @@
 #include "command.hpp"
 #include "mpirun/command_line.hpp"
 #include "mpirun/relay.hpp"
+#include "sennit/settings.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool {
@@ -89,12 +90,12 @@ int run(std::vector<std::string> arguments) {
   setenv("FI_SENNIT_MPI", "1", 1);
   setenv("FI_SENNIT_ANNOUNCE", kAnnouncement, 1);
   CommandLine command = command_line(arguments);
+  Roster roster(command.ends_at_crash, Settings::from_environment().peer_timeout);
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) throw_system_error("open a pipe");
   const FileDescriptor errors(ends[0]);
   const pid_t child = start(std::move(command.words), FileDescriptor(ends[1]));
   forward_signals(child);
-  Roster roster(command.ends_at_crash);
   const bool has_ended = relay(errors, roster);
   if (!has_ended) stop(child);
 

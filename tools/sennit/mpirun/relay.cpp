@@ -68,7 +68,9 @@ bool relay(const FileDescriptor& errors, Roster& roster) {
     since_look += Clock::now() - began;
     if (constexpr std::chrono::milliseconds kTick(kTickMs); since_look >= kTick) {
       since_look = {};
-      since_over = roster.is_over() && is_output_drained() ? since_over + kTick : Clock::duration{};
+      const bool is_drained = is_output_drained();
+      if (is_drained) roster.pass(kTick);
+      since_over = is_drained && roster.is_over() ? since_over + kTick : Clock::duration{};
     }
     if (ready == 0) filter.flush();
     if (ready <= 0) continue;

@@ -19,6 +19,7 @@ void Roster::take(std::string_view news) {
   if (int status = 0; event == "aborted" && words >> status) abort_status_ = abort_status_.value_or(status);
   if (Rank rank; event == "joined" && words >> text >> rank.has_ulfm >> rank.wrapper) {
     rank.is_declared_failed = ranks_[name].is_declared_failed && !ranks_[name].has_exited;
+    rank.is_watched = ranks_[name].is_watched && !ranks_[name].has_exited;
     ranks_[name] = std::move(rank);
     owners_[text] = name;
   }
@@ -32,24 +33,49 @@ void Roster::take(std::string_view news) {
   Rank& rank = found->second;
   rank.ends_job |= event == "ended";
   rank.saw_outage |= event == "outage";
-  rank.has_exited |= event == "exited" && words >> rank.has_finalized >> rank.exit_status;
-  rank.is_over |= event == "over";
+  if (event == "leaving" || event == "exited") words >> rank.has_finalized >> rank.exit_status;
+  if (event == "alive") rank.alive_at = now_;
+  rank.is_watched |= event == "watched";
+  rank.has_exited |= event == "exited";
+  rank.is_said_over |= event == "over";
+}
+
+void Roster::pass(Duration time) {
+  now_ += time;
+  for (const auto& [name, rank] : ranks_) {
+    if (!abandoned_at_ && rank.saw_outage && is_over(rank)) abandoned_at_ = now_;
+  }
+}
+
+bool Roster::is_long_ago(std::optional<Duration> time) const {
+  constexpr std::chrono::seconds kBetweenSignsOfLife(1);
+  return time && now_ - *time - kBetweenSignsOfLife > peer_timeout_;
+}
+
+bool Roster::is_over(const Rank& rank) const {
+  if (rank.is_watched) return rank.is_said_over;
+  if (returned_.contains(rank.wrapper)) return true;
+  return (rank.wrapper == "-" || rank.has_failed()) && (rank.is_said_over || rank.exit_status >= 0);
 }
 
 bool Roster::is_fatal(const Rank& rank) const {
-  return rank.ends_job || rank.saw_outage || (ends_at_crash_ && !rank.has_ulfm && rank.has_crashed());
+  return rank.ends_job || (ends_at_crash_ && !rank.has_ulfm && rank.has_crashed());
 }
 
 bool Roster::is_over() const {
   if (abort_status_) return true;
-  bool has_failure = false, has_work = false;
+  bool has_failure = false, has_work = false, has_saver = false;
   for (const auto& [name, rank] : ranks_) {
-    if (rank.is_over && is_fatal(rank)) return true;
-    has_failure |= rank.has_failed();
-    const bool is_silent = rank.is_declared_failed && !rank.has_exited;
-    has_work |= !rank.is_over && !is_silent;
+    if (is_over(rank) && is_fatal(rank)) return true;
+    const bool is_lost =
+        !is_over(rank) && (is_long_ago(rank.alive_at) || (rank.is_declared_failed && !rank.has_exited));
+    has_failure |= rank.has_failed() || is_lost;
+    if (is_over(rank) || is_lost) continue;
+    has_work = true;
+    has_saver |= rank.saw_outage || rank.alive_at;
   }
-  return has_failure && !has_work;
+  // By then, whoever waited for the silent rank has been told too. The rest may wait for ever for those that have left.
+  return (has_failure && !has_work) || (is_long_ago(abandoned_at_) && !has_saver);
 }
 
 int Roster::status_of_survivor(const Rank& rank) const {
@@ -68,7 +94,7 @@ int Roster::status(int launchers) const {
       has_failure_under_ulfm = true;
       continue;
     }
-    is_finished &= rank.is_over && !is_fatal(rank);
+    is_finished &= (is_over(rank) || (!rank.is_watched && rank.has_finalized)) && !rank.saw_outage && !is_fatal(rank);
     if (rank.has_ulfm) highest = std::max(highest.value_or(0), status_of_survivor(rank));
   }
   if (has_failure_under_ulfm && is_finished && highest) return *highest;

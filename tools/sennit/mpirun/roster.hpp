@@ -10,8 +10,11 @@
 //     outage RANK                         its program has been told of a silent peer
 //     failed ADDRESS TEXT                 under ULFM, a rank has declared this one failed
 //     aborted RANK STATUS                 under ULFM, the rank has asked the launcher to kill all
-//     exited RANK FINALIZED STATUS        the process is gone; its status is -1 unless it has called `exit`
-//     over RANK                           so is the script that started it, if there was one
+//     watched RANK                        its witness will outlive it and its script
+//     leaving RANK FINALIZED STATUS       it has finalized or called `exit`; without that call the status is -1
+//     alive RANK                          each second, from when a watched rank has no endpoint until it is over
+//     exited RANK FINALIZED STATUS        the process is gone
+//     over RANK                           so is the script that started it, if it is watched
 //     returned WRAPPER STATUS             under ULFM, the status of the program or script that the launcher started
 //
 // Launchers cut a stream into chunks and mix those of all ranks. So each line ends in " ." and is written twice.
@@ -22,14 +25,18 @@
 #include <string>
 #include <string_view>
 
+#include "sennit/time.hpp"
+
 namespace sennit::tool {
 
 class Roster {
  public:
   /// `ends_at_crash`: whether the launcher ends all ranks when one has crashed.
-  explicit Roster(bool ends_at_crash) : ends_at_crash_(ends_at_crash) {}
+  Roster(bool ends_at_crash, Duration peer_timeout) : ends_at_crash_(ends_at_crash), peer_timeout_(peer_timeout) {}
 
   void take(std::string_view news);
+  /// So much time has passed in which nothing has held the news up.
+  void pass(Duration time);
   /// The launcher has said that it ends the job for want of a daemon.
   void note_lost_daemon() { has_lost_daemon_ = true; }
 
@@ -45,18 +52,24 @@ class Roster {
     std::string wrapper;
     bool has_ulfm = false;
     bool ends_job = false, saw_outage = false, is_declared_failed = false;
-    bool has_exited = false, is_over = false;
+    bool is_watched = false, has_exited = false, is_said_over = false;
     bool has_finalized = false;
     int exit_status = -1;
+    std::optional<Duration> alive_at;
 
     bool has_crashed() const { return has_exited && !has_finalized && exit_status != 0; }
     bool has_failed() const { return is_declared_failed || has_crashed(); }
   };
 
+  bool is_long_ago(std::optional<Duration> time) const;
+  bool is_over(const Rank& rank) const;
   bool is_fatal(const Rank& rank) const;
   int status_of_survivor(const Rank& rank) const;
 
   bool ends_at_crash_;
+  Duration peer_timeout_;
+  Duration now_{};
+  std::optional<Duration> abandoned_at_;  ///< When the first rank that had seen an outage was over.
   bool uses_sennit_ = false, has_lost_daemon_ = false;
   std::optional<int> abort_status_;
   std::map<std::string, Rank> ranks_;

@@ -4,20 +4,22 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "fortran_text_loses_length",
-     .cases = {"wide", "wrapped"},
-     .open = "Both look like substrings of a default text",
-     .script = R"sh(
-      needs "a Fortran compiler" test -x "$build/tests/fortran_rank"
-      control job 30 -n 2 -- "$build/tests/fortran_rank" expressions
-      must job 30 -n 2 -- "$build/tests/fortran_rank" $1
+    {.name = "fortran_takes_array_from_intrinsic", .script = R"sh(
+      . "$here/unclear.sh"
+      each must "./unclear "{0,1,-1,140737488351232}
     )sh"},
-    {.name = "fortran_refuses_derived_type_arrays",
+    {.name = "fortran_refuses_array_from_intrinsic",
      .open = "gfortran leaves the distance between the elements unset",
      .script = R"sh(
-      needs "a Fortran compiler" test -x "$build/tests/fortran_rank"
-      control job 30 -n 2 -- "$build/tests/fortran_rank"
-      must job 30 -n 2 -- "$build/tests/fortran_rank" derived
+      . "$here/unclear.sh"
+      must ./unclear 12
+    )sh"},
+    {.name = "fortran_hides_what_argument_is",
+     .cases = {"copy", "polymorphic"},
+     .open = "gfortran passes a copy of a component, or a part of a polymorphic scalar, as a plain variable",
+     .script = R"sh(
+      . "$here/unclear.sh"
+      must ./unclear $1
     )sh"},
 };
 

@@ -39,7 +39,7 @@ static const Scenarios kTable{
         daemon) ends '[1-9]*' finish 'kill_daemon; sleep 3' ;;
       esac
     )sh"},
-    {.name = "ulfm_mpirun_kills_scripts_and_succeeds",
+    {.name = "ulfm_scripts_outlast_lost_rank",
      .cases = {"signal KILL", "netlab cut"},
      .versions = {kOpenMpi5},
      .seconds = 15,
@@ -49,7 +49,7 @@ static const Scenarios kTable{
       ulfm=1 script=1 ends 0 finish "$* 1"
       has 2 ^saved
     )sh"},
-    {.name = "mpirun_succeeds_after_lost_daemon",
+    {.name = "lost_daemon_fails_any_mpi",
      .cases = {"computing", "saving"},
      .versions = {kDebian, kOpenMpi5, kMpich},
      .cores = 2,
@@ -65,7 +65,7 @@ static const Scenarios kTable{
       ulfm=1 ends '[1-9]*' finish 'signal STOP 2; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
       has 0 ^finished
     )sh"},
-    {.name = "mpirun_hangs_after_failed_recv",
+    {.name = "failed_recv_ends_job_with_idle_rank",
      .cases = {"recv", "save"},
      .versions = {kDebian, kOpenMpi5},
      .seconds = 20,
@@ -74,11 +74,7 @@ static const Scenarios kTable{
       ends 1 $1 'netlab cut 1'
       [[ $1 == recv ]] || has 1 ^saved
     )sh"},
-    {.name = "ulfm_allreduce_succeeds_with_wrong_sum",
-     .versions = {kOpenMpi5},
-     .seconds = 15,
-     .cores = 4,
-     .script = R"sh(
+    {.name = "ulfm_sums_outlast_kill_on_any_host", .versions = {kOpenMpi5}, .seconds = 15, .cores = 4, .script = R"sh(
       . "$here/endings.sh"
       trial() { : >$log; ulfm=1 slots=2 ends 0 finish "signal KILL $1"; has 5 ^finished; }
       each trial 0 1 2
@@ -126,11 +122,7 @@ static const Scenarios kTable{
         has 0 ^WRONG
       done
     )sh"},
-    {.name = "mpirun_kills_slower_saver",
-     .versions = {kDebian, kOpenMpi5},
-     .seconds = 45,
-     .open = "The job ends with the first rank that saw the outage",
-     .script = R"sh(
+    {.name = "mpirun_kills_slower_saver", .versions = {kDebian, kOpenMpi5}, .seconds = 45, .script = R"sh(
       . "$here/mpi.sh"
       compile two_savers
       trial() {
@@ -151,7 +143,6 @@ static const Scenarios kTable{
     {.name = "mpirun_outlasts_machine_lost_after_finalize",
      .versions = {kDebian, kOpenMpi5, kMpich},
      .seconds = 40,
-     .open = "No endpoint is open, so nobody reports the loss",
      .script = R"sh(
       . "$here/mpi.sh"
       compile late_results
@@ -175,7 +166,6 @@ static const Scenarios kTable{
      .cases = {"namespace", "reaper"},
      .versions = {kOpenMpi5, kMpich},
      .seconds = 20,
-     .open = "A rank's witness dies with its namespace, or waits for a wrapper that waits for it",
      .script = R"sh(
       . "$here/mpi.sh"
       compile reaper
@@ -190,6 +180,93 @@ static const Scenarios kTable{
       mpirun="env -u FI_PROVIDER_PATH $over_tcp" control trial $wrapper
       control trial env
       trial $wrapper
+    )sh"},
+    {.name = "ulfm_allreduce_succeeds_with_wrong_sum",
+     .versions = {kOpenMpi5},
+     .seconds = 30,
+     .cores = 4,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile sums
+      lab 2
+      trial() {
+        : >$log
+        logged across 20 h0:2,h1:2 --with-ft ulfm --mca mpi_yield_when_idle 1 "${@:2}" -np 4 $program 300 shrink &
+        control await 20 1 ^started
+        netlab on 1 kill -KILL "$(netlab on 1 pgrep -x sums | tail -n 1)"
+        wait $!
+        has 0 ^WRONG
+        has 1 '^finished with'
+        cat $log >>all
+      }
+      control each trial {1..5}" --mca coll ^han"
+      control has + 'finished with 3' all
+      each trial {1..5}
+    )sh"},
+    {.name = "mpirun_succeeds_after_lost_daemon", .versions = {kOpenMpi5}, .seconds = 25, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile steps
+      kill_daemon() { control netlab on 1 kill -KILL "$(netlab on 1 pgrep -n -x prted)"; }
+      trial() {
+        export NETLAB=lab$BASHPID
+        lab 2
+        : >$log
+        TMPDIR=$(mktemp -d) logged across 25 h0,h1 --mca mpi_yield_when_idle 1 "${@:2}" -np 2 $program &
+        control await 20 1 ^started
+        $1
+        wait $!
+        case $1:$?:$(count ^finished) in true:0:2) ;; true:* | *:0:* | *:124:*) fail "the status is not true" ;; esac
+      }
+      control trial true
+      each trial kill_daemon{,,} "kill_daemon --with-ft ulfm"{,,}
+    )sh"},
+    {.name = "ulfm_mpirun_kills_scripts_and_succeeds",
+     .versions = {kOpenMpi5},
+     .seconds = 20,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile sums
+      lab 3
+      printf '#!/bin/sh\n./sums 500 shrink || kill -KILL $$\nsleep 5\necho saved\n' >rank
+      chmod +x rank
+      trial() {
+        : >$log
+        logged across 35 h0,h1,h2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 3 ./rank &
+        control await 20 1 ^started
+        control netlab on 2 kill -KILL "$(netlab on 2 pgrep -x sums)"
+        wait $!
+        control has 1 '^finished with 2'
+        has 2 ^saved
+      }
+      mpirun="env -u FI_PROVIDER_PATH mpirun --mca pml ob1 --mca btl tcp,self --mca async_mpi_finalize 1" control trial
+      trial
+    )sh"},
+    {.name = "mpirun_hangs_after_failed_recv",
+     .versions = {kDebian, kOpenMpi5},
+     .seconds = 20,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile collect
+      lose_machine() {
+        export NETLAB=lab$BASHPID
+        lab 2
+        TMPDIR=$(mktemp -d) logged across 45 h0,h1 --mca mpi_yield_when_idle 1 -np 2 $program "$@" &
+        control await 20 1 ^started
+        control netlab cut 1
+        wait $!
+        is $? 1
+      }
+      together eval "control lose_machine irecv" lose_machine
+    )sh"},
+    {.name = "ulfm_inter_scatter_crashes_root", .versions = {kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile inter_scatter
+      lab 2
+      trial() { logged across 30 h0:2,h1:2 --with-ft ulfm --mca mpi_yield_when_idle 1 "$@" -np 4 $program; has 4 ^right; }
+      control trial --mca coll ^han
+      trial
     )sh"},
 };
 

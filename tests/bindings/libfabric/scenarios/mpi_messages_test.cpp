@@ -164,6 +164,14 @@ static const Scenarios kTable{
       logged across 200 h0,h1 -np 2 $program
       has 2 '^0 wrong'
     )sh"},
+    {.name = "mpich_abi_graph_gets_wrong_edges", .versions = {kMpich}, .seconds = 15, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      mpicc() { mpicc_abi "$@"; }
+      compile distributed_graph
+      lab 2
+      trial() { logged across 40 h0,h1 -np 2 $program; has 2 '^0 wrong'; }
+      each trial {1..6}
+    )sh"},
     {.name = "mpi_isend_leaks_datatypes",
      .open = "On Open MPI 4.1.4, MPI_Isend never frees its datatype",
      .script = R"sh(

@@ -12,11 +12,7 @@ static const Scenarios kTable{
       each trial {bsend,free}" 2 12"
     )sh"},
     // coll/adapt posts under a mutex that its callbacks take too.
-    {.name = "mpi_callback_deadlocks_with_threads",
-     .seconds = 20,
-     .cores = 4,
-     .open = "With coll/adapt, which is off by default, the broadcasts of two threads hang",
-     .script = R"sh(
+    {.name = "mpi_callback_deadlocks_with_threads", .seconds = 20, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile threads_bcast -DSECONDS=2
       control says finished mpi 15 3 $program
@@ -26,7 +22,6 @@ static const Scenarios kTable{
      .versions = {kOpenMpi5},
      .seconds = 25,
      .cores = 4,
-     .open = "With coll/adapt, which is off by default, the broadcasts of two threads hang",
      .script = R"sh(
       . "$here/mpi.sh"
       compile threads_bcast -DSECONDS=0.3

@@ -1,0 +1,66 @@
+! Receives four integers into an argument that gfortran describes only in part. "plain" is the control.
+program unclear
+  use sennit
+  implicit none
+  type cell
+    integer :: a = 0, b = 0
+  end type
+  type, extends(cell) :: big
+    integer :: c = 0, d = 0
+  end type
+  type(sennit_job) :: job
+  type(sennit_request) :: request
+  type(cell), asynchronous :: cells(4)
+  class(cell), allocatable :: any_cell
+  integer, asynchronous :: got(4) = 0
+  character(len=16) :: mode
+
+  call get_command_argument(1, mode)
+  call sennit_join(job)
+  select case (mode)
+  case ("plain")
+    call post(got)
+    call complete
+  case ("copy")
+    call post(cells%b)
+    call complete
+    got = cells%b
+  case ("polymorphic")
+    any_cell = big(1, 2, 3, 4)
+    call sennit_send(job, 0, 1, any_cell, request)
+    call sennit_receive(job, 0, 1, got)
+    call sennit_wait(request)
+  case default
+    call fill_stack
+    call reshaped
+  end select
+  if (any(got /= [1, 2, 3, 4])) error stop "the data has not arrived"
+  call sennit_leave(job)
+
+contains
+
+  subroutine post(buffer)
+    integer, asynchronous :: buffer(:)
+    call sennit_receive(job, 0, 1, buffer, request)
+  end subroutine
+
+  subroutine complete
+    call sennit_send(job, 0, 1, [1, 2, 3, 4])
+    call sennit_wait(request)
+  end subroutine
+
+  subroutine fill_stack
+    integer(8), volatile :: words(1000)
+    integer(8) :: word
+    read (mode, *) word
+    words = word
+  end subroutine
+
+  subroutine reshaped
+    integer, allocatable, asynchronous :: square(:, :)
+    square = reshape(got, [2, 2])
+    call sennit_receive(job, 0, 1, square, request)
+    call complete
+    got = [square]
+  end subroutine
+end program
