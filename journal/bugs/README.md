@@ -190,19 +190,21 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_spare_changes_bits](survive_spare_changes_bits.md) | fixed | A spare on another machine changed the weights |
 | [survive_splits_array_from_its_view](survive_splits_array_from_its_view.md) | fixed | A failure split an array from its view |
 | [survive_triples_commit_at_each_failure](survive_triples_commit_at_each_failure.md) | fixed | Each failure tripled the commit |
-| [survive_wraps_model_as_frozen_at_commit](survive_wraps_model_as_frozen_at_commit.md) | open | After a failure, `DistributedDataParallel` leaves out what was frozen at the commit |
-| [survive_setup_reads_trained_state](survive_setup_reads_trained_state.md) | open | After a failure, the code before the loop reads the trained state |
-| [batches_reorder_amid_epoch](batches_reorder_amid_epoch.md) | open | After a failure, `state.batches` can repeat and drop samples |
-| [batches_workers_see_newer_data_set](batches_workers_see_newer_data_set.md) | open | After a failure, the workers of `state.batches` see another data set |
-| [survive_reorders_sets](survive_reorders_sets.md) | open | A set in `State` comes back in another order |
-| [survive_replaces_pickled_object](survive_replaces_pickled_object.md) | open | With `allow_pickle`, an object is not restored in place |
-| [survivor_keeps_gradients_off](survivor_keeps_gradients_off.md) | open | A failure amid a validation leaves the survivors' gradients turned off |
+| [survive_wraps_model_as_frozen_at_commit](survive_wraps_model_as_frozen_at_commit.md) | fixed | After a failure, `DistributedDataParallel` leaves out what was frozen at the commit |
+| [survive_setup_reads_trained_state](survive_setup_reads_trained_state.md) | fixed | After a failure, the code before the loop reads the trained state |
+| [batches_reorder_amid_epoch](batches_reorder_amid_epoch.md) | fixed | After a failure, `state.batches` can repeat and drop samples |
+| [batches_workers_see_newer_data_set](batches_workers_see_newer_data_set.md) | fixed | After a failure, the workers of `state.batches` see another data set |
+| [survive_reorders_sets](survive_reorders_sets.md) | fixed | A set in `State` comes back in another order |
+| [survive_replaces_pickled_object](survive_replaces_pickled_object.md) | fixed | With `allow_pickle`, an object is not restored in place |
+| [survive_commits_amid_step](survive_commits_amid_step.md) | fixed | A prefetcher made the loop commit amid a step |
+| [survivor_keeps_gradients_off](survivor_keeps_gradients_off.md) | fixed | A failure amid a validation leaves the survivors' gradients turned off |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
 | [timeout_kills_ranks_at_once](timeout_kills_ranks_at_once.md) | fixed | Under `timeout`, `sennit run` killed its ranks without their 2 s |
 | [top_blames_unneeded_rank](top_blames_unneeded_rank.md) | fixed | `sennit top` named a machine for which nobody waited |
 | [top_forgets_stopped_machine](top_forgets_stopped_machine.md) | fixed | `sennit top` dropped a stopped machine for which the job still waited |
 | [top_shows_only_one_team](top_shows_only_one_team.md) | fixed | `sennit top` showed one team as if it were the whole job |
+| [torch_all_to_all_ignores_shapes](torch_all_to_all_ignores_shapes.md) | no bug | Torch's all-to-alls do not compare shapes between ranks, nor do gloo's |
 | [torch_async_sparse_sum_blocks](torch_async_sparse_sum_blocks.md) | fixed | A sparse sum with `async_op=True` blocked |
 | [torch_cache_trusts_shared_parent](torch_cache_trusts_shared_parent.md) | fixed | Another user could replace the folder of the compiled back end |
 | [torch_callback_waits_for_ever](torch_callback_waits_for_ever.md) | fixed | A callback that waited for a later future hung |

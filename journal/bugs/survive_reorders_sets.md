@@ -2,8 +2,9 @@
 
 **Found by** a model that tested the fixes of `survive`. Each round drew `random.sample(list(state.unlabelled), n)` from a set of integers, whose order is the same in every run without a fault. One kill gave other samples and weights, with no error.
 
-**Cause.** `Collection.put` in `_kinds.py` clears and refills the set, whose order depends on its table's size and history.
+**Cause.** `Collection.put` in `_kinds.py` cleared and refilled the set, whose order depends on its table's size and history.
 
-**Fix.** None has been tried. The finder proposes rebuilding the set in the same way at every commit, so that all runs are alike.
+**Fix.** Each commit refills the set as a restore does, and resets the place at which `pop` searches. It keeps the set's order if a refill gives that again, and otherwise inserts by hash, so a set that does not change keeps one order from its first commit on.
+The order of strings still depends on `PYTHONHASHSEED`, as it does between two runs without a fault.
 
-**Test.** The expected failure `survive_reorders_sets`. In its control, the loop sorts the set.
+**Test.** The scenario `survive_reorders_sets`. In its control, the loop sorts the set.

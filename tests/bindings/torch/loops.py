@@ -292,6 +292,7 @@ def outcome(loop, failures=(), is_replaced=False):
     """`failures` are the numbers of the communications that fail. Also returns how many there were."""
     global communicate
     numbers, state, checkpoint = itertools.count(), None, sennit.Checkpoint(job, copies=0)
+    beginning = sennit.Checkpoint(job, copies=0, name="beginning")
 
     def communicate():
         assert sys.gettrace() is None and sys.getprofile() is None
@@ -302,13 +303,14 @@ def outcome(loop, failures=(), is_replaced=False):
         if state is None or is_replaced:
             state = fresh_state()
             inventory = Inventory(vars(state), False, global_generators())
-        state._keeper = commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False)
+        state._keeper = commits = Commits(checkpoint, beginning, inventory, Wrappers(), may_shrink=False)
         if not commits.go_back():
             commits.save_first()
         with contextlib.suppress(Failure), contextlib.nullcontext() if failures else commits.watching():
             loop(state)
             break
     checkpoint.close()
+    beginning.close()
     tensors = [each.tolist() for each in (*state.model.state_dict().values(), state.average, state.array)]
     return (tensors, state.losses, state.progress, state.seen, state.recent, state.schedule.last_epoch), next(numbers)
 

@@ -376,7 +376,7 @@ class Refusing(unittest.TestCase):
             taken(State(best=None), State(best=nn.Linear(1, 1)), is_for_others=True)
 
     def test_a_job_that_may_shrink_cannot_restore_what_train_makes(self) -> None:
-        commits = Commits(None, Inventory({}, False), None, may_shrink=True)
+        commits = Commits(None, None, Inventory({}, False), None, may_shrink=True)
         self.assertRaisesRegex(RuntimeError, "cannot shrink", commits.restore, {"model": nn.Linear(1, 1)})
 
 

@@ -4,14 +4,21 @@ job, which is an epoch and a number of samples, and so depend neither on the job
 from __future__ import annotations
 
 import dataclasses
+import warnings
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch.utils.data import DataLoader, IterableDataset
 
+from .. import _values
 from ._generators import forked_globals, seed_globals
+
+_STALE = """the data set reads something that changes amid the epoch, of which a worker would have only a copy. So \
+`state.batches` loads the rest of the epoch without workers. To keep them, let it draw from the global generators, and \
+change what it reads only when `batch.ends_epoch`"""
 
 
 class Batch(NamedTuple):
@@ -54,8 +61,14 @@ class Dealer:
         if self.batch_size < 1:
             raise ValueError(f"a batch cannot have {self.batch_size} samples")
         self.rank, self.ranks = (dist.get_rank(), dist.get_world_size()) if dist.is_initialized() else (0, 1)
+        self._mark: Callable[[], Any] = tuple  # Stands for what the data set can read of the state.
 
-    def __getitem__(self, share: Share) -> Any:
+    def __getitem__(self, share: Share) -> tuple[Any, bool]:
+        """For a worker. It also tells whether its loading has changed nothing."""
+        before = self._mark()
+        return self._load(share), self._mark() == before
+
+    def _load(self, share: Share) -> Any:
         with forked_globals():
             samples = []
             for place, index in zip(share.places, share.indices):
@@ -63,9 +76,24 @@ class Dealer:
                 samples.append(self.dataset[index])
             return self.collate(samples)
 
-    def rest_of_epoch(self, epoch: int, first: int, options: dict[str, Any]) -> Iterator[tuple[Batch, int, int]]:
+    def plan_for(self, epoch: int) -> bytearray:
+        """What decides an epoch's order as it begins: the indices from `shuffle`, or else the data set's length."""
+        if not callable(self.shuffle):
+            return _values.dumps(len(self.dataset))
+        with forked_globals():
+            seed_globals(self.seed, epoch)
+            order = self.shuffle(epoch)
+            order = order if type(order) in (torch.Tensor, np.ndarray, range) else list(order)
+        try:
+            return _values.dumps(order, to_plain=lambda each: each.numpy() if torch.is_tensor(each) else None)
+        except TypeError:
+            raise TypeError("commits hold an epoch's order, so the indices from `shuffle` must be plain data") from None
+
+    def rest_of_epoch(
+        self, epoch: int, first: int, plan: Any, options: dict[str, Any], watch: Callable[[list[Any]], Any]
+    ) -> Iterator[tuple[Batch, int, int]]:
         """Each batch comes with the place at which the next begins, and the number of samples from there on."""
-        order = self._order(epoch)
+        order = self._order(epoch, plan)
         count, stride = len(order), self.batch_size * self.ranks
         # Every rank needs a sample in every round, so fewer than that go with the round before.
         starts = range(first, count - (stride if self.drop_last else self.ranks) + 1, stride)
@@ -80,19 +108,26 @@ class Dealer:
             return Share(epoch, places, [order[place] for place in places])
 
         shares: Any = self
-        loader = DataLoader(
-            shares, None, sampler=map(share_at, starts), collate_fn=_unchanged, generator=torch.Generator(), **options
+        self._mark = watch([self.dataset, self.collate]) if options.get("num_workers") else tuple
+        sampler, first_mark = map(share_at, starts), self._mark()
+        loader: Any = iter(
+            DataLoader(shares, None, sampler=sampler, collate_fn=_unchanged, generator=torch.Generator(), **options)
         )
-        for data, start in zip(loader, starts):
+        for start in starts:
+            if loader is not None:
+                data, is_current = next(loader) if self._mark() == first_mark else (None, False)
+                if not is_current:
+                    warnings.warn(_STALE, RuntimeWarning, stacklevel=4)
+                    loader = None
+            if loader is None:
+                data = self._load(share_at(start))
             following = 0 if start == starts[-1] else start + stride
             yield Batch(data, epoch, start == 0, following == 0), following, count - following
 
-    def _order(self, epoch: int) -> Any:
-        if callable(self.shuffle):
-            with forked_globals():
-                seed_globals(self.seed, epoch)
-                return list(self.shuffle(epoch))
+    def _order(self, epoch: int, plan: Any) -> Any:
+        if not isinstance(planned := _values.loads(plan, from_plain=torch.from_numpy), int):
+            return planned
         if not self.shuffle:
-            return range(len(self.dataset))
+            return range(planned)
         # DistributedSampler has this order too.
-        return torch.randperm(len(self.dataset), generator=torch.Generator().manual_seed(self.seed + epoch)).tolist()
+        return torch.randperm(planned, generator=torch.Generator().manual_seed(self.seed + epoch)).tolist()

@@ -4,44 +4,61 @@ from __future__ import annotations
 
 import contextlib
 import copy
-from collections.abc import Iterator, Mapping
-from typing import Any
+import sys
+import threading
+import traceback
+import warnings
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, TypeVar
 
 import numpy as np
+import torch
 
 from .. import _values
 from ..checkpoint import Checkpoint, Restored
+from ..errors import Error, PeerFailed
 from . import _formats
 from ._hooks import Hooks
 from ._inventory import Inventory
-from ._kinds import GENERATOR, GENERATOR_CLASSES
+from ._kinds import GENERATOR, GENERATOR_CLASSES, from_plain, to_plain
 from ._lost_state import LostState
+from ._reach import Reach
 from ._resizing import Resizing
 from ._roll_call import RollCall
 from ._state import USE_STEPS, Keeper
 from ._storages import StorageWriter
-from ._wrappers import Wrappers
+from ._wrappers import Record, Wrappers
+
+T = TypeVar("T")
 
 _FIRST_VERSION = 1  # The state that `survive` itself commits, before it first calls `train`.
 
+_ELSEWHERE = """the state's loop is asked for its rounds in several places or on another thread, as by a prefetcher, \
+so a commit would come amid a step. Use the loop in one `for`. To load ahead, give `state.batches` some `num_workers`"""
+
 
 class Commits(Keeper):
-    """With `keeps_end`, the state in which the loop runs out is kept for `finish`."""
+    """`beginning` holds the state that the job's first call of `train` found. Each later call finds the same models,
+    optimizers and schedulers until its loop begins, and so derives the same constants from them.
+
+    With `has_folder`, the state in which the loop runs out is kept for `finish`."""
 
     def __init__(
         self,
         checkpoint: Checkpoint,
+        beginning: Checkpoint,
         state: Inventory,
         wrappers: Wrappers,
         may_shrink: bool,
         resizing: Resizing | None = None,
         hooks: Hooks | None = None,
         roll_call: RollCall | None = None,
-        keeps_end: bool = False,
+        has_folder: bool = False,
     ):
         self._resizing, self._hooks, self._roll_call = resizing, hooks or Hooks(state), roll_call
         self._checkpoint, self._wrappers, self._may_shrink = checkpoint, wrappers, may_shrink
-        self._state, self._keeps_end = state, keeps_end
+        self._beginning, self._state, self._has_folder = beginning, state, has_folder
+        self._shows_beginning = False  # Whether the models are still as they were at the beginning.
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
@@ -49,7 +66,8 @@ class Commits(Keeper):
         self._first_draws: Any = None  # The generators' states as `train` was first called, packed.
         self._end: dict[str, Any] | None = None
         self.machines: list[int] = []  # Where each rank was when the job got its size. That orders a sum's additions.
-        self._may_restore, self._has_looped, self._own_steps = True, False, 0
+        self._may_restore, self._own_steps, self._thread = True, 0, threading.get_ident()
+        self._place: list[Any] = []  # The calls within which the loop has begun, and so would go on after a failure.
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
@@ -58,10 +76,11 @@ class Commits(Keeper):
             yield
 
     def go_back(self, ranks: int | None = None) -> bool:
-        """Gives the state what it held at the last commit, and the generators what the first call of `train` found.
+        """Gives the state what it held at the last commit, but models and generators what the first call found.
         Returns false if there is no commit. `ranks` is the job's size, if the commit may be another job's."""
         self._state.forget_adopted()
-        if not (restored := self._checkpoint.restore()):
+        restored, beginning = self._checkpoint.restore(), self._beginning.restore()
+        if not restored:
             return False
         ranks = ranks or restored.parts
         may_grow = self._resizing is not None and self._resizing.may_grow
@@ -85,12 +104,34 @@ class Commits(Keeper):
             for path, first in _formats.first_draws(restored).items():
                 if path in generators:
                     GENERATOR.put(generators[path], first)
+        if not beginning or restored.get("format", b"1") in (b"1", b"3"):
+            self._save_beginning()  # An older commit is itself the beginning.
+        elif self._resumed:
+            if self._resizing:
+                self._resizing.deal_parts(beginning)
+            self._show(beginning, beginning.part < 0)
+            self._shows_beginning = True
         self._note_first_draws()
         return True
 
     def save_first(self) -> None:
         self._note_first_draws()
+        self._save_beginning()
         self._checkpoint.save(**self._pack())
+
+    def call(self, train: Callable[[], T]) -> T:
+        """A call that has made no loop has not seen the committed models, and so is made again with those."""
+        result = train()
+        if self._resumed and self._shows_beginning:
+            self._hooks.drop_later()
+            self._inventories.pop("made", None)
+            self._load(self._resumed)
+            self._shows_beginning, self._may_restore, self._own_steps = False, True, 0
+            result = train()
+        return result
+
+    def watch(self, readers: list[Any]) -> Callable[[], Any]:
+        return Reach(readers, [each for inventory in self._inventories.values() for each in inventory.objects()])
 
     def restore(self, made_by_train: dict[str, Any]) -> None:
         if not self._may_restore:
@@ -106,28 +147,36 @@ class Commits(Keeper):
         if self._resumed is not None:
             # What `train` draws from here to its loop must be what the first call drew, too.
             draws = [(each, GENERATOR.read(each)) for each in self._state.originals(*GENERATOR_CLASSES).values()]
+            before = _copied(self._snapshot()) if self._shows_beginning else None
             self._load(self._resumed)
+            if before:
+                self._show(before)
             for generator, saved in draws:
                 GENERATOR.put(generator, saved)
 
     def begin_loop(self) -> bool:
-        if self._has_looped:
+        if self._place:
             raise RuntimeError(
                 "`train` has begun a second loop of its state, but after a failure it could go on only in the first. "
                 "Make them one, and tell its phases apart by the step or by a value in `State`"
             )
-        resumed, self._resumed, self._may_restore, self._has_looped = self._resumed, None, False, True
+        resumed, self._resumed, self._may_restore, self._place = self._resumed, None, False, _place()
         for name, inventory in self._inventories.items():
             inventory.adopt(resumed.get(name) if resumed else None)
         if resumed:
             self._hooks.put_back(resumed.get("hooks"))
-            self._load(resumed)
+            if self._wrappers.wrap_as(records := self._load(resumed)):
+                records = self._load(resumed)
+            self._wrappers.resume(records)
+            self.plan = resumed.get("plan", b"")
         self._hooks.begin_loop(resumed.get("registered") if resumed else None)
         self._lost_state.begin_loop()
         return resumed is not None
 
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
         try:
+            if (_place(), threading.get_ident()) != (self._place, self._thread):
+                raise TypeError(_ELSEWHERE)
             self._lost_state.check()
             packed = self._pack()
         except (TypeError, ValueError) as error:
@@ -139,21 +188,22 @@ class Commits(Keeper):
             (self._checkpoint.save if wait or resizes else self._checkpoint.begin_save)(**packed)
 
     def end_loop(self) -> None:
-        if self._keeps_end:
+        if self._has_folder:
             self._hooks.end_loop()
-            self._end = {name: bytearray(each) for name, each in self._pack().items()}
+            self._end = _copied(self._pack())
 
     def finish(self) -> None:
         """Follows `train`. Until that has returned everywhere, a failure repeats the last round, whose variables the
         code after the loop may use."""
         self._vote(commits=False)
         self._checkpoint.end_save()
-        all_have_ended = self._keeps_end and self._roll_call and self._roll_call.all_say(self._end is not None)
+        all_have_ended = self._has_folder and self._roll_call and self._roll_call.all_say(self._end is not None)
         if all_have_ended and self._end:
             self._checkpoint.save(**self._end)
+        self._flush(self._checkpoint)
 
     def count_step(self) -> None:
-        self._own_steps += not self._has_looped
+        self._own_steps += not self._place
         if self._own_steps > 1:
             raise RuntimeError(f"`train` counts its own steps, so a failure would cost all of them. {USE_STEPS}")
 
@@ -165,9 +215,34 @@ class Commits(Keeper):
         generators = self._state.originals(*GENERATOR_CLASSES)
         self._first_draws = _values.dumps({path: GENERATOR.read(each) for path, each in generators.items()})
 
+    def _flush(self, checkpoint: Checkpoint) -> None:
+        """A full disk must not cost the program the model that it has just trained."""
+        try:
+            if self._has_folder:
+                checkpoint.flush()
+        except PeerFailed:
+            raise
+        except Error as error:
+            warnings.warn(str(error), RuntimeWarning, stacklevel=4)
+
+    def _save_beginning(self) -> None:
+        self._beginning.skip_alike()
+        self._beginning.save(**self._snapshot())
+        self._flush(self._beginning)  # So that no commit is on disk without it.
+
+    def _snapshot(self) -> dict[str, Any]:
+        storages, inventories = StorageWriter(), self._inventories
+        packed = {name: each.pack(storages, None, inventories.values()) for name, each in inventories.items()}
+        return {"format": _formats.CURRENT, "modes": _modes(), **packed, **storages.buffers()}
+
+    def _show(self, snapshot: Mapping[str, Any], is_anothers: bool = False) -> None:
+        for name, inventory in self._inventories.items():
+            inventory.unpack(snapshot[name], snapshot, is_anothers, only_trained=True)
+        _set_modes(snapshot["modes"])
+
     def _pack(self) -> dict[str, Any]:
         storages, wrappers = StorageWriter(), self._wrappers.records()
-        packed = {"format": _formats.CURRENT, "first draws": self._first_draws}
+        packed = {"format": _formats.CURRENT, "first draws": self._first_draws, "modes": _modes(), "plan": self.plan}
         packed["machines"] = np.array(self.machines, "<i4").tobytes()
         for name, inventory in self._inventories.items():
             own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
@@ -176,18 +251,43 @@ class Commits(Keeper):
         self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         return packed | storages.buffers()
 
-    def _load(self, restored: Restored) -> None:
+    def _load(self, restored: Restored) -> tuple[Record, ...]:
+        wrappers: list[Record] = []
         for name, inventory in self._inventories.items():
             if name in restored:
                 records = _formats.reader(inventory, restored).unpack(restored[name], restored, restored.part < 0)
-                self._wrappers.resume(tuple(each for each in records if inventory.holds(each.parameters[0])))
+                wrappers += (each for each in records if inventory.holds(each.parameters[0]))
+        if "modes" in restored:
+            _set_modes(restored["modes"])
         root = self._state.root
         if restored.part < 0:
             root.pop("lost_ranks", None)  # Rank 0 has those.
         if self._lost_ranks:
             root["lost_ranks"] = [*root.get("lost_ranks", ()), *copy.deepcopy(self._lost_ranks)]
+        return tuple(wrappers)
 
     def _data_in(self, part: Mapping[str, Any]) -> dict[str, Any]:
         """The attributes of another rank's state that are only tensors and plain data. It overwrites this rank's."""
         _formats.reader(self._state, part).unpack(part["state"], part, is_anothers=True)
         return copy.deepcopy(self._state.data())
+
+
+def _place() -> list[Any]:
+    calls = traceback.walk_stack(sys._getframe())
+    return [(frame.f_code, line) for frame, line in calls if frame.f_globals.get("__package__") != __package__]
+
+
+def _copied(packed: dict[str, Any]) -> dict[str, Any]:
+    return {name: bytearray(each) for name, each in packed.items()}
+
+
+def _modes() -> bytearray:
+    """The switches of torch that programs set for a part of a round."""
+    modes = torch.is_grad_enabled(), torch.get_default_dtype()
+    return _values.dumps(modes, to_plain=to_plain)
+
+
+def _set_modes(packed: Any) -> None:
+    has_gradients, dtype = _values.loads(packed, from_plain=from_plain)
+    torch.set_grad_enabled(has_gradients)
+    torch.set_default_dtype(dtype)

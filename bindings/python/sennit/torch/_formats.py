@@ -13,10 +13,17 @@ from .. import _values
 from . import _kinds as kinds
 from ._inventory import Inventory
 
-CURRENT = b"3"
+CURRENT = b"4"
 
 
-class _Format2(Inventory):
+class _Format3(Inventory):
+    """It did not look into pickled objects, but for their tensors, models and generators."""
+
+    def _kind_of(self, value: Any) -> kinds.Kind | None:
+        return kinds.kind_of(value)
+
+
+class _Format2(_Format3):
     """It knew a parameter by its place in a list, if that came first, and had no names for views of parameters."""
 
     is_older = True
@@ -38,13 +45,15 @@ class _Format1(_Format2):
 def reader(inventory: Inventory, commit: Mapping[str, Any]) -> Inventory:
     """An older commit comes from disk, and so is first read while the objects are still where the program put them."""
     if "format" in commit:
-        if commit["format"] != CURRENT:
+        if commit["format"] not in (b"3", CURRENT):
             number = bytes(commit["format"]).decode(errors="replace")
             raise RuntimeError(f"the commit has format {number}, which only a later release of Sennit can read")
-        return inventory
+        if commit["format"] == CURRENT or not inventory.allow_pickle:
+            return inventory
     if inventory.older is None:
-        walk = _Format2 if "hooks" in commit else _Format1
+        walk = _Format3 if "format" in commit else _Format2 if "hooks" in commit else _Format1
         inventory.older = walk(inventory.root, inventory.allow_pickle, inventory.beside)
+        inventory.older._adopted = inventory._adopted
     return inventory.older
 
 

@@ -77,7 +77,7 @@ def _codes_in(code: types.CodeType) -> Iterator[types.CodeType]:
         yield from _codes_in(each) if isinstance(each, types.CodeType) else ()
 
 
-def _names_in(function: Any) -> set[str]:
+def names_in(function: Any) -> set[str]:
     names = {name for code in _codes_in(function.__code__) for name in code.co_names}
     if names & {"getattr", "globals", *_REFLECTION}:
         values = [each for code in _codes_in(function.__code__) for each in code.co_consts] + kinds.kept_by(function)
@@ -86,7 +86,7 @@ def _names_in(function: Any) -> set[str]:
 
 
 def _of_function(function: Any) -> Iterator[Variable]:
-    code, named = function.__code__, sorted(_names_in(function) & function.__globals__.keys())
+    code, named = function.__code__, sorted(names_in(function) & function.__globals__.keys())
     cells = zip(code.co_freevars, function.__closure__ or ())
     outer = {key: _slot(f"{code.co_name}.{key}", cell, "cell_contents") for key, cell in cells}
     outer |= {key: _entry(key, function.__globals__, key) for key in named if key not in outer}
@@ -152,7 +152,7 @@ class _Search:
         if isinstance(value, types.FunctionType):
             self._unread.append(getattr(value, "__wrapped__", None))
             if self._is_own(value.__globals__.get("__name__", "")):
-                self._names |= _names_in(value)
+                self._names |= names_in(value)
                 self._add(*_of_function(value))
         elif isinstance(value, (types.MethodType, types.BuiltinMethodType)):
             self._unread.append(getattr(value, "__func__", None))

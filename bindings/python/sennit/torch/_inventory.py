@@ -17,7 +17,8 @@ from typing import Any, NamedTuple
 
 import torch
 
-from .. import _values
+from .. import _keys, _values
+from .._hash_tables import check_for_set
 from . import _kinds as kinds
 from ._shared_memory import Link, links_among, relinked
 from ._storages import StorageReader, StorageWriter, View
@@ -39,7 +40,7 @@ class Inventory:
     """`is_for_others` packs only what other ranks may start from: a model's `state_dict`, and no generator that they
     have themselves."""
 
-    is_older = False  # Whether it walks the state as an older format did.
+    is_older = False  # Whether it walks the state as formats 1 and 2 did.
 
     def __init__(self, root: dict[str, Any], allow_pickle: bool, beside: Any = None, is_for_others: bool = False):
         self.allow_pickle, self._is_for_others = allow_pickle, is_for_others
@@ -50,6 +51,8 @@ class Inventory:
         self.older: Inventory | None = None  # Reads the commit of an older format that the job has begun with.
         found = [each for each in self._walk(None) if _is_original(each)]
         self._paths = {id(each.value): each.path for each in found}
+        trained = self._walk(None, [each.value for each in found if _is_trained(each.value)])
+        self._untrained = self._paths.keys() - {id(each.value) for each in trained}
         for each in found:
             self._originals[each.path], self._marks[each.path] = each.value, _mark_of(each, self._paths)
 
@@ -60,6 +63,9 @@ class Inventory:
     def holds(self, value: Any) -> bool:
         """Whether that object is part of the state now."""
         return id(value) in self._paths or any(each.value is value for each in self._walk(None))
+
+    def objects(self) -> list[Any]:
+        return [each.value for each in self._walk(None)]
 
     def path_of(self, value: Any) -> str:
         return self._paths.get(id(value), "")
@@ -109,20 +115,27 @@ class Inventory:
         numbered = [(apart[id(view)], apart[id(owner)], *place) for view, owner, *place in links]
         return _values.dumps((index, data, *numbered))
 
-    def unpack(self, packed: Any, buffers: Mapping[str, Any], is_anothers: bool = False) -> Any:
-        """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be."""
+    def unpack(
+        self, packed: Any, buffers: Mapping[str, Any], is_anothers: bool = False, only_trained: bool = False
+    ) -> Any:
+        """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be.
+        `only_trained` leaves the originals alone that lie in no model, optimizer or scheduler."""
         index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
         objects = [object() if (own := self._original_at(path)) is None else own for path in paths]
 
+        spared = {at for at, each in enumerate(objects) if only_trained and id(each) in self._untrained}
+
         def read() -> tuple[list[tuple[int, Any, Any]], Any]:
             entries, extra = _values.loads(data, self.allow_pickle, kinds.from_plain, objects.__getitem__)
-            in_order = sorted(enumerate(entries), key=lambda pair: int(pair[1][0]))
-            return [(number, kinds.KINDS[kind], saved) for number, (kind, saved) in in_order], extra
+            in_order = sorted(enumerate(entries), key=lambda pair: _turn_of(pair[0], pair[1][0]))
+            return [(at, kinds.KINDS[kind], saved) for at, (kind, saved) in in_order if at not in spared], extra
 
         def make_missing(entries: list[tuple[int, Any, Any]], are_composite: bool) -> None:
             for number, kind, saved in entries:
                 if isinstance(kind, kinds.Composite) == are_composite and not self._has(paths[number], kind, saved):
+                    if kind is kinds.PICKLED and object in map(type, saved[2]):  # Its arguments have been made since.
+                        saved = next(each for at, _, each in read()[0] if at == number)
                     objects[number] = kind.make(saved)
                     if objects[number] is None:
                         raise TypeError(f"this rank lacks `{paths[number]}`, which the others have: {_MAKE_IT_EARLIER}")
@@ -137,6 +150,7 @@ class Inventory:
             make_missing(read()[0], are_composite=True)
         entries, extra = read()
         for number, kind, saved in entries:
+            self._check_set(objects[number], saved)
             if not (
                 (self._is_for_others or is_anothers) and kind is kinds.GENERATOR and id(objects[number]) in self._paths
             ):
@@ -148,6 +162,12 @@ class Inventory:
             if isinstance(own, torch.optim.Optimizer):  # A holder may have loaded it, which casts its tensors.
                 kind.put(own, saved)
         return extra
+
+    def _check_set(self, value: Any, members: Any) -> None:
+        """A set travels as a tuple, which `_values` does not check for members that are costly to hash."""
+        if type(value) is set and not self.allow_pickle:
+            _keys.check_received(list(members))
+            check_for_set(list(members))
 
     def _links(self, found: list[_Found]) -> list[Link]:
         dense = {
@@ -176,7 +196,11 @@ class Inventory:
         return kind.read(value)
 
     def _kind_of(self, value: Any) -> kinds.Kind | None:
-        return kinds.HOLDER if self._is_for_others and isinstance(value, torch.nn.Module) else kinds.kind_of(value)
+        if self._is_for_others and isinstance(value, torch.nn.Module):
+            return kinds.HOLDER
+        kind = kinds.kind_of(value)
+        is_pickled = kind is kinds.OPAQUE and self.allow_pickle and kinds.is_pickled_by_value(value)
+        return kinds.PICKLED if is_pickled else kind
 
     def _original_at(self, path: str) -> Any:
         return self._adopted.get(path, self._originals.get(path))
@@ -186,9 +210,11 @@ class Inventory:
             return False
         return self._kind_of(own) is kind and kind.fits(own, saved) and not _has_graph(own)
 
-    def _walk(self, extra: Any) -> list[_Found]:
+    def _walk(self, extra: Any, only: list[Any] | None = None) -> list[_Found]:
         found: dict[int, _Found] = {}
-        roots = (extra, "wrappers"), (self.beside, "generators"), (self.root, "state")
+        roots = (
+            [(extra, "wrappers"), (self.beside, "generators"), (self.root, "state")] if only is None else [(only, "")]
+        )
         unread = collections.deque((value, path, False, False) for value, path in roots)
         # Keys, and parameters in lists, come last: their order may differ elsewhere, so any other path is better.
         listed, keyed = (unread, unread) if self.is_older else (collections.deque(), collections.deque())
@@ -229,7 +255,8 @@ class Inventory:
     def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
         """Whether it gets an entry. Anything else is written where it is referred to, and comes back as a copy."""
         if isinstance(found.kind, kinds.Container) and id(found.value) not in paths:
-            return found.kind is kinds.TABLE and any(isinstance(key, torch.Tensor) for key in found.value)
+            has_tensors = found.kind is kinds.TABLE and any(isinstance(key, torch.Tensor) for key in found.value)
+            return has_tensors or type(found.value) is set
         if found.kind is kinds.OPAQUE:
             return not (self.allow_pickle and found.contents.is_picklable)
         return found.kind is not kinds.FROZEN
@@ -237,6 +264,7 @@ class Inventory:
     def _entry_of(self, found: _Found, paths: dict[int, str], storages: StorageWriter) -> tuple[int, Any]:
         value, kind, path = found.value, found.kind, paths.get(id(found.value))
         saved = kind.saved(found.contents)
+        self._check_set(value, saved)
         if kind is kinds.DENSE:
             if path is None and found.is_held and not found.is_lent and kinds.is_tied(value):
                 raise _refusal(found, "it is a new view of a parameter. Make it before `survive`, or `detach` it")
@@ -253,9 +281,11 @@ class Inventory:
                     "`allow_pickle=True`, which lets the ranks run code in each other",
                 )
         elif path is None or path.startswith(_ADOPTED):
-            if kind is not kinds.SPARSE and kind.make(saved) is None:
+            if kind not in (kinds.SPARSE, kinds.PICKLED) and kind.make(saved) is None:
                 raise _refusal(found, f"a replacement would lack it. So {_MAKE_IT_EARLIER}")
         elif self._marks[path] != _mark_of(found, paths):
+            if kind is kinds.PICKLED:
+                raise _refusal(found, "it has changed, and `pickle` restores it only by making another. Use plain data")
             raise _refusal(found, "a replacement would have other hooks. Prune or normalize it before `survive`")
         return kinds.KINDS.index(kind), saved
 
@@ -314,6 +344,16 @@ def _require_schedulers(found: list[_Found], others: list[Any]) -> None:
         if isinstance(each.value, torch.optim.Optimizer) and id(each.value) not in scheduled:
             if hasattr(each.value.step, "_wrapped_by_lr_sched") or hasattr(each.value.step, "_with_counter"):
                 raise _refusal(each, f"its scheduler is missing. So {_MAKE_IT_EARLIER}")
+
+
+def _turn_of(number: int, kind: int) -> tuple[int, int]:
+    """As in a pickle, an object gets its state after its parts have got theirs."""
+    return int(kind), -number if kinds.KINDS[kind] is kinds.PICKLED else number
+
+
+def _is_trained(value: Any) -> bool:
+    classes = torch.nn.Module, torch.nn.Parameter, torch.optim.Optimizer, kinds.SCHEDULER
+    return isinstance(value, classes) or (isinstance(value, torch.Tensor) and value.requires_grad)
 
 
 def _has_graph(value: Any) -> bool:

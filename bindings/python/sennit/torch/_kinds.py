@@ -9,6 +9,7 @@ import copyreg
 import dataclasses
 import hashlib
 import io
+import operator
 import pickle
 import random
 import sys
@@ -114,12 +115,33 @@ class Collection(Container):
     def parts(self, contents: Any) -> Parts:
         return () if isinstance(contents, (set, bytearray)) else _numbered(contents)
 
+    def saved(self, contents: Any) -> Any:
+        """A set's order depends on its history. So it is refilled now as a restore would, from a tuple that keeps its
+        order if that is possible, and else gives the same one at every commit."""
+        if not isinstance(contents, set):
+            return copy.copy(contents)
+        members = tuple(contents)
+        if any(map(operator.is_not, members, set(members))):
+            members = tuple(sorted(members, key=hash))
+        self.put(contents, members)
+        return members
+
+    def make(self, saved: Any) -> Any:
+        return set() if type(saved) is tuple else saved
+
+    def fits(self, own: Any, saved: Any) -> bool:
+        return type(own) is type(self.make(saved))
+
     def put(self, own: Any, saved: Any) -> None:
         if isinstance(own, (list, bytearray)):
             own[:] = saved
-        else:
+            return
+        own.clear()
+        if isinstance(own, set):
+            own.add(0)
+            own.pop()  # The next `pop` searches on from where this one has ended.
             own.clear()
-            (own.update if isinstance(own, set) else own.extend)(saved)
+        (own.update if isinstance(own, set) else own.extend)(saved)
 
 
 class Table(Container):
@@ -413,6 +435,65 @@ class Opaque(Kind):
         return object() if contents.has_hidden_state else contents.digest
 
 
+class Pickled(Container):
+    """With `allow_pickle`, an object of any class. Its contents are the class's name and what `__reduce_ex__` gives."""
+
+    def read(self, value: Any) -> Any:
+        maker, arguments, state, items, pairs = (*value.__reduce_ex__(pickle.DEFAULT_PROTOCOL), None, None, None)[:5]
+        return type(value).__qualname__, maker, arguments, copy.copy(state), tuple(items or ()), tuple(pairs or ())
+
+    def parts(self, contents: Any) -> Parts:
+        named = contents[3].items() if type(contents[3]) is dict else [("__getstate__()", contents[3])]
+        return *named, *enumerate((contents[2], *contents[4:]))
+
+    def make(self, saved: Any) -> Any:
+        return saved[1](*saved[2])
+
+    def fits(self, own: Any, saved: Any) -> bool:
+        return bool(type(own).__qualname__ == saved[0])
+
+    def put(self, own: Any, saved: Any) -> None:
+        state, items, pairs = saved[3:]
+        try:
+            stale, *stale_items = self.read(own)[3:]
+        except Exception:  # One that has just been made lacks what its `__getstate__` needs.
+            stale, stale_items = None, []
+        for name in _named_in(stale).keys() - _named_in(state).keys():
+            with contextlib.suppress(AttributeError, TypeError):  # `__getstate__` may have made the name up.
+                object.__delattr__(own, name)
+        if any(stale_items):
+            own.clear()
+        for each in items:
+            own.append(each)
+        for key, each in pairs:
+            own[key] = each
+        if state is not None and hasattr(type(own), "__setstate__"):
+            own.__setstate__(state)
+        else:
+            for name, each in _named_in(state).items():
+                object.__setattr__(own, name, each)
+
+    def mark(self, value: Any, contents: Any) -> Any:
+        """The arguments of its constructor. One that is the same object at each reading answers for itself."""
+        pairs = zip(contents[2], self.read(value)[2])
+        return [
+            id(one) if one is other and kind_of(one) not in (None, FROZEN) else Fingerprint(one).digest
+            for one, other in pairs
+        ]
+
+
+def _named_in(state: Any) -> dict[str, Any]:
+    """The attributes in an object's pickled state, which has a second table for `__slots__`."""
+    tables = state if type(state) is tuple else [state]
+    return {name: each for table in tables if type(table) is dict for name, each in table.items()}
+
+
+def is_pickled_by_value(value: Any) -> bool:
+    if isinstance(value, (type, types.FunctionType)) or type(value) in copyreg.dispatch_table:
+        return False
+    return Fingerprint(value).is_picklable and not isinstance(value.__reduce_ex__(pickle.DEFAULT_PROTOCOL), str)
+
+
 class Foreign(Kind):
     """An object that is only referred to, since something else answers for what it holds."""
 
@@ -491,8 +572,9 @@ def _reshard(module: Any) -> None:
 FROZEN, COLLECTION, TABLE, RECORD, ARRAY, GENERATOR = Frozen(), Collection(), Table(), Record(), Array(), Generator()
 DENSE, SPARSE, SHARDED = Dense(), Sparse(), Sharded()
 HOLDER, ATTRIBUTES, SCRIPT, OPAQUE, FOREIGN = Holder(), Attributes(), Script(), Opaque(), Foreign()
+PICKLED = Pickled()
 _DATA_KINDS = COLLECTION, TABLE, RECORD, ARRAY, GENERATOR, SPARSE, SHARDED, DENSE
-KINDS = (*_DATA_KINDS, HOLDER, ATTRIBUTES, SCRIPT, OPAQUE, FOREIGN)
+KINDS = (*_DATA_KINDS, HOLDER, ATTRIBUTES, SCRIPT, OPAQUE, FOREIGN, PICKLED)
 """A commit names a kind by its place here. Objects are put back in this order."""
 
 GENERATOR_CLASSES = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)

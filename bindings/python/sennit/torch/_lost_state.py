@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import itertools
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -46,6 +47,13 @@ def _progress_of(helper: Any) -> Any:
         )
         return [(id(each), each._version) for each in moments if torch.is_tensor(each) and not each.is_inference()]
     return helper.state_dict() if isinstance(helper, SCALER) else getattr(helper, "last_epoch", None)
+
+
+def _instances_of(classes: list[type]) -> Iterator[Any]:
+    for cls in classes:
+        classes += type.__subclasses__(cls)
+    wanted, everything = set(map(id, classes)), gc.get_objects()
+    return itertools.compress(everything, map(wanted.__contains__, map(id, map(type, everything))))
 
 
 def _generators_of(loader: Any) -> list[Any]:
@@ -107,11 +115,8 @@ class LostState:
                 yield
 
     def begin_loop(self) -> None:
-        everything = gc.get_objects()
-        helpers = {torch.nn.Module, torch.optim.Optimizer, SCALER, SCHEDULER, _BaseDataLoaderIter}
-        classes = {id(cls): cls for cls in map(type, everything)}
-        wanted = {key for key, cls in classes.items() if any(type.__subclasscheck__(each, cls) for each in helpers)}
-        found = [each for each in everything if id(type(each)) in wanted and not self.restores(each)]
+        helpers = _instances_of([torch.nn.Module, torch.optim.Optimizer, SCALER, SCHEDULER, _BaseDataLoaderIter])
+        found = [each for each in helpers if not self.restores(each)]
         self._outside.update((each, _progress_of(each)) for each in found if not isinstance(each, torch.nn.Module))
         self._outsiders = Outsiders([each for each in found if isinstance(each, torch.nn.Module)], self.restores)
 

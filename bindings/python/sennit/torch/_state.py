@@ -22,6 +22,12 @@ For epochs of a data set, write `for batch in state.batches(dataset, batch_size,
 class Keeper:
     """What a state tells of its loop. This one serves outside `survive`, and keeps nothing."""
 
+    plan: Any = b""  # The `Dealer`'s for the epoch that is under way. Commits hold it.
+
+    def watch(self, readers: list[Any]) -> Callable[[], Any]:
+        """Returns a function whose value changes with whatever these objects can read of the state."""
+        return tuple
+
     def restore(self, made_by_train: dict[str, Any]) -> None:
         pass
 
@@ -41,9 +47,18 @@ class Keeper:
 
 class _Loop(Iterator[T]):
     def __init__(self, rounds: Iterator[T]):
-        self._rounds = rounds
+        self._rounds, self._has_begun = rounds, False
+
+    def __iter__(self) -> Iterator[T]:
+        if self._has_begun:
+            raise RuntimeError(
+                "the state's loop is taken up by a second `for`, but after a failure it would go on in the first. Use "
+                "it in one, and tell epochs or updates apart by the step"
+            )
+        return self
 
     def __next__(self) -> T:
+        self._has_begun = True
         return next(self._rounds)
 
     def __length_hint__(self) -> NoReturn:
@@ -118,7 +133,10 @@ class State:
             if not is_committed:
                 self._keeper.commit(wait, dealer.ranks)
             while epochs is None or self.epoch < epochs:
-                for batch, sample, left in dealer.rest_of_epoch(self.epoch, self.sample, loader_options):
+                keeper = self._keeper
+                keeper.plan = keeper.plan if self.sample and keeper.plan else dealer.plan_for(self.epoch)
+                rest = dealer.rest_of_epoch(self.epoch, self.sample, keeper.plan, loader_options, keeper.watch)
+                for batch, sample, left in rest:
                     epoch = self.epoch + batch.ends_epoch
                     yield from self._round(batch, step=self.step + 1, epoch=epoch, sample=sample)
                     if self.step % every == 0 and epoch != epochs:
@@ -129,7 +147,8 @@ class State:
 
     def restore(self, **made_by_train: Any) -> None:
         """Adds what only `train` can make, such as a sharded model and its optimizer, to the commits. They get what
-        their namesakes held at the last one, and so does the state. `train` may call this once, before its loop."""
+        their namesakes held at the last one: models, optimizers and schedulers as the loop begins, and the rest at
+        once. `train` may call this once, before its loop."""
         self._keeper.restore(made_by_train)
 
     def commit(self, *, wait: bool = True) -> NoReturn:

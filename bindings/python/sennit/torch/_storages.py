@@ -34,11 +34,11 @@ class View(NamedTuple):
             raise ValueError("another rank has sent a tensor that cannot exist")
         if 0 in self.shape:
             return torch.empty_strided(self.shape, self.strides, dtype=dtype)
-        flat = torch.empty(0, dtype=dtype).set_(_storage_of(memory))
+        flat = torch.empty(0, dtype=dtype).set_(storage_of(memory))
         return flat.as_strided(self.shape, self.strides, self.offset - first_byte // flat.element_size())
 
 
-def _storage_of(tensor: Any) -> Any:
+def storage_of(tensor: Any) -> Any:
     return tensor.untyped_storage() if hasattr(tensor, "untyped_storage") else tensor.storage().untyped()
 
 
@@ -66,7 +66,7 @@ class StorageWriter:
         """Returns the number of its storage, or -1 if it has no elements."""
         if 0 in view.shape:
             return -1
-        storage, size = _storage_of(tensor), tensor.element_size()
+        storage, size = storage_of(tensor), tensor.element_size()
         first = view.offset * size // _ALIGNMENT_BYTES * _ALIGNMENT_BYTES
         end = (view.offset + sum((length - 1) * stride for length, stride in zip(view.shape, view.strides)) + 1) * size
         if end > storage.nbytes():
@@ -98,7 +98,7 @@ class StorageReader:
         saved = torch.empty(len(data), dtype=torch.uint8)
         _bytes_of(saved)[:] = np.frombuffer(data, np.uint8)
         for view, own in views:
-            storage = _storage_of(own)
+            storage = storage_of(own)
             if (
                 View.of(own) == view
                 and storage.nbytes() >= first + len(data)

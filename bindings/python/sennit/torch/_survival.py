@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
 import os
 import warnings
@@ -14,7 +15,7 @@ import torch
 import torch.distributed as dist
 
 from ..checkpoint import Checkpoint
-from ..errors import Error, PeerFailed
+from ..errors import PeerFailed
 from ..job import Job, join
 from . import _joining
 from ._channel import sends_ahead
@@ -55,16 +56,6 @@ def _unspecialized_scripts() -> Iterator[None]:
 def _machines_of(job: Job) -> list[int]:
     """For each rank, the lowest on its machine."""
     return list(map(int, job.world.all_gather(job.world.split_by_machine().job_rank(0))))
-
-
-def _flush(checkpoint: Checkpoint) -> None:
-    """A full disk must not cost the program the model that it has just trained."""
-    try:
-        checkpoint.flush()
-    except PeerFailed:
-        raise
-    except Error as error:
-        warnings.warn(str(error), RuntimeWarning, stacklevel=3)
 
 
 # `allow_pickle` commits a state that holds instances of any class; no gain in speed was measured. It is off because
@@ -110,14 +101,15 @@ def survive(
     accumulators = Accumulators(inventory.originals(torch.Tensor).values())
     job = join(timeout.total_seconds(), survive=True, **_joining.SETTINGS)
     joined, store = _joining.adopt(job, from_launcher=True, survives=True), NoStore()
-    checkpoint = Checkpoint(job, copies, name="sennit.torch", folder=folder)
+    checkpoint_named = functools.partial(Checkpoint, job, copies, folder=folder)
+    checkpoints = checkpoint_named(name="sennit.torch"), checkpoint_named(name="sennit.torch.beginning")
     first_state = FirstState(job, state, allow_pickle)
     changes_size = wait_for_replacements is not None or grow_to is not None
-    resizing, roll_call, keeps_end = Resizing(job, grow_to), RollCall(joined), folder is not None
+    resizing, roll_call, has_folder = Resizing(job, grow_to), RollCall(joined), folder is not None
     while True:
         wrappers = Wrappers()
         try:
-            commits = Commits(checkpoint, inventory, wrappers, changes_size, resizing, hooks, roll_call, keeps_end)
+            commits = Commits(*checkpoints, inventory, wrappers, changes_size, resizing, hooks, roll_call, has_folder)
             has_commit = commits.go_back(job.size)
             joined.machines = commits.machines = commits.machines or _machines_of(job)
             if not has_commit:
@@ -126,10 +118,8 @@ def survive(
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             state._keeper = commits
             with _unspecialized_scripts(), workers_outliving_notice(), commits.watching():
-                result = train(state)
+                result = commits.call(lambda: train(state))
             commits.finish()
-            if folder is not None:
-                _flush(checkpoint)
             job.finish()
             return result
         except BaseException as error:

@@ -1,8 +1,9 @@
 """Lets a new DistributedDataParallel go on where the one before a failure was at the last commit.
 
 Left to itself, it would give every rank the parameters and buffers of rank 0. It would also forget which parameters
-have gathered gradients under `no_sync`, and so leave those gradients unreduced. And it would show a
-communication hook other buckets in its first step than in later ones.
+have gathered gradients under `no_sync`, and so leave those gradients unreduced. It would show a
+communication hook other buckets in its first step than in later ones. And it might reduce other parameters, since it
+takes those that learn when it is made.
 """
 
 from __future__ import annotations
@@ -10,7 +11,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import torch
@@ -25,6 +26,16 @@ class Record(NamedTuple):
     will_broadcast: bool  # Whether its next `forward` broadcasts the buffers.
     unreduced: tuple[int, ...]  # The numbers of the parameters that have had a gradient since the last reduction.
     apart: tuple[int, ...]  # Those whose gradients lie outside the buckets, and so are averaged with other last bits.
+    reduced: tuple[int, ...]  # Those that learned when it was made. Records before format 4 end without this.
+
+
+class _Making(NamedTuple):
+    learners: list[torch.Tensor]  # The parameters that the wrapper reduces.
+    calls: list[Callable[[Any], None]]  # Those that have set it up.
+
+    def reduced_of(self, wrapper: Any) -> tuple[int, ...]:
+        learners = set(map(id, self.learners))
+        return tuple(number for number, each in enumerate(wrapper.parameters()) if id(each) in learners)
 
 
 @contextlib.contextmanager
@@ -43,6 +54,7 @@ class Wrappers:
     def __init__(self) -> None:
         self._latest: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self._unreduced: dict[int, set[int]] = {}  # As in `Record`, for each of the latest wrappers.
+        self._makings: weakref.WeakKeyDictionary[Any, _Making] = weakref.WeakKeyDictionary()  # By the wrapper.
         self._awaited: dict[int, Record] = {}  # The committed wrappers that this call has yet to make again.
         self._committed: dict[int, torch.Tensor] = {}  # Copies of their tensors, by the tensor's `id`.
         self.reducers: weakref.WeakSet[Any] = weakref.WeakSet()  # A loss can keep one alive without its wrapper.
@@ -56,6 +68,8 @@ class Wrappers:
             kept, parameters = self._take_unchanged(module.buffers()), self._take_unchanged(module.parameters())
             original(wrapper, module, *arguments, **keywords)
             self.reducers.add(wrapper.reducer)
+            learners = [each for each in wrapper.parameters() if each.requires_grad]
+            self._makings[wrapper] = _Making(learners, [lambda new: construct(new, module, *arguments, **keywords)])
             key = id(next(module.parameters()))
             if key in self._awaited:
                 # If `train` has just changed one rank's parameters, it counts on the broadcast.
@@ -70,6 +84,7 @@ class Wrappers:
 
         def register_hook(wrapper: Any, state: Any, hook: Any) -> None:
             register(wrapper, state, hook)
+            self._makings[wrapper].calls.append(lambda new: register_hook(new, state, hook))
             # The buckets get their final layout now, from the order of the parameters and not that of a `backward`.
             if not wrapper.reducer._rebuild_buckets():
                 wrapper.reducer._push_all_rebuilt_params()
@@ -79,7 +94,25 @@ class Wrappers:
                 yield
 
     def records(self) -> tuple[Record, ...]:
-        return *self._awaited.values(), *(_record_of(each, self._unreduced[key]) for key, each in self._latest.items())
+        latest = (_record_of(each, self._unreduced[key], self._makings[each]) for key, each in self._latest.items())
+        return *self._awaited.values(), *latest
+
+    def wrap_as(self, records: tuple[Record, ...]) -> bool:
+        """Sets up again each wrapper whose place the loop had given to one that reduces other parameters. Returns
+        whether there was one, whose model must then be restored again."""
+        has_wrapped = False
+        for record in records:
+            wrapper = self._latest.get(id(record.parameters[0]))
+            if wrapper is None or len(record) < len(Record._fields):
+                continue
+            if (making := self._makings[wrapper]).reduced_of(wrapper) != record.reduced:
+                for number, parameter in enumerate(record.parameters):
+                    parameter.requires_grad = number in record.reduced
+                wrapper.reducer = wrapper.logger = None
+                for call in making.calls:
+                    call(wrapper)
+                has_wrapped = True
+        return has_wrapped
 
     def resume(self, records: tuple[Record, ...]) -> None:
         for record in records:
@@ -110,11 +143,12 @@ class Wrappers:
                     parameter.grad = gradient
 
 
-def _record_of(wrapper: Any, unreduced: set[int]) -> Record:
+def _record_of(wrapper: Any, unreduced: set[int], making: _Making) -> Record:
     parameters = tuple(wrapper.parameters())
     may_be_views = enumerate(parameters if wrapper.gradient_as_bucket_view else ())
     apart = tuple(number for number, each in may_be_views if each.grad is not None and not each.grad._is_view())
-    return Record(parameters, tuple(wrapper.buffers()), wrapper.require_forward_param_sync, tuple(unreduced), apart)
+    will_broadcast, reduced = wrapper.require_forward_param_sync, making.reduced_of(wrapper)
+    return Record(parameters, tuple(wrapper.buffers()), will_broadcast, tuple(unreduced), apart, reduced)
 
 
 def _track_unreduced(wrapper: Any) -> set[int]:

@@ -146,13 +146,14 @@ static const Scenarios kTable{
     )sh"},
 
     {.name = "torch_all_to_all_ignores_shapes",
+     .versions = {kLatestTorch},  // The gloo of 1.13 has no `all_to_all`.
      .seconds = 10,
-     .open = "A block of 2 by 3 fills one of 3 by 2",
      .script = R"sh(
       . "$here/torch.sh"
-      ranks 100 2 other_shapes.py 2; control has 2 ^succeeded
-      ranks 100 2 other_shapes.py 3; control has + ^joined
-      has 0 ^succeeded
+      trial() { ranks 100 2 other_shapes.py $1; has 2 '^rank . has'; grep '^rank . has' $log | sort >$1; }
+      control trial gloo
+      trial sennit
+      must diff gloo sennit
     )sh"},
 };
 

@@ -1,4 +1,4 @@
-"""other_shapes.py ROWS: in an all-to-all, rank 0's blocks are 2 by 3, and rank 1's have so many rows."""
+"""other_shapes.py BACKEND: in both all-to-alls, rank 0's tensors are 2 by 6, and rank 1's are 4 by 3."""
 
 import os
 import sys
@@ -8,8 +8,9 @@ import torch.distributed as dist
 
 import sennit.torch  # noqa: F401
 
-dist.init_process_group("sennit")
-os.write(1, b"joined\n")
-block = torch.ones(6).view(int(sys.argv[1]) if dist.get_rank() else 2, -1)
-dist.all_to_all([torch.zeros_like(block) for _ in range(2)], [block] * 2)
-os.write(1, b"succeeded\n")
+dist.init_process_group(sys.argv[1])
+rank = dist.get_rank()
+own = (torch.arange(12) + 100 * rank).view(4 if rank else 2, -1)
+dist.all_to_all(blocks := [torch.zeros_like(own) for _ in range(2)], [own, -own])
+dist.all_to_all_single(whole := torch.zeros_like(own), own)
+os.write(1, f"rank {rank} has {[each.tolist() for each in (*blocks, whole)]}\n".encode())

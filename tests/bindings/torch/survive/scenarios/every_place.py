@@ -151,9 +151,10 @@ def first_state() -> State:
 def run(train: Any, steps: Any = ()) -> Any:
     failing[:], state = steps, first_state()
     hooks = Hooks(inventory := Inventory(vars(state), False, global_generators()))
-    with contextlib.closing(sennit.Checkpoint(job, copies=0)) as checkpoint:
+    checkpoint, beginning = (sennit.Checkpoint(job, copies=0, name=name) for name in ("commits", "beginning"))
+    with contextlib.closing(checkpoint), contextlib.closing(beginning):
         while True:
-            commits = state._keeper = Commits(checkpoint, inventory, Wrappers(), False, hooks=hooks)
+            commits = state._keeper = Commits(checkpoint, beginning, inventory, Wrappers(), False, hooks=hooks)
             if not commits.go_back():
                 commits.save_first()
             with contextlib.suppress(Failure), commits.watching():

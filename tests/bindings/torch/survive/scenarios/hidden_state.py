@@ -1,6 +1,8 @@
 """Programs whose hooks keep state, or that use random generators or change their state around the loop. Each must be
 refused without a fault, or else end as a run in one piece does, in a survivor and in a replacement."""
 
+import collections
+import concurrent.futures
 import contextlib
 import dataclasses
 import functools
@@ -10,13 +12,14 @@ import logging
 import random
 import sys
 import unittest
+import warnings
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import torch
 from torch import nn
-from torch.utils.data import DataLoader, SubsetRandomSampler, WeightedRandomSampler
+from torch.utils.data import DataLoader, Subset, SubsetRandomSampler, WeightedRandomSampler
 
 import sennit
 from sennit.torch import State
@@ -64,21 +67,22 @@ def loop(state: State, inputs: Callable[[], torch.Tensor] = noise) -> None:
 def outcome(train: Code, prepare: Code, failing: tuple[int, ...] = (), is_replaced: bool = False) -> Any:
     global failures, history, total_calls
     failures, state = (each in failing for each in itertools.count()), None
-    with contextlib.closing(sennit.Checkpoint(job, copies=0)) as checkpoint:
+    checkpoint, beginning = (sennit.Checkpoint(job, copies=0, name=name) for name in ("commits", "beginning"))
+    with contextlib.closing(checkpoint), contextlib.closing(beginning):
         while True:
             if state is None or is_replaced:
                 seed_all(0)
                 total_calls, history, model = 0, [], nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1))
                 optimizer, dice = torch.optim.SGD(model.parameters(), 0.01), np.random.default_rng(0)
                 prepare(state := State(model=model, optimizer=optimizer, dice=dice))
-                hooks = Hooks(inventory := Inventory(vars(state), False, global_generators()))
+                hooks = Hooks(inventory := Inventory(vars(state), hasattr(state, "pickled"), global_generators()))
             try:
-                commits = Commits(checkpoint, inventory, Wrappers(), may_shrink=False, hooks=hooks)
+                commits = Commits(checkpoint, beginning, inventory, Wrappers(), may_shrink=False, hooks=hooks)
                 if not commits.go_back():
                     commits.save_first()
                 state._keeper = commits
                 with contextlib.suppress(Failure), commits.watching():
-                    return train(state), [each.tolist() for each in model.parameters()]
+                    return commits.call(functools.partial(train, state)), [each.tolist() for each in model.parameters()]
             finally:
                 hooks.drop_later()
 
@@ -241,6 +245,18 @@ class StatefulHooks(Trials):
         self.expect_refused("scales`.*not plain", loop, collecting)
         self.expect_refused("a round of the loop has registered it", renewing)
 
+    def test_a_hook_that_is_not_registered_again_is_refused(self) -> None:
+        def train(state: State) -> None:
+            if state.step == 0:
+                state.model.register_forward_hook(Scale())
+            loop(state)
+
+        outcome(train, id)
+        for is_replaced in False, True:
+            self.assertRaisesRegex(
+                RuntimeError, "not registered `.*Scale 1` again", outcome, train, id, (3,), is_replaced
+            )
+
 
 def counted(state: State, prepare: Callable[[], Any]) -> None:
     prepare()
@@ -339,6 +355,27 @@ class WaysBack(Trials):
         self.expect_refused("never made", lambda state: list(state.steps(STEPS)))
         self.expect_refused("itself", lambda state: [setattr(state, "step", each + 1) for each in state.steps(STEPS)])
 
+    def test_a_commit_amid_a_step_is_refused(self) -> None:
+        def in_pairs(state: State, every: int = 1) -> None:
+            rounds = state.steps(2 * STEPS, every=every)
+            for first in rounds:
+                step(state, noise() * first / next(rounds))
+
+        def on_a_thread(state: State) -> None:
+            with concurrent.futures.ThreadPoolExecutor(1) as pool:
+                pool.submit(next, state.steps(STEPS)).result()
+
+        def in_slices(state: State) -> None:
+            rounds = state.steps()
+            for _ in range(EPOCHS):
+                for _ in itertools.islice(rounds, BATCHES):
+                    step(state)
+
+        self.expect_refused("a second `for`", in_slices)
+        self.expect_refused("in several places", in_pairs)
+        self.expect_refused("on another thread", on_a_thread)
+        self.expect_exact(functools.partial(in_pairs, every=2))
+
 
 class Samplers(Trials):
     def test_an_order_may_come_from_the_global_generators(self) -> None:
@@ -346,6 +383,8 @@ class Samplers(Trials):
             lambda _: WeightedRandomSampler([1] * 99, BATCHES),
             lambda _: SubsetRandomSampler(range(BATCHES)),
             lambda _: np.random.permutation(BATCHES),
+            lambda _: torch.randperm(BATCHES),
+            lambda _: iter(torch.randperm(BATCHES)),
             lambda _: random.sample(range(9), BATCHES),
             lambda epoch: np.random.default_rng(epoch).integers(99, size=BATCHES),
         ):
@@ -354,6 +393,28 @@ class Samplers(Trials):
     def test_workers_change_no_random_number(self) -> None:
         with_workers = functools.partial(within_epochs, num_workers=2, persistent_workers=True)
         self.assertEqual(outcome(with_workers, id, (4,)), outcome(within_epochs, id))
+
+    def test_workers_change_no_bit_of_a_data_set_that_reads_the_state(self) -> None:
+        def train(state: State, make: Any, workers: int = 1) -> None:
+            class Reading(list[int]):
+                def __getitem__(self, index: Any) -> Any:
+                    return noise() + read()
+
+            read = make(state)
+            for batch in state.batches(Subset(Reading(), range(BATCHES)), 1, epochs=EPOCHS, num_workers=workers):
+                step(state, batch.data)
+
+        for make in (
+            lambda state: lambda: state.step,
+            lambda state: state.dice.random,
+            lambda state: state.model[0].bias.detach().numpy()[1:].sum,
+        ):
+            with self.assertWarnsRegex(RuntimeWarning, "without workers"):
+                found = outcome(functools.partial(train, make=make), id, (4,))
+            self.assertEqual(found, outcome(functools.partial(train, make=make, workers=0), id))
+        with warnings.catch_warnings():
+            warnings.simplefilter("error", RuntimeWarning)
+            outcome(functools.partial(train, make=lambda state: lambda: state.epoch), id, (4,))
 
     def test_a_loader_that_is_used_across_a_commit_is_refused(self) -> None:
         def reading(state: State) -> None:
@@ -419,6 +480,108 @@ class Outside(Trials):
         self.expect_refused("`State` lacks it", drawing(torch.Generator, from_torch))
         self.expect_exact(drawing(random.Random, lambda dice: dice.seed(1) or dice.random()))
         self.expect_exact(drawing(torch.Generator, lambda dice: from_torch(dice.manual_seed(random.getrandbits(32)))))
+
+
+class Beginnings(Trials):
+    def test_the_code_before_the_loop_finds_the_first_models_and_the_committed_data(self) -> None:
+        def train(state: State, restores: bool) -> None:
+            if restores:
+                state.restore(extra=(extra := nn.Linear(4, 4)))
+            first = (extra if restores else state.model[0]).bias.detach().clone()
+            rate, scale, numbers = state.optimizer.param_groups[0]["lr"], state.scale, itertools.count(state.step)
+            for number in state.steps(STEPS):
+                state.optimizer.param_groups[0]["lr"] = rate / (2 + number)
+                state.scale = scale = scale * 0.9
+                step(state, noise() * scale + first * next(numbers))
+                if restores:
+                    extra.bias.data += 1
+
+        for restores in False, True:
+            self.expect_exact(functools.partial(train, restores=restores), lambda state: setattr(state, "scale", 1.0))
+
+    def test_a_call_without_a_loop_returns_what_it_makes_of_the_committed_models(self) -> None:
+        def train(state: State) -> Any:
+            if state.step < 2:
+                for number in state.steps(3):
+                    state.optimizer.param_groups[0]["lr"] *= number < 2
+                    step(state)
+            return state.model[0].bias.tolist()
+
+        self.expect_exact(train)
+
+    def test_torchs_switches_are_taken_back(self) -> None:
+        def train(state: State) -> Any:
+            seen = torch.is_grad_enabled(), torch.get_default_dtype()
+            for number in state.steps(STEPS):
+                state.model[0].bias.data += torch.is_grad_enabled() + torch.ones(()).element_size()
+                torch.set_grad_enabled(number % 2 == 1)
+                torch.set_default_dtype(torch.float32 if number % 2 else torch.float64)
+                if next(failures):
+                    raise Failure
+            return seen
+
+        self.expect_exact(train)
+
+
+class Counts:
+    def __init__(self) -> None:
+        self.seen: list[int] = []
+
+    def __call__(self) -> int:
+        self.seen.append(0)
+        self.calls = getattr(self, "calls", 0) + 1
+        return self.calls + len(self.seen)
+
+
+class CountsWithOwnState(Counts):
+    def __getstate__(self) -> Any:
+        return [self.seen, getattr(self, "calls", 0)]
+
+    def __setstate__(self, state: Any) -> None:
+        self.seen, self.calls = state
+
+
+class CountsInSlots:
+    __slots__ = ("seen", "calls")
+    __init__, __call__ = Counts.__init__, Counts.__call__
+
+
+class CountsInTable(collections.OrderedDict[int, Counts]):
+    def __call__(self) -> int:
+        self[len(self)] = Counts()
+        return sum(each() for each in self.values())
+
+
+class Values(Trials):
+    def test_a_pickled_object_is_restored_in_place(self) -> None:
+        def prepare(make: Any, state: State) -> None:
+            state.pickled = own[0] = make()
+
+        def train(make: Any, state: State) -> None:
+            if make:
+                prepare(make, state)
+            loop(state, lambda: noise() * own[0]())
+
+        own: list[Any] = [None]
+        for make in Counts, CountsWithOwnState, CountsInSlots, CountsInTable, lambda: Counts().__call__:
+            self.expect_exact(functools.partial(train, None), functools.partial(prepare, make))
+            self.expect_exact(functools.partial(train, make), functools.partial(prepare, int))
+        counting = functools.partial(prepare, lambda: itertools.count().__next__)
+        self.expect_refused("only by making another", functools.partial(train, None), counting)
+
+    def test_a_set_keeps_its_order(self) -> None:
+        def train(state: State) -> None:
+            for number in state.steps(STEPS):
+                if number == 1:
+                    state.late = set(range(5, 999, 8))
+                for each in state.early, getattr(state, "late", state.early):
+                    each.difference_update(random.sample(list(each), len(each) // 2))
+                    step(state, noise() * each.pop() / 99)
+                    each.update(random.sample(range(999), 3))
+                self.assertEqual(list(state.constant), vars(state).setdefault("order", list(state.constant)))
+
+        constant = random.Random(0).sample(range(999), 70)
+        self.expect_exact(train, lambda state: vars(state).update(early=set(range(200)), constant=set(constant)))
 
 
 class OnceUnseen(Trials):

@@ -1,4 +1,4 @@
-"""Loops that keep all in `State`, and which a failure still changes. The victim is killed in step 7.
+"""Loops that keep all in `State`, and whose set-up or data depend on it. The victim is killed in step 7.
 
 The case's first word names the loop. A second word names the trigger, and without one the loop is the control.
 """
@@ -13,6 +13,7 @@ import torch
 import torch.distributed as dist
 import trial
 from torch import Tensor, nn
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
 from torch.nn.parallel import DistributedDataParallel
 from trial import State, has
 
@@ -46,6 +47,26 @@ def thawing() -> None:
         for step in state.steps(16):
             strike(state)
             model[0].requires_grad_(step >= (9 if has("late") else 5))
+            learn(ddp, torch.randn(6, 8))
+
+    run(train)
+
+
+def wrapping_again() -> None:
+    model[0].requires_grad_(False)
+
+    def train(state: State) -> None:
+        def wrap() -> DistributedDataParallel:
+            ddp = DistributedDataParallel(model)
+            ddp.register_comm_hook(None, fp16_compress_hook)
+            return ddp
+
+        ddp = wrap()
+        for step in state.steps(16):
+            strike(state)
+            if step == 5:
+                model[0].requires_grad_(True)
+                ddp = wrap()
             learn(ddp, torch.randn(6, 8))
 
     run(train)

@@ -1,0 +1,10 @@
+# A prefetcher made the loop commit amid a step
+
+**Found by** a model that tested the fixes of `survive`. One loop had a prefetcher round `state.batches`, and another called `next` several times for each update. A kill gave other weights, with no error.
+
+**Cause.** The loop commits when it is asked for a round, but after a failure it goes on where it was first asked.
+
+**Fix.** A commit is refused unless it is made on the thread of `train`, within the same lines of the same calls as the loop's first round. So is a second `for` or `islice` over a loop that has begun.
+A wrapper that asks in one place and keeps a batch or a count is still [state outside `State`](survive_misses_state_outside.md).
+
+**Test.** `test_a_commit_amid_a_step_is_refused`, in the scenario `hidden_state_is_restored_or_refused`.

@@ -1,0 +1,35 @@
+// Loops that keep all in the state of `sennit.torch.survive`, and whose set-up or data depend on it.
+#include <fmt/format.h>
+
+#include "scenario/scenario.hpp"
+
+namespace sennit::test {
+namespace {
+
+/// The control and the cases are those of dependent.py. Rank 1 is killed in each.
+Scenario exact(const char* name, const char* control, const std::vector<std::string>& cases) {
+  return {.name = name,
+          .cases = cases,
+          .versions = {kDebian, kLatestTorch},
+          .seconds = 16,
+          .cores = 2,
+          .script = fmt::format(R"sh(
+            source $here/compare.sh
+            job_seconds=90
+            control compare dependent "{} 1"
+            compare dependent "$1 1")sh",
+                                control)};
+}
+
+const Scenarios kTable{
+    exact("survive_wraps_model_as_frozen_at_commit", "thawing", {"thawing+late", "gan", "wrapping_again"}),
+    exact("survive_setup_reads_trained_state", "constants", {"constants+rate", "constants+reference"}),
+    exact("batches_reorder_amid_epoch", "ordering", {"ordering+hardest", "ordering+growing"}),
+    exact("batches_workers_see_newer_data_set", "augmenting", {"augmenting+workers"}),
+    exact("survive_reorders_sets", "labelling", {"labelling+unsorted"}),
+    exact("survive_replaces_pickled_object", "normalizing", {"normalizing+named"}),
+    exact("survivor_keeps_gradients_off", "validating", {"validating+switch"}),
+};
+
+}  // namespace
+}  // namespace sennit::test
