@@ -197,6 +197,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_reorders_sets](survive_reorders_sets.md) | fixed | A set in `State` comes back in another order |
 | [survive_replaces_pickled_object](survive_replaces_pickled_object.md) | fixed | With `allow_pickle`, an object is not restored in place |
 | [survive_commits_amid_step](survive_commits_amid_step.md) | fixed | A prefetcher made the loop commit amid a step |
+| [resume_drops_added_state](resume_drops_added_state.md) | fixed | What a later job added to `State` was never committed |
+| [old_folder_repeats_batches](old_folder_repeats_batches.md) | fixed | An earlier folder without a step repeated batches |
+| [old_epoch_folder_does_not_resume](old_epoch_folder_does_not_resume.md) | fixed | An earlier folder at an epoch's end did not resume |
 | [survivor_keeps_gradients_off](survivor_keeps_gradients_off.md) | fixed | A failure amid a validation leaves the survivors' gradients turned off |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |

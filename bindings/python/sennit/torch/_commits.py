@@ -62,6 +62,8 @@ class Commits(Keeper):
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
+        self._older: Restored | None = None  # That commit, if an earlier release made it, until the next.
+        self._added: dict[str, Any] = {}  # The attributes of the state that are newer than that commit's job.
         self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
         self._first_draws: Any = None  # The generators' states as `train` was first called, packed.
         self._end: dict[str, Any] | None = None
@@ -75,9 +77,10 @@ class Commits(Keeper):
         with self._wrappers.watching(), self._lost_state.watching(), self._hooks.watching(self._lost_state.restores):
             yield
 
-    def go_back(self, ranks: int | None = None) -> bool:
+    def go_back(self, ranks: int | None = None, share: Callable[[], object] = tuple) -> bool:
         """Gives the state what it held at the last commit, but models and generators what the first call found.
-        Returns false if there is no commit. `ranks` is the job's size, if the commit may be another job's."""
+        Returns false if there is no commit. `ranks` is the job's size, if the commit may be another job's.
+        `share` gives all ranks one first state."""
         self._state.forget_adopted()
         restored, beginning = self._checkpoint.restore(), self._beginning.restore()
         if not restored:
@@ -93,24 +96,30 @@ class Commits(Keeper):
             self._resizing.deal_parts(restored)
         if restored.parts == ranks and "machines" in restored:
             self.machines = np.frombuffer(restored["machines"], "<i4").tolist()
+        if beginning and self._resizing:
+            self._resizing.deal_parts(beginning)
+        _formats.reader(self._state, restored)  # Before anything is loaded.
+        added = self._added_since(restored, beginning, share)
         for _, part in sorted(restored.inherited.items()):
             data = self._data_in(part)
             self._lost_ranks += *data.pop("lost_ranks", ()), data
         self._hooks.resume(restored.get("hooks"), restored.part < 0, is_resized=restored.parts != ranks)
         self._load(restored)
+        self._added = {name: each for name, each in added.items() if name not in self._state.root}
+        self._state.root.update(self._added)
+        self._older = None if "format" in restored else restored
         if restored.version != _FIRST_VERSION:
-            self._resumed = restored
+            self._resumed, self._wrappers.awaits_commit = restored, True
             generators = self._state.originals(*GENERATOR_CLASSES) if restored.part >= 0 else {}
             for path, first in _formats.first_draws(restored).items():
                 if path in generators:
                     GENERATOR.put(generators[path], first)
-        if not beginning or restored.get("format", b"1") in (b"1", b"3"):
-            self._save_beginning()  # An older commit is itself the beginning.
-        elif self._resumed:
-            if self._resizing:
-                self._resizing.deal_parts(beginning)
+        has_beginning = beginning and "names" in restored  # An older commit is itself the beginning.
+        if has_beginning and self._resumed:
             self._show(beginning, beginning.part < 0)
             self._shows_beginning = True
+        if not has_beginning or added:
+            self._save_beginning()
         self._note_first_draws()
         return True
 
@@ -165,6 +174,7 @@ class Commits(Keeper):
             inventory.adopt(resumed.get(name) if resumed else None)
         if resumed:
             self._hooks.put_back(resumed.get("hooks"))
+            self._wrappers.offer_buckets()
             if self._wrappers.wrap_as(records := self._load(resumed)):
                 records = self._load(resumed)
             self._wrappers.resume(records)
@@ -173,7 +183,15 @@ class Commits(Keeper):
         self._lost_state.begin_loop()
         return resumed is not None
 
+    def reload(self) -> Callable[[], Any]:
+        if self._older is None:
+            raise RuntimeError("the commit's `batch` lies beyond its epoch, and it has no `sample`")
+        self._hooks.put_back(self._older.get("hooks"))
+        self._load(self._older)
+        return self.watch(list(self._state.originals(torch.nn.Parameter).values()))
+
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
+        self._older = None
         try:
             if (_place(), threading.get_ident()) != (self._place, self._thread):
                 raise TypeError(_ELSEWHERE)
@@ -215,6 +233,22 @@ class Commits(Keeper):
         generators = self._state.originals(*GENERATOR_CLASSES)
         self._first_draws = _values.dumps({path: GENERATOR.read(each) for path, each in generators.items()})
 
+    def _added_since(self, restored: Restored, beginning: Restored, share: Callable[[], object]) -> dict[str, Any]:
+        """The first values of the attributes that this job's `State` was given, and the committing job's was not."""
+
+        def new_to(saved: Restored) -> list[str]:
+            known = {"epoch", "sample", *(_values.loads(saved["names"]) if "names" in saved else ())}
+            return [name for name in self._state.first_names if name not in known]
+
+        if (names := new_to(restored)) and not new_to(beginning) and self._checkpoint._job.epoch:
+            self._state.unpack(beginning["state"], beginning, beginning.part < 0)  # Rounds may have changed them.
+        elif names:
+            share()
+        added = {name: self._state.root[name] for name in names}
+        if "names" in restored and beginning:
+            self._state.require_named_in(beginning["state"], list(added.values()))
+        return added
+
     def _flush(self, checkpoint: Checkpoint) -> None:
         """A full disk must not cost the program the model that it has just trained."""
         try:
@@ -233,7 +267,10 @@ class Commits(Keeper):
     def _snapshot(self) -> dict[str, Any]:
         storages, inventories = StorageWriter(), self._inventories
         packed = {name: each.pack(storages, None, inventories.values()) for name, each in inventories.items()}
-        return {"format": _formats.CURRENT, "modes": _modes(), **packed, **storages.buffers()}
+        return self._header() | packed | storages.buffers()
+
+    def _header(self) -> dict[str, Any]:
+        return {"format": _formats.CURRENT, "modes": _modes(), "names": _values.dumps(self._state.first_names)}
 
     def _show(self, snapshot: Mapping[str, Any], is_anothers: bool = False) -> None:
         for name, inventory in self._inventories.items():
@@ -242,7 +279,7 @@ class Commits(Keeper):
 
     def _pack(self) -> dict[str, Any]:
         storages, wrappers = StorageWriter(), self._wrappers.records()
-        packed = {"format": _formats.CURRENT, "first draws": self._first_draws, "modes": _modes(), "plan": self.plan}
+        packed = self._header() | {"first draws": self._first_draws, "plan": self.plan}
         packed["machines"] = np.array(self.machines, "<i4").tobytes()
         for name, inventory in self._inventories.items():
             own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
@@ -259,7 +296,7 @@ class Commits(Keeper):
                 wrappers += (each for each in records if inventory.holds(each.parameters[0]))
         if "modes" in restored:
             _set_modes(restored["modes"])
-        root = self._state.root
+        (root := self._state.root).update(self._added)
         if restored.part < 0:
             root.pop("lost_ranks", None)  # Rank 0 has those.
         if self._lost_ranks:

@@ -44,7 +44,7 @@ class Inventory:
 
     def __init__(self, root: dict[str, Any], allow_pickle: bool, beside: Any = None, is_for_others: bool = False):
         self.allow_pickle, self._is_for_others = allow_pickle, is_for_others
-        self.root, self.beside = root, beside
+        self.root, self.beside, self.first_names = root, beside, list(root)
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
         self._adopted: dict[str, Any] = {}  # Likewise.
@@ -90,6 +90,17 @@ class Inventory:
             path = paths.get(id(each.value), _ADOPTED + each.path if is_data else None)
             if path and (named is None or path in named):
                 self._adopted[path] = each.value
+
+    def require_named_in(self, packed: Any, but_for: list[Any]) -> None:
+        """Refuses modules and parameters that an earlier job's first state lacked, since its commit would drop them."""
+        named, spared = set(_values.loads(_values.loads(packed)[0])), self._walk(None, but_for)
+        spared_ids = {id(each.value) for each in spared}
+        for path, each in self.originals(torch.nn.Module, torch.nn.Parameter).items():
+            if path not in named and id(each) not in spared_ids:
+                raise TypeError(
+                    f"the job that wrote the folder had no `{path}`: make it an attribute of `State` itself, or begin "
+                    "in another folder"
+                )
 
     def forget_adopted(self) -> None:
         self._adopted.clear()

@@ -116,9 +116,13 @@ class LostState:
 
     def begin_loop(self) -> None:
         helpers = _instances_of([torch.nn.Module, torch.optim.Optimizer, SCALER, SCHEDULER, _BaseDataLoaderIter])
-        found = [each for each in helpers if not self.restores(each)]
+        held = {id(each) for inventory in self._inventories for each in inventory.objects() if self.restores(each)}
+        found = [
+            each for each in helpers if id(each) not in held
+        ]  # A commit may have put an original out of the state.
         self._outside.update((each, _progress_of(each)) for each in found if not isinstance(each, torch.nn.Module))
-        self._outsiders = Outsiders([each for each in found if isinstance(each, torch.nn.Module)], self.restores)
+        modules = [each for each in found if isinstance(each, torch.nn.Module)]
+        self._outsiders = Outsiders(modules, lambda each: id(each) in held)
 
     def check(self) -> None:
         if self._refusal:

@@ -9,6 +9,7 @@ from typing import Any, NoReturn, TypeVar
 from torch.utils.data import default_collate
 
 from ._batches import Batch, Dealer
+from ._older_position import EndOfEpoch, sample_in
 
 T = TypeVar("T")
 
@@ -34,6 +35,10 @@ class Keeper:
     def begin_loop(self) -> bool:
         """Returns whether the state is now that of a commit."""
         return False
+
+    def reload(self) -> Callable[[], Any]:
+        """See `EndOfEpoch`."""
+        return tuple
 
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
         pass
@@ -129,7 +134,7 @@ class State:
 
         def rounds() -> Iterator[Batch]:
             is_committed = self._keeper.begin_loop()
-            self._find_position(batch_size * dealer.ranks)
+            yield from self._find_position(dealer, is_committed)
             if not is_committed:
                 self._keeper.commit(wait, dealer.ranks)
             while epochs is None or self.epoch < epochs:
@@ -164,16 +169,20 @@ class State:
                 raise RuntimeError(f"the state's loop counts `state.{name}` itself: remove the line that changes it")
         vars(self).update(following)
 
-    def _find_position(self, samples_per_round: int) -> None:
-        """A state that a loop over a `DistributedSampler` has left counts the `batch` within its `epoch`."""
+    def _find_position(self, dealer: Dealer, is_committed: bool) -> Iterator[Batch]:
         own = vars(self)
-        if self.step and not ("epoch" in own and own.keys() & {"sample", "batch"}):
-            raise RuntimeError(
-                f"the state is at step {self.step}, but has no `epoch` and `sample` to say where that is in the data"
-            )
+        if "sample" not in own and (self.step or is_committed):
+            own["sample"] = sample_in(own, dealer.batch_size * dealer.ranks, len(dealer.dataset))
+            if is_committed and self.sample >= len(dealer.dataset):
+                batch = next(dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch))[
+                    0
+                ]
+                end: Any = EndOfEpoch(self._keeper.reload)
+                yield batch._replace(begins_epoch=False, ends_epoch=end)
+                end.end_round()
+                own.update(epoch=self.epoch + 1, sample=0)
         own.setdefault("epoch", 0)
-        if "sample" not in own:
-            own["sample"] = own["batch"] * samples_per_round if self.step else 0
+        own.setdefault("sample", 0)
         if not all(isinstance(own[name], int) and own[name] >= 0 for name in ("epoch", "sample")):
             raise TypeError("`state.batches` keeps its position in `state.epoch` and `state.sample`: rename yours")
 

@@ -110,7 +110,7 @@ def survive(
         wrappers = Wrappers()
         try:
             commits = Commits(*checkpoints, inventory, wrappers, changes_size, resizing, hooks, roll_call, has_folder)
-            has_commit = commits.go_back(job.size)
+            has_commit = commits.go_back(job.size, first_state.share)
             joined.machines = commits.machines = commits.machines or _machines_of(job)
             if not has_commit:
                 first_state.share()

@@ -55,6 +55,8 @@ class Wrappers:
         self._latest: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self._unreduced: dict[int, set[int]] = {}  # As in `Record`, for each of the latest wrappers.
         self._makings: weakref.WeakKeyDictionary[Any, _Making] = weakref.WeakKeyDictionary()  # By the wrapper.
+        self.awaits_commit = False  # Whether the loop is yet to go back to one.
+        self._places: list[tuple[Any, Any]] = []  # Until then, parameters with their views of the buckets.
         self._awaited: dict[int, Record] = {}  # The committed wrappers that this call has yet to make again.
         self._committed: dict[int, torch.Tensor] = {}  # Copies of their tensors, by the tensor's `id`.
         self.reducers: weakref.WeakSet[Any] = weakref.WeakSet()  # A loss can keep one alive without its wrapper.
@@ -66,7 +68,15 @@ class Wrappers:
         @functools.wraps(original)
         def construct(wrapper: Any, module: torch.nn.Module, *arguments: Any, **keywords: Any) -> None:
             kept, parameters = self._take_unchanged(module.buffers()), self._take_unchanged(module.parameters())
+            # Only a gradient that is there now is moved into its bucket.
+            is_due = self.awaits_commit and keywords.get("gradient_as_bucket_view")
+            bare = [each for each in module.parameters() if is_due and each.requires_grad and each.grad is None]
+            for each in bare:
+                each.grad = torch.zeros_like(each)
             original(wrapper, module, *arguments, **keywords)
+            self._places += ((each, each.grad) for each in bare)
+            for each in bare:
+                each.grad = None
             self.reducers.add(wrapper.reducer)
             learners = [each for each in wrapper.parameters() if each.requires_grad]
             self._makings[wrapper] = _Making(learners, [lambda new: construct(new, module, *arguments, **keywords)])
@@ -96,6 +106,13 @@ class Wrappers:
     def records(self) -> tuple[Record, ...]:
         latest = (_record_of(each, self._unreduced[key], self._makings[each]) for key, each in self._latest.items())
         return *self._awaited.values(), *latest
+
+    def offer_buckets(self) -> None:
+        """The gradients that are loaded next go there."""
+        for parameter, place in self._places:
+            if parameter.grad is None and (place.shape, place.dtype) == (parameter.shape, parameter.dtype):
+                parameter.grad = place
+        self._places, self.awaits_commit = [], False
 
     def wrap_as(self, records: tuple[Record, ...]) -> bool:
         """Sets up again each wrapper whose place the loop had given to one that reduces other parameters. Returns

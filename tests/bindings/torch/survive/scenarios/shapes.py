@@ -126,13 +126,11 @@ def cycle(state: State, ddp: nn.Module) -> None:
 
 
 def second_loop(state: State, ddp: nn.Module) -> None:
-    """It goes on with the rounds that the first has left."""
-    rounds = state.steps(6)
-    for _, step in zip(range(state.step, 4), rounds):
-        finish(state, forward(ddp, step))
-    for step in rounds:
-        schedule.step()
-        trial.meet_failure(has("early") and step == 4)
+    """What would be a second loop is a second phase."""
+    for step in state.steps(6):
+        if step >= 4:
+            schedule.step()
+            trial.meet_failure(has("early") and step == 4)
         finish(state, forward(ddp, step))
 
 

@@ -22,6 +22,18 @@ Scenario exact(const char* name, const char* loop, const std::vector<std::string
                                 loop, ways.front(), fmt::join(ways.begin() + 1, ways.end(), " "))};
 }
 
+/// Each of these folders of an earlier release must lead to the weights of a run in one piece.
+Scenario older_epochs(const char* name, const std::vector<std::string>& folders) {
+  return {.name = name, .cases = folders, .seconds = 10, .cores = 2, .script = R"sh(
+    cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/* .
+    weights() { OMP_NUM_THREADS=1 must logged job 100 -n 2 -- $python $here/upgraded.py $1 3; has 2 '^weights'; grep '^weights' $log; }
+    resumes() { weights $1 >found; must diff expected found; }
+    control weights fresh >expected
+    control resumes amid
+    resumes $1
+  )sh"};
+}
+
 const Scenarios kTable{
     exact("survive_breaks_torch_func", "Transformed", {"plain", "no_grad", "state"}, {kLatestTorch}),
     exact("survive_drops_accumulator_hooks", "Clipped", {"tensor", "node"}, {kLatestTorch}),
@@ -104,6 +116,27 @@ const Scenarios kTable{
       control resume new
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-function old
       resume old
+    )sh"},
+    older_epochs("old_epoch_folder_does_not_resume", {"finished", "last-batch", "between"}),
+    older_epochs("old_folder_repeats_batches", {"uncounted"}),
+    // The first kill comes before the later job has committed.
+    {.name = "resume_drops_added_state",
+     .cases = {"older 6", "own 4", "own 10"},
+     .seconds = 15,
+     .cores = 2,
+     .script = R"sh(
+      train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --restart 1 -- $python $here/upgraded.py "$@"; }
+      weights() { must train "$@"; has 2 '^weights'; grep '^weights' $log; }
+      if [[ $1 == own ]]; then control train calm 1; else cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/amid calm; fi
+      cp -r calm killed && cp -r calm nested
+      control weights calm 3 average >expected
+      weights killed 3 average $2 >found
+      has 1 'restarting it'
+      must diff expected found
+      weights killed 3 average >found
+      must diff expected found
+      ! train nested 3 layer || fail "a new layer was dropped"
+      has + 'had no .state.model._modules.average|Linear cannot be committed'
     )sh"},
     {.name = "survive_scales_rate_in_each_job",
      .versions = {kDebian, kLatestTorch},
