@@ -46,3 +46,19 @@ stores, seats in the handshake, capped pools and `ActiveLink`. The host was busy
 A second comparison, of c69290e7 with 506d3340, adds the leases of ports and the changes to queues and collectives. `clean` at 4 x 2 went from 0.642 (0.611-0.672) to 1.01 (0.955-1.42), or to
 0.728 (0.632-0.783) without encryption. `lossy` went from 0.347 (0.326-0.437) to 0.505 (0.396-0.518), or to 0.403 (0.325-0.403). Messages of 8 bytes through shared memory went from 8.18 (6.61-8.58)
 to 8.35 (6.38-8.38) million a second.
+
+## Collectives, PyTorch and Python
+
+c69290e7 and cffbd21f ran three times each, in turn, on an otherwise idle machine of 32 cores. The commands were `bench/run collectives` and `bench/run torch` with `-s 4x1 -n clean`, and `bench/run python`. These are medians and ranges.
+
+| | c69290e7 | cffbd21f | cffbd21f with `SENNIT_ENCRYPT=0` |
+|---|---|---|---|
+| all-reduce of 8 bytes, µs | 41 (32-50) | 56 (47-61) | 49 (39-49) |
+| all-reduce of 4 MiB, ms | 4.5 (4.1-4.8) | 6.8 (6.4-7.2) | 4.1 (3.9-4.2) |
+| torch's all-reduce of 1 MB, ms | 2.0 (1.8-2.2) | 3.6 (3.4-3.8) | 2.1 (1.9-2.3) |
+| torch's all-reduce of 25 MB, ms | 23.6 (23.3-24.1) | 30.8 (30.6-32.5) | 25.0 (24.1-25.6) |
+| a training step with 25 MB of weights, ms | 403 (398-412) | 438 (427-449) | 444 (398-487) |
+| Python's ping-pong of 1 MiB over `udp`, GB/s | 3.1 (2.6-3.1) | 1.3 (1.2-1.4) | |
+| the same over `shm`, GB/s | 6.0 (4.1-7.6) | 4.0 (3.7-7.3) | |
+
+Without encryption every range overlaps the old one, so the other fixes cost less than these runs can show.
