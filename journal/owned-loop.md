@@ -6,6 +6,6 @@ A commit after the last round would lose that round's variables, so the final st
 
 The first check of loaders that cross a commit refused the loader of `state.batches` itself. No costs were measured.
 
-The 170 loops of [checking-survive.md](checking-survive.md) were not kept, and so could not be ported. In their place, `recipes.py` has 42 common recipes, written by a model that had read the code. On PyTorch 1.13 and 2.13, with three ranks, all are exact through two kills and in a later job, and none is refused.
+The 170 loops of [checking-survive.md](checking-survive.md) are in no commit, and so could not be ported. In their place, `recipes.py` has 49 common recipes, written by a model that had read the code. Among them is each kind of state that the page names. On PyTorch 1.13 and 2.13, with three ranks, all are exact through two kills, with a spare on another machine and in a later job, and none is refused.
 
 `sennit/torch` went from 6,399 lines of Python to about 5,550. Of its files, 24 imported each other in a circle. Now two do, and only for an annotation.

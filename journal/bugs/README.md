@@ -208,6 +208,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [top_forgets_stopped_machine](top_forgets_stopped_machine.md) | fixed | `sennit top` dropped a stopped machine for which the job still waited |
 | [top_shows_only_one_team](top_shows_only_one_team.md) | fixed | `sennit top` showed one team as if it were the whole job |
 | [torch_all_to_all_ignores_shapes](torch_all_to_all_ignores_shapes.md) | no bug | Torch's all-to-alls do not compare shapes between ranks, nor do gloo's |
+| [torch_overheard_stores_mix](torch_overheard_stores_mix.md) | partly fixed | Whoever overheard a shared `TCPStore` could mix two jobs |
 | [torch_async_sparse_sum_blocks](torch_async_sparse_sum_blocks.md) | fixed | A sparse sum with `async_op=True` blocked |
 | [torch_cache_trusts_shared_parent](torch_cache_trusts_shared_parent.md) | fixed | Another user could replace the folder of the compiled back end |
 | [torch_callback_waits_for_ever](torch_callback_waits_for_ever.md) | fixed | A callback that waited for a later future hung |

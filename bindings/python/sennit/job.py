@@ -12,6 +12,7 @@ import numpy as np
 
 from . import _core, _values
 from ._guard import guarded
+from ._loader_workers import let_workers_outlive_notice
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
 from .errors import Closed, Error, InvalidArgument
@@ -60,6 +61,8 @@ def join(
         if not survive:
             raise
         raise SystemExit(0) from error
+    if survive:
+        let_workers_outlive_notice()
     return Job(core, survive, bool(team_size))
 
 

@@ -69,18 +69,25 @@ class Channel:
         # By member. Only the receives that have succeeded are counted.
         self.sends, self.receipts = collections.Counter[int](), collections.Counter[int]()
         self._votes, self.voting_thread = 0, threading.get_ident() if job._survives else None
-        self._has_other_threads = False  # Whether any has sent or received, and so may still do so during a vote.
+        # Those that have sent or received, and so may still do so during a vote.
+        self._other_threads: set[threading.Thread] = set()
 
     def count_sends(self, number: int) -> None:
         sends_ahead[self.job] = sends_ahead.get(self.job, 0) + number
-        self._has_other_threads |= threading.get_ident() != self.voting_thread
+        if self.voting_thread not in (None, threading.get_ident()):
+            self._other_threads.add(threading.current_thread())
 
     def begin_vote(self) -> None:
         self._votes += 1
+        self._forget_ended_threads()
+
+    def _forget_ended_threads(self) -> None:
+        self._other_threads -= {each for each in list(self._other_threads) if not each.is_alive()}
 
     def show_vote(self) -> None:
         """Tells the members that this rank waits in its vote, and so sends no more until they have voted too."""
-        if self._has_other_threads:
+        self._forget_ended_threads()
+        if self._other_threads:
             return
         self._sends_at_vote[:, 1] = [self.sends[member] % (1 << 32) for member in range(len(self.ranks))]
         self._sends_at_vote[:, 0] = self._votes % (1 << 32)

@@ -4,9 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import copy
-import sys
-import threading
-import traceback
 import warnings
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, TypeVar
@@ -22,6 +19,7 @@ from ._hooks import Hooks
 from ._inventory import Inventory
 from ._kinds import GENERATOR, GENERATOR_CLASSES, from_plain, to_plain
 from ._lost_state import LostState
+from ._place import Place
 from ._reach import Reach
 from ._resizing import Resizing
 from ._roll_call import RollCall
@@ -32,9 +30,6 @@ from ._wrappers import Record, Wrappers
 T = TypeVar("T")
 
 _FIRST_VERSION = 1  # The state that `survive` itself commits, before it first calls `train`.
-
-_ELSEWHERE = """the state's loop is asked for its rounds in several places or on another thread, as by a prefetcher, \
-so a commit would come amid a step. Use the loop in one `for`. To load ahead, give `state.batches` some `num_workers`"""
 
 
 class Commits(Keeper):
@@ -68,8 +63,7 @@ class Commits(Keeper):
         self._first_draws: Any = None  # The generators' states as `train` was first called, packed.
         self._end: dict[str, Any] | None = None
         self.machines: list[int] = []  # Where each rank was when the job got its size. That orders a sum's additions.
-        self._may_restore, self._own_steps, self._thread = True, 0, threading.get_ident()
-        self._place: list[Any] = []  # The calls within which the loop has begun, and so would go on after a failure.
+        self._may_restore, self._own_steps, self._place = True, 0, Place()
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
@@ -164,12 +158,13 @@ class Commits(Keeper):
                 GENERATOR.put(generator, saved)
 
     def begin_loop(self) -> bool:
-        if self._place:
+        if self._place.calls:
             raise RuntimeError(
                 "`train` has begun a second loop of its state, but after a failure it could go on only in the first. "
                 "Make them one, and tell its phases apart by the step or by a value in `State`"
             )
-        resumed, self._resumed, self._may_restore, self._place = self._resumed, None, False, _place()
+        resumed, self._resumed, self._may_restore = self._resumed, None, False
+        self._place.note()
         for name, inventory in self._inventories.items():
             inventory.adopt(resumed.get(name) if resumed else None)
         if resumed:
@@ -193,8 +188,7 @@ class Commits(Keeper):
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
         self._older = None
         try:
-            if (_place(), threading.get_ident()) != (self._place, self._thread):
-                raise TypeError(_ELSEWHERE)
+            self._place.check()
             self._lost_state.check()
             packed = self._pack()
         except (TypeError, ValueError) as error:
@@ -221,7 +215,7 @@ class Commits(Keeper):
         self._flush(self._checkpoint)
 
     def count_step(self) -> None:
-        self._own_steps += not self._place
+        self._own_steps += not self._place.calls
         if self._own_steps > 1:
             raise RuntimeError(f"`train` counts its own steps, so a failure would cost all of them. {USE_STEPS}")
 
@@ -307,11 +301,6 @@ class Commits(Keeper):
         """The attributes of another rank's state that are only tensors and plain data. It overwrites this rank's."""
         _formats.reader(self._state, part).unpack(part["state"], part, is_anothers=True)
         return copy.deepcopy(self._state.data())
-
-
-def _place() -> list[Any]:
-    calls = traceback.walk_stack(sys._getframe())
-    return [(frame.f_code, line) for frame, line in calls if frame.f_globals.get("__package__") != __package__]
 
 
 def _copied(packed: dict[str, Any]) -> dict[str, Any]:

@@ -2,9 +2,9 @@
 
 Whoever can reach the stores of two jobs with one key can copy rank 0's entry from one to the other, and whoever takes a
 store's port can pass on every word. So the ranks compare, through the job, what each knows without the store's help:
-where its store really is. Jobs may also share a store under different prefixes, which torch does not show. So rank 0
-leaves a mark there, a key with a random name, and nobody else may be able to copy that. Where none of this can be
-shown, the user must name the job."""
+where its store really is. Jobs may also share a store under different prefixes, which the ranks compare too. Since
+only the compiled back end can read those, rank 0 also leaves a mark there, a key with a random name, and nobody else
+may be able to copy that. Where none of this can be shown, the user must name the job."""
 
 from __future__ import annotations
 
@@ -20,7 +20,7 @@ import torch.distributed as dist
 
 from ..errors import error_for
 from ..job import Job
-from . import _store_file, _store_server
+from . import _extension, _store_file, _store_server
 from ._extension import HAS_BACKENDS
 
 _NAME_VARIABLE = "SENNIT_JOB_NAME"
@@ -45,8 +45,10 @@ def require_same_store(job: Job, store: dist.Store, timeout: timedelta) -> None:
         own, doubt = _hash(place), "the ranks' stores are not seen to be in one place"
     except (LookupError, OSError) as error:
         own, vouched_for, doubt = _NOWHERE, set(), str(error)
-    places = world.async_all_gather(np.array([own], np.int64)).wait(seconds)
-    vouches = set(places.ravel().tolist()) <= set(map(_hash, vouched_for))
+    places, prefixes = world.async_all_gather(np.array([own, _hash_of_prefixes(store)], np.int64)).wait(seconds).T
+    vouches = set(places.tolist()) <= set(map(_hash, vouched_for))
+    if len(set(prefixes) - {_NOWHERE}) > 1:
+        vouches, doubt = False, "the ranks have different prefixes there"
     if not world.async_all_reduce(np.array([vouches], np.int64)).wait(seconds)[0]:
         raise error_for(
             "protocol_error",
@@ -80,16 +82,32 @@ def _hash(place: str) -> int:
     return int.from_bytes(hashlib.sha256(os.fsencode(place)).digest()[:8], "little", signed=True)
 
 
+def _hash_of_prefixes(store: Any) -> int:
+    is_compiled = _extension.load.cache_info().currsize
+    if not is_compiled or os.environ.get(_NAME_VARIABLE):
+        return _NOWHERE
+    layers = (each for each in reversed(_layers_of(store)) if isinstance(each, dist.PrefixStore))
+    return _hash(os.fsdecode(b"/".join(map(_extension.load().prefix_of, layers))))
+
+
 def _innermost(store: Any) -> Any:
     """The one store of torch's own kinds that lies behind prefixes and the program's wrappers, or else `None`."""
-    found, parts, seen = [], [store], {}
+    found = [each for each in _layers_of(store) if not isinstance(each, dist.PrefixStore)]
+    return found[0] if len(found) == 1 else None
+
+
+def _layers_of(store: Any) -> list[Any]:
+    """The stores of torch's own kinds in it, from the outside in."""
+    found: list[Any] = []
+    parts, seen = [store], {}
     while parts:
         if id(part := parts.pop()) not in seen:
             seen[id(part)] = part
             if isinstance(part, (dist.TCPStore, dist.FileStore, dist.HashStore)):
                 found.append(part)
             elif isinstance(part, dist.PrefixStore):
+                found.append(part)
                 parts.append(part.underlying_store)
             elif isinstance(part, (dist.Store, dict, list, tuple)):
                 parts += gc.get_referents(part)
-    return found[0] if len(found) == 1 else None
+    return found

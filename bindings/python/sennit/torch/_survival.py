@@ -24,7 +24,6 @@ from ._first_state import FirstState
 from ._generators import global_generators
 from ._hooks import Hooks
 from ._inventory import Inventory
-from ._loader_workers import workers_outliving_notice
 from ._resizing import Resizing
 from ._roll_call import RollCall
 from ._state import Keeper, State
@@ -117,7 +116,7 @@ def survive(
                 commits.save_first()
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             state._keeper = commits
-            with _unspecialized_scripts(), workers_outliving_notice(), commits.watching():
+            with _unspecialized_scripts(), commits.watching():
                 result = commits.call(lambda: train(state))
             commits.finish()
             job.finish()

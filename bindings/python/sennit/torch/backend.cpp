@@ -8,6 +8,7 @@
 #include <torch/version.h>
 
 #include <torch/csrc/distributed/c10d/Backend.hpp>
+#include <torch/csrc/distributed/c10d/PrefixStore.hpp>
 
 namespace {
 
@@ -199,9 +200,15 @@ class Backend final : public c10d::Backend {
   PythonObject calls_;
 };
 
+/// torch shows a store's prefix only to subclasses.
+struct Prefix : c10d::PrefixStore {
+  static py::bytes of(const c10d::PrefixStore& store) { return store.*&Prefix::prefix_; }
+};
+
 }  // namespace
 
 PYBIND11_MODULE(_backend, module) {
+  module.def("prefix_of", &Prefix::of);
   py::class_<Work, c10d::Work, c10::intrusive_ptr<Work>>(module, "Work")
       .def("exception", [](const Work& self) { return self.python().attr("exception")(); })
       .def_property_readonly("_work", &Work::python);

@@ -3,6 +3,15 @@
 
 namespace sennit::test {
 
+static Scenario overheard(const char* name, const char* version, const char* open = "") {
+  return {.name = name, .versions = {version}, .open = open, .script = R"sh(
+    . "$here/torch.sh"
+    lab 2 clean
+    control "$python" "$here/overheard_store.py" B
+    "$python" "$here/overheard_store.py" A
+  )sh"};
+}
+
 static const Scenarios kTable{
     // The ranks meet through a file in a folder like /tmp, with the usual umask.
     {.name = "torch_file_store_leaks_key", .seconds = 15, .script = R"sh(
@@ -135,6 +144,9 @@ static const Scenarios kTable{
       control netlab on 0 sysctl -qw net.ipv6.conf.all.disable_ipv6=0
       "$python" "$here/swapped_prefixes.py"
     )sh"},
+
+    overheard("torch_overheard_stores_mix", kLatestTorch),
+    overheard("torch_1_overheard_stores_mix", kDebian, "Without the compiled back end, a store's prefix is not seen"),
 
     // Honest ranks know their store by different names. Only behind a forwarded port do they need a name for the job.
     {.name = "torch_refuses_own_store", .versions = {kDebian, kLatestTorch}, .seconds = 40, .script = R"sh(

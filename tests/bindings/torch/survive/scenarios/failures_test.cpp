@@ -7,16 +7,16 @@ static const Scenarios kTable{
     {.name = "random_kills_leave_every_bit",
      .versions = {kDebian, kLatestTorch},
      .seconds = 200,
-     .cores = 2,
+     .cores = 3,
      .script = "source $here/random_kills.sh ddp 100"},
     {.name = "random_kills_leave_every_bit_of_unwaited_commits",
      .seconds = 60,
-     .cores = 2,
+     .cores = 3,
      .script = "source $here/random_kills.sh unwaited 10"},
     {.name = "random_kills_leave_every_bit_of_fsdp",
      .versions = {kLatestTorch},
      .seconds = 100,
-     .cores = 2,
+     .cores = 3,
      .script = "source $here/random_kills.sh fsdp 20"},
     {.name = "survive_breaks_fullgraph", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
       source $here/compare.sh
@@ -39,7 +39,7 @@ static const Scenarios kTable{
     {.name = "survive_ignores_resumed_state",
      .cases = {"resuming", "resumed"},
      .versions = {kDebian, kLatestTorch},
-     .cores = 2,
+     .cores = 3,
      .script = R"sh(
       OMP_NUM_THREADS=1 logged job 30 -n 3 --restart 1 -- $python $here/leaving.py $1
       has 3 'rank (0 finished in its second|[12] finished in its first) life'
@@ -47,12 +47,12 @@ static const Scenarios kTable{
     {.name = "survive_killed_by_exiting_rank",
      .cases = {"SIGKILL", "SIGTERM"},
      .versions = {kDebian, kLatestTorch},
-     .cores = 2,
+     .cores = 3,
      .script = R"sh(
       OMP_NUM_THREADS=1 logged job 25 -n 3 --restart 1 -- $python $here/leaving.py $1
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
-    {.name = "survive_old_reducer_kills_survivors", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
+    {.name = "survive_old_reducer_kills_survivors", .versions = {kDebian, kLatestTorch}, .cores = 3, .script = R"sh(
       OMP_NUM_THREADS=1 logged job 25 -n 3 --restart 1 -- $python $here/leaving.py kept_loss
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
@@ -76,6 +76,11 @@ static const Scenarios kTable{
       control has 1 '^(OK|FAILED \(failures=1\))$'
       has 1 '^OK$'
     )sh"},
+    {.name = "survive_reorders_frozen_sets", .open = "A frozenset comes back in another order", .script = R"sh(
+      logged $python $here/hidden_state.py FrozenSet
+      control has 1 '^(OK|FAILED \(failures=1\))$'
+      has 1 '^OK$'
+    )sh"},
     {.name = "a_change_at_any_place_of_a_loop_is_exact",
      .cases = {"steps+seldom+phases", "between_epochs+within_epochs"},
      .versions = {kDebian, kLatestTorch},
@@ -91,10 +96,19 @@ static const Scenarios kTable{
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must .*(rank 0 has left .train. where rank 1|rank 1 gives .wait=False)'
     )sh"},
-    {.name = "survive_uneven_rounds_wait_in_recv", .cases = {"named", "any"}, .script = R"sh(
+    {.name = "survive_uneven_rounds_wait_in_recv", .cases = {"named", "any", "named ended"}, .script = R"sh(
       trial() { OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/waiting_receiver.py "$@"; }
-      control trial $1 3
-      ! trial $1 2 || fail "it ran"
+      control trial $1 3 $2
+      ! trial $1 2 $2 || fail "it ran"
+      has + 'rank 0 has ended its round without sending'
+    )sh"},
+    {.name = "survive_recv_waits_for_senders_thread",
+     .seconds = 20,
+     .open = "The receiver waits until its timeout, since another thread of the sender might yet send",
+     .script = R"sh(
+      trial() { OMP_NUM_THREADS=1 logged job $1 -n 2 --grace 1 -- $python $here/waiting_receiver.py named $2 kept; }
+      control trial 60 3
+      trial $((SECONDS + 10)) 2
       has + 'rank 0 has ended its round without sending'
     )sh"},
     {.name = "a_message_across_a_commit_is_refused", .script = R"sh(

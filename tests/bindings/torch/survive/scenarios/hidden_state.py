@@ -363,7 +363,7 @@ class WaysBack(Trials):
 
         def on_a_thread(state: State) -> None:
             with concurrent.futures.ThreadPoolExecutor(1) as pool:
-                pool.submit(next, state.steps(STEPS)).result()
+                pool.submit(loop, state).result()
 
         def in_slices(state: State) -> None:
             rounds = state.steps()
@@ -371,6 +371,16 @@ class WaysBack(Trials):
                 for _ in itertools.islice(rounds, BATCHES):
                     step(state)
 
+        def accumulating(state: State) -> None:
+            rounds = iter(state.steps())
+            while state.step < STEPS:
+                step(state, sum(noise() * next(rounds) for _ in range(2)))
+
+        def passed_on(state: State) -> Any:
+            yield from state.steps(STEPS)
+
+        self.expect_exact(lambda state: [step(state) for _ in passed_on(state)][-1])
+        self.expect_refused("by `next`", accumulating)
         self.expect_refused("a second `for`", in_slices)
         self.expect_refused("in several places", in_pairs)
         self.expect_refused("on another thread", on_a_thread)
@@ -665,6 +675,15 @@ class Unseen(Trials):
 
         with contextlib.suppress(TypeError):
             self.assertEqual(outcome(train, id), outcome(train, id, (4,)))
+
+
+class FrozenSet(Trials):
+    def test_it_keeps_its_order(self) -> None:
+        def train(state: State) -> None:
+            state.left = frozenset([1, 9, 17, 25, 33, 41]) ^ {9, 17, 25, 41, 16}
+            loop(state, lambda: noise() * list(state.left).index(16))
+
+        self.assertEqual(outcome(train, id), outcome(train, id, (4,)))
 
 
 gc.freeze()  # Each of these hundreds of loops looks through all other objects.

@@ -1,5 +1,4 @@
-"""random_kills.py ddp|fsdp|unwaited FOLDER [EPOCHS]: trains for so many epochs, or else for three and
-until FOLDER/stop exists.
+"""random_kills.py ddp|fsdp|unwaited FOLDER [EPOCHS]: trains for so many epochs, or else until FOLDER/stop exists.
 
 It has dropout, batch normalization, a scheduler, accumulated gradients, leftover batches and three random generators.
 Each process writes its id to FOLDER/pid.RANK as it starts, and to FOLDER/ready.RANK once it has committed.
@@ -24,7 +23,7 @@ import sennit.torch
 
 is_sharded, folder, rank = sys.argv[1] == "fsdp", Path(sys.argv[2]), int(os.environ["RANK"])
 waits = sys.argv[1] != "unwaited"
-returned_commits = 0
+returned_commits, is_ready = 0, False
 
 
 class Annealed(nn.Module):
@@ -56,11 +55,11 @@ def make_trained() -> dict[str, Any]:
 
 def is_finished(state: sennit.torch.State) -> bool:
     dist.all_reduce(stop := torch.tensor(int((folder / "stop").exists())))
-    return state.epoch == int(sys.argv[3]) if sys.argv[3:] else bool(stop) and state.epoch > 2
+    return state.epoch == int(sys.argv[3]) if sys.argv[3:] else bool(stop)
 
 
 def train(state: sennit.torch.State) -> str:
-    global returned_commits
+    global returned_commits, is_ready
     first_step = state.step
     assert first_step >= returned_commits - (not waits), "a commit was lost"
     if is_sharded:
@@ -69,9 +68,10 @@ def train(state: sennit.torch.State) -> str:
     wrapped = model if is_sharded else nn.parallel.DistributedDataParallel(model)
     for (inputs,), _, begins_epoch, ends_epoch in state.batches(dataset, 4, wait=waits):
         if state.step > first_step:
-            if returned_commits == 0:
-                (folder / f"ready.{rank}").write_text(str(os.getpid()))
             returned_commits = state.step
+        # A kill may undo an unwaited commit, and that run's eight rounds of kills must leave over two epochs.
+        if state.step == first_step + (1 if waits else 3) and not is_ready:
+            is_ready = (folder / f"ready.{rank}").write_text(str(os.getpid()))
         if begins_epoch and is_finished(state):
             break
         updates = state.batch % 3 == 2

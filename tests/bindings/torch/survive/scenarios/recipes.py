@@ -33,7 +33,7 @@ folder, last_step, deadly_steps = Path(sys.argv[1]), int(sys.argv[2]), list(map(
 warnings.simplefilter("ignore")
 for seed in torch.manual_seed, random.seed, np.random.seed:
     seed(int(os.environ["RANK"]))
-state = State()
+state, before_loop = State(), Own()
 rounds: dict[str, tuple[Round, dict[str, Any]]] = {}
 
 
@@ -171,6 +171,52 @@ def pruning_again(own: Own, ddp: nn.Module, step: int) -> None:
     own.model[1].weight_mask.view(-1)[random.randrange(64)] = 0
 
 
+def scaled(own: Own, ddp: nn.Module, step: int) -> None:
+    own.optimizer.zero_grad()
+    own.scaler.scale(loss_of(ddp) * 1000).backward()
+    own.scaler.step(own.optimizer)
+    own.scaler.update()
+
+
+def stopping_early(own: Own, ddp: nn.Module, step: int) -> None:
+    if own.patience:
+        update(own, loss := loss_of(ddp))
+        dist.all_reduce(loss := loss.detach())
+        own.patience, own.best = own.patience - int(loss >= own.best), min(own.best, loss.item())
+
+
+def decaying(own: Own, ddp: nn.Module, step: int) -> None:
+    update(own, loss := loss_of(ddp) + own.scale * own.model[0].bias.sum() / (1 + sum(own.history)))
+    own.history.append(abs(loss.item()))
+    own.scale *= 0.9
+    own.optimizer.param_groups[0]["weight_decay"] += 0.01
+
+
+def resetting(own: Own, ddp: nn.Module, step: int) -> None:
+    if step % 3 == 0:
+        own.meter, own.scale = Own(total=1.0), own.scale / 2
+        own.optimizer.state.clear()
+    update(own, loss := loss_of(lambda inputs: ddp(inputs) * own.scale / own.meter.total))
+    own.meter.total += loss.item()
+
+
+def reading_a_list(own: Own, ddp: nn.Module, step: int) -> None:
+    if own.position == 0:
+        random.shuffle(own.samples)
+    update(own, ddp(own.samples[own.position]).square().mean())
+    own.position = (own.position + 1) % len(own.samples)
+
+
+def anchored(own: Own, ddp: nn.Module, step: int) -> None:
+    own.optimizer.param_groups[0]["lr"] = before_loop.rate / (1 + step)
+    update(own, loss_of(lambda inputs: ddp(inputs) - before_loop.model(inputs)))
+
+
+def thawing(own: Own, ddp: nn.Module, step: int) -> None:
+    own.model[0].requires_grad_(step >= 10)
+    plain(own, ddp, step)
+
+
 class Skipping(nn.Sequential):
     def forward(self, inputs: torch.Tensor) -> torch.Tensor:
         return random.choice(self)(inputs)
@@ -224,11 +270,23 @@ add("shared_layer", model=network(*[nn.Linear(8, 8)] * 2))
 add("skipping", model=Skipping(network(), network()), find_unused_parameters=True)
 add("recomputing", model=Recomputing(network(nn.Dropout())))
 add("static_graph", static_graph=True)
+# PyTorch 1.13 has no scaler for the CPU.
+scaler = torch.amp.GradScaler("cpu", 2.0**127) if hasattr(torch.amp, "GradScaler") else torch.cuda.amp.GradScaler()
+add("scaler", scaled).scaler = scaler
+vars(add("early_stopping", stopping_early)).update(best=9.0, patience=8)
+vars(add("decay", decaying)).update(scale=1.0, history=[])
+add("resets", resetting).scale = 1.0
+vars(add("position", reading_a_list)).update(samples=list(torch.randn(5, 8)), position=0)
+add("anchored", anchored)
+add("thawing", thawing, find_unused_parameters=True)
 
 
 def train(state: State) -> None:
     owns = {name: getattr(state, name) for name in rounds}
     wrapped = {name: nn.parallel.DistributedDataParallel(own.model, **rounds[name][1]) for name, own in owns.items()}
+    before_loop.model = copy.deepcopy(state.anchored.model).requires_grad_(False)
+    before_loop.rate = state.anchored.optimizer.param_groups[0]["lr"]
+    os.write(1, f"begins at step {state.step}\n".encode())
     for step in state.steps(last_step):
         for name, (run, _) in rounds.items():
             is_victim = name == "recomputing" and step in deadly_steps and dist.get_rank() == step % 3

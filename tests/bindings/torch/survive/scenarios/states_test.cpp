@@ -16,6 +16,7 @@ Scenario exact(const char* name, const char* loop, const std::vector<std::string
           .cores = 2,
           .script = fmt::format(R"sh(
             source $here/compare.sh
+            job_seconds=60
             trial() {{ compare whole_states "{}+$1 1"; }}
             control trial {}
             each trial {})sh",
@@ -53,13 +54,40 @@ const Scenarios kTable{
       train() {
         OMP_NUM_THREADS=1 must logged job 250 -n 3 --restart $(($# - 2)) -- $python $here/recipes.py "$@"
         has $(($# - 2)) 'restarting it'
-        has 126 '^weights'
+        has 147 '^weights'
         grep '^weights' $log | sort >$1.weights
       }
       control train calm 14
       each train "killed 14 4 9" "resumed 5" "resumed 14"
       must diff calm.weights killed.weights
       must diff calm.weights resumed.weights
+    )sh"},
+    // Ranks 0 and 1 are on one machine, and rank 2 is on another with a spare, which takes the place of rank 1.
+    // The later job is on a single machine.
+    {.name = "common_recipes_keep_every_bit_on_other_machines",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 50,
+     .cores = 3,
+     .script = R"sh(
+      export OMP_NUM_THREADS=1
+      lab 2
+      weights() { has 147 '^weights'; grep '^weights' $log | sort; }
+      train() {
+        for host in 0 1; do
+          netlab on $host timeout 250 $sennit run --name $2 -n 4 --nodes 2 --node-rank $host --root h0:$1 --start-with 3 --keep-going \
+            $( ((host)) || echo --begin) -- $python $here/recipes.py "${@:2}" &
+        done >$log 2>&1
+        wait
+      }
+      control train 7000 calm 14
+      control weights >expected
+      train 7001 moved 8 4
+      must test -e moved.4
+      has 147 '^weights'
+      must logged job 250 -n 3 -- $python $here/recipes.py moved 14
+      has 3 '^begins at step 8'
+      weights >found
+      must diff expected found
     )sh"},
     {.name = "added_rank_repeats_counts",
      .open = "An added rank has rank 0's counts, so their sum is too large",
@@ -68,21 +96,22 @@ const Scenarios kTable{
       control trial 3
       trial 2
     )sh"},
-    {.name = "survive_hangs_with_tensor_rate", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
+    {.name = "survive_hangs_with_tensor_rate", .versions = {kLatestTorch}, .seconds = 30, .cores = 3, .script = R"sh(
       source $here/compare.sh
+      job_seconds=25
       control compare tensor_rate float+{steps,epochs}" 1"
       compare tensor_rate tensor+{steps,epochs}" 1"
     )sh"},
     {.name = "survive_leaves_scaler_amid_step", .versions = {kLatestTorch}, .seconds = 20, .cores = 2, .script = R"sh(
       source $here/compare.sh
-      ranks=3
+      ranks=3 job_seconds=50
       control compare mixed_precision "after 1"
       compare mixed_precision "within 1"
     )sh"},
     {.name = "survive_mixes_up_unordered_parameters", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
       export OMP_NUM_THREADS=1
       layers() {
-        logged job 100 -n 3 -- bash -c 'PYTHONHASHSEED=$((RANK + 1)) exec "$@"' - $python $here/unordered_parameters.py $1
+        logged job 40 -n 3 -- bash -c 'PYTHONHASHSEED=$((RANK + 1)) exec "$@"' - $python $here/unordered_parameters.py $1
         has 3 '^layers'
         grep '^layers' $log | sort -u >$1
       }
@@ -93,7 +122,7 @@ const Scenarios kTable{
     )sh"},
     {.name = "survive_triples_commit_at_each_failure", .seconds = 30, .cores = 2, .script = R"sh(
       trial() {
-        OMP_NUM_THREADS=1 must logged job 200 -n 2 --restart 9 -- $python $here/repeated_failures.py $1
+        OMP_NUM_THREADS=1 must logged job 80 -n 2 --restart 9 -- $python $here/repeated_failures.py $1
         has 5 'restarting it'
         holds "$(awk '/^peak/ { first = first ? first : $3; last = $3 } END { print last - first }' $log)" '<' 100
         has 6 '^peak'
@@ -144,7 +173,7 @@ const Scenarios kTable{
      .cores = 2,
      .script = R"sh(
       train() {
-        OMP_NUM_THREADS=1 must logged job 100 -n 2 --restart 1 -- $python $here/later_jobs.py scaled_rate "$@"
+        OMP_NUM_THREADS=1 must logged job 40 -n 2 --restart 1 -- $python $here/later_jobs.py scaled_rate "$@"
         grep '^weights .* rate 0.002$' $log >$1.weights || fail "$1 has another rate"
       }
       control each train "whole 15" "killed 15 5"
@@ -158,7 +187,7 @@ const Scenarios kTable{
      .seconds = 20,
      .cores = 2,
      .script = R"sh(
-      train() { OMP_NUM_THREADS=1 logged job 100 -n 2 -- $python $here/later_jobs.py limited_epochs "$@"; }
+      train() { OMP_NUM_THREADS=1 logged job 40 -n 2 -- $python $here/later_jobs.py limited_epochs "$@"; }
       trial() {
         must train calm$1 $1
         calm=$(grep '^weights' $log)
@@ -178,7 +207,7 @@ const Scenarios kTable{
       weights() {
         mkdir $1
         for ((host = 0; host < $3; host++)); do
-          netlab on $host timeout 150 $sennit run --name $1 -n $((2 * $3)) --nodes $3 --node-rank $host --root h0:$2 $4 \
+          netlab on $host timeout 40 $sennit run --name $1 -n $((2 * $3)) --nodes $3 --node-rank $host --root h0:$2 $4 \
             $( ((host == 0 && $3 == 3)) && echo --begin) -- $python $here/spared.py plain $tmp/$1 ${5:-} &
         done >$log 2>&1
         wait
@@ -200,7 +229,7 @@ const Scenarios kTable{
      .script = R"sh(
       trial() {
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/noticed_workers.py folder$2 >$log 2>&1 &
-        must await 100 2 '^rank .* worker'
+        must await 30 2 '^rank .* worker'
         kill -$1 $! $(grep '^rank .* worker' $log | cut -d ' ' -f $2)
         must wait $!
       }
@@ -208,10 +237,7 @@ const Scenarios kTable{
       : >$log
       trial $1 2,4
     )sh"},
-    {.name = "term_kills_own_loaders_workers",
-     .seconds = 20,
-     .open = "Outside sennit.torch.survive, notice by TERM ends a loader's workers, and so their ranks",
-     .script = R"sh(
+    {.name = "term_kills_own_loaders_workers", .versions = {kDebian, kLatestTorch}, .seconds = 20, .script = R"sh(
       trial() {
         : >$log
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/own_loader.py >$log 2>&1 &

@@ -1,0 +1,36 @@
+"""After a failure the program goes on where it first asks the loop for a round, so it may commit only there."""
+
+from __future__ import annotations
+
+import dis
+import sys
+import threading
+import traceback
+import types
+
+_ELSEWHERE = """the state's loop is asked for its rounds by `next`, in several places or on another thread, so a \
+commit could come amid a step. Use the loop in one `for`, and tell by the step when to update. To load ahead, give \
+`state.batches` some `num_workers`"""
+
+_STEPS_OF_LOOPS = "FOR_ITER", "SEND", "YIELD_FROM"  # Python's instructions for `for` and `yield from`.
+
+
+def _frames_of_program() -> list[types.FrameType]:
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return [each for each in frames if each.f_globals.get("__package__") != __package__]
+
+
+class Place:
+    def __init__(self) -> None:
+        self.calls: list[tuple[types.CodeType, int]] = []  # Each with its line, from when the loop has begun.
+        self._thread = threading.get_ident()
+
+    def note(self) -> None:
+        self.calls = [(each.f_code, each.f_lineno) for each in _frames_of_program()]
+
+    def check(self) -> None:
+        frames = _frames_of_program()
+        is_loop = dis.opname[frames[0].f_code.co_code[frames[0].f_lasti]] in _STEPS_OF_LOOPS
+        calls = [(each.f_code, each.f_lineno) for each in frames]
+        if not is_loop or calls != self.calls or threading.get_ident() != self._thread:
+            raise TypeError(_ELSEWHERE)
