@@ -54,7 +54,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [pytorch-backend.md](pytorch-backend.md): an adapter for PyTorch 2's dispatcher that is compiled on first use, and the wheel and the conda package.
 - [real-sites.md](real-sites.md): ranges of ports, choosing an address, and checking what a path can carry.
 - [replaced-tests.md](replaced-tests.md): whether the tests of 0.5 are as strict as those that they replaced.
-- [stricter-judges.md](stricter-judges.md): the excuses that the judges of trials lost, and the two that stay.
+- [stricter-judges.md](stricter-judges.md): the excuses that the judges of trials lost, and those that the brief needs.
+- [known-bugs.md](known-bugs.md): what became of each bug that was known at c69290e7.
 - [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
 - [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
 - [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.

@@ -11,6 +11,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [read_only_shm_ends_surviving_job](read_only_shm_ends_surviving_job.md) | fixed | With a read-only /dev/shm, every surviving job failed |
 | [ctrl_c_runs_rest_of_script](ctrl_c_runs_rest_of_script.md) | fixed | After Ctrl-C, a script ran its next commands and succeeded |
 | [long_round_trip_collapses_for_good](long_round_trip_collapses_for_good.md) | fixed | At a round trip of 130 ms or more, a clean path fell to a few packets for good |
+| [second_thread_takes_no_detour](second_thread_takes_no_detour.md) | fixed | Of two threads in `refresh`, only one took a detour |
+| [mpi_finalize_outlasts_silent_rank](mpi_finalize_outlasts_silent_rank.md) | open | `MPI_Finalize` waits for a rank that has stopped |
 | [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
 | [added_rank_repeats_counts](added_rank_repeats_counts.md) | open | An added rank repeats rank 0's counts |
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |

@@ -167,6 +167,7 @@ struct Job::State : JobState {
   Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready);
   Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
   void open_detour(std::list<Mailbox>& own);
+  Address detour_port() const { return address_table.rank_addresses[rank].joining(); }
   void list_guests();
   Member self() const { return {rank, size, rank_address()}; }
   Survival& surviving();
@@ -187,6 +188,7 @@ struct Job::State : JobState {
   std::shared_ptr<const collectives::Layout> layout;  ///< That of all ranks, as of the latest world.
   /// The endpoints through which `refresh` asks the bootstrap server, but for those that calls are using.
   std::list<Mailbox> idle_inquiries;
+  Time detour_wanted_until{};               ///< A thread has found `detour_port` in use, and will try again by then.
   std::mutex refreshing;                    ///< It is never held during `on_wait`, which may refresh too.
   std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
   recovery::RefreshLoop refresh_loop;       ///< Guarded by `refreshing`.
@@ -346,9 +348,9 @@ void Job::State::abort_world(Group& old_world, Rank restarted) const {
 Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready) {
   if (size == 1) return {.epoch = restarts + 1, .recoveries = recoveries + 1};
   while (true) {
-    if (idle_inquiries.empty()) {
+    if (idle_inquiries.empty() || (now() < detour_wanted_until && idle_inquiries.front().address() == detour_port())) {
       await_own_ip(address, fabric.settings().peer_timeout, kNever);
-      idle_inquiries.emplace_back(domain, Address{address.ip});
+      idle_inquiries.emplace_front(domain, Address{address.ip});
     }
     std::list<Mailbox> own;  // An exception closes it, or the answer to this question would be taken for the next.
     own.splice(own.end(), idle_inquiries, idle_inquiries.begin());
@@ -374,8 +376,8 @@ Rejoined Job::State::ask_through(std::list<Mailbox>& own, const RefreshQuestion&
     }
     try {
       if (now() >= late) {
-        late = kNever;
         open_detour(own);
+        late = kNever;
         if (own.size() > 1) detour.emplace(own.back(), root, question);
       }
       if (auto answer = detour ? detour->await(now()) : std::nullopt) {
@@ -384,7 +386,7 @@ Rejoined Job::State::ask_through(std::list<Mailbox>& own, const RefreshQuestion&
         return std::move(*answer);
       }
     } catch (const Error&) {
-      detour.reset();  // The port may have another owner.
+      detour.reset();  // The port may have another owner, such as a thread that will soon give it back.
     }
     if (on_wait) on_wait();
   }
@@ -399,8 +401,13 @@ void Job::State::open_detour(std::list<Mailbox>& own) {
     if (member.address.ip != address.ip && member.address.ip != root.ip) relays.push_back(member.control());
   }
   if (relays.empty() || root.ip == address.ip) return;
-  const Address listed = address_table.rank_addresses[rank].joining();
-  if (own.front().address() != listed) own.emplace_back(domain, listed);
+  const auto idle = std::ranges::find(idle_inquiries, detour_port(), &Mailbox::address);
+  if (idle != idle_inquiries.end()) own.splice(own.end(), idle_inquiries, idle);
+  if (own.back().address() != detour_port()) {
+    detour_wanted_until = now() + 2 * kOnWaitPeriod;
+    own.emplace_back(domain, detour_port());
+  }
+  detour_wanted_until = {};
   own.back().peers().set_relays(std::move(relays));
 }
 

@@ -34,6 +34,7 @@ class Machines : public testing::Test, paths::Directory {
     void send(const Heartbeat& heartbeat, const Address& to, bool /*is_overdue*/, Time now) override {
       const bool is_local = to.ip == own.ip;
       if (!is_local) ++world.packets[own.ip], ++world.packets[to.ip];
+      if (heartbeat.purpose == Heartbeat::Purpose::question) ++world.questions;
       if (is_local || world.passes(own, to)) world.ranks.at(to).socket.emplace_back(now + world.delay, heartbeat);
     }
     bool has_been_behind() override { return behind; }
@@ -115,6 +116,7 @@ class Machines : public testing::Test, paths::Directory {
   Time now{100h};
   Duration delay = kStep;
   std::uint32_t phantom_machines = 0;
+  int questions = 0;
   std::function<bool(const Address& from, const Address& to)> passes = [](auto&, auto&) { return true; };
   std::vector<MachineState::Pointer> states;
   std::map<Address, Rank> ranks;
@@ -308,8 +310,12 @@ TEST_F(Machines, AMachineWhoseAnswersComeSecondsLateIsNeitherGivenUpNorAskedHard
   add_machine(0, 8), add_machine(1, 1);
   watch_all(0, 1);
   delay = 2s;
-  run_for(10s);
+  run_for(6s);
+  questions = 0;
+  run_for(4s);
   EXPECT_LT(packets_a_second(1), 3.6);
+  run_for(40s);
+  EXPECT_LT(questions, 110);
   EXPECT_LT(oldest(1min, rank_at(0, 3), rank_at(1, 0)), 7s);
 }
 

@@ -218,6 +218,14 @@ def ending(events, truth, verdict):
         )
 
 
+def standstill(events: list[Event], truth: dict, cut: dict, epoch: int, until: int) -> int:
+    """Behind a cut of only large packets nobody is silent, and the 10 s begin when the operation that it stops is
+    posted. That is at the latest when the epoch's work stood still, with no other fault to hold it up."""
+    work = [event.at for event in events if event.epoch == epoch and event.what != "failed" and event.at < until]
+    others = [fault["outer"] for fault in truth["faults"] if fault is not cut] + truth["overload"]
+    return max([cut["inner"][0], *work, *(end for start, end in others if start < until)])
+
+
 def recovery(events, truth, verdict):
     entries = grouped(only(events, "entered"), "epoch")
     verdict.totals["recoveries"] += max(entries, default=0)
@@ -270,7 +278,7 @@ def recovery(events, truth, verdict):
         def lost_to(member, other):
             if "lives" in fault:
                 return other.process in fault["lives"] and member.process not in fault["lives"]
-            return fault["kind"] == "cut" and not fault["above"] and separates(fault, member.host, other.host)
+            return fault["kind"] == "cut" and separates(fault, member.host, other.host)
 
         def learns_in_time(member):
             paused = [
@@ -284,7 +292,9 @@ def recovery(events, truth, verdict):
                 if fault["kind"] == "kill" and member.process in fault["lives"]
             ]
             learned = left.get((member.process, member.epoch), min(killed, default=NEVER))
-            return not overdue(start, min(end, learned), paused + truth["overload"], paused)
+            until = min(end, learned)
+            since = standstill(events, truth, fault, member.epoch, until) if fault.get("above") else start
+            return not overdue(since, until, paused + truth["overload"], paused)
 
         concerned = [
             member

@@ -265,6 +265,16 @@ def hide_kill(record):
         failure.at += 11 * SECOND
 
 
+def hide_narrow_cut(record: Record) -> None:
+    """From the first save on, a host gets no large packets, and for 11 s no rank does or learns anything."""
+    first = only(record.events, "saved")[0]
+    span = [first.at, first.at + 11 * SECOND]
+    record.truth["faults"] = [dict(kind="cut", side=[first.host], way="both", above=300, inner=span, outer=span)]
+    record.truth["overload"] = []
+    for event in record.events:
+        event.at += 11 * SECOND * (event.at > span[0])
+
+
 def restore_older(record: Record) -> None:
     """A restore gives the step before one whose save had returned. An empty restore has nothing to go back from."""
 
@@ -295,6 +305,7 @@ JOBS = [
     (32, "a wrong sum", edit("called", right=0)),
     (33, "a call begins after it has ended elsewhere", edit("calls", at=2**61)),
     (40, "a kill goes unnoticed", hide_kill),
+    (40, "a cut of large packets goes unnoticed", hide_narrow_cut),
     (41, "a rank has another size", edit("entered", size=99)),
     (42, "a message crosses a recovery", edit("received", got=1)),
     (43, "two processes hold a rank", edit("entered", rank=lambda rank: rank ^ 1)),
@@ -420,6 +431,18 @@ def wake_late(record):
                 return record.truth["faults"].append(
                     dict(kind="pause", lives=[life.number], inner=[old.born, old.dead + 60 * SECOND], outer=[0, 0])
                 )
+
+
+def hand_back_stale(record: judge_mesh.Record) -> None:
+    """The receive that handed a message back was itself posted long after the sender had been killed."""
+    for life in (life for life in record.lives if life.program == "python"):
+        life.prepare()
+        rows, got = life.rows, life.where(RECEIVE, ok=True)
+        for old in (old for old in record.lives if old is not record.of(old.node)[-1]):
+            if len(mine := got[rows.value[got] >> 32 == old.number]) > 1:
+                old.how, old.status, message = "kill", -9, rows.value[mine[-1]]
+                rows.kind[mine[0]], rows.value[mine[0]] = GIVEN_UP, message
+                rows.posted[life.where(RECEIVE, GIVEN_UP, value=message)] = old.dead + 600 * SECOND
 
 
 def lose_handed_back(record):
@@ -550,7 +573,10 @@ PLANTS = dict(
     overtaken=OVERTAKEN,
     rollbacks=[(59, "it waits in spite of proof", lambda record: record.truth.update(has_proof=True))],
     plain=[(46, "a restore goes back", restore_older)],
-    python=[(1, "a message that was handed back is lost", lose_handed_back)],
+    python=[
+        (1, "a message that was handed back is lost", lose_handed_back),
+        (9, "a message is handed back long after its sender died", hand_back_stale),
+    ],
     sleepers=SLEEPERS,
     leavers=LEAVERS,
     details=DETAILS,
@@ -577,9 +603,10 @@ PLANTS = dict(
 )
 
 
-def try_all(trial, judge, folder, true):
-    """Adds to the totals of the true record's verdict."""
-    for promise, name, plant in PLANTS.get(trial, []):
+def try_all(trial, judge, folder, true, was_named):
+    """Adds to the totals of the true record's verdict. A named trial without a list of its own takes its judge's."""
+    general = {judge_mesh.Record: MESH, Record: JOBS}.get(judge.Record, []) if was_named else []
+    for promise, name, plant in PLANTS.get(trial, general):
         record, verdict = judge.Record(folder), Verdict()
         plant(record)
         judge.judge(record, verdict)

@@ -52,7 +52,7 @@ def run_trial(name: str, seed: int, records: str, options: argparse.Namespace) -
         if not all(counters.values()):
             raise RuntimeError(f"{name} did not use what it is to check: {counters}")
         if options.plant:
-            plant.try_all(name, judge, folder, verdict)
+            plant.try_all(name, judge, folder, verdict, was_named=bool(options.trials))
     except Exception:
         traceback.print_exc()
         verdict.totals["trials that broke"] = 1

@@ -74,6 +74,18 @@ static const Scenarios kTable{
       trial() { fails_in_time yielding 90 3 $program $1; }
       together trial lock lock_all
     )sh"},
+    {.name = "mpi_finalize_outlasts_silent_rank",
+     .seconds = 25,
+     .open = "MPI_Finalize waits for a rank that has stopped",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile stops_before_finalize
+      control passes '^finalizes' yielding 60 2 $program
+      logged yielding 60 2 $program stop &
+      control await 30 1 '^stops'
+      ended() { ! kill -0 $! 2>/dev/null; }
+      must within 20 ended
+    )sh"},
     {.name = "mpi_window_call_waits_for_third_rank",
      .seconds = 25,
      .cores = 4,

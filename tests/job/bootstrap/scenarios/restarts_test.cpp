@@ -106,6 +106,15 @@ static const sennit::test::Scenarios kTable{
       must await 30 8 restored
     )sh"},
 
+    {.name = "second_thread_takes_no_detour", .seconds = 20, .script = R"sh(
+      lab 4
+      machines 4 7000 120 -n 4 -- "$python" "$here/refreshing_threads.py" >>$log 2>&1
+      control await 60 4 ^joined
+      netlab cut 2 0; touch cut
+      wait
+      has 0 PeerFailed; has 2 ^refreshed
+    )sh"},
+
     // An outage of under 5 s fails nothing.
     {.name = "refresh_fails_in_link_flap", .cases = {"later", "first"}, .script = R"sh(
       lab 2

@@ -106,9 +106,9 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // journal/late-errors.md describes the next four. A change of timing may make a seed another run.
-    {.name = "unmeasured_loss_adds_to_outage",
-     .open = "In a large job, heartbeats are retried too seldom for heavy loss that has yet to be measured",
-     .script = "logged sennit sim faults --seed 1840303827"},
+    {.name = "lease_gives_up_live_peer",
+     .open = "At 30% loss, a live peer is given up",
+     .script = "logged sennit sim faults --seed 2000680000159"},
     {.name = "lossy_send_without_reordering_crawls",
      .open = "A send takes over 60 s at 30% loss, if packets have 512 bytes and the receiver keeps none out of order",
      .script = "logged sennit sim faults --seed 840308070"},

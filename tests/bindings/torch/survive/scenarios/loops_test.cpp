@@ -17,6 +17,11 @@ Scenario exact(const char* name, const char* program, const std::vector<std::str
           .script = fmt::format("source $here/compare.sh; compare {} '{}'", program, fmt::join(trials, "' '"))};
 }
 
+Scenario within_a_minute(Scenario row) {
+  row.script.insert(0, "job_seconds=60; ");
+  return row;
+}
+
 const Scenarios kTable{
     exact("survive_breaks_uneven_buffers", "shapes", {"uneven_buffer 0"}),
     exact("survive_changes_torchscript_weights", "early_changes", {"script 1"}),
@@ -26,7 +31,7 @@ const Scenarios kTable{
     exact("survive_checks_at_warm_up_backward", "shapes",
           {"decay+warm_up 1", "decay+warm_up 0", "decay+warm_up+late 1"}),
     exact("survive_counts_ahead_of_check", "shapes", {"local_steps 1", "local_steps 1 0"}),
-    exact("survive_dies_of_shared_key", "shapes", {"shared_key 1"}),
+    within_a_minute(exact("survive_dies_of_shared_key", "shapes", {"shared_key 1"})),
     exact("survive_drops_carried_gradients", "leftovers",
           {"in_0 1", "in_0 0", "in_2 1", "in_0+no_leftover 1", "in_0+no_sync 1", "in_0+cleared+early 0"}),
     exact("survive_drops_gradients_for_new_copy", "leftovers",
@@ -34,7 +39,8 @@ const Scenarios kTable{
     exact("survive_drops_gradients_of_counted_batches", "leftovers",
           {"in_1+counted+early 1", "in_1+counted+early+no_sync 0 1"}),
     exact("survive_fails_without_fault", "early_changes", {"trace 1", "inference_mode 1"}),
-    exact("survive_forgets_zero_gradients", "layers", {"unused_heads+early 1", "unused_heads+early+none 1"}),
+    within_a_minute(
+        exact("survive_forgets_zero_gradients", "layers", {"unused_heads+early 1", "unused_heads+early+none 1"})),
     exact("survive_has_no_exact_start", "shapes", {"float_position+count 1", "second_loop+early 1"}),
     exact("survive_ignores_torchscript_autocast", "early_changes", {"script+autocast 1"}),
     exact("survive_keeps_half_a_step", "layers", {"adam 1", "lbfgs 1", "spectral 1"}),
