@@ -112,6 +112,12 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpirun_kills_slower_saver](mpirun_kills_slower_saver.md) | fixed | `sennit mpirun` kills a rank that is saving, once a quicker one has ended |
 | [mpirun_outlasts_machine_lost_after_finalize](mpirun_outlasts_machine_lost_after_finalize.md) | fixed | `sennit mpirun` does not end if a machine is lost after `MPI_Finalize` |
 | [mpirun_witness_breaks_wrappers](mpirun_witness_breaks_wrappers.md) | fixed | A finished MPI job hangs under `strace -f`, and fails in PID namespaces |
+| [nccl_communicators_use_up_port_range](nccl_communicators_use_up_port_range.md) | fixed | NCCL's communicators used up a range of ports of the documented size |
+| [mpirun_sends_default_key](mpirun_sends_default_key.md) | open | By default, `sennit mpirun` sends the job's key in the clear |
+| [mpi_finalize_outlasts_lost_machine](mpi_finalize_outlasts_lost_machine.md) | open | An MPI job outlasts a machine that is lost after its last message |
+| [open_mpi_4_huge_accumulate_overruns](open_mpi_4_huge_accumulate_overruns.md) | fixed | On Open MPI 4, an accumulate of over 2 GiB crashed its target |
+| [ulfm_isendrecv_outlasts_dead_rank](ulfm_isendrecv_outlasts_dead_rank.md) | fixed | Under ULFM, `MPI_Isendrecv` waited for ever for a killed rank |
+| [ulfm_window_calls_succeed_at_dead_rank](ulfm_window_calls_succeed_at_dead_rank.md) | fixed | Under ULFM, gets, puts and atomics succeeded at a dead rank |
 | [mpich_abi_graph_gets_wrong_edges](mpich_abi_graph_gets_wrong_edges.md) | fixed | With the standard ABI, MPICH's calls were not repaired |
 | [ulfm_inter_scatter_crashes_root](ulfm_inter_scatter_crashes_root.md) | fixed | Under ULFM, `MPI_Scatter` on an intercommunicator crashed its root |
 | [fortran_hides_what_argument_is](fortran_hides_what_argument_is.md) | partly fixed | gfortran 12 describes some arguments only in part |
@@ -398,7 +404,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [privileged_program_traces_anywhere](privileged_program_traces_anywhere.md) | fixed |
 | [proof_of_exits_expires](proof_of_exits_expires.md) | fixed |
 | [open_mpi_5_adapt_deadlocks_with_threads](open_mpi_5_adapt_deadlocks_with_threads.md) | fixed |
-| [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | **open** |
+| [open_mpi_5_window_outlasts_silent_rank](open_mpi_5_window_outlasts_silent_rank.md) | partly fixed |
 | [proof_ends_with_join_timeout](proof_ends_with_join_timeout.md) | fixed |
 | [python_compared_arrays_broadcast](python_compared_arrays_broadcast.md) | fixed |
 | [python_own_hash_walks_shared_lists](python_own_hash_walks_shared_lists.md) | fixed |

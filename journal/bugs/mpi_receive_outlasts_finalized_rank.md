@@ -18,4 +18,6 @@ An exit without `MPI_Finalize` can be told apart, and [does fail it](failed_rank
 
 **What else is left.** `MPI_Waitany` and `MPI_Waitsome` may end by another request, after which the program can cancel. A persistent receive keeps its context elsewhere in its request. The waits of Open MPI 5 are not taken over.
 
+**Over TCP.** With Open MPI's `pml ob1` and `btl tcp`, the scenario's receive stays pending too.
+
 **Test.** The scenario `mpi_receive_outlasts_finalized_rank`, which is expected to fail.

@@ -3,7 +3,7 @@
 **How it showed.** A program made a datatype for each send, and freed it. After 1,000 sends it held 408 MB in place of 21, and no attribute of those datatypes had been deleted. **Found by** a tester of the plug-in.
 
 **Cause.** [The fix for blocking sends](mpi_send_stops_other_progress.md) made them nonblocking ones. As Open MPI 4.1.4's `pml/cm` ends such a request, it retains the datatype once more where it should release it.
-The program's own `MPI_Isend` goes the same way on any provider, and is left as it is.
+The program's own `MPI_Isend` goes the same way on any provider, and is left as it is: on libfabric's `tcp` it freed none of 100 datatypes, and on `pml ob1` all. The source of 4.1.8 has the fix.
 
 **Fix.** The send stays a blocking one. While it lasts, its thread calls `opal_progress` before each read of the queue (`open_mpi_polls.hpp`).
 

@@ -11,5 +11,6 @@
 **Not chosen.** A backtrace for every send would slow all of them. A smaller `inject_size` would make two ranks that both send a few bytes first hang.
 
 **Cost.** A backtrace for each send beyond the limit. Nothing holds back `MPI_Isend`, the sends of collectives, or an MPI without dynamic symbols.
+On Open MPI's own TCP a loop of `MPI_Isend` and `MPI_Wait` does not grow the sender. Here MPI calls an injected request complete, so its wait never reaches the plug-in.
 
 **Test.** The scenario of this name.

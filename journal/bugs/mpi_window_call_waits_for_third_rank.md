@@ -16,4 +16,6 @@ It also made each rank that had waited open a session with every rank of its win
 **Weighed.** Ending a job without ULFM as soon as any rank is silent would close this bug and its kin in [MPICH](mpich_window_outlasts_silent_target.md) and [Open MPI 5](open_mpi_5_window_outlasts_silent_rank.md). But it is that attempt for every program:
 a rank that is paused for 13 s while nobody needs it would end the job, which three scenarios forbid. It was not built.
 
+**Over TCP.** With `pml ob1` and `btl tcp`, the scenario's five calls were all still waiting after 22 s.
+
 **Test.** The scenario `mpi_window_call_waits_for_third_rank`, which is expected to fail.

@@ -16,4 +16,6 @@ and is a second set of wrappers, which CI could not run. It was not built.
 
 By its source, Open MPI 4 still has two such cases: a rank of another `MPI_COMM_WORLD`, and a rank that falls silent within `MPI_Win_fence` after it has told how much it sent. Neither was tried.
 
+**Over TCP.** With MPICH 5.0.2 and libfabric's `tcp`, both of the scenario's calls were still waiting after 22 s.
+
 **Test.** The scenario `mpich_window_outlasts_silent_target`, which is expected to fail. It needs an MPICH with `ch4:ofi`, which CI does not have.

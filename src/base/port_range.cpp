@@ -40,7 +40,7 @@ void throw_bind_error(const Address& wanted, const PortRange& range) {
   if (cause == EADDRINUSE && from_range) {
     throw Error(Errc::system,
                 fmt::format("every port of SENNIT_PORT={}-{} is in use at {}: widen the range, to 5 ports "
-                            "for each rank of a machine",
+                            "for each rank of a machine, and one more for each NCCL communicator of each",
                             range.first, range.last, host_text(wanted)));
   }
   if (cause == EADDRINUSE) {

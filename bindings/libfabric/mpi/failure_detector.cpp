@@ -47,6 +47,11 @@ bool FailureDetector::has_failed(Peer peer) const {
   return index < members_.size() && members_[index].state > State::suspected;
 }
 
+std::optional<int> FailureDetector::rank_of(Peer peer) const {
+  const auto index = static_cast<std::size_t>(peer);
+  return index < members_.size() ? rank_at(members_[index].address) : std::nullopt;
+}
+
 void FailureDetector::note_failure(Peer peer, Errc cause) {
   if (proves_exit(cause)) return note_exit(peer, cause);
   const auto index = static_cast<std::size_t>(peer);

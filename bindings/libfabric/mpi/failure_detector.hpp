@@ -35,6 +35,7 @@ class FailureDetector {
   /// those that the MPI knows to be gone: its launcher sees an exit of which the network shows only silence.
   std::vector<Peer> poll(const std::vector<Peer>& exited);
   bool has_failed(Peer peer) const;
+  std::optional<int> rank_of(Peer peer) const;
 
  private:
   enum class State : std::uint8_t { self, alive, suspected, written_off, exited };

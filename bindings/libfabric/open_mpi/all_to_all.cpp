@@ -25,8 +25,6 @@ constexpr int kTag = -13;                    ///< MCA_COLL_BASE_TAG_ALLTOALL.
 constexpr std::size_t kMostBytes = 1 << 20;  ///< Of one rank's blocks. About four times that is kept for copies.
 constexpr int kFewestRanks = 4;              ///< Two machines of two.
 
-void** selected_pml = nullptr;
-
 /// The machines of a communicator are found in its first all-to-all, and kept as an attribute.
 class KnownMachines {
  public:
@@ -258,11 +256,10 @@ struct AllToAll {
 
 }  // namespace
 
-void stage_all_to_all(void** selected_table) {
+void stage_all_to_all() {
   constexpr char kName[] = "ompi_coll_tuned_alltoall_intra_dec_fixed";
   void* const chooser = find_in_mpi(kName);
-  if (chooser == nullptr || selected_table == nullptr) return;
-  selected_pml = selected_table;
+  if (chooser == nullptr || selected_pml == nullptr) return;
   known_machines.forget_key();
   AllToAll::original = reinterpret_cast<decltype(AllToAll::original)>(chooser);
   redirect_import(chooser, kName, reinterpret_cast<void*>(&AllToAll::repaired));

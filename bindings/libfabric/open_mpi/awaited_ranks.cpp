@@ -27,9 +27,31 @@ void with_group(MpiWindow window, MpiGroup group, Use use) {
   call_mpi("PMPI_Group_free", &group);
 }
 
+std::vector<int> members(MpiWindow window, MpiGroup given) {
+  int count = 0;
+  with_group(window, given, [&](MpiGroup group) { call_mpi("PMPI_Group_size", group, &count); });
+  std::vector<int> all(count);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
+bool is_finalized() {
+  int answer = 0;
+  call_mpi("PMPI_Finalized", &answer);
+  return answer != 0;
+}
+
+/// A program of sessions may have none.
+bool has_world() {
+  int answer = 0;
+  call_mpi("PMPI_Initialized", &answer);
+  return answer != 0 && !is_finalized();
+}
+
 /// Negative for those of another world.
 std::vector<int> in_world(const std::vector<int>& ranks, MpiWindow window, MpiGroup group) {
-  std::vector<int> translated(ranks.size());
+  std::vector<int> translated(ranks.size(), -1);
+  if (!has_world()) return translated;
   MpiGroup of_world = nullptr;
   call_mpi("PMPI_Comm_group", world(), &of_world);
   with_group(window, group, [&](MpiGroup from) {
@@ -42,12 +64,6 @@ std::vector<int> in_world(const std::vector<int>& ranks, MpiWindow window, MpiGr
 
 /// For each window with a queued request. Never destroyed: the program's exit handlers may still use its windows.
 auto& holder_watches = *new std::map<OscModule, Watch>;
-
-bool is_finalized() {
-  int answer = 0;
-  call_mpi("PMPI_Finalized", &answer);
-  return answer != 0;
-}
 
 int look_at_holders() {
   static bool is_looking = false;  // To cancel a receive polls.
@@ -79,7 +95,7 @@ void Watch::set(const std::vector<int>& ranks, MpiWindow window, MpiGroup group)
   keep_only(ranks);
   if (has(ranks)) return;
   using Receive = int (*)(void*, std::size_t, void*, int, int, void*, void**);
-  const Receive receive = static_cast<const Receive*>(find_in_mpi("mca_pml"))[kIrecvSlot];
+  const auto receive = reinterpret_cast<Receive>(selected_pml[kIrecvSlot]);
   void *const type = find_in_mpi("ompi_mpi_byte"), *const all = world();
   const std::vector<int> translated = in_world(ranks, window, group);
   for (std::size_t at = 0; at < ranks.size(); ++at) {
@@ -118,12 +134,10 @@ std::vector<int> AwaitedRanks::ranks() const {
     const std::vector<int> owing = locks.owing_ranks();
     return owing.empty() && rank_ == kOwingOrHolders ? locks.holders_since() : owing;
   }
-  int count = 0;
-  with_group(window_, group_, [&](MpiGroup group) { call_mpi("PMPI_Group_size", group, &count); });
-  std::vector<int> all(count);
-  std::iota(all.begin(), all.end(), 0);
-  return all;
+  return members(window_, group_);
 }
+
+std::vector<int> members_in_world(MpiWindow window) { return in_world(members(window, nullptr), window, nullptr); }
 
 // Its poller comes after that of osc/pt2pt, so a watch ends in the poll that releases the lock.
 void watch_holders(OscModule module) {

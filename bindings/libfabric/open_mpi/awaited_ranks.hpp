@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -31,7 +32,7 @@ class Watch {
   std::map<int, void*> receives_;  ///< By rank. Null for one of another world.
 };
 
-/// Lasts for one such call. osc/pt2pt refuses MPI_THREAD_MULTIPLE, so no other thread is in MPI meanwhile.
+/// Lasts for one such call. Only the form with a group is safe under MPI_THREAD_MULTIPLE, which osc/pt2pt refuses.
 class AwaitedRanks {
  public:
   static constexpr int kOwing = -1;           ///< Those that owe an answer on this window.
@@ -62,6 +63,38 @@ class AwaitedRanks {
   std::optional<Time> since_;
   Watch watch_;
 };
+
+/// MPI_Win_start and MPI_Win_complete, or MPI_Win_post and MPI_Win_wait. Open MPI keeps the group in between.
+template <class Kind>
+struct Epoch {
+  /// Never destroyed: the program's exit handlers may still use its windows.
+  static inline auto& groups = *new std::map<MpiWindow, MpiGroup>;
+  static inline constinit std::mutex mutex;
+
+  struct Begin {
+    static int repaired(MpiGroup group, int assertions, MpiWindow window) {
+      const int error = original(group, assertions, window);
+      const std::lock_guard lock(mutex);
+      if (error == 0) groups[window] = group;
+      return error;
+    }
+    static inline decltype(&repaired) original;
+  };
+  struct End {
+    static int repaired(MpiWindow window) {
+      std::unique_lock lock(mutex);
+      const auto begun = groups.extract(window);
+      lock.unlock();
+      if (begun.empty()) return original(window);
+      const AwaitedRanks awaited(begun.mapped());
+      return original(window);
+    }
+    static inline decltype(&repaired) original;
+  };
+};
+
+/// The ranks that the window's members have in MPI_COMM_WORLD, or negative numbers for those of another world.
+std::vector<int> members_in_world(MpiWindow window);
 
 /// An origin cannot know who holds the lock that it waits for. So its target watches them, while any request is queued.
 void watch_holders(OscModule module);

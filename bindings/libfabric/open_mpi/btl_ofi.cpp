@@ -10,6 +10,7 @@
 #include "bindings/libfabric/mpi/failure_detector.hpp"
 #include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
+#include "bindings/libfabric/open_mpi/repairs.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/remote_memory.hpp"
 
@@ -25,8 +26,7 @@ constexpr Duration kLookPeriod = std::chrono::milliseconds(10);
 
 /// Whether Open MPI takes the process for alive. The flag follows the base class, whose description has its size.
 bool is_active(Process process) {
-  constexpr std::size_t kSizeAt = 7;
-  static const std::size_t offset = static_cast<const std::size_t*>(find_in_mpi("opal_proc_t_class"))[kSizeAt];
+  static const std::size_t offset = size_of_class("opal_proc_t_class");
   return reinterpret_cast<const volatile bool*>(process)[offset];
 }
 
@@ -65,10 +65,10 @@ class Reporter {
   }
 
   /// Fails an operation at once, if its peer has failed.
-  bool intercept(fi_addr_t to, void* context) {
+  bool intercept(fi_addr_t to, void* context, bool is_access) {
     const std::lock_guard lock(mutex_);
     if (!detector_.has_failed(to_peer(to))) return false;
-    if (context != nullptr) failed_.push_back(context);
+    fail(to_peer(to), context, is_access);
     return true;
   }
 
@@ -104,6 +104,11 @@ class Reporter {
   }
 
  private:
+  void fail(Peer peer, void* context, bool is_access) {
+    if (is_access) note_lost_access(detector_.rank_of(peer));
+    if (context != nullptr) failed_.push_back(context);
+  }
+
   /// Returns false while the failure must wait for the verdict on its peer.
   bool settle(const Completion& failure) {
     if (failure.operation == Operation::receive) {  // btl/ofi would end the job. Any peer's message will do for it.
@@ -112,7 +117,7 @@ class Reporter {
              0;
     }
     if (failure.peer != kUnlistedPeer && !detector_.has_failed(failure.peer)) return false;
-    if (failure.context != nullptr) failed_.push_back(failure.context);
+    fail(failure.peer, failure.context, failure.operation != Operation::send);
     return true;
   }
 
@@ -167,14 +172,15 @@ ssize_t receive(Endpoint& endpoint, void* start, std::size_t size, void* descrip
 }
 
 ssize_t inject(fid_ep* endpoint, const void* start, std::size_t size, fi_addr_t to) {
-  return reporter->intercept(to, nullptr) ? 0 : message_table.inject(endpoint, start, size, to);
+  return reporter->intercept(to, nullptr, false) ? 0 : message_table.inject(endpoint, start, size, to);
 }
 
 /// A call whose last argument is its context, and whose peer is at `kPeerAt` among those after the endpoint.
 template <auto& kTable, auto kCall, std::size_t kPeerAt, class... Arguments>
 ssize_t transmit(fid_ep* endpoint, Arguments... arguments) {
+  constexpr bool kIsAccess = !std::is_same_v<std::decay_t<decltype(kTable)>, fi_ops_msg>;
   const std::tuple all(arguments...);
-  return reporter->intercept(std::get<kPeerAt>(all), std::get<sizeof...(Arguments) - 1>(all))
+  return reporter->intercept(std::get<kPeerAt>(all), std::get<sizeof...(Arguments) - 1>(all), kIsAccess)
              ? 0
              : (kTable.*kCall)(endpoint, arguments...);
 }
@@ -239,6 +245,7 @@ bool prepare_fault_tolerance(const Version& version) {
   if (version < Version{5, 0, 10} || most_added_at_start == nullptr || find_in_mpi(kReportCall) == nullptr)
     end_rank("ULFM needs Open MPI 5.0.10 or later, since an earlier btl/ofi exits when an operation fails");
   redirect_import(find_in_mpi(kReportCall), "PMIx_Abort", reinterpret_cast<void*>(&abort_job));
+  repair_exchanges();
   skip_launchers_barrier();  // Under ULFM, MPI_Finalize has one of its own.
   return true;
 }

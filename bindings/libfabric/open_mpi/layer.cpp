@@ -7,6 +7,7 @@
 #include "bindings/libfabric/open_mpi/library.hpp"
 #include "bindings/libfabric/open_mpi/mtl_ofi.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
+#include "bindings/libfabric/open_mpi/tables.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/socket_address.hpp"
 
@@ -61,12 +62,15 @@ void repair(const Version& version, bool has_mtl) {
       if (each.versions.contain(version)) each.apply(messages);
     }
   }
-  if (has_mtl) stage_all_to_all(find_pml("mca_pml", version));
+  selected_pml = find_pml("mca_pml", version);
+  if (has_mtl) stage_all_to_all();
   if (void* const windows = find_in_mpi("ompi_osc_pt2pt_module_template");
       windows != nullptr && kSeries4.contain(version))
     repair_osc_pt2pt(static_cast<void**>(windows));
-  if (void* const windows = find_in_mpi("ompi_osc_rdma_module_rdma_template"); windows != nullptr && version[0] == 5)
+  if (void* const windows = find_in_mpi("ompi_osc_rdma_module_rdma_template"); windows != nullptr && version[0] == 5) {
     repair_osc_rdma(static_cast<void**>(windows));
+    repair_epochs_of_osc_rdma(static_cast<void**>(windows));
+  }
   if (void* const component = find_in_mpi("mca_osc_rdma_component"))
     (kSeries4.contain(version) ? refuse_faulty_windows : add_peers_for_windows)(static_cast<void**>(component));
   repair_scatter_between_groups();

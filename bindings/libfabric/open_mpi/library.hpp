@@ -31,6 +31,12 @@ inline void skip_launchers_barrier() {
   if (auto* const skips = static_cast<bool*>(find_in_mpi("ompi_async_mpi_finalize"))) *skips = true;
 }
 
+/// The size of the objects of one of Open MPI's classes.
+inline std::size_t size_of_class(const char* name) {
+  constexpr std::size_t kSizeSlot = 7;  // `cls_sizeof` in `opal_class_t`.
+  return static_cast<const std::size_t*>(find_in_mpi(name))[kSizeSlot];
+}
+
 /// Where Open MPI keeps the value of an MCA parameter, or null if it has no such parameter.
 template <class T>
 T* find_parameter(const char* name) {

@@ -1,5 +1,5 @@
 // The repairs of osc/pt2pt, which carries Open MPI 4's one-sided calls as messages.
-#include <unordered_map>
+#include <climits>
 #include <unordered_set>
 
 #include "bindings/libfabric/mpi/imports.hpp"
@@ -31,11 +31,18 @@ bool fits_one_fragment(int count, Datatype type) {
          kHeaderBytes + mpi().ompi_datatype_pack_description_length(type) + count * Layout(type).size <= *room;
 }
 
+/// The target keeps the size of its buffer in an `int`.
+int refuse_if_huge(int count, Datatype type) {
+  if (count * Layout(type).size <= INT_MAX) return 0;
+  return refuse_call("Open MPI 4 would crash the target of an accumulate of 2 GiB or more. Split it.");
+}
+
 /// `Request` is empty, or a pointer for the call that returns one.
 template <class... Request>
 struct Accumulate {
   static int repaired(const void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
                       Datatype type, void* op, MpiWindow window, Request... request) {
+    if (const int error = refuse_if_huge(count, type)) return error;
     const AwaitedRanks awaited(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
       if (!fits_one_fragment(count, bounded)) SendingReads::note(window, target);
@@ -57,6 +64,7 @@ struct GetAccumulate {
   static int repaired(const void* origin, int origin_count, Datatype origin_type, void* result, int result_count,
                       Datatype result_type, int target, Offset at, int count, Datatype type, void* op, MpiWindow window,
                       Request... request) {
+    if (const int error = refuse_if_huge(count, type)) return error;
     const AwaitedRanks awaited(window, target);
     SendingReads::note(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
@@ -160,31 +168,6 @@ struct LockAll {
     return Lock<>::repaired(assertions, window);
   }
   static inline auto& original = Lock<>::original;
-};
-
-/// MPI_Win_start and MPI_Win_complete, or MPI_Win_post and MPI_Win_wait. Open MPI keeps the group in between.
-template <class Kind>
-struct Epoch {
-  /// Never destroyed: the program's exit handlers may still use its windows.
-  static inline auto& groups = *new std::unordered_map<MpiWindow, MpiGroup>;
-
-  struct Begin {
-    static int repaired(MpiGroup group, int assertions, MpiWindow window) {
-      const int error = original(group, assertions, window);
-      if (error == 0) groups[window] = group;
-      return error;
-    }
-    static inline decltype(&repaired) original;
-  };
-  struct End {
-    static int repaired(MpiWindow window) {
-      const auto begun = groups.extract(window);
-      if (begun.empty()) return original(window);
-      const AwaitedRanks awaited(begun.mapped());
-      return original(window);
-    }
-    static inline decltype(&repaired) original;
-  };
 };
 
 /// A long description of a datatype comes apart from its call, which the target puts off while it carries out later

@@ -2,6 +2,8 @@
 // equivalent call that Open MPI gets right, or else refuses the call. layer.cpp says which versions get each repair.
 #pragma once
 
+#include <optional>
+
 struct fid_ep;
 
 namespace sennit::plugin::open_mpi {
@@ -30,16 +32,20 @@ void repair_osc_pt2pt(void** first);
 /// The same for osc/rdma. It gains nothing unless btl/ofi's endpoint has had `watch_for_accumulates`.
 void repair_osc_rdma(void** first);
 void watch_for_accumulates(fid_ep& endpoint);
+void repair_epochs_of_osc_rdma(void** first);
+/// Under ULFM, an access to the memory of this rank has failed.
+void note_lost_access(std::optional<int> rank);
 
 /// Keeps the daemons of Open MPI 5 alive when processes spawn others, or connect to them.
 void connect_by_fences();
 
-/// No repair, but a faster MPI_Alltoall. Takes the table into which Open MPI will copy that of the pml that it selects.
-void stage_all_to_all(void** selected_table);
+/// No repair, but a faster MPI_Alltoall.
+void stage_all_to_all();
 
 /// Returns false if the faulty function is out of reach, as in a program that is linked statically.
 bool repair_local_copies();
 
 void repair_scatter_between_groups();
+void repair_exchanges();
 
 }  // namespace sennit::plugin::open_mpi

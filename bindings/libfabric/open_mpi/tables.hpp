@@ -32,6 +32,9 @@ struct MessageStatus {
 inline constexpr std::size_t kRecvInitSlot = 6, kIrecvSlot = 7, kSendInitSlot = 9, kIsendSlot = 10, kSendSlot = 11,
                              kStartSlot = 14, kImrecvSlot = 17, kMrecvSlot = 18;
 
+/// The table into which Open MPI copies that of the pml that it selects, such that those slots hold in any version.
+inline void** selected_pml = nullptr;
+
 /// What the repairs call.
 struct Calls {
 #define SENNIT_CALL(name, ...) std::add_pointer_t<__VA_ARGS__> name = function_of_mpi<__VA_ARGS__>(#name)

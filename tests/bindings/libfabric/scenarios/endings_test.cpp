@@ -268,6 +268,24 @@ static const Scenarios kTable{
       control trial --mca coll ^han
       trial
     )sh"},
+    {.name = "lost_small_send_shows_in_status",
+     .cases = {"cut", "KILL", "STOP"},
+     .versions = {kDebian, kOpenMpi5, kMpich},
+     .seconds = 20,
+     .script = R"sh(
+      . "$here/last_moment.sh"
+      control last_moment 0 none
+      last_moment '[1-9]*' $1
+    )sh"},
+    {.name = "mpi_finalize_outlasts_lost_machine",
+     .versions = {kDebian, kOpenMpi5, kMpich},
+     .seconds = 35,
+     .open = "No operation waits for the lost machine",
+     .script = R"sh(
+      . "$here/last_moment.sh"
+      control last_moment 0 none unsent
+      last_moment '[1-9]*' cut unsent
+    )sh"},
 };
 
 }  // namespace sennit::test

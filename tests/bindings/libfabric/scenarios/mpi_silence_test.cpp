@@ -140,7 +140,7 @@ static const Scenarios kTable{
      .versions = {kOpenMpi5},
      .seconds = 30,
      .cores = 4,
-     .open = "On Open MPI 5, MPI_Win_start, MPI_Win_wait and the wait for a held lock outlast a silent rank",
+     .open = "On Open MPI 5, the wait for a lock outlasts its silent holder",
      .script = R"sh(
       . "$here/mpi.sh"
       compile silent_epoch
@@ -148,7 +148,7 @@ static const Scenarios kTable{
         logged yielding 60 2 $program $1
         if [[ $1 == lock ]]; then control has + peer_unreachable; else has 0 "STILL WAITING"; fi
       }
-      together trial wait start held lock
+      together trial held lock
     )sh"},
     {.name = "error_names_rank_host_and_setting",
      .versions = {kDebian, kOpenMpi5, kMpich},
@@ -187,6 +187,16 @@ static const Scenarios kTable{
       compile finished_origin
       control passes ^finished yielding 60 3 $program 3
       says ^finished yielding 60 3 $program 14
+    )sh"},
+    {.name = "open_mpi_5_epoch_outlasts_silent_rank",
+     .versions = {kOpenMpi5},
+     .seconds = 15,
+     .cores = 2,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile silent_epoch
+      trial() { says peer_unreachable yielding 60 2 $program $1; has 0 "STILL WAITING"; }
+      together trial wait start
     )sh"},
 };
 

@@ -94,6 +94,11 @@ static const Scenarios kTable{
       passes ^right across 90 h0:4,h1:4,h2:4 --mca mpi_yield_when_idle 1 -np 12 $program
       has 12 ^right
     )sh"},
+    {.name = "open_mpi_4_huge_accumulate_overruns", .script = R"sh(
+      . "$here/mpi.sh"
+      compile huge_accumulate
+      says '^right|Split it' yielding 100 2 $program
+    )sh"},
 };
 
 }  // namespace sennit::test

@@ -91,6 +91,17 @@ static const Scenarios kTable{
       SENNIT_ENCRYPT=1 says "must not pass SENNIT_KEY on" timeout 30 "$sennit" mpirun -n 2 $program
       has 0 "the job ran"
     )sh"},
+    {.name = "mpirun_sends_default_key", .open = "What mpirun sends in the clear is enough to join", .script = R"sh(
+      . "$here/mpi.sh"
+      compile secret
+      lab 2 clean
+      unset SENNIT_KEY
+      mkdir -m 700 home stranger
+      export HOME=$tmp/home
+      trial() { says peer_refused across 30 h0,h1 -np 1 $program : -np 1 env HOME=$tmp/stranger $program; }
+      SENNIT_ENCRYPT=1 control trial
+      trial
+    )sh"},
 };
 
 }  // namespace sennit::test

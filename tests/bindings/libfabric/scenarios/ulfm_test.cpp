@@ -79,6 +79,38 @@ static const Scenarios kTable{
       control stencil 3 signal_ranks KILL 3
       stencil 3 control lose_daemon
     )sh"},
+    {.name = "ulfm_window_calls_succeed_at_dead_rank",
+     .cases = {"get", "add", "put"},
+     .versions = {kOpenMpi5},
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile dead_target
+      lab 3
+      trial() { rm -f done; says "RESULT $1 $3" across 20 h0,h1,h2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 3 $program $1 $2; }
+      control trial $1 0 "succeeded with $([[ $1 == put ]] || echo 77)"
+      trial $1 9 failed
+    )sh"},
+    {.name = "ulfm_isendrecv_outlasts_dead_rank", .versions = {kOpenMpi5}, .seconds = 15, .script = R"sh(
+      . "$here/mpi.sh"
+      compile dead_partner
+      lab 3
+      trial() { rm -f done; says "RESULT $1 $3" across 20 h0,h1,h2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 3 $program $1 $2; }
+      control trial isendrecv 0 'succeeded with 11'
+      control trial sendrecv 9 failed
+      each trial {isendrecv,ireplace}" 9 failed"
+    )sh"},
+    {.name = "ulfm_inter_shrink_hangs",
+     .versions = {kOpenMpi5},
+     .seconds = 20,
+     .open = "Open MPI cannot shrink an intercommunicator",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile inter_shrink
+      lab 2
+      trial() { passes ^shrunk across 15 h0:2,h1:2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 4 $program "$@"; }
+      control trial world
+      trial
+    )sh"},
 };
 
 }  // namespace sennit::test
