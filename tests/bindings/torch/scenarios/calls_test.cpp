@@ -18,7 +18,12 @@ static const Scenarios kTable{
       trial sennit
     )sh"},
 
-    {.name = "torch_isend_limit", .versions = {kDebian, kLatestTorch}, .seconds = 30, .script = R"sh(
+    // In the control, each of 40,000 messages waits for several of gloo's threads to get a core.
+    {.name = "torch_isend_limit",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 30,
+     .cores = kOwnCores,
+     .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 40 2 many_isends.py $1; has + '^all arrived'; }
       control trial gloo

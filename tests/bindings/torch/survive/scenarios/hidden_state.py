@@ -680,8 +680,8 @@ class Unseen(Trials):
 class FrozenSet(Trials):
     def test_it_keeps_its_order(self) -> None:
         def train(state: State) -> None:
-            state.left = frozenset([1, 9, 17, 25, 33, 41]) ^ {9, 17, 25, 41, 16}
-            loop(state, lambda: noise() * list(state.left).index(16))
+            state.left = frozenset(range(7, 16, 8))
+            loop(state, lambda: noise() * list(state.left).index(7))
 
         self.assertEqual(outcome(train, id), outcome(train, id, (4,)))
 
