@@ -115,7 +115,7 @@ class SENNIT_API Job {
 
   /// Ends this rank's part in all groups, as the destructor does: it waits, for at most 10 s, until the other ranks
   /// have its last messages and its last acknowledgements. Their calls need both, so a process that will end by `_exit`
-  /// calls this first. Pending and later calls fail. A job that survives failures has `finish`.
+  /// calls this first. Pending and later calls fail. With `survive`, it does not replace `finish`.
   void close_groups();
 
   /// Asks the bootstrap server which ranks have restarted and rejoined since the last call, and returns them. From then

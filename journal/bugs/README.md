@@ -69,13 +69,20 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [waiting_destructor_gives_readers_bad_key](waiting_destructor_gives_readers_bad_key.md) | fixed | A destructor that waited gave a leaving rank's readers `bad_key` |
 | [begin_starts_second_job_behind_cut](begin_starts_second_job_behind_cut.md) | open | Behind a cut, a repeated `--begin` starts a second job |
 | [jobs_of_one_name_share_ranks](jobs_of_one_name_share_ranks.md) | open | Two jobs of one name at one root can share ranks |
+| [python_return_from_with_hangs_job](python_return_from_with_hangs_job.md) | partly fixed | A `return` from within `with sennit.join(survive=True)` hangs the job |
+| [recover_hangs_under_other_launcher](recover_hangs_under_other_launcher.md) | open | Under another launcher, `recover` waits for a restart that does not come |
+| [unjoined_rank_costs_whole_timeout](unjoined_rank_costs_whole_timeout.md) | open | A rank that dies before joining costs the whole timeout |
+| [revoke_waits_for_locked_reduction](revoke_waits_for_locked_reduction.md) | open | `revoke` hangs if its caller holds a lock that a running reduction needs |
+| [distant_finish_fails_late](distant_finish_fails_late.md) | open | `finish` fails after more than 10 s at long round trips, or after a wrong suspicion |
+| [spare_without_view_fails_finished_job](spare_without_view_fails_finished_job.md) | fixed | A spare that missed the whole of a short job failed |
+| [ipv6_restart_fails_at_link_up](ipv6_restart_fails_at_link_up.md) | fixed | Over IPv6, a restart failed as its adapter came back |
 | [top_blames_finished_ranks](top_blames_finished_ranks.md) | fixed | `sennit top` names a machine whose ranks have finished |
 | [doctor_passes_bad_links_over_tcp](doctor_passes_bad_links_over_tcp.md) | fixed | With `tcp`, `sennit doctor` passes a path that drops large packets, and one with 20% loss |
 | [spare_on_notice_stalls_restore](spare_on_notice_stalls_restore.md) | fixed | Once a spare had left on notice, a restore from disk hung |
 | [pending_collective_gives_readers_bad_key](pending_collective_gives_readers_bad_key.md) | fixed | A rank that returned 1 with a collective pending gave its readers `bad_key` |
 | [pauses_in_turn_fail_distant_peer](pauses_in_turn_fail_distant_peer.md) | open | At a round trip of 300 ms, two pauses of 4.5 s in turn fail a live peer |
 | [local_echo_ends_lease](local_echo_ends_lease.md) | fixed | Answers within a machine made its port seem blocked |
-| [recover_is_late_after_lost_launcher](recover_is_late_after_lost_launcher.md) | open | Without `survive`, `recover` can take over 35 s to fail after the root's launcher is killed |
+| [recover_is_late_after_lost_launcher](recover_is_late_after_lost_launcher.md) | fixed | Without `survive`, `recover` can take over 35 s to fail after the root's launcher is killed |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
 | [farm_ends_without_its_sum](farm_ends_without_its_sum.md) | fixed | The farm ended with no shots, or never, if its keeper failed near the end |
 | [first_to_throw_hides_error](first_to_throw_hides_error.md) | fixed | The first rank to get an error kept it from the others |

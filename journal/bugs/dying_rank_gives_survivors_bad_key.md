@@ -12,3 +12,6 @@
 **Test.** The scenario `dying_rank_gives_survivors_bad_key`.
 
 **Cost.** A program that uses a key after its live owner has closed it makes one needless recovery before it gets `bad_key`. If it does so anew in every epoch, it recovers for ever. Eight bytes for each region.
+
+**An unsteady test.** One trial once ran out of its 40 s, with 3 s of processor time in the whole test. Its ranks make 8,000 reads in turn, and a waiter that offers its core to a busy program loses it for a time slice.
+On three cores a trial took 1 s alone, 26 s beside three busy loops, and over 45 s beside nine, with the crash and without it. The scenario had declared one core for its four spinning ranks, and now declares four. The waiting itself was not changed.

@@ -10,3 +10,5 @@ A program for another processor now gives `Syntax error: "(" unexpected`, and a 
 **Fix.** It calls `execve` for each folder of `PATH`.
 
 **Test.** The scenario `empty_program_counts_as_success`.
+
+**An unsteady test.** It replaced the program after 0.5 s, by which a loaded machine may not have started it. The two sides now wait for each other.

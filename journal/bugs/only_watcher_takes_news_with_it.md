@@ -16,3 +16,4 @@ two ranks that never talk can now fail a call that waits for so long.
 
 **Limit.** If all nine watchers of a rank stop as well, the error is due 10 s after their stop. After the exchange only data partners watch, since a rank may then
 finish and leave without a word.
+Any fixed number of watchers can all stop. Only if every rank watched every other would none be missed, and that takes a session for each pair. `all_watchers_take_news_with_them` is the expected failure.

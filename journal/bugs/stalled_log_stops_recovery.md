@@ -12,3 +12,4 @@
 **Cost.** Lines are lost while nobody reads them.
 
 **Later.** A writer that filled the stream between the `poll` and the `write` could still block it. A pipe or terminal is now opened anew without blocking, which fails only if it is another user's, and a socket gets `MSG_DONTWAIT`. `StalledLog` tests that.
+Where the stream cannot be opened anew, another thread writes the line, and the caller waits at most 0.1 s for it.

@@ -80,7 +80,12 @@ bool is_usable(const ifaddrs& entry) {
   if (entry.ifa_addr == nullptr || !(entry.ifa_flags & IFF_UP)) return false;
   if (entry.ifa_addr->sa_family != AF_INET6) return entry.ifa_addr->sa_family == AF_INET;
   const auto six = load<sockaddr_in6>(entry.ifa_addr);
-  return !IN6_IS_ADDR_LINKLOCAL(&six.sin6_addr);
+  if (IN6_IS_ADDR_LINKLOCAL(&six.sin6_addr)) return false;
+  // An address is listed while the kernel still looks for duplicates, and also if it has found one.
+  const FileDescriptor probe(::socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const int yes = 1;
+  ::setsockopt(probe.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
+  return ::bind(probe.get(), entry.ifa_addr, sizeof six) == 0 || errno != EADDRNOTAVAIL;
 }
 
 std::size_t read_mtu(const ifaddrs& entry) {

@@ -8,8 +8,10 @@
 
 #include <atomic>
 #include <exception>
+#include <future>
 
 #include "base/file_descriptor.hpp"
+#include "base/library_thread.hpp"
 #include "base/without_write_signals.hpp"
 
 namespace sennit {
@@ -26,6 +28,24 @@ bool stderr_has_room() {
   return has_room;
 }
 
+/// For a stream that can only be written to by blocking. Lines are dropped while an earlier one is stuck.
+ssize_t write_in_other_thread(std::string_view line) try {
+  static std::atomic<pid_t> stuck_process = 0;  // A forked child has no such thread.
+  if (stuck_process == getpid()) return -1;
+  const auto promise = std::make_shared<std::promise<ssize_t>>();
+  std::future<ssize_t> written = promise->get_future();
+  start_library_thread("sennit-log", [promise, text = std::string(line)] {
+    promise->set_value(::write(STDERR_FILENO, text.data(), text.size()));
+    stuck_process = 0;
+  }).detach();
+  if (written.wait_for(std::chrono::milliseconds(kPatienceMs)) == std::future_status::ready) return written.get();
+  stuck_process = getpid();
+  if (written.wait_for(std::chrono::seconds(0)) == std::future_status::ready) stuck_process = 0;
+  return -1;
+} catch (const std::exception&) {
+  return ::write(STDERR_FILENO, line.data(), line.size());  // It may be the line that says why no thread can be had.
+}
+
 /// Another writer may have taken the room. `O_NONBLOCK` would change the stream for all who share it, so it is opened
 /// anew, if that is allowed.
 ssize_t write_without_waiting(std::string_view line) {
@@ -33,8 +53,9 @@ ssize_t write_without_waiting(std::string_view line) {
   if (fstat(STDERR_FILENO, &stream) != 0) return -1;
   if (S_ISSOCK(stream.st_mode)) return send(STDERR_FILENO, line.data(), line.size(), MSG_DONTWAIT);
   const bool can_fill = S_ISFIFO(stream.st_mode) || isatty(STDERR_FILENO) != 0;
-  const FileDescriptor own(can_fill ? open("/proc/self/fd/2", O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC) : -1);
-  return ::write(own ? own.get() : STDERR_FILENO, line.data(), line.size());
+  if (!can_fill) return ::write(STDERR_FILENO, line.data(), line.size());
+  const FileDescriptor own(open("/proc/self/fd/2", O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  return own ? ::write(own.get(), line.data(), line.size()) : write_in_other_thread(line);
 }
 
 }  // namespace

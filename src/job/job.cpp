@@ -538,8 +538,6 @@ std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_w
 
 void Job::close_groups() {
   state_->owner.check();
-  if (state_->survival)
-    throw Error(Errc::invalid_argument, "a job that survives failures has `finish` in place of `close_groups`");
   state_->tell_launcher_of_leaving();
   state_->collectives->close();
 }

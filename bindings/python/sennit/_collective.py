@@ -57,6 +57,10 @@ _AWAIT_SLICE_SECONDS = 0.1
 _under_way: set[CollectiveRequest[Any]] = set()
 
 
+def has_calls_under_way() -> bool:
+    return bool(_under_way)
+
+
 @functools.cache
 def _waiters(process: int) -> ThreadPoolExecutor:
     """The program may keep the event loop's own executor busy. A forked child lacks its parent's threads."""

@@ -88,6 +88,7 @@ class Endpoint:
         self._close = weakref.finalize(self, core.close)  # also runs at exit
         close_at_childs_end(self)
         self.peers = Peers(core)
+        self._regions: weakref.WeakSet[_core.Region] = weakref.WeakSet()
 
     def _number(self, peer: Peer) -> int:
         return self.peers.insert(peer) if isinstance(peer, (str, Identity)) else peer
@@ -175,9 +176,9 @@ class Endpoint:
         if item.dtype.hasobject:
             raise TypeError("an array of Python objects holds pointers, which mean nothing to a peer")
         like = np.broadcast_to(item, (*np.broadcast_shapes(shape), *item.shape))  # It takes no memory.
-        return OwnedRegion(
-            _core.Region.allocate(self._core, like.nbytes, readable, writable, key, core_of(counter)), like
-        )
+        core = _core.Region.allocate(self._core, like.nbytes, readable, writable, key, core_of(counter))
+        self._regions.add(core)
+        return OwnedRegion(core, like)
 
     def register(
         self,
@@ -190,7 +191,9 @@ class Endpoint:
     ) -> Region:
         """Opens the array to peers that have the region's `remote`. Its key is random unless you choose one. `counter`
         counts the writes and atomics that land in it."""
-        return Region(_core.Region(self._core, array, readable, writable, key, core_of(counter)))
+        core = _core.Region(self._core, array, readable, writable, key, core_of(counter))
+        self._regions.add(core)
+        return Region(core)
 
     def read(
         self,

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 
 from . import _core, _values
+from ._collective import has_calls_under_way
 from ._guard import guarded
 from ._loader_workers import let_workers_outlive_notice
 from ._loop import seconds
@@ -118,6 +120,7 @@ class Job(Endpoint):
             self._wide._adopt(core.wide())
         self.world = Group(_core.Group(core))
         self._survives = survive
+        self._has_finished = False
         self._checkpoints_on_disk: weakref.WeakSet[Any] = weakref.WeakSet()
         if survive:
             # To the others, leaving without `finish` is a failure.
@@ -140,9 +143,19 @@ class Job(Endpoint):
         try:
             if self._survives and exception is None:
                 with contextlib.suppress(Closed):  # A forked child is no rank.
+                    self._close_what_is_done()
                     self.finish()
         finally:
             self.close()
+
+    def _close_what_is_done(self) -> None:
+        """Fails the ranks that wait for a call which this one can no longer make."""
+        if self._has_finished or threading.active_count() > 1 or has_calls_under_way():
+            return
+        _close_all(self._checkpoints_on_disk)
+        if not self._regions and not self._core.has_pending():
+            self._core.close()
+        self._core.close_groups()
 
     @property
     def rank(self) -> int:
@@ -200,6 +213,7 @@ class Job(Endpoint):
     def finish(self) -> None:
         """Waits for all ranks to call it. It returns on all survivors, or raises `PeerFailed` on all."""
         self._core.finish()
+        self._has_finished = True
 
     @staticmethod
     def give_notice() -> None:

@@ -146,6 +146,12 @@ void abort_job(EndpointHandle& self) {
   (GilReleased(), self.endpoint().abort());
 }
 
+bool has_pending(EndpointHandle& self) {
+  const InUse use(self);
+  const Gauges gauges = self.endpoint().inspect().gauges;
+  return gauges.operations_pending + gauges.receives_pending != 0;
+}
+
 void close_groups(EndpointHandle& self) {
   if (self.inherited()) return;
   Job& job = self.job();
@@ -270,6 +276,7 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
       .def("descriptor", [](Self& self) { return self.queue().descriptor(); })
       .def("statistics", &statistics)
       .def("abort_job", &abort_job)
+      .def("has_pending", &has_pending)
       .def("close_groups", &close_groups)
       .def("close", &close);
 }

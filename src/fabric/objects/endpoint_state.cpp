@@ -147,6 +147,11 @@ std::optional<std::uint64_t> EndpointState::words_left_at(const Address& address
   return health() == Errc::ok ? stack_->words_left_at(address) : std::nullopt;
 }
 
+bool EndpointState::has_bounced(const Address& to, Time since) {
+  const auto locked = lock();
+  return std::ranges::any_of(domain().inspector.stacks(), [&](Stack* each) { return each->has_bounced(to, since); });
+}
+
 std::optional<Peer> EndpointState::take_revoker() {
   const auto locked = lock();
   const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->messenger().take_revoker() : std::nullopt;

@@ -127,6 +127,7 @@ void Stack::open_datagrams() {
     if (registration_) registration_->met(peer);
   };
   const auto on_bounce = [this](const Address& peer, std::uint64_t incarnation) {
+    last_bounce_ = {peer, now()};
     if (registration_ && peer.ip == port_.address().ip) registration_->neighbourhood().suspect(peer, incarnation);
   };
   const reliable::Options options{

@@ -82,6 +82,10 @@ class Stack {
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);
   std::optional<std::uint64_t> words_left_at(const Address& address) const;
+  /// Whether the latest packet to bounce was for this address, and has done so since then.
+  bool has_bounced(const Address& to, Time since) const {
+    return last_bounce_.first == to && last_bounce_.second >= since;
+  }
   Duration silence_of(PeerIndex peer);
   Time last_local_proof_of(PeerIndex peer) const { return shm_ ? shm_->last_proof_of(peer) : Time{}; }
 
@@ -137,6 +141,7 @@ class Stack {
   const std::shared_ptr<AddressVectorState> peers_;
   Status health_;
   bool closing_ = false;
+  std::pair<Address, Time> last_bounce_;
   bool logged_obstacle_ = false;
   Duration handing_over_{};  ///< The time spent in `hand_over`, which is part of closing.
   Statistics statistics_;

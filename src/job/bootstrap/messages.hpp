@@ -78,7 +78,7 @@ struct Request {
     /// A job that survives failures is running, and these are some of its members. With no members, it has finished.
     announce,
     /// A replacement asks for the job. It is answered with the members that were last announced. If none were,
-    /// it is answered at the next announcement, unless that is of a view before `epoch`.
+    /// it is answered at the next announcement, unless that is of a view before `epoch`. A spare first gets a `Notice`.
     inquire,
     repeat,  ///< These members were admitted, and are still waiting. Unlike `arrive`, it displaces nobody.
     /// These ranks will not be restarted: they have ended their part in `job` in order or, if that is 0, never had one.

@@ -23,8 +23,8 @@ struct Page {
   Address root;
   Ip own_ip{};
   std::uint16_t size = 0;
-  std::array<std::byte, 4040> referral{};
-  std::uint8_t standing = 0, is_leaving = 0, has_finished = 0;
+  std::array<std::byte, 4039> referral{};
+  std::uint8_t pulse = 0, standing = 0, is_leaving = 0, has_finished = 0;
   std::uint8_t was_admitted = 0;
 };
 static_assert(sizeof(Page) == 4096);
@@ -123,7 +123,11 @@ bool RankRecord::is_leaving() const { return read_byte(offsetof(Page, is_leaving
 void RankRecord::note(Standing standing) { write_byte(offsetof(Page, standing), static_cast<std::uint8_t>(standing)); }
 RankRecord::Standing RankRecord::standing() const { return Standing{read_byte(offsetof(Page, standing))}; }
 
+void RankRecord::note_pulse(std::uint8_t pulse) { write_byte(offsetof(Page, pulse), pulse); }
+std::uint8_t RankRecord::pulse() const { return read_byte(offsetof(Page, pulse)); }
+
 void RankRecord::forget_process() {
+  note_pulse(0);
   write_byte(offsetof(Page, is_leaving), 0);
   note(Standing::unknown);
 }

@@ -49,6 +49,9 @@ class RankRecord {
   bool is_leaving() const;
   void note(Standing standing);
   Standing standing() const;
+  /// Unless it is 0, the rank changes it every `kRepeatPeriod`, which shows that its standing is still true.
+  void note_pulse(std::uint8_t pulse);
+  std::uint8_t pulse() const;
   /// For a launcher: forgets what was true only of the process that has ended.
   void forget_process();
 

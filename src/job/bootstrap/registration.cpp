@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/interface.hpp"
+#include "fabric/objects/endpoint_state.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/rank_tree.hpp"
 
@@ -306,7 +307,9 @@ std::optional<Rejoined> Inquiry::await(Time until) {
 }
 
 std::optional<Rejoined> Inquiry::take(const TransferResult& transfer) const {
-  if (transfer.status == Errc::peer_unreachable && mailbox_.endpoint().last_words_of(mailbox_.peers().insert(root_)))
+  // Bounces are scarce, so an early one counts too: a server that has once lost its port has lost the job.
+  if (transfer.status == Errc::peer_unreachable &&
+      fabric::Access::state(mailbox_.endpoint())->has_bounced(root_, began_))
     throw ServerGone(Errc::peer_unreachable,
                      fmt::format("cannot ask the bootstrap server at {}: its port is closed", root_.to_string()));
   if (!transfer.status.ok()) fail(transfer.status.code(), explain(transfer.status.code()));

@@ -101,6 +101,7 @@ class Inquiry {
   const Address root_;
   const RefreshQuestion question_;
   const std::uint64_t number_ = unguessable_number();
+  const Time began_ = now();
   Time deadline_ = kNever;
 };
 

@@ -100,7 +100,10 @@ std::vector<Registry::Reply> Registry::take_inquiry(const Request& request, Time
   if (waiting() && request.job == 0 && request.shape != shape_ && rank < founders())
     return {{request.reply_to, other_shape(rank, request.shape, shape_)}};
   if (is_for_our_job(request) && (announced_ || (started() && survives()))) return {{request.reply_to, referral()}};
+  const bool is_new = !inquirers_.contains(rank) || inquirers_.at(rank).address != request.reply_to;
   inquirers_.insert_or_assign(rank, Inquirer{request.reply_to, request.job, request.epoch, now});
+  const bool is_spare = request.shape.first_size != 0 && rank >= request.shape.first_size;
+  if (is_new && is_spare && request.job == 0) return {{request.reply_to, Notice{Reason::admitted, request.members}}};
   return {};
 }
 

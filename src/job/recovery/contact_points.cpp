@@ -48,11 +48,13 @@ void ContactPoints::take(const TransferResult& transfer) {
   // The process that had the contact point is gone, and the job may be calling there.
   const bool lost_local = transfer.sent(kRequestTag) && transfer.peer == local_ && !transfer.status.ok();
   if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_)) try_to_open();
+  if (transfer.sent(kRequestTag) && transfer.peer == root_) root_answers_ = transfer.status.ok();
   if (transfer.received(kWatchTag)) return root_failed(transfer.status.code());
   if (!transfer.received(kAnswerTag) || !mailbox_.endpoint().is_open()) return;
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   const std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer) return;
+  has_met_root_ |= std::holds_alternative<Notice>(*answer) && transfer.sender == root_;
   if (const auto* refusal = std::get_if<Refusal>(&*answer)) refusal_ = *refusal;
   if (const auto* referral = std::get_if<Rejoined>(&*answer)) referred_ |= follow(*referral);
 }
@@ -83,6 +85,13 @@ void ContactPoints::enter_view() {
   if (speaks_for_machine) send(local_, current);
   if (view.members.front() == membership_.self() && root_ != local_ && has_root_machine()) send(root_, current);
   watch_root();
+}
+
+Time ContactPoints::keep_pulse(Time now) {
+  if (shape_.first_size == 0) return kNever;
+  if (now < next_pulse_) return next_pulse_;
+  record_.note_pulse(pulse_ += 2);
+  return next_pulse_ = now + kRepeatPeriod;
 }
 
 Time ContactPoints::run(Time now) {

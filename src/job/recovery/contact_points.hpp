@@ -45,6 +45,7 @@ class ContactPoints {
 
   ContactPoints(Fabric& fabric, bootstrap::Mailbox& mailbox, membership::Membership& membership,
                 const Options& options);
+  ~ContactPoints() { record_.note_pulse(0); }
 
   /// Makes a replacement ask the job's first machine too. Until then it asks only its own, since thousands of ranks may
   /// merely be starting the job.
@@ -55,6 +56,10 @@ class ContactPoints {
   void take(const bootstrap::TransferResult& transfer);
   /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);
+  /// Whether this spare has reached the server of its job, and no longer does.
+  bool has_outlived_root() const { return has_met_root_ && !root_answers_; }
+  /// Shows the launcher that this process has not frozen. Returns when that is next due.
+  Time keep_pulse(Time now);
   bool sending() const { return !busy_.empty(); }
   /// Why a contact point has turned this replacement away, if one has.
   const std::optional<bootstrap::Refusal>& refusal() const { return refusal_; }
@@ -99,6 +104,9 @@ class ContactPoints {
   Time next_round_{}, next_lookup_{}, last_inquiry_{};
   Duration inquiry_gap_{};  ///< From the last inquiry to the next. It doubles for as long as they are delivered.
   Time next_call_for_proof_ = kNever;
+  bool has_met_root_ = false, root_answers_ = false;
+  Time next_pulse_{};
+  std::uint8_t pulse_ = 1;  ///< It stays odd, and so is never 0.
 };
 
 }  // namespace sennit::recovery

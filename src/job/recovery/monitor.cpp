@@ -84,6 +84,11 @@ void Monitor::inquire_at_root() {
   with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
 }
 
+bool Monitor::has_outlived_root() {
+  const std::scoped_lock lock(mutex_);
+  return contact_points_->has_outlived_root();
+}
+
 std::optional<Refusal> Monitor::refusal() {
   const std::scoped_lock lock(mutex_);
   return contact_points_ ? contact_points_->refusal() : std::nullopt;
@@ -184,7 +189,7 @@ Time Monitor::take_turn(std::span<const Completion> completions) {
     disk_loans_->take(*transfer);
   }
   const Time next = contacts_.run(now());
-  return std::min({next, contact_points_->run(now()), disk_loans_->run(now())});
+  return std::min({next, contact_points_->run(now()), contact_points_->keep_pulse(now()), disk_loans_->run(now())});
 }
 
 }  // namespace sennit::recovery

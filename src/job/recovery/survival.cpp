@@ -190,6 +190,7 @@ void Survival::find_job_as_spare(const JoinWait& wait) {
                           job_.launch.name, job_.launch.root, kBeginVariable)
             : fmt::format("the job '{}' of at most {} ranks to start, or to answer at {} (this is the spare rank {})",
                           job_.launch.name, job_.size, job_.launch.root, job_.rank);
+    if (now() >= wait.deadline() && monitor_.has_outlived_root()) leave_untold();
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }
@@ -283,14 +284,15 @@ void Survival::give_up_dead_job() {
   if (now() - *found_dead_ < job_.fabric.settings().peer_timeout) return;
   const bool is_first_start = !is_restart_ && !job_.launch.says_restart && job_.rank < job_.launch.founders();
   if (job_.launch.follows_other_jobs && is_first_start) throw StartOver();
-  // The members' own launchers tell how the job has ended.
-  const auto has_missed_end = [](const Membership& each) { return each.view() && !each.has_seen_job_fail(); };
-  if (job_.rank >= job_.launch.founders() && !is_restart_ && monitor_.ask(has_missed_end)) {
-    Log(job_.fabric.settings())
-        .write(LogLevel::warn, "the job has ended without a word to the spare rank {}", job_.rank);
-    throw NotNeeded();
-  }
+  const auto has_missed_end = [](const Membership& each) { return !each.view() || !each.has_seen_job_fail(); };
+  if (job_.rank >= job_.launch.founders() && !is_restart_ && monitor_.ask(has_missed_end)) leave_untold();
   throw Error(Errc::written_off, "cannot join the job: its members have all exited, so it must be started anew");
+}
+
+// The members' own launchers tell how the job has ended.
+void Survival::leave_untold() {
+  Log(job_.fabric.settings()).write(LogLevel::warn, "the job has ended without a word to the spare rank {}", job_.rank);
+  throw NotNeeded();
 }
 
 bool Survival::prepare(std::uint32_t epoch) { return joined_ && endpoints_.prepare(epoch, revocation()); }

@@ -69,6 +69,7 @@ class Survival {
   Time await_admission(const bootstrap::JoinWait& wait);
   /// Throws if all the members that this candidate was referred to have exited, and no others have turned up since.
   void give_up_dead_job();
+  [[noreturn]] void leave_untold();
   /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it. Returns whether that was
   /// new.
   bool prepare(std::uint32_t epoch);

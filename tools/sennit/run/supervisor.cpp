@@ -10,6 +10,7 @@
 #include "base/clock.hpp"
 #include "base/log.hpp"
 #include "command.hpp"
+#include "job/bootstrap/mailbox.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool {
@@ -141,11 +142,18 @@ void Supervisor::note_failure(const Running& failed, int wait_status) {
   for (auto& [pid, other] : running_) other.may_be_cause = may_be_bystander && other.record().is_leaving();
 }
 
-bool Supervisor::goes_on() const {
+bool Supervisor::Running::has_lost_pulse() {
+  const std::uint8_t before = std::exchange(pulse, record().pulse());
+  looks_at_same_pulse = pulse == before && pulse != 0 && !record().has_finished() ? looks_at_same_pulse + 1 : 0;
+  return looks_at_same_pulse * kBetweenLooksAtJob > bootstrap::kRepeatPeriod + bootstrap::kPeerTimeout;
+}
+
+bool Supervisor::goes_on() {
   using Standing = bootstrap::RankRecord::Standing;
   bool has_members = false;
-  for (const auto& [pid, running] : running_) {
-    const Standing standing = is_stopped(pid) ? Standing::unknown : running.record().standing();
+  for (auto& [pid, running] : running_) {
+    const Standing standing =
+        running.has_lost_pulse() || is_stopped(pid) ? Standing::unknown : running.record().standing();
     if (standing == Standing::halted) return false;
     has_members |= standing == Standing::running || (standing == Standing::spare && policy_.has_other_machines);
   }

@@ -55,7 +55,11 @@ class Supervisor {
     int restarts = 0;
     /// Whether it had left the job by the time of the first failure, which may therefore be its doing.
     bool may_be_cause = false;
+    std::uint8_t pulse = 0;
+    int looks_at_same_pulse = 0;  ///< They are counted in place of time, since the launcher may have been paused too.
 
+    /// Call once in each look. It sees through scripts, debuggers and freezers, which `waitid` does not.
+    bool has_lost_pulse();
     bootstrap::RankRecord record() const { return bootstrap::RankRecord(record_location); }
   };
 
@@ -67,7 +71,7 @@ class Supervisor {
   void reap(pid_t first, const OnEnd& on_end);
   void note_failure(const Running& failed, int wait_status);
   /// Whether the job has spares or teams, and is running.
-  bool goes_on() const;
+  bool goes_on();
   void check_grace();
   void interrupt(int signal);
   void suspend();

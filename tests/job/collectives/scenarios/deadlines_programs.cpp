@@ -27,11 +27,12 @@ SENNIT_PROGRAM(stop_after_barrier) {
 
 // Twelve ranks, each a machine of its own. Rank 11 stops for good, and the others begin an all-reduce of one number.
 // 8 s into it, the rank that the argument names stops too. The call must fail on the rest within 10 s.
+// With a second argument, all ranks but that one stop then.
 SENNIT_PROGRAM(two_stops) {
   Job job = Job::join({.settings = on_machine(given_rank())});
   job.barrier(), sleep(1);
   if (job.rank() == 11) raise(SIGSTOP);
-  if (job.rank() == std::atoi(argv[1])) std::thread([] { sleep(8), raise(SIGSTOP); }).detach();
+  if ((job.rank() == std::atoi(argv[1])) != (argc > 2)) std::thread([] { sleep(8), raise(SIGSTOP); }).detach();
   time_failure(true, [&] { (void)job.world().all_reduce(1); });
   return 0;
 }

@@ -25,6 +25,12 @@ static const sennit::test::Scenarios kTable{
       holds "$(cat out* | largest)" '<=' 10
     )sh"},
 
+    {.name = "all_watchers_take_news_with_them", .seconds = 20, .open = "it takes about 16 s", .script = R"sh(
+      sennit run -n 12 --providers udp -- two_stops 3 alone >out &
+      control await 60 1 . out
+      holds "$(largest <out)" '<=' 10
+    )sh"},
+
     // Job::barrier tells of a member's death or silence also while it waits for an earlier call, which here takes 27 s
     // or more.
     {.name = "held_barrier_misses_failure", .script = R"sh(

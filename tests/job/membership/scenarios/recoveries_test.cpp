@@ -25,7 +25,7 @@ static const sennit::test::Scenarios kTable{
 
     // One rank of a surviving job calls exit(1), returns 1 from main, or throws, while the others read its region. They
     // must get PeerFailed, and go on.
-    {.name = "dying_rank_gives_survivors_bad_key", .seconds = 120, .script = R"sh(
+    {.name = "dying_rank_gives_survivors_bad_key", .seconds = 120, .cores = 4, .script = R"sh(
       trial() { job 40 -n 4 --restart 1 --grace 1 -- tile_reader $1 >$log; has 4 finished; has 0 bad_key; }
       each trial kill{,,} exit{,,,,,} return throw return throw return throw
     )sh"},

@@ -20,6 +20,24 @@ const std::string kToldInTime = R"sh(
   }
 )sh";
 
+const char* const kReturnFromWith = R"sh(
+      cat >rank.py <<'END'
+import sys, threading, time, sennit
+way = sys.argv[1]
+def main():
+    with sennit.join(survive=True) as job:
+        region = job.register(bytearray(8)) if way in ("region", "barrier") else None
+        if way == "thread":
+            threading.Thread(target=time.sleep, args=(100,), daemon=True).start()
+        if job.rank == 1:
+            return 1
+        job.barrier() if way == "barrier" else job.receive(sennit.ANY_PEER if way == "any_peer" else 1, 0, bytearray(8)).wait()
+sys.exit(main())
+END
+      logged job 12 -n 2 -- "$python" rank.py $1
+      is $? 1; has + PeerFailed
+)sh";
+
 }  // namespace
 
 static const sennit::test::Scenarios kTable{
@@ -97,18 +115,30 @@ static const sennit::test::Scenarios kTable{
       has 0 '^has '; has 4 '^finished with 7'
     )sh"},
 
-    {.name = "python_return_from_with_hangs_job", .seconds = 12, .open = "rank 0 still waits", .script = R"sh(
+    {.name = "python_return_from_with_tells_nobody", .cases = {"receive", "barrier"}, .script = kReturnFromWith},
+    {.name = "python_return_from_with_hangs_job",
+     .cases = {"any_peer", "region", "thread"},
+     .seconds = 12,
+     .open = "rank 0 still waits",
+     .script = kReturnFromWith},
+
+    // Rank 1 is at the end of its `with` while rank 0 still needs it.
+    {.name = "python_with_serves_until_finish", .cases = {"region", "request", "thread"}, .script = R"sh(
       cat >rank.py <<'END'
-import sys, sennit
-def main():
-    with sennit.join(survive=True) as job:
-        if job.rank == 1:
-            return 1
-        job.receive(sennit.ANY_PEER, 0, bytearray(8)).wait()
-sys.exit(main())
+import sys, threading, time, sennit
+way, word = sys.argv[1], bytearray(8)
+with sennit.join(survive=True) as job:
+    region = job.register(word) if way == "region" else None
+    source = job.all_gather(region and region.remote)[1]
+    if job.rank == 0:
+        time.sleep(1)
+        (job.read(1, source, word) if region else job.send(1, 0, word)).wait()
+    elif way == "request":
+        request = job.receive(0, 0, word)
+    elif way == "thread":
+        threading.Timer(0.5, lambda: job.receive(0, 0, word).wait()).start()
 END
-      logged job 12 -n 2 -- "$python" rank.py
-      has + PeerFailed
+      must logged job 60 -n 2 -- "$python" rank.py $1
     )sh"},
 
     {.name = "first_to_throw_hides_error", .cases = {"data_lost", "invalid_argument"}, .seconds = 45, .script = R"sh(

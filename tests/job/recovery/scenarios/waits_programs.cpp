@@ -93,3 +93,18 @@ SENNIT_PROGRAM(dead_memory) {
   thread_local const std::shared_ptr<void> younger_than_librarys(nullptr, [](void*) { linger(); });
   return 0;
 }
+
+// finishes_in_epoch NUMBER [SECONDS_TO_JOIN]. It makes barriers until then.
+SENNIT_PROGRAM(finishes_in_epoch) {
+  Job job = Job::join(
+      {.timeout = argc > 2 ? std::chrono::seconds(std::stoi(argv[2])) : JoinOptions().timeout, .survive = true});
+  for (dprintf(STDOUT_FILENO, "joined\n");; job.recover()) {
+    try {
+      while (job.epoch() < std::stoul(argv[1])) job.barrier(), usleep(20'000);
+      job.finish();
+      return std::puts("finished"), 0;
+    } catch (const PeerFailed&) {
+      dprintf(STDOUT_FILENO, "told\n");
+    }
+  }
+}

@@ -75,6 +75,46 @@ static const sennit::test::Scenarios kTable{
       has 2 'has finished'
     )sh"},
 
+    // The spare is away from before the job starts until it has finished.
+    {.name = "spare_without_view_fails_finished_job", .cases = {"pause", "cut"}, .seconds = 45, .script = R"sh(
+      lab 3
+      start() {
+        netlab on $1 mount -t tmpfs tmpfs /var/tmp
+        netlab on $1 timeout 140 "$sennit" run -n 3 --start-with 2 --nodes 3 --node-rank $1 --root h0:7000 --begin -- \
+          sh -c "echo \$\$ >pid$1; exec finishes_in_epoch 0 40" >>"$log" 2>&1 &
+        launchers+=($!)
+      }
+      start 0; start 2
+      control within 30 test -s pid2; sleep 2
+      if [[ $1 == cut ]]; then netlab cut 2; else netlab on 2 kill -STOP $(<pid2); fi
+      start 1; sleep 3
+      netlab heal; netlab on 2 kill -CONT $(<pid2)
+      for launcher in "${launchers[@]}"; do must wait $launcher; done
+      has 2 ^finished
+    )sh"},
+
+    // A new IPv6 address cannot be bound until the kernel has looked for duplicates.
+    {.name = "ipv6_restart_fails_at_link_up", .seconds = 15, .script = R"sh(
+      lab 3
+      for host in 0 1 2; do
+        control netlab on $host sh -ec "ip -4 addr flush dev eth0; sysctl -qw net.ipv6.conf.eth0.disable_ipv6=0
+          ip addr add fd00::$((host + 1))/64 dev eth0 nodad; mount -t tmpfs tmpfs /var/tmp"
+        netlab on $host "$sennit" run -n 3 --nodes 3 --node-rank $host --root '[fd00::1]:7000' --restart 3 -- \
+          sh -c "echo \$\$ >pid$host; exec finishes_in_epoch 1" >>"$log" 2>&1 &
+      done
+      control await 30 3 ^joined
+      netlab on 2 sh -c "ip link set eth0 down; kill -KILL $(<pid2); sleep 2; ip link set eth0 up; ip addr add fd00::3/64 dev eth0"
+      must await 22 3 ^finished
+    )sh"},
+
+    {.name = "distant_finish_fails_late", .seconds = 30, .open = "it takes over 11 s", .script = R"sh(
+      lab 8; control netlab delay 300000
+      machines 8 7000 0 -n 8 -- sh -c 'exec finishes_in_epoch $((SENNIT_JOB_RANK == 3))' >>"$log" 2>&1
+      control await 60 8 ^joined
+      sleep 3; control netlab cut 3
+      must await 10 7 ^told
+    )sh"},
+
     // The first machine leaves. A fresh one gets its host name, and repeats its command.
     {.name = "begin_starts_second_job", .seconds = 20, .script = kFreshFirstMachine},
     {.name = "begin_starts_second_job_behind_cut",
@@ -98,11 +138,7 @@ static const sennit::test::Scenarios kTable{
      .cases = {"rank", "relaunched"},
      .seconds = 30,
      .script = kFailedForGood},
-    {.name = "recover_is_late_after_lost_launcher",
-     .cases = {"launcher"},
-     .seconds = 30,
-     .open = "now and then, a rank takes several peer timeouts to find the server's port closed",
-     .script = kFailedForGood},
+    {.name = "recover_is_late_after_lost_launcher", .cases = {"launcher"}, .seconds = 30, .script = kFailedForGood},
 
     // Rank 1 is paused inside `recover`, while the others recover and rank 2 crashes again.
     {.name = "plain_recover_gives_other_lists", .seconds = 10, .script = R"sh(

@@ -25,4 +25,9 @@ static const sennit::test::Scenarios kTable{
       control trial
       trial --start-with 4
     )sh"},
+
+    {.name = "run_waits_for_rank_behind_script", .seconds = 40, .script = R"sh(
+      logged job 90 --grace 4 -n 5 --start-with 4 -- sh -c '"$@"; exit $?' sh "$python" "$here/recovered_rank.py" stuck
+      is $? 137
+    )sh"},
 };
