@@ -9,3 +9,5 @@
 **Test.** The scenario `recover_waits_for_rank_that_failed_for_good`.
 
 **Cost.** A later relaunch finds the job ended, unless `recover` was given a timeout.
+
+**Later.** The launcher lingers for 6 s of that time, which left a script's retry 2.5 s. The case `relaunched` missed that once on a loaded machine. `recover` now waits at least the 11 s that `join` already gave such a retry.

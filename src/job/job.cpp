@@ -685,11 +685,13 @@ Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
   Reminder reminder;
   std::string obstacle;
   Time last_hope = now();
+  // A script can try a launcher again only once that has ended, and it lingers after a failure.
+  const Duration patience = std::max(fabric.settings().peer_timeout, Registry::kTimeToRelaunch);
   const auto still_waiting = [&] {
     constexpr std::string_view kAwaited =
         "failed ranks to restart, and for all to reach the bootstrap server in `recover`";
     if (now() >= deadline) throw Error(Errc::timed_out, fmt::format("waited in vain for {}", kAwaited));
-    if (deadline == kNever && !obstacle.empty() && now() - last_hope >= fabric.settings().peer_timeout)
+    if (deadline == kNever && !obstacle.empty() && now() - last_hope >= patience)
       throw Error(Errc::closed,
                   fmt::format("the job cannot recover: {}; to wait longer, give `recover` a timeout", obstacle));
     if (const auto seconds = reminder.take()) {

@@ -19,7 +19,7 @@ class Registry {
     Answer answer;
   };
 
-  /// How long a rank that has ended without arriving has to come from another launcher, before the others are told.
+  /// How long a rank that its launcher has given up has to come from another, before the others give it up too.
   /// The launcher that saw it fail stays for 6 s of that, so a retry has 5 s.
   static constexpr Duration kTimeToRelaunch = std::chrono::seconds(11);
 
