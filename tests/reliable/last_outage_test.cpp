@@ -87,17 +87,23 @@ TEST(Silences, LateAnswersLeaveEnoughTriesBetweenTwoOutages) {
   EXPECT_TRUE(a.endings.empty());
 }
 
-TEST(Silences, ThirtyPercentLossFailsNoTransferAtARoundTripOfASecond) {
+void expect_transfers_at_thirty_percent_loss(Duration round_trip) {
   for (int seed = 0; seed < 300; ++seed) {
     Side a{1, "a"}, b{2, "b"};
     Wire wire;
     Random random(seed);
-    wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? std::nullopt : std::optional(500ms); };
+    wire.state = [&](const Side&, Packet&) {
+      return random.chance(0.3) ? std::nullopt : std::optional(round_trip / 2);
+    };
     a.send_to(b, 60'000);
     wire.run(a, b, 600s, [&] { return b.received == 60'000 || !a.endings.empty() || !b.endings.empty(); });
     EXPECT_EQ(b.received, 60'000) << seed;
   }
 }
+
+TEST(Silences, ThirtyPercentLossFailsNoTransferAtARoundTripOfASecond) { expect_transfers_at_thirty_percent_loss(1s); }
+
+TEST(Silences, DISABLED_NorAtARoundTripOfFourSeconds) { expect_transfers_at_thirty_percent_loss(4s); }
 
 // The peer is a hub, which is sent few keepalives, so the repair depends on the probe timeout.
 TEST(Silences, PacketsThatWereHeldUpForSecondsDoNotSlowLaterRepairs) {

@@ -102,7 +102,7 @@ static const sennit::test::Scenarios kTable{
       each "trial $1" {plain,survive}" "{"barrier 0","throws 1"} "plain computes 0" "survive computes 1"
     )sh"},
 
-    {.name = "exit_serves_lent_memory", .cases = {"heap", "stack"}, .open = "the read succeeds", .script = R"sh(
+    {.name = "exit_serves_lent_memory", .cases = {"heap", "stack", "libc"}, .open = "the read succeeds", .script = R"sh(
       must logged job 30 -n 2 -- dead_memory $1
     )sh"},
 

@@ -12,6 +12,18 @@ static const std::string kTwoMachines = R"sh(
 )sh";
 
 static const sennit::test::Scenarios kTable{
+    {.name = "minority_without_proof_waits",
+     .seconds = 35,
+     .open = "`recover` neither returns nor fails",
+     .script = kTwoMachines + R"sh(
+      for host in 0 1; do start $host -n 4 -- saver; done
+      second=$!
+      control await 20 4 ^saved
+      lose_first
+      has_ended() { ! kill -0 $second 2>/dev/null; }
+      must within 30 has_ended
+    )sh"},
+
     // The first machine is cut off, and its ranks crash. The cut may outlast the two minutes of their restarts' `join`.
     {.name = "proof_ends_with_join_timeout", .cases = {"20", "135"}, .seconds = 170, .script = kTwoMachines + R"sh(
       for host in 1 0; do start $host -n 4 --restart 1 -- saver; done

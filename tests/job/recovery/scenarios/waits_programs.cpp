@@ -1,3 +1,4 @@
+#include <err.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -7,6 +8,7 @@
 #include <future>
 #include <mutex>
 #include <sennit/sennit.hpp>
+#include <thread>
 
 #include "scenario/program.hpp"
 
@@ -70,7 +72,7 @@ SENNIT_PROGRAM(stopped_waiter) {
   return job.endpoint().async_read(Peer(1), source, bytes_of(value)).wait().status.ok() ? 0 : 1;
 }
 
-// dead_memory heap|stack. Rank 1 has lent memory that is gone during its exit, and rank 0 reads it then.
+// dead_memory heap|stack|libc. Rank 1 has lent memory that is gone during its exit, and rank 0 reads it then.
 SENNIT_PROGRAM(dead_memory) {
   static Job& job = *new Job(Job::join());
   static const bool is_heap = std::string(argv[1]) == "heap";
@@ -90,6 +92,7 @@ SENNIT_PROGRAM(dead_memory) {
     await_file("read");
   };
   if (is_heap) return std::atexit(linger);
+  if (std::string(argv[1]) == "libc") std::thread([] { errx(std::atexit(linger), "leaving"); }).join();
   thread_local const std::shared_ptr<void> younger_than_librarys(nullptr, [](void*) { linger(); });
   return 0;
 }
