@@ -1,7 +1,7 @@
 # What became of the bugs that were known at c69290e7
 
 A model listed 145 bugs, doubts and eased tests by reading that version's documents, journal and tests. Another compared each with today's tests and code. The classes are model-labelled.
-31 are fixed, 103 are open, 4 cannot be fixed, and 7 are no bugs. A row counts as open while any part of it is, and so does an alarm that was never explained.
+32 are fixed, 102 are open, 4 cannot be fixed, and 7 are no bugs. A row counts as open while any part of it is, and so does an alarm that was never explained.
 
 After "Fixed" comes the test that holds the fix. After "Open" comes the scenario that is expected to fail, or "none". What is open or impossible is among [the known issues](../README.md#known-issues).
 [The index of bugs](bugs/README.md) has those that were found later.
@@ -30,7 +30,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K12 | Peers reach the stack of a `main` that has returned. | **Open:** `exit_serves_lent_memory`. |
 | K13 | Successive jobs of one name share ranks. | **Open:** `jobs_of_one_name_share_ranks`. |
 | K14 | Jobs with one key and a fixed port address each other. | Fixed: `dead_ranks_sends_reach_another_job`, `fixed_port_reaches_next_job`. |
-| K15 | A write under a chosen key lands in the successor. | **Open:** none. |
+| K15 | A write under a chosen key lands in the successor. | **Open:** `chosen_key_reaches_successor_at_bare_address`. |
 | K16 | A dead life's packets arrive until its death is known. | [Shown to be impossible](bugs/old_lifes_message_arrives_after_restart.md): `old_lifes_message_arrives_after_restart`. |
 | K17 | An old life that was never met passes for a newcomer. | **Open:** `unmet_old_life_gets_back_in`. |
 | K18 | A packet that is late by a multiple of 78 hours passes for new. | **Open:** none. |
@@ -43,7 +43,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K127 | A later Open MPI silently loses the plug-in's repairs. | Fixed: `later_open_mpi_loses_repairs`. It is refused. |
 | K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | **Open:** none. |
 | K129 | `restore` succeeds on ranks that get no part. | **Open:** `further_ranks_restore_nothing`. |
-| K130 | An accumulate that a second computation finishes mixes two roundings. | **Open:** none. |
+| K130 | An accumulate that a second computation finishes mixes two roundings. | **Open:** `finished_accumulate_mixes_roundings`. |
 | K131 | Fortran's requests use temporary copies. | **Open:** `fortran_hides_what_argument_is`. Sends are fixed: `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`. |
 
 ## Security
@@ -52,10 +52,10 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 |---|---|---|
 | K24 | By default, whoever reads packets can forge them. | Fixed: `dead_ranks_port_leaks_payloads`, `Delivery.EncryptionHidesThePayloadAndRejectsTampering`. [Encryption is the default](encryption-by-default.md). |
 | K25 | Whoever binds a dead rank's port reads its payloads. | Fixed: `dead_ranks_port_leaks_payloads`. |
-| K26 | `sennit mpirun` sends the key in the clear. | **Open:** none. |
+| K26 | `sennit mpirun` sends the key in the clear. | **Open:** `mpirun_sends_default_key`. |
 | K27 | All of a user's jobs share the key file. | **Open:** none. |
 | K28 | A holder of the key grows or stalls the launcher. | **Open:** none. The stall remains. [The growth is bounded](bugs/bootstrap_answers_pile_up.md), by a reading of the code. |
-| K29 | Whoever overhears a shared `TCPStore` can mix two torch jobs. | **Open:** none. |
+| K29 | Whoever overhears a shared `TCPStore` can mix two torch jobs. | **Open:** `torch_1_overheard_stores_mix`. With the compiled back end it is fixed: `torch_overheard_stores_mix`. |
 | K30 | The surveys of `sennit top` are not encrypted. | Fixed: `Survey.ShowsNothingAndTakesNoChangeWithoutTheKey`. A replay still draws encrypted answers to the first asker. |
 | K31 | Another user blocks local sessions, ports or names. | **Open:** none. |
 | K32 | Holders of the key make an endpoint keep up to 1.9 GB. | **Open:** none. |
@@ -67,18 +67,18 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | | what it is | verdict |
 |---|---|---|
 | K34 | Without `survive`, `recover` waits for a restart that cannot come. | **Open:** `recover_hangs_under_other_launcher`. Under `sennit run` it is fixed: `recover_waits_for_rank_that_failed_for_good`. |
-| K35 | A minority without proof of the others' exits waits for ever. | [Shown to be impossible](proof-on-disk.md). |
+| K35 | A minority without proof of the others' exits waits for ever. | [Shown to be impossible](proof-on-disk.md): `minority_without_proof_waits`. |
 | K36 | An MPI receive outlasts a finalized sender. | **Open:** `mpi_receive_outlasts_finalized_rank`. |
 | K37 | A window's call in Open MPI 4 waits for a silent third rank. | **Open:** `mpi_window_call_waits_for_third_rank`. |
 | K38 | A window's call in MPICH waits for a silent target. | **Open:** `mpich_window_outlasts_silent_target`. |
 | K39 | A window's call in Open MPI 5 waits for a silent rank. | **Open:** `open_mpi_5_window_outlasts_silent_rank`. |
 | K40 | A truncated synchronous send hangs in Open MPI 5. | **Open:** `open_mpi_5_truncated_mrecv_hangs`. It remains only for `MPI_Mrecv`. The rest is fixed: `open_mpi_5_truncated_ssend_hangs`. |
 | K41 | Two threads' broadcasts deadlock in `coll/adapt`. | Fixed: `mpi_callback_deadlocks_with_threads`, `open_mpi_5_adapt_deadlocks_with_threads`. |
-| K42 | In Open MPI, a cancel, an `MPI_Mrecv`, a spawn, a late session and the shrinking of an intercommunicator fail. | **Open:** none. The last two remain, as over TCP. The others are fixed: `open_mpi_4_canceled_send_crashes`, `open_mpi_4_matched_ssend_hangs`, `spawned_ranks_need_no_settings`. |
+| K42 | In Open MPI, a cancel, an `MPI_Mrecv`, a spawn, a late session and the shrinking of an intercommunicator fail. | **Open:** `ulfm_inter_shrink_hangs`. The last two remain, as over TCP. The others are fixed: `open_mpi_4_canceled_send_crashes`, `open_mpi_4_matched_ssend_hangs`, `spawned_ranks_need_no_settings`. |
 | K43 | `MPI_Wait` on a send hangs if the receive depends on it. | **Open:** `mpi_wait_before_receive_hangs`. |
 | K44 | A torch rank's `sys.exit(1)` counts as finished. | Fixed: `torch_failed_exit_passes_for_finished`. |
-| K45 | A `recv` waits for a rank that waits to commit. | **Open:** none. It remains only beside other threads. The rest is fixed: `survive_uneven_rounds_wait_in_recv`. |
-| K46 | A log line that blocks stops a recovery. | **Open:** none. It remains only for another user's pipe or terminal. The rest is fixed: `stalled_log_stops_recovery`. |
+| K45 | A `recv` waits for a rank that waits to commit. | **Open:** `survive_recv_waits_for_senders_thread`. It remains only beside other threads. The rest is fixed: `survive_uneven_rounds_wait_in_recv`. |
+| K46 | A log line that blocks stops a recovery. | Fixed: `stalled_log_stops_recovery`. |
 | K47 | Mercury hangs on a cancelled RPC to a dead server. | **Open:** none. |
 | K48 | A GPU's pointer in a former block of the host's is accepted. | **Open:** `gpu_pointer_in_former_host_block`. |
 | K133 | An access to a closed region causes recoveries without end. | Fixed: `closed_region_recovers_for_ever`. |
@@ -100,8 +100,8 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K53 | A fault of one idle pair of ports is reported late. | **Open:** `idle_pair_of_ports_is_reported_late`. |
 | K54 | A process that waits for a core gets 17 s more. | **Open:** none. |
 | K55 | A receive that matches just after its own pause fails late. | **Open:** `unread_message_delays_error`. |
-| K56 | After a wrong suspicion, a write-off takes 10.6 s. | **Open:** none. |
-| K57 | A collective's error is late if all nine watchers stop. | **Open:** none. |
+| K56 | After a wrong suspicion, a write-off takes 10.6 s. | **Open:** none. `distant_finish_fails_late` shows the same lateness from another cause. |
+| K57 | A collective's error is late if all nine watchers stop. | **Open:** `all_watchers_take_news_with_them`. |
 | K58 | A held answer, or a hub that answers only probes, puts an error off. | **Open:** none. |
 | K59 | A rank that dies before it joins costs the whole timeout. | **Open:** `unjoined_rank_costs_whole_timeout`. |
 | K60 | In Python, disposing of a leftover message seemed to restart a peer's deadline. | No bug. `python_leftover_hides_death` tries it, and the error comes after 8.5 s. |
@@ -121,12 +121,12 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K69 | Strangers on irregular rails cannot meet while a first adapter is dead. | **Open:** `first_adapter_dead_on_irregular_rails`. |
 | K70 | An operation that runs out takes newer ones with it. | **Open:** `expired_wait_fails_new_peer`. |
 | K71 | A cut, 30% loss and a pause together fail a session. | **Open:** `heavy_loss_gives_up_live_peers`. |
-| K72 | Loss alone fails transfers on long round trips. | **Open:** none. |
+| K72 | Loss alone fails transfers on long round trips. | **Open:** `loss_fails_distant_transfers`. At 30% loss, none of 300 now fails at 2 s, but about half do at 4 s. |
 | K73 | Loss that has just begun adds to an outage. | **Open:** none. Its one known seed is now another run, and passes. |
 | K74 | Amid loss, a paused waiter gives a paused peer up early. | **Open:** `untraced_seed_breaks_promise`. |
 | K75 | A detour on slow links cannot carry many sessions. | **Open:** `crowded_detour_gives_up_live_peers`. |
 | K76 | Processes on links of under 128 kbit/s give each other up. | **Open:** `slowest_links_give_up_live_peers`. |
-| K77 | Short outages that follow each other add up. | **Open:** none. |
+| K77 | Short outages that follow each other add up. | **Open:** `short_outages_add_up`. |
 | K78 | One rank's `return 1` gives its readers `bad_key`. | Fixed: `return_1_gives_readers_bad_key`. |
 | K79 | A failed collective gives up a slow holder of its buffers. | **Open:** none. |
 | K80 | The search for a detour misses some paths. | **Open:** none. |
@@ -150,7 +150,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K89 | The list of known issues is incomplete. | Fixed. Each open row here has its line there. No test holds that. |
 | K90 | No failure was survived on 1,000 machines. | **Open:** none. It is untried, for lack of the hardware. |
 | K91 | GPUs, network file systems, reboots and Kubernetes are untried. | **Open:** none. It is untried, for lack of the hardware. |
-| K92 | Short Python polls miss a held message, and a forgotten poll blocks other threads. | **Open:** none. The first is fixed: `python_timed_receive_misses_held_message`. |
+| K92 | Short Python polls miss a held message, and a forgotten poll blocks other threads. | **Open:** `python_forgotten_poll_blocks_threads`. The first is fixed: `python_timed_receive_misses_held_message`. |
 | K93 | A rank that misses over 1,024 failures of groups loses its sound ones. | **Open:** `missed_notices_fail_sound_groups`. |
 | K94 | `sennit top` names a machine that holds nobody up. | Fixed: `top_blames_unneeded_rank`. [Busy cores](top.md#rings) were tried again only on emulated hosts. |
 | K144 | An early notice of a group's failure fails its earlier calls. | Fixed: `early_notice_fails_earlier_calls`. |
@@ -162,7 +162,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K95 | The load of `Trial.EveryPromiseHoldsUnderFaults` failed now and then on overloaded cores. | **Open:** none. [One cause](bugs/own_pause_delays_error.md) is fixed, and the first record is lost. |
 | K96 | In the trial `storm`, accesses between healthy peers once stood still. | **Open:** none. [Two causes](standstills.md) are fixed, and the record is lost. |
 | K97 | A peer's footprint is measured close to its limit of 128 bytes. | No bug. Six runs at once on three busy cores gave 120 to 123 bytes. |
-| K98 | `many_groups_delay_error` and `dying_rank_gives_survivors_bad_key` each failed once under overload. | **Open:** none. No record was kept. |
+| K98 | `many_groups_delay_error` and `dying_rank_gives_survivors_bad_key` each failed once under overload. | **Open:** none. The first was reproduced: on three cores that it shared with about 40 busy processes, its errors took 12 to 16 s. The second left no record. |
 | K99 | Seed 2000000000128 passes only by timing. | **Open:** `heavy_loss_gives_up_live_peers`. It seems to be K71. The simulator is exact, so that test cannot vary between runs. |
 | K100 | Two simulated tests pass only on most seeds. | **Open:** `starved_gather_fails_on_some_seeds`. The first is K67. In the second [nothing fails](bugs/suspected-timing.md), and one sender is unlucky. |
 | K101 | Three scenarios each ran out of time once. | **Open:** none. The control of `route_mtu_stalls` has no Sennit in it. Forty new jobs of `early_halt_hangs_joining_rank` on crowded cores all ended by themselves. |

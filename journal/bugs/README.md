@@ -135,7 +135,6 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | fixed | A later job restored a dead team's version |
 | [new_teams_message_has_no_sender](new_teams_message_has_no_sender.md) | fixed | A new team's first message came from `kUnlistedPeer` |
 | [nccl_accept_outlasts_lost_rank](nccl_accept_outlasts_lost_rank.md) | fixed | NCCL waited for ever for a rank that was lost while it connected |
-| [new_teams_work_is_never_restored](new_teams_work_is_never_restored.md) | open | A later job restores a dead team's version |
 | [old_torch_commit_fills_wrong_tensor](old_torch_commit_fills_wrong_tensor.md) | fixed | An older commit was restored into the wrong tensor |
 | [notice_in_endless_wait_loses_state](notice_in_endless_wait_loses_state.md) | fixed | Two notices in a row lost the checkpoint |
 | [notice_leaves_copies_on_one_machine](notice_leaves_copies_on_one_machine.md) | fixed | A save under notice did not outlive one machine |
@@ -217,7 +216,6 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [old_epoch_folder_does_not_resume](old_epoch_folder_does_not_resume.md) | fixed | An earlier folder at an epoch's end did not resume |
 | [survivor_keeps_gradients_off](survivor_keeps_gradients_off.md) | fixed | A failure amid a validation leaves the survivors' gradients turned off |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
-| [teams_miss_their_disks](teams_miss_their_disks.md) | open | Teams miss their versions when the machines come back in another order |
 | [timeout_kills_ranks_at_once](timeout_kills_ranks_at_once.md) | fixed | Under `timeout`, `sennit run` killed its ranks without their 2 s |
 | [top_blames_unneeded_rank](top_blames_unneeded_rank.md) | fixed | `sennit top` named a machine for which nobody waited |
 | [top_forgets_stopped_machine](top_forgets_stopped_machine.md) | fixed | `sennit top` dropped a stopped machine for which the job still waited |
@@ -231,7 +229,6 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [torch_gather_hides_change_from_autograd](torch_gather_hides_change_from_autograd.md) | fixed | An all-gather into a tensor that `backward` needed gave wrong gradients |
 | [torch_outage_hides_finished_rank](torch_outage_hides_finished_rank.md) | fixed | A short outage made a finished rank pass for dead |
 | [torch_repeated_send_arrives_twice](torch_repeated_send_arrives_twice.md) | fixed | A send that had timed out arrived beside its repetition |
-| [survive_notice_kills_loaders_workers](survive_notice_kills_loaders_workers.md) | fixed | Notice that reached a loader's workers crashed their ranks |
 | [teams_miss_their_disks](teams_miss_their_disks.md) | fixed | Teams missed their versions when the machines came back in another order |
 | [torch_second_init_ignores_rank](torch_second_init_ignores_rank.md) | fixed | A second default group ignored its ranks |
 | [ulfm_allgatherv_succeeds_without_data](ulfm_allgatherv_succeeds_without_data.md) | fixed | Under ULFM, a small `MPI_Allgatherv` succeeded without its data |
