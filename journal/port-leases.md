@@ -35,7 +35,19 @@ Keepalives already slow down to 40 a second for the slowest process, which serve
 
 So a cut of one pair of ports at a hub is still not reported while the hub is behind. Its waiters cannot tell that from a question that waits in the hub's queue. That needs the hub to say how far it has *answered*, which was not built.
 
-A process that waits for a core keeps [its excuse](starved-processes.md), which has a bound. Heartbeats now tell it from one that is only behind.
+Two more attempts followed.
+
+| option | result |
+|---|---|
+| The excuse ends 8.5 or 17 s after a session's first question has really left. | The starved gather failed in 4 of 4 seeds with either, with 1,731 to 2,457 failures. So live peers there go unanswered for longer than any bound that would keep P4. |
+| No thresholds of overload: the error comes at the bound, or once 6.5 s of asking have counted. | That gather passed 4 of 4. But only 30 of 32 idle pairs were reported in time, against 28, and an outage leaves half the time to get through. It was not taken. |
+
+## What the clock excuses
+
+A process that [waited for a core](starved-processes.md) got 17 s more, on its neighbours' word. But they cannot see whether its port works, so an error could take 25 s. That word, its flag and the inquiries for it are deleted.
+The cost is that a rank which gets no core for 8.5 s is given up by other machines. Shared memory keeps asking the kernel, since a peer there that is alive cannot be unreachable.
+
+The judge of `sennit chaos` stopped its clock for every wait of the waiter for a core. Now only those in the last 2 s count, as for the library.
 
 ## Results
 

@@ -80,7 +80,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [doctor_passes_bad_links_over_tcp](doctor_passes_bad_links_over_tcp.md) | fixed | With `tcp`, `sennit doctor` passes a path that drops large packets, and one with 20% loss |
 | [spare_on_notice_stalls_restore](spare_on_notice_stalls_restore.md) | fixed | Once a spare had left on notice, a restore from disk hung |
 | [pending_collective_gives_readers_bad_key](pending_collective_gives_readers_bad_key.md) | fixed | A rank that returned 1 with a collective pending gave its readers `bad_key` |
-| [pauses_in_turn_fail_distant_peer](pauses_in_turn_fail_distant_peer.md) | open | At a round trip of 300 ms, two pauses of 4.5 s in turn fail a live peer |
+| [pauses_in_turn_fail_distant_peer](pauses_in_turn_fail_distant_peer.md) | fixed | At a round trip of 300 ms, two pauses of 4.5 s in turn failed a live peer |
+| [stopped_contact_blocks_port](stopped_contact_blocks_port.md) | fixed | A healthy port lost its lease while the process that it pinged was stopped |
 | [local_echo_ends_lease](local_echo_ends_lease.md) | fixed | Answers within a machine made its port seem blocked |
 | [recover_is_late_after_lost_launcher](recover_is_late_after_lost_launcher.md) | fixed | Without `survive`, `recover` can take over 35 s to fail after the root's launcher is killed |
 | [exchange_skips_empty_messages](exchange_skips_empty_messages.md) | fixed | `exchange` put a message into the wrong receive if another was empty |
@@ -449,7 +450,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_takes_back_late_position](survive_takes_back_late_position.md) | fixed |
 | [survive_takes_back_used_batches](survive_takes_back_used_batches.md) | fixed |
 | [taken_port_notices_are_lost](taken_port_notices_are_lost.md) | fixed |
-| [unread_message_delays_error](unread_message_delays_error.md) | **open** |
+| [unread_message_delays_error](unread_message_delays_error.md) | partly fixed |
 | [abort_looks_like_close](abort_looks_like_close.md) | fixed |
 | [aborted_save_ends_well](aborted_save_ends_well.md) | fixed |
 | [barrier_forgets_earlier_sends](barrier_forgets_earlier_sends.md) | fixed |

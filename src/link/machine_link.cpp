@@ -18,8 +18,8 @@ constexpr std::uint64_t kMostLeadMs = 1000;  // A neighbour may have read the cl
 constexpr Duration kLongestReplay = std::chrono::hours(1);
 
 // In `RemoteProcess::report`.
-constexpr std::uint64_t kBehind = 1 << 16, kExited = 1 << 17, kStarved = 1 << 18;
-constexpr int kTimeShift = 19;
+constexpr std::uint64_t kBehind = 1 << 16, kExited = 1 << 17;
+constexpr int kTimeShift = 18;
 
 std::uint64_t ms_of(Time time) { return std::chrono::floor<milliseconds>(time.time_since_epoch()).count(); }
 std::uint16_t low_bits(std::uint64_t number) { return static_cast<std::uint16_t>(number); }
@@ -35,7 +35,6 @@ MachineLink::MachineLink(MachineState& state, Client& client, const Options& opt
     : state_(state), client_(client), options_(options), random_(options.incarnation + options.own.port) {
   std::uint64_t none = 0;
   state_.identity.compare_exchange_strong(none, random_.next() | 1);
-  if (options_.runnable_state) state_.neighbour_at(options_.own.port, options_.born).name = options_.process_name;
   state_.roster.put(own_mark(Roster::State::asleep, {}));
 }
 
@@ -62,16 +61,6 @@ Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
   const Time next =
       pace_.next_question(machine, machine.asked_at.get(), urgent) + random_.between({}, pace_.fastest() / 4);
   return std::min(next, ask_if_unlisted(machine, peer, urgent, now));
-}
-
-void MachineLink::inquire(const Address& peer, Time now) {
-  if (!options_.runnable_state) return;
-  RemoteMachine& machine = state_.machine_at(peer, now);
-  if (!machine.inquiry_turn.take_turn(pace_.retry_gap(machine, false), now)) return;
-  const Address to = peer.ip == options_.own.ip ? options_.own : draw_beside(peer);
-  if (to == peer) return;
-  state_.watched_at.raise(now);
-  client_.send(compose(Purpose::inquiry, now), to, false, now);
 }
 
 // The speaker and the deputy may have stopped, and only the peer is sure to have a path.
@@ -128,20 +117,17 @@ std::optional<Time> MachineLink::time_of(std::uint64_t stamp, Duration oldest, T
 }
 
 void MachineLink::send_with_roster(wire::Heartbeat heartbeat, const Address& to, bool is_overdue, Time now) {
-  std::vector<Roster::Mark> marks = list_marks(now);
+  std::vector<Roster::Mark> marks = state_.roster.list(2 * options_.timeout, now);
   std::erase_if(marks, [&](const Roster::Mark& mark) { return mark.port == options_.own.port; });
   marks.insert(marks.begin(), own_mark(waking_state(), now));
   const milliseconds unit(heartbeat.age_unit_ms);
-  for (Roster::Mark& mark : marks) {
-    const std::optional<Time> starved = starved_at(mark, now);
-    if (starved) mark.state = Roster::State::behind, mark.at = *starved;
+  for (const Roster::Mark& mark : marks) {
     const Duration age = std::max(now - mark.at, Duration::zero());
     const bool has_run = mark.state == Roster::State::awake || mark.state == Roster::State::behind;
     const auto units = std::min<Duration::rep>((age + unit - Duration(1)) / unit, Listed::kUnknownAge);
     const bool behind = mark.state == Roster::State::behind && age < options_.timeout / 2;
-    heartbeat.processes.push_back({mark.port, mark.incarnation,
-                                   has_run ? static_cast<std::uint8_t>(units) : Listed::kUnknownAge, behind,
-                                   behind && starved});
+    heartbeat.processes.push_back(
+        {mark.port, mark.incarnation, has_run ? static_cast<std::uint8_t>(units) : Listed::kUnknownAge, behind});
     if (heartbeat.processes.size() < options_.processes_in_packet && &mark != &marks.back()) continue;
     client_.send(heartbeat, to, is_overdue, now);
     heartbeat.processes.clear();
@@ -164,13 +150,6 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   if (purpose == Purpose::ping) return client_.send(answer, from, false, now);
   // A process that is far behind would never catch up if it answered what has been asked again since.
   const bool is_stale = now - arrived > interval();
-  if (purpose == Purpose::inquiry) {
-    if (is_stale) return;
-    begin_marking(from, now);
-    const auto is_starved = [&](const Roster::Mark& mark) { return starved_at(mark, now).has_value(); };
-    if (std::ranges::any_of(list_marks(now), is_starved)) send_with_roster(std::move(answer), from, false, now);
-    return;
-  }
 
   RemoteMachine& machine = state_.machine_at(from, now);
   // The port is judged as of what has been read, so a pong counts however long it has lain here.
@@ -233,8 +212,7 @@ void MachineLink::take_list(RemoteMachine& machine, const wire::Heartbeat& heart
     const Time ran_at = std::max(echo - std::max(age - milliseconds(heartbeat.held_ms), Duration::zero()), Time{});
     const bool runs = listed.behind || (process.report & kBehind) != 0 || listed.port == heartbeat.from.port;
     const Time alive_at = last_within_reach(machine, process, ran_at, age, runs);
-    const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) |
-                                 (listed.starved ? kStarved : 0) | listed.incarnation;
+    const std::uint64_t report = ms_of(alive_at) << kTimeShift | (listed.behind ? kBehind : 0) | listed.incarnation;
     std::uint64_t seen = process.report;
     if ((seen & kExited) != 0 && low_bits(seen) == listed.incarnation) continue;
     // The newest word may take an earlier one back, since a process takes a while to find its port blocked.
@@ -267,8 +245,8 @@ std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, s
   const bool behind = is_heard && (report & kBehind) != 0 && now - alive_at < options_.timeout;
   return Report{.alive_at = alive_at,
                 .behind = behind,
-                .starved = behind && (report & kStarved) != 0,
                 .overloaded = is_heard && pace_.is_overloaded(machine),
+                .heard = is_heard,
                 .exited = (report & kExited) != 0};
 }
 
@@ -326,7 +304,6 @@ void MachineLink::run(Time now) {
   behind_ = client_.has_been_behind();
   next_run_ = check_own_port(now);
   state_.roster.put(own_mark(waking_state(), now));
-  if (options_.runnable_state) look_for_starved(now);
   if (const std::optional<Address>& contact = own_port_.contact()) remind(*contact, now);
   if (!reachable) return;
   if (RemoteMachine& machine = state_.machine_at(*reachable, now);
@@ -344,11 +321,22 @@ void MachineLink::take_echo(const Address& peer, Time then) {
   if (was_blocked && blocked_since() == kNever) state_.roster.put(own_mark(waking_state(), then));
 }
 
+// A lease also lapses if the process that was pinged has stopped, and only another can then renew it.
+Address MachineLink::in_place_of(const Address& contact, Time now) {
+  if (random_.chance(0.5)) return contact;
+  const RemoteMachine& machine = state_.machine_at(contact, now);
+  if (now - machine.echoed_at.get() <= 3 * interval() && machine.speaker != contact.port)
+    return {contact.ip, machine.speaker};
+  return own_port_.draw(random_).value_or(contact);
+}
+
 Time MachineLink::check_own_port(Time now) {
   own_port_.judge(client_.read_until(), now);
   const bool is_blocked = blocked_since() != kNever, needs_echo = !own_port_.has_recent_echo(now);
   const std::optional<Address> partner = own_port_.partner(now), contact = own_port_.contact();
-  const std::optional<Address> target = partner ? partner : contact;
+  const std::optional<Address> target = partner                 ? partner
+                                        : contact && is_blocked ? in_place_of(*contact, now)
+                                                                : contact;
   if (!target) return now + interval();
   RemoteMachine& machine = state_.machine_at(*target, now);
   // A neighbour whose ping is unanswered needs to see whether ours is.
@@ -380,34 +368,6 @@ void MachineLink::remind(const Address& peer, Time now) {
   const Duration silence = now - machine.questioned_at.get();
   if (silence > 3 * interval() && silence < options_.timeout && machine.asked_at.take_turn(2 * interval(), now))
     ask(machine, peer, Purpose::reminder, false, now);
-}
-
-// Neighbours that wait for a core.
-
-LocalProcess* MachineLink::overdue_process(const Roster::Mark& mark, Time now) {
-  if (!options_.runnable_state || mark.state == Roster::State::asleep || now - mark.at <= interval()) return nullptr;
-  LocalProcess& process = state_.neighbour_at(mark.port, now);
-  // A port often seems blocked on a crowded core. But if it is, a short wait for a core must not put the error off.
-  return process.name != 0 && now - process.held_mark_at.get() > options_.timeout / 4 ? &process : nullptr;
-}
-
-void MachineLink::look_for_starved(Time now) {
-  LocalProcess& own = state_.neighbour_at(options_.own.port, now);
-  own.name = options_.process_name;
-  if (blocked_since() != kNever) own.held_mark_at.set(now);
-  if (!state_.starvation_turn.take_turn(interval() * 3 / 4, now)) return;
-  for (const Roster::Mark& mark : list_marks(now)) {
-    LocalProcess* process = overdue_process(mark, now);
-    if (process != nullptr && process->check.is_starved(options_.runnable_state(process->name), now))
-      process->starved_at.set(now);
-  }
-}
-
-std::optional<Time> MachineLink::starved_at(const Roster::Mark& mark, Time now) {
-  const LocalProcess* process = overdue_process(mark, now);
-  if (process == nullptr) return std::nullopt;
-  const Time then = process->starved_at.get();
-  return then > mark.at + interval() && now - then < options_.timeout / 2 ? std::optional(then) : std::nullopt;
 }
 
 }  // namespace sennit::link

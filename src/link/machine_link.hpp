@@ -7,13 +7,10 @@
 // one due. If it is late, or is not answered, any other that waits for that machine asks in its place, and other ports
 // are tried. So no one process or port can make a machine look dead.
 //
-// A process that only waits for a core cannot mark itself, so its neighbours ask the kernel, and list it as behind.
-//
-// Invariant: a process is reported alive as of a time only if it ran or was starved at that time or later, and a padded
+// Invariant: a process is reported alive as of a time only if it ran at that time or later, and a padded
 // packet that left this machine no earlier has been echoed in a padded packet.
 #pragma once
 
-#include <functional>
 #include <optional>
 
 #include "base/random.hpp"
@@ -32,9 +29,6 @@ class MachineLink {
     std::size_t processes_in_packet = 0;          ///< How many one heartbeat can list.
     const paths::Directory* directory = nullptr;  ///< See `OwnPort`.
     std::uint32_t phantom_machines = 0;           ///< As in `reliable::Options`.
-    Time born{};                                  ///< Likewise.
-    std::uint64_t process_name = 0;  ///< What a neighbour passes to `runnable_state` to ask about this process, or 0.
-    std::function<std::optional<Runnable>(std::uint64_t process_name)> runnable_state{};  ///< It may be empty.
   };
 
   class Client : public Pace::Estimates {
@@ -51,8 +45,8 @@ class MachineLink {
   struct Report {
     Time alive_at;
     bool behind = false;      ///< Whether it is now, so that its answers may be late.
-    bool starved = false;     ///< Whether that is because it waits for a core, and so gives none.
     bool overloaded = false;  ///< Whether heartbeats stand in a long queue, which makes answers late too.
+    bool heard = false;       ///< Whether the machine still speaks.
     bool exited = false;      ///< Whether a neighbour of ours has had proof of that.
   };
 
@@ -64,9 +58,6 @@ class MachineLink {
   /// Asks the peer's machine about it, if that is due. Returns when to call again, for as long as the peer is waited
   /// for. It is `urgent` if the peer is about to be given up.
   Time watch(const Address& peer, bool urgent, Time now);
-  /// Call in place of `watch` while a peer is silent that can be asked itself. Its machine answers only if a process
-  /// there is starved.
-  void inquire(const Address& peer, Time now);
   /// An `incarnation` of 0 stands for any.
   std::optional<Report> report_on(const Address& peer, std::uint64_t incarnation, Time now) const;
   /// Whether this endpoint was behind at its last mark.
@@ -127,18 +118,11 @@ class MachineLink {
   Roster::State waking_state() const { return behind_ ? Roster::State::behind : Roster::State::awake; }
   /// Call when `peer` has answered a packet that left this port at `then`.
   void take_echo(const Address& peer, Time then);
+  /// Whom to ping while the port counts as blocked and there is no partner.
+  Address in_place_of(const Address& contact, Time now);
   /// Returns when to call it again.
   Time check_own_port(Time now);
   void remind(const Address& peer, Time now);
-
-  std::vector<Roster::Mark> list_marks(Time now) {
-    return state_.roster.list(kTimeoutsOfStarvation * options_.timeout, now);
-  }
-  /// The record of the process that has made the mark, if the next is overdue and the kernel can be asked why; or null.
-  LocalProcess* overdue_process(const Roster::Mark& mark, Time now);
-  void look_for_starved(Time now);
-  /// When the process was last found starved, if that was lately and after this mark.
-  std::optional<Time> starved_at(const Roster::Mark& mark, Time now);
 
   MachineState& state_;
   Client& client_;

@@ -40,10 +40,4 @@ RemoteProcess* MachineState::find_process(const Address& address) {
   return processes.find(key_of(address, address.port));
 }
 
-LocalProcess& MachineState::neighbour_at(std::uint16_t port, Time now) {
-  const auto [process, is_new] = neighbours.claim(mix(port) | 1, now);
-  if (is_new) process.name = 0;
-  return process;
-}
-
 }  // namespace sennit::link

@@ -8,7 +8,6 @@
 #include <memory>
 #include <span>
 
-#include "base/starvation.hpp"
 #include "link/grant_clock.hpp"
 #include "link/roster.hpp"
 #include "link/shared_words.hpp"
@@ -42,7 +41,6 @@ struct RemoteMachine {
   std::atomic<float> loss;             ///< A moving average of how often a retry was needed.
   std::atomic<std::uint32_t> answers;  ///< How many are in that average.
   SharedTime search_turn;    ///< When a process of ours last began to look for another path for the heartbeats.
-  SharedTime inquiry_turn;   ///< When we last asked whether any process there is starved.
   SharedTime questioned_at;  ///< When a question last came from there.
 
   Relaxed<Duration> keepalive_wait;  ///< How long keepalives have lately waited, in queues or for either side's core.
@@ -70,14 +68,6 @@ struct RemoteProcess {
   SharedTime patient_until;  ///< Until when its answers count as late.
 };
 
-/// What the kernel has said of the process at one of this machine's ports.
-struct LocalProcess {
-  std::atomic<std::uint64_t> name;  ///< How to ask the kernel about it.
-  Relaxed<Time> held_mark_at;       ///< When it last ran and left its mark standing, because its port seemed blocked.
-  StarvationCheck check;
-  Relaxed<Time> starved_at;  ///< When it was last found starved, with its mark overdue.
-};
-
 struct MachineState {
   using Pointer = std::unique_ptr<MachineState, void (*)(MachineState*)>;
 
@@ -90,7 +80,6 @@ struct MachineState {
   RemoteMachine& machine_at(const Address& address, Time now);
   RemoteProcess& process_at(const Address& address, Time now);
   RemoteProcess* find_process(const Address& address);
-  LocalProcess& neighbour_at(std::uint16_t port, Time now);
 
   std::atomic<std::uint64_t> identity;  ///< Random, and not 0 once an endpoint has opened.
   std::atomic<std::uint32_t> machines_met;
@@ -99,7 +88,6 @@ struct MachineState {
   SharedTime echoed_at;                       ///< The newest of our times that any heartbeat or pong has echoed.
   SharedTime echoed_remotely_at;              ///< The same, of those from other machines.
   SharedTime wake_turn;                       ///< When the sleepers of the roster were last woken.
-  SharedTime starvation_turn;                 ///< When the kernel was last asked about those whose marks are overdue.
   SharedTime spot_turn;                       ///< As in `RemoteMachine`, towards all machines together.
   SharedTime probe_turn;                      ///< See `reliable::ProbePacer`.
   std::array<GrantClock, 4> grant_clocks;     ///< One for each `reliable::Distance` but the local.
@@ -107,7 +95,6 @@ struct MachineState {
   Roster roster;
   SharedTable<RemoteMachine, 16'384> machines;
   SharedTable<RemoteProcess, 131'072> processes;
-  SharedTable<LocalProcess, 4096> neighbours;
 };
 
 }  // namespace sennit::link

@@ -45,6 +45,7 @@ std::optional<Address> OwnPort::partner(Time now) {
 }
 
 std::optional<Address> OwnPort::draw(Random& random) const {
+  if (directory_ == nullptr || directory_->count() == 0) return std::nullopt;
   for (std::uint64_t draws = 0; draws < kDraws; ++draws) {
     const std::optional<Address> drawn = directory_->at(random.below(directory_->count()));
     if (drawn && drawn->ip != own_.ip) return drawn;

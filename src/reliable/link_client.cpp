@@ -19,10 +19,7 @@ link::MachineLink::Options LinkClient::link_options() const {
           .timeout = options_.settings.peer_timeout,
           .processes_in_packet = room / wire::Heartbeat::kBytesPerProcess,
           .directory = options_.directory,
-          .phantom_machines = options_.phantom_peers,
-          .born = options_.born,
-          .process_name = options_.process_name,
-          .runnable_state = options_.runnable_state};
+          .phantom_machines = options_.phantom_peers};
 }
 
 std::optional<wire::Heartbeat> LinkClient::verify(ConstBytes packet) {

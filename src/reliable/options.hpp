@@ -8,7 +8,6 @@
 #include "base/interface.hpp"
 #include "base/obstacles.hpp"
 #include "base/secret.hpp"
-#include "base/starvation.hpp"
 #include "lanes/crew.hpp"
 #include "paths/directory.hpp"
 #include "reliable/loss/fixed_policy.hpp"
@@ -58,8 +57,6 @@ struct Options {
   /// The memory of the `link::MachineState`, which must outlive the transport. If it is empty, the endpoint is a
   /// machine of its own.
   std::span<std::uint64_t> machine_memory{};
-  std::uint64_t process_name = 0;  ///< This and the next are as in `link::MachineLink::Options`.
-  std::function<std::optional<Runnable>(std::uint64_t process_name)> runnable_state{};
   /// Opens the memory in which this machine's processes share what they know of paths: `MachineNotes::kSharedWords`
   /// words, or none.
   std::function<std::span<std::uint64_t>()> open_path_notes{};

@@ -172,7 +172,8 @@ class ReliableTransport final : public Transport {
   std::optional<Liveness::Word> word_of(PeerIndex peer, Time now) const {
     const auto report = link_.report_on(sessions_.address_of(peer), sessions_.present_incarnation(peer), now);
     if (!report) return std::nullopt;
-    return Liveness::Word{report->alive_at, link_.blocked_towards(sessions_.address_of(peer)), report->behind};
+    return Liveness::Word{report->alive_at, link_.blocked_towards(sessions_.address_of(peer)), report->behind,
+                          report->heard};
   }
 
   std::uint64_t seed() const { return options_.incarnation ^ PeerTable::hash_of(provider_.address()); }
@@ -233,6 +234,8 @@ class ReliableTransport final : public Transport {
   [[gnu::noinline, gnu::flatten]] void read_on(std::size_t count, Time now) {
     const std::uint64_t most_packets = statistics_.packets_received + kPacketsWhenFarBehind;
     const std::uint64_t enough_bytes = statistics_.bytes_received + kBytesWorthAnswering;
+    if (const Duration wait = count != 0 ? waited(arrivals_[0], now) : Duration{}; wait > liveness_.short_silence())
+      liveness_.read_late(now - wait, now);
     for (; count != 0; count = read_arrivals(now)) {
       for (const Arrival& arrival : std::span(arrivals_).first(count)) {
         if (!take_predicted(arrival, now)) demultiplexer_.take(arrival, now);

@@ -17,11 +17,11 @@ constexpr Duration kResolution = std::chrono::microseconds(1);
 
 // These go with the default deadline, and scale with any other. journal/bugs/own_pause_delays_error.md derives them.
 constexpr Duration kDefaultDeadline = milliseconds(8500);
-constexpr Duration kBound = milliseconds(10'000);  // Of promise P4.
+constexpr Duration kBound = milliseconds(10'000);   // Of promise P4.
+constexpr Duration kHarmless = milliseconds(5000);  // A shorter outage must fail nothing.
 constexpr Duration kLatestError = milliseconds(9750);
 constexpr Duration kListenAfterShortPause = milliseconds(1500);
 constexpr Duration kLongestListening = milliseconds(1750);  // After a short pause. P4 allows 2 s.
-constexpr Duration kLastLook = milliseconds(200);           // For an answer to what is asked on waking.
 constexpr Duration kListenAfterLongPause = milliseconds(5500);
 // If no more of a silence is left uncounted, the longest harmless outage still leaves time to listen within the bound.
 constexpr Duration kMostUncounted = milliseconds(2500);
@@ -72,6 +72,16 @@ void Liveness::alive_at(PeerIndex peer, Time then) {
   advance(peer, then);
 }
 
+void Liveness::took_old_packet(PeerIndex peer, Time sent, Time now) {
+  watch(peer, now);
+  if (silence(peer, now) != Duration::zero()) return;
+  read_late(kNever, now);
+  const Time since = std::max(sent, now - clock_.stopped_since(sent) - longest_unchecked());
+  if (now - since <= short_silence_) return;
+  Unconfirmed& lone = unconfirmed_.try_emplace(peer, Unconfirmed{.since = since, .answered = now}).first->second;
+  lone.since = std::max(lone.since, since);
+}
+
 void Liveness::close_question(PeerIndex peer) {
   unconfirmed_.erase(peer);
   if (Hearsay* hearsay = hearsay_.find(peer)) hearsay->limit = 0;
@@ -82,12 +92,12 @@ Time Liveness::unanswered_since(PeerIndex peer, Time now) const {
   return hearsay != nullptr && hearsay->limit != 0 ? std::max(own_proof(peer, now), time_of(hearsay->limit, now)) : now;
 }
 
-bool Liveness::answered(PeerIndex peer, Time then, Time now, Streams streams) {
+bool Liveness::answered(PeerIndex peer, Time then, Time now, Streams streams, Time arrived) {
   const bool lacks_data = streams.stuck_since <= then, was_only_queued = streams.moving_since <= then && !lacks_data;
   const Unconfirmed* lone = unconfirmed(peer);
   const Time silent_since = lone != nullptr ? lone->answered : unanswered_since(peer, now);
   const bool is_new_exchange = lone != nullptr ? then + kResolution >= lone->answered : is_news(peer, then);
-  const bool is_lone = !was_only_queued && is_new_exchange && now - silent_since > short_silence_;
+  const bool is_lone = !was_only_queued && is_new_exchange && std::min(arrived, now) - silent_since > short_silence_;
   if (is_lone) {
     if (!lacks_data) unconfirmed_.erase(peer);
     unconfirmed_.try_emplace(peer, Unconfirmed{.since = silent_since}).first->second.answered = now;
@@ -136,6 +146,8 @@ Liveness::Evidence Liveness::evidence_of(PeerIndex peer, Time now) {
     judge_overload(peer, now);
     // Our questions may be standing in the queue that has held this word up.
     if (now - word->alive_at > scaled(kMostUncounted)) hearsay.in_overload = 1;
+  } else if (word && word->heard && hearsay.limit != 0 && !hearsay.in_overload) {
+    judge_overload(peer, now);
   }
   const Time proof = std::max(own, hearsay.limit != 0 ? std::min(alive_at, time_of(hearsay.limit, now)) : alive_at);
   if (!word || now - word->alive_at > deadline_ / 3) return {proof};
@@ -170,11 +182,12 @@ Duration Liveness::time_until(Time end, Duration listening, Time now) const {
   return end - now + clock_.stopped_since(end - scaled(listening));
 }
 
-// Listening that was done before a pause is not done again after it.
+// A process that has asked in vain for longer than a harmless outage, and has listened after that, need not listen
+// again.
 Duration Liveness::time_until_bound(Time then, Duration listening, Time now) const {
   const Time bound = then + scaled(kLatestError), first_asked = then + longest_unchecked();
-  const Duration unheard = time_until(first_asked + scaled(listening), listening, now);
-  return std::max(time_until(bound, kLastLook, now), std::min(time_until(bound, listening, now), unheard));
+  const Duration unheard = time_until(first_asked + scaled(kHarmless + listening), kHarmless + listening, now);
+  return std::max(bound - now, std::min(time_until(bound, listening, now), unheard));
 }
 
 Duration Liveness::time_left_at_most(Time then, Time now) const {

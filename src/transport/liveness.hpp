@@ -37,9 +37,10 @@ class Liveness {
  public:
   /// What the peer's machine has said.
   struct Word {
-    Time alive_at;      ///< The peer ran, and its machine was within reach.
-    Time counts_until;  ///< Our own port has been blocked since then, or `kNever`.
-    bool behind;        ///< The peer leaves packets unread or unanswered for want of time.
+    Time alive_at;       ///< The peer ran, and its machine was within reach.
+    Time counts_until;   ///< Our own port has been blocked since then, or `kNever`.
+    bool behind;         ///< The peer leaves packets unread or unanswered for want of time.
+    bool heard = false;  ///< The machine still speaks, even if it has no news of the peer.
   };
   using WordOf = std::function<std::optional<Word>(PeerIndex, Time now)>;
 
@@ -100,11 +101,16 @@ class Liveness {
   void watch(PeerIndex peer, Time now);
   /// Counts a watched peer's silence from `then`, unless a later proof is known.
   void alive_at(PeerIndex peer, Time then);
+  /// Call first with a packet that has long lain unread, since that shows a pause even where no timer was due.
+  void read_late(Time arrived, Time now) { clock_.timers_ran(std::min(arrived, next_deadline()), now); }
+  /// Call with a packet that may have left its sender as early as `sent`. If it begins the watch, the time for which
+  /// a pause of ours kept it unread counts towards the promised bound.
+  void took_old_packet(PeerIndex peer, Time sent, Time now);
   /// Whether the peer is watched, and `then` is later than its own last proof.
   bool is_news(PeerIndex peer, Time then) const;
   /// Call when the peer answers a packet that we sent at `then`. Returns whether the answer ends a long silence, so
-  /// that the peer should be asked again at once.
-  bool answered(PeerIndex peer, Time then, Time now, Streams streams = {kNever, kNever});
+  /// that the peer should be asked again at once. The silence ends when the answer `arrived`, if that is known.
+  bool answered(PeerIndex peer, Time then, Time now, Streams streams = {kNever, kNever}, Time arrived = kNever);
   /// Whether the peer has left a question unanswered for over an `interval`.
   bool is_retried(PeerIndex peer, Time now) const { return now - unanswered_since(peer, now) > 2 * interval(); }
   /// Call when a session opens with a peer that has been waited for. If that proves nothing, it still puts the error

@@ -12,7 +12,6 @@ constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kHeaderBytes = Heartbeat::kFixedBytes - kSignatureBytes;  // Its last byte counts the processes.
 constexpr int kPurposeShift = 4;                                                // Beside the kind.
 constexpr unsigned kBehind = 0x80;                                              // Beside an age.
-constexpr unsigned kStarved = kBehind | 0x40;
 
 std::size_t signed_end(std::size_t processes) { return kHeaderBytes + processes * Heartbeat::kBytesPerProcess; }
 
@@ -39,7 +38,7 @@ std::vector<std::byte> sign(const Heartbeat& heartbeat, const Address& to, const
       .put_clamped<3>(heartbeat.age_unit_ms)
       .put<1>(heartbeat.processes.size());
   for (const Heartbeat::Process& process : heartbeat.processes) {
-    const unsigned flags = process.starved ? kStarved : process.behind ? kBehind : 0;
+    const unsigned flags = process.behind ? kBehind : 0;
     writer.put<2>(process.port).put<2>(process.incarnation).put<1>(process.age | flags);
   }
   std::copy_n(signature_of(packet, end, to, job_key).begin(), kSignatureBytes, &packet[end]);
@@ -59,7 +58,7 @@ std::optional<Heartbeat> verify_heartbeat(ConstBytes packet, const Address& to, 
   Heartbeat heartbeat;
   heartbeat.machine = reader.get<8>();
   const std::uint64_t purpose = reader.get<1>() >> kPurposeShift;
-  if (purpose > unsigned(Heartbeat::Purpose::inquiry)) return std::nullopt;
+  if (purpose > unsigned(Heartbeat::Purpose::wake)) return std::nullopt;
   heartbeat.purpose = Heartbeat::Purpose(purpose);
   heartbeat.from = reader.get_address();
   heartbeat.stamp = reader.get<Heartbeat::kStampBytes>();
@@ -73,8 +72,7 @@ std::optional<Heartbeat> verify_heartbeat(ConstBytes packet, const Address& to, 
     process.incarnation = static_cast<std::uint16_t>(reader.get<2>());
     const std::uint64_t age_and_flags = reader.get<1>();
     process.behind = age_and_flags >= kBehind;
-    process.starved = age_and_flags >= kStarved;
-    process.age = static_cast<std::uint8_t>(process.behind ? age_and_flags & ~kStarved : age_and_flags);
+    process.age = static_cast<std::uint8_t>(age_and_flags & ~kBehind);
   }
   return heartbeat;
 }

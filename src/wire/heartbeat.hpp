@@ -21,8 +21,7 @@ struct Heartbeat {
     answer,    ///< To either of those.
     ping,      ///< The sender checks its own port.
     pong,
-    wake,     ///< To an idle neighbour: the process at `from` waits for our machine.
-    inquiry,  ///< A question that lists nobody, and is answered only if a process there is starved.
+    wake,  ///< To an idle neighbour: the process at `from` waits for our machine.
   };
 
   struct Process {
@@ -32,9 +31,8 @@ struct Heartbeat {
     std::uint16_t incarnation = 0;  ///< Its low bits.
     /// How long ago it last ran with a port that worked, in units of `age_unit_ms`, rounded up.
     std::uint8_t age = 0;
-    /// Whether it is leaving packets unread or unanswered for want of time. The age is then below 64.
+    /// Whether it is leaving packets unread or unanswered for want of time.
     bool behind = false;
-    bool starved = false;  ///< Whether it is behind because the kernel keeps it waiting for a core.
 
     bool operator==(const Process&) const = default;
   };

@@ -1,4 +1,4 @@
-// A process that is silent only because it waits for a core is not given up.
+// A process that waits for a core is neither dead nor, through shared memory, unreachable. A silent port may be either.
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <unistd.h>
@@ -62,7 +62,7 @@ TEST(StarvedProcess, TheKernelShowsNoRunnableThreadOfOneThatSleepsOrIsPausedOrDe
 }
 
 // Its first thread loses its core while it holds the domain's lock, so the progress thread cannot answer either.
-TEST(StarvedProcess, IsWaitedForBeyondTheTimeoutOverSharedMemoryAndDatagrams) {
+TEST(StarvedProcess, IsWaitedForBeyondTheTimeoutOverSharedMemoryButNotOverDatagrams) {
   SENNIT_SKIP_WITHOUT(geteuid() == 0, "root, to give a thread its priority back");
   Settings settings = private_settings("shm,udp");
   settings.peer_timeout = kTimeout;
@@ -77,7 +77,7 @@ TEST(StarvedProcess, IsWaitedForBeyondTheTimeoutOverSharedMemoryAndDatagrams) {
       test.put();
       spin_until_set(over);
     }
-    for (const Peer waiter : waiters) EXPECT_EQ(node.outcome(node.endpoint.send(waiter, 2, {})), Errc::ok);
+    EXPECT_EQ(node.outcome(node.endpoint.send(waiters[0], 2, {})), Errc::ok);
   });
   const auto address = victim.channel().get<Address>();
   const auto wait_over = [&](const std::string& provider, const Channel& test) {
@@ -87,7 +87,7 @@ TEST(StarvedProcess, IsWaitedForBeyondTheTimeoutOverSharedMemoryAndDatagrams) {
     test.put(node.endpoint.address());
     node.finish(node.endpoint.receive(kAnyPeer, 1, {}));
     EXPECT_EQ(node.endpoint.route(peer), provider);
-    EXPECT_EQ(node.outcome(node.endpoint.receive(peer, 2, {})), Errc::ok) << provider;
+    EXPECT_EQ(node.outcome(node.endpoint.receive(peer, 2, {})), provider == "shm" ? Errc::ok : Errc::peer_unreachable);
   };
   Process near(std::bind_front(wait_over, "shm")), far(std::bind_front(wait_over, "udp"));
   for (const Process* waiter : {&near, &far}) victim.channel().put(waiter->channel().get<Address>());

@@ -27,9 +27,7 @@ class Machines : public testing::Test, paths::Directory {
         : world(world),
           own(own),
           incarnation(incarnation),
-          link(state, *this,
-               {own, incarnation, kTimeout, 214, &world, world.phantom_machines, world.now, incarnation,
-                std::bind_front(&Machines::runnable_state, &world)}) {}
+          link(state, *this, {own, incarnation, kTimeout, 214, &world, world.phantom_machines}) {}
 
     void send(const Heartbeat& heartbeat, const Address& to, bool /*is_overdue*/, Time now) override {
       const bool is_local = to.ip == own.ip;
@@ -48,7 +46,6 @@ class Machines : public testing::Test, paths::Directory {
       for (auto& [peer, due] : watched) {
         if (now >= due) due = link.watch(peer, false, now);
       }
-      if (silent) link.inquire(*silent, now);
       link.run(now);
     }
 
@@ -60,17 +57,7 @@ class Machines : public testing::Test, paths::Directory {
     std::deque<std::pair<Time, Heartbeat>> socket;
     Duration lag{};  ///< For how long packets lie in its socket.
     bool stopped = false, behind = false;
-    std::optional<Address> silent;        ///< A peer that this rank asks itself, in vain.
-    std::optional<double> share_of_core;  ///< Set while it has a runnable thread.
   };
-
-  std::optional<Runnable> runnable_state(std::uint64_t incarnation) const {
-    for (const auto& [own, rank] : ranks) {
-      if (rank.incarnation == incarnation && rank.share_of_core)
-        return Runnable{1, std::chrono::duration_cast<Duration>(now.time_since_epoch() * *rank.share_of_core)};
-    }
-    return std::nullopt;
-  }
 
   void add_machine(std::uint32_t host, std::uint32_t count, std::uint32_t first = 0) {
     MachineState& state = *states.emplace_back(MachineState::open({}));
@@ -156,47 +143,6 @@ TEST_F(Machines, StoppingAnyOneProcessMakesNoOtherLookDead) {
   }
 }
 
-TEST_F(Machines, AProcessThatWaitsForACoreCountsAsAliveForTwoTimeouts) {
-  add_machine(0, 1), add_machine(1, 3);
-  watch_all(0, 1);
-  run_for(3s);
-  Rank &starved = rank_at(1, 0), &spinning = rank_at(1, 1);
-  starved.stopped = spinning.stopped = true;
-  starved.share_of_core = 0.01, spinning.share_of_core = 0.25;
-  EXPECT_LT(oldest(2 * kTimeout, rank_at(0, 0), starved), kHarmlessAge);
-  EXPECT_GE(age(rank_at(0, 0), spinning), 2 * kTimeout);
-  run_for(kTimeout);
-  EXPECT_GE(age(rank_at(0, 0), starved), kTimeout);
-}
-
-TEST_F(Machines, StarvationExcusesNeitherALaterPauseNorABlockedPort) {
-  add_machine(0, 2), add_machine(1, 3);
-  watch_all(0, 1);
-  run_for(3s);
-  Rank &paused = rank_at(1, 0), &blocked = rank_at(1, 1);
-  paused.share_of_core = blocked.share_of_core = 0.01;
-  paused.stopped = true;
-  run_for(5s);
-  paused.share_of_core.reset();
-  passes = [&](auto&, auto& to) { return to != blocked.own; };
-  run_for(kTimeout);
-  EXPECT_GE(age(rank_at(0, 0), paused), kTimeout);
-  EXPECT_GE(age(rank_at(0, 0), blocked), kTimeout);
-}
-
-TEST_F(Machines, AnInquiryIsAnsweredOnlyIfAProcessIsStarved) {
-  add_machine(0, 1), add_machine(1, 2);
-  Rank &asker = rank_at(0, 0), &silent = rank_at(1, 0);
-  silent.stopped = true;
-  asker.silent = silent.own;
-  run_for(5s);
-  EXPECT_EQ(age(asker, rank_at(1, 1)), kForever);
-  silent.share_of_core = 0.01;
-  run_for(3s);
-  EXPECT_LT(oldest(5s, asker, silent), kHarmlessAge);
-  EXPECT_TRUE(asker.link.report_on(silent.own, 0, now).value().behind);
-}
-
 TEST_F(Machines, TheOneRankOf192ThatStillRunsIsFoundThoughItWaitsForNobody) {
   phantom_machines = 1000;
   add_machine(0, 1), add_machine(1, 192);
@@ -264,6 +210,30 @@ TEST_F(Machines, AProcessThatIsBehindButReadsPromptlyFindsItsPortBlockedWithTime
   passes = [](auto& from, auto&) { return from != address_of(0, 0); };
   run_for(6s);
   EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), 4500ms);
+}
+
+TEST_F(Machines, DISABLED_AProcessThatReadsSecondsLateFindsItsPortBlockedInTime) {
+  add_machine(0, 4), add_machine(1, 4), add_machine(2, 4);
+  watch_all(1, 0);
+  rank_at(0, 0).behind = true, rank_at(0, 0).lag = 5s;
+  run_for(20s);
+  passes = [](auto& from, auto&) { return from != address_of(0, 0); };
+  run_for(10s);
+  EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), kTimeout);
+}
+
+TEST_F(Machines, WithoutPartnersAStoppedContactBlocksNoPort) {
+  phantom_machines = 700;
+  add_machine(0, 4), add_machine(1, 4);
+  watch_all(0, 1);
+  for (std::uint32_t victim = 0; victim < 16; ++victim) {
+    run_for(3s);
+    rank_at(0, victim % 4).stopped = true;
+    run_for(10s);
+    for (std::uint32_t rank = 0; rank < 4; ++rank)
+      EXPECT_LT(age(rank_at(0, (victim + 1) % 4), rank_at(1, rank)), kHarmlessAge);
+    rank_at(0, victim % 4).stopped = false;
+  }
 }
 
 TEST_F(Machines, ABlockedPortIsFoundAlthoughAllWhoCouldBePingedAreBehind) {

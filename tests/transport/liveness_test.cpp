@@ -179,16 +179,25 @@ TEST_F(Watch, AShortPauseOfOursDoesNotPutTheErrorBeyondTenSeconds) {
 
 TEST_F(Watch, ListeningThatWasDoneBeforeAPauseOfOursIsNotDoneAgain) {
   for (const Duration woke : {8500ms, 9500ms, 9750ms, 11'000ms}) {
-    for (Duration stopped = 2250ms; stopped <= 7500ms; stopped += 250ms) {
+    for (Duration stopped = 7250ms; stopped <= 8250ms; stopped += 250ms) {
       const Time began = now;
       given_up.reset();
       liveness.watch(kPeer, now);
       run_for(stopped);
-      now = began + woke, probes = 0;
+      now = began + woke;
       run_for(10s);
-      ASSERT_LT(given_up.value() - began, std::max<Duration>(10s, woke + 250ms));
-      ASSERT_GE(probes, 3);
+      ASSERT_LT(given_up.value() - began, std::max<Duration>(10s, woke + 10ms));
     }
+  }
+}
+
+TEST_F(Watch, AHarmlessOutageAndThenAPauseOfOursLeaveADistantPeerTimeToAnswer) {
+  for (Duration outage{}; outage <= 5s; outage += 250ms) {
+    liveness.alive_at(kPeer, now);
+    run_for(outage);
+    now += 9500ms - std::max<Duration>(outage, 1s);
+    run_for(1400ms);
+    ASSERT_FALSE(given_up) << outage / 1ms;
   }
 }
 

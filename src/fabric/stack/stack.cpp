@@ -10,7 +10,6 @@
 #include "base/replaced_incarnations.hpp"
 #include "base/try_allocating.hpp"
 #include "base/uncancelable.hpp"
-#include "fabric/witness/process_name.hpp"
 #include "link/inboxes.hpp"
 #include "link/machine_state.hpp"
 #include "paths/machine_notes.hpp"
@@ -147,8 +146,6 @@ void Stack::open_datagrams() {
       .epoch = port_.epoch(),
       .job_size = static_cast<std::uint32_t>(peers_->job_size()),
       .machine_memory = open_machine_state(),
-      .process_name = own_process_name(),
-      .runnable_state = [](std::uint64_t process_name) { return runnable_state(process_id_of(process_name)); },
       .open_path_notes = [this] { return open_path_notes(); },
       .open_inboxes = [this] { return open_inboxes(); },
       .crew = &peers_->domain().crew,

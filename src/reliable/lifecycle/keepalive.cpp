@@ -61,7 +61,6 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
     needs_link |= !asked.sent;
   }
   if (needs_link) asked.at_latest = link_.watch(address, standing.urgent, now);
-  if (!needs_link && liveness_.silence(peer, now) > liveness_.deadline() / 4) link_.inquire(address, now);
   return asked;
 }
 
@@ -69,8 +68,7 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
 bool Keepalive::is_swamped(PeerIndex peer, const link::MachineLink::Report& report) {
   const std::uint32_t said = pacer_.crowd_of(peer).peers(), peers = said != 0 ? said : pacer_.job_size();
   const std::size_t on_link = std::max(peers, pacer_.crowd().peers()) * link_.endpoints();
-  return report.starved || (report.behind && link_.pace().is_crowd(peers)) ||
-         (report.overloaded && link_.pace().is_crowd(on_link));
+  return (report.behind && link_.pace().is_crowd(peers)) || (report.overloaded && link_.pace().is_crowd(on_link));
 }
 
 bool Keepalive::seems_gone(PeerIndex peer, Time now) const {

@@ -40,14 +40,15 @@ void ProofOfLife::describe(ActiveSession& active, wire::AckFrame& ack, Time now)
   if (ack.padded_probe) pacer_.sent_probe(active.peer, now);
 }
 
-bool ProofOfLife::answered(const ActiveSession& active, Time then, bool padded, Time now, Liveness::Streams streams) {
+bool ProofOfLife::answered(const ActiveSession& active, Time then, bool padded, Time now, Liveness::Streams streams,
+                           Time arrived) {
   // One that brings no news is a copy, or was overtaken.
   if (padded && liveness_.is_news(active.peer, then)) {
     pacer_.answered(active.peer, then, now);
     link_.pace().measure_keepalive(*active.address, now - then, now);
   }
   link_.on_echo(*active.address, then, padded);
-  return liveness_.answered(active.peer, then, now, streams);
+  return liveness_.answered(active.peer, then, now, streams, arrived);
 }
 
 void ProofOfLife::take(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now) {
@@ -67,7 +68,7 @@ void ProofOfLife::take_echo(ActiveSession& active, const wire::AckFrame& ack, Fi
   const Time asked = std::min(wire::time_of(*ack.echo), now);
   if (findings.proves_life) {
     const Liveness::Streams streams{active.out.stuck_since(), active.progress.since(now)};
-    if (answered(active, asked, ack.padded_answer, now, streams)) active.padding.owe_probe();
+    if (answered(active, asked, ack.padded_answer, now, streams, findings.arrived)) active.padding.owe_probe();
   } else if (findings.nothing_waits) {
     // All that waited through the silence has ended, so what is posted next does not inherit it.
     liveness_.alive_at(active.peer, asked);

@@ -23,12 +23,13 @@ class ProofOfLife {
  public:
   /// What an ACK frame was found to be, apart from what it says.
   struct Findings {
-    /// Whether the frame proves the peer alive: it is a padded answer, or the session was not in doubt.
+    /// Whether the frame proves the peer alive: it is a padded answer, or the session was not in doubt when it asked.
     bool proves_life = false;
     bool newest = false;    ///< Whether the frame was sent later than every other that has come from the peer.
     bool new_echo = false;  ///< Whether the frame echoes a timestamp of ours that had not been echoed before.
     /// Whether, with this frame taken, the client waits for nothing of the peer's.
     bool nothing_waits = false;
+    Time arrived = kNever;
   };
 
   ProofOfLife(Liveness& liveness, paths::Paths& paths, link::MachineLink& link, ProbePacer& pacer)
@@ -50,13 +51,19 @@ class ProofOfLife {
     link_.pace().meet(peer, now);
     pacer_.set_crowd({sessions, link_.pace().machines()});
   }
+  /// Call with the greatest age that a packet can have.
+  void note_age(PeerIndex peer, Duration age, Time now) {
+    if (age > liveness_.short_silence()) [[unlikely]] {
+      liveness_.took_old_packet(peer, now - age, now);
+    }
+  }
   /// Fills in the fields of an outgoing ACK frame that concern liveness.
   void describe(ActiveSession& active, wire::AckFrame& ack, Time now);
 
   /// Call when the peer has proved alive by answering a packet that left at `then`. Returns whether it should be asked
   /// again at once.
   bool answered(const ActiveSession& active, Time then, bool padded, Time now,
-                Liveness::Streams streams = {kNever, kNever});
+                Liveness::Streams streams = {kNever, kNever}, Time arrived = kNever);
   /// Call when either of the session's streams advances.
   void note_progress(ActiveSession& active, Time now) { active.progress.advanced(now, liveness_.short_silence()); }
   /// Passes what an arriving ACK frame shows to the failure detector and the paths layer, and notes a probe in it.

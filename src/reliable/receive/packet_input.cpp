@@ -101,7 +101,9 @@ bool PacketInput::Run::is_recent(const wire::SessionPacket& packet) {
   // Until it has heard from us, the peer sends nothing without a hello.
   if (active_.confirmation.introduces() && !header.has_hello)
     peer_clock_.sent_after(header.timestamp, clock.earliest(active_.confirmation.introduced_at()), present, limit);
-  return peer_clock_.admits(header.timestamp, present, limit);
+  if (!peer_clock_.admits(header.timestamp, present, limit)) return false;
+  rx_.proof_of_life_.note_age(active_.peer, peer_clock_.age_of(header.timestamp, present), now_);
+  return true;
 }
 
 // The packet may only seem old, because a clock has stood still. So the peer is probed: if it lives, its answer sets
@@ -193,7 +195,9 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
   reader_.finish();
   saw_ack_frame_ = true;
   const bool newest = active_.in.is_newest_ack(timestamp);
-  const bool proves_life = ack.padded_answer || !rx_.proof_of_life_.in_doubt(active_, now_);
+  // Whether to pad was decided when the question left, which is long ago on a long path or after a pause.
+  const Time asked = ack.echo ? std::min(wire::time_of(*ack.echo), now_) : now_;
+  const bool proves_life = ack.padded_answer || !rx_.proof_of_life_.in_doubt(active_, asked);
   const wire::Timestamp echoed = active_.out.highest_echo();
   if (!active_.out.take(ack, newest, arrived_, now_)) {
     ++rx_.statistics_.dropped_malformed;
@@ -208,9 +212,13 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
   if (new_echo) learnt_all_ = proves_life;
   const bool nothing_waits =
       !proves_life && active_.out.idle() && !active_.in.expects_bytes() && !rx_.client_.waiting_on(active_.peer);
-  rx_.proof_of_life_.take(
-      active_, ack,
-      {.proves_life = proves_life, .newest = newest, .new_echo = new_echo, .nothing_waits = nothing_waits}, now_);
+  rx_.proof_of_life_.take(active_, ack,
+                          {.proves_life = proves_life,
+                           .newest = newest,
+                           .new_echo = new_echo,
+                           .nothing_waits = nothing_waits,
+                           .arrived = arrived_},
+                          now_);
   if (ack.padded_probe) {
     schedule_ack(AckUrgency::soon);
     if (alone && sample_.new_bytes == 0) rx_.ready_list_.mark_first(active_);

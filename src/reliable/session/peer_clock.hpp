@@ -66,6 +66,11 @@ class PeerClock {
     return true;
   }
 
+  /// How old a packet that is admitted can be.
+  Duration age_of(wire::Timestamp theirs, Time now) const {
+    return wire::kTick * kTicksInStep * static_cast<std::int32_t>(own_steps(now) - steps(theirs) - offset_);
+  }
+
  private:
   static constexpr std::uint32_t kUnknown = 0;
   /// A step is so many ticks that 32 bits of steps wrap together with the timestamps on the wire.
@@ -76,9 +81,6 @@ class PeerClock {
     return steps(wire::timestamp_of(time + time.time_since_epoch() / kPartsPerDrift));
   }
 
-  Duration age_of(wire::Timestamp theirs, Time now) const {
-    return wire::kTick * kTicksInStep * static_cast<std::int32_t>(own_steps(now) - steps(theirs) - offset_);
-  }
   void tie(wire::Timestamp theirs, Time ours) {
     offset_ = own_steps(ours) - steps(theirs);
     if (offset_ == kUnknown) --offset_;

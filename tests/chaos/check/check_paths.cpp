@@ -65,7 +65,7 @@ class PathChecker {
   }
 
   Spans busy_or(Spans others) const {
-    others.add(digest_.noted({Note::Topic::starved, Note::Topic::computing}));
+    others.add(digest_.noted({Note::Topic::computing}));
     return others;
   }
 
@@ -230,7 +230,7 @@ class PathChecker {
   // What a dead incarnation has left with us is gone within the deadline, even if nothing waited for it and we were
   // computing.
   void check_reclaimed() {
-    const Deadline deadline(digest_, digest_.noted({Note::Topic::starved}));
+    const Deadline deadline(digest_, {});
     for (const Source& source : sources_less_adopted()) {
       const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
       if (source.last_sought <= gone_by) continue;

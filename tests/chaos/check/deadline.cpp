@@ -7,7 +7,7 @@ namespace {
 
 constexpr Instant kListening = 2 * kSecond, kListeningAfterLongPause = 6 * kSecond;
 /// One that has run for so long since the fault began has listened already, and only waits for one more answer.
-constexpr Instant kLeastRunning = 2700 * kMillisecond, kLastLook = 450 * kMillisecond;
+constexpr Instant kLeastRunning = 7700 * kMillisecond, kLastLook = 450 * kMillisecond;
 /// A process knows the length of its pause only to within the gap between two keepalives.
 constexpr Instant kGap = 750 * kMillisecond, kGapAmongHubs = 1750 * kMillisecond;
 
@@ -16,13 +16,20 @@ constexpr Instant kGap = 750 * kMillisecond, kGapAmongHubs = 1750 * kMillisecond
 Deadline::Deadline(const Digest& owner, Spans excused)
     : excused_(std::move(excused)),
       pauses_(owner.noted({Note::Topic::frozen})),
+      held_up_(excused_),
       away_(excused_),
       long_pause_(kDeadline - (owner.totals.facts.among_hubs ? kGapAmongHubs : kGap)) {
+  const Spans stalls = owner.noted({Note::Topic::starved});
+  for (const auto& [begin, end] : stalls) {
+    if (end - begin >= long_pause_) pauses_.add({begin, end});
+  }
+  held_up_.add(stalls);
+  away_.add(stalls);
   away_.add(pauses_);
 }
 
 Instant Deadline::by_the_clock(Instant begin) const {
-  Instant due = excused_.advance(begin, kDeadline);
+  Instant due = held_up_.advance(excused_.advance(begin, kDeadline - kListening), kListening);
   Instant least = kLastLook;
   for (const auto& [stopped, woke] : pauses_) {
     if (stopped > due) break;
@@ -30,7 +37,7 @@ Instant Deadline::by_the_clock(Instant begin) const {
     if (is_long && woke > begin) least = kListening;
     const Instant ran = stopped > begin ? stopped - begin - away_.overlap({begin, stopped}) : 0;
     const Instant listening = is_long ? kListeningAfterLongPause : std::clamp(kLeastRunning - ran, least, kListening);
-    due = std::max(due, excused_.advance(woke, listening));
+    due = std::max(due, held_up_.advance(woke, listening));
   }
   return due;
 }

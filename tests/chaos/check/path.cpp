@@ -74,17 +74,15 @@ void Path::add_faults(const History& history, const Digest& from, const Neighbou
 }
 
 // Either end may give the session up, but only for a silence that it was awake to see. Its own pauses add to that only
-// where the deadline demands it: beyond 8 s, if it has listened for a second in all and for a moment since it woke, and
-// unless they outlast the deadline.
+// where the deadline demands it: beyond 8 s, if it has then listened for a second, and unless they outlast the
+// deadline.
 void Path::find_long_silences(const Spans& observer_frozen) {
   constexpr Instant kHarmlessInTurn = 8 * kSecond;
   Instant silence = 0, began = 0, last_end = 0;
   for (const auto& [begin, end] : troubled) {
     if (begin - last_end >= kRespite) silence = 0, began = begin;
     const auto bound_demands_error_at = [&, from = begin] {
-      const Instant after_waking = observer_frozen.advance(std::max(began + kHarmlessInTurn - kSecond, from), kSecond);
-      const Instant last_look = observer_frozen.advance(began + kHarmlessInTurn, 150 * kMillisecond);
-      return std::min(after_waking, std::max(last_look, observer_frozen.advance(std::max(began, from), kSecond)));
+      return observer_frozen.advance(std::max(began + kHarmlessInTurn - kSecond, from), kSecond);
     };
     // A long pause that begins only after that moment cannot undo the error.
     for (const auto& [stopped, woke] : observer_frozen) {

@@ -94,9 +94,9 @@ TEST_F(Freshness, OnlyTheFirstPollAfterAComputationMayReportADeathDuringIt) {
 /// Rank 0 posts a write in second 30, as a fault of the path begins, and is itself paused from second 34.
 class OwnPause : public Freshness {
  protected:
-  bool is_late(const std::string& fault, double pause, double listens) {
-    const auto woke = static_cast<Instant>((34 + pause) * kSecond), ended = woke + Instant(listens * kSecond);
-    sender.notes = {{.begin = 34 * kSecond, .end = woke, .topic = Note::Topic::frozen}};
+  bool is_late(const std::string& fault, double pause, double listens, double from = 34) {
+    const auto woke = static_cast<Instant>((from + pause) * kSecond), ended = woke + Instant(listens * kSecond);
+    sender.notes = {{.begin = Instant(from * kSecond), .end = woke, .topic = topic}};
     sender.waits = {{.posted = {30 * kSecond, 30 * kSecond}, .ended = {ended, ended}, .count = 1, .rank = 1}};
     sender.waits[0].kind = Kind::write;
     sender.waits[0].code = Errc::peer_unreachable;
@@ -105,15 +105,27 @@ class OwnPause : public Freshness {
     check_paths(History({sender, first, second, third}, {parse_fault(fault + " 1 30 90")}, 0), verdict, figures);
     return verdict.counts[static_cast<std::size_t>(Check::bounded)] != 0;
   }
+
+  Note::Topic topic = Note::Topic::frozen;
 };
+
+TEST_F(OwnPause, AWaitForACoreStopsTheClockOnlyInTheLastTwoSeconds) {
+  topic = Note::Topic::starved;
+  EXPECT_FALSE(is_late("cut", 4, 1.9));
+  EXPECT_TRUE(is_late("cut", 4, 2.1));
+  EXPECT_FALSE(is_late("cut", 5, 1.9));
+  EXPECT_TRUE(is_late("cut", 5, 2.1));
+}
 
 TEST_F(OwnPause, AddsOnlyItsListeningToTheDeadlineWhateverTheFault) {
   for (const char* fault : {"cut", "narrow"}) {
     SCOPED_TRACE(fault);
     EXPECT_FALSE(is_late(fault, 2, 3.9));
     EXPECT_TRUE(is_late(fault, 2, 4.1));
-    EXPECT_FALSE(is_late(fault, 9, 0.4));
-    EXPECT_TRUE(is_late(fault, 9, 0.5));
+    EXPECT_FALSE(is_late(fault, 9, 1.9));
+    EXPECT_TRUE(is_late(fault, 9, 2.1));
+    EXPECT_FALSE(is_late(fault, 4, 0.4, 37.5));
+    EXPECT_TRUE(is_late(fault, 4, 0.5, 37.5));
     EXPECT_FALSE(is_late(fault, 10, 5.9));
     EXPECT_TRUE(is_late(fault, 10, 6.1));
   }

@@ -1,5 +1,5 @@
 // P4. No operation stays pending for 10 s while its peer is dead, paused or cut off. An owner that was itself paused
-// gets a quarter of a second on waking, or up to 2 s if it has yet to run for 2.5 s in all, or 6 s after a long pause.
+// gets a quarter of a second on waking, or up to 2 s if it has yet to run for 7.5 s in all, or 6 s after a long pause.
 // Within the same time, whatever a dead peer had left here is gone, so that no later receive meets it, unless it was
 // adopted when that peer closed.
 #include <algorithm>
@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kBound = std::chrono::seconds(10);
 constexpr Duration kListening = std::chrono::seconds(2), kListeningAfterLongPause = std::chrono::seconds(6);
-constexpr Duration kLastLook = std::chrono::milliseconds(250), kLeastRunning = std::chrono::milliseconds(2500);
+constexpr Duration kLastLook = std::chrono::milliseconds(250), kLeastRunning = std::chrono::milliseconds(7500);
 // A process knows the length of its pause only to within the gap between two of its keepalives, which is
 // longer at a hub.
 constexpr Duration kLongPause = kBound - std::chrono::milliseconds(750);

@@ -18,8 +18,6 @@ constexpr Duration kHarmless = 5s;
 constexpr Duration kHarmlessInTurn = 9s, kHarmlessInTurnAfterOldProof = 8s;
 // A process listens for 1.5 s after it wakes. The rest of that is for an exchange, which takes longer under loss.
 constexpr Duration kListening = 1350ms, kListeningAfterOldProof = 1s;
-// One that has listened for that long before its pause only waits for one more answer.
-constexpr Duration kLastLook = 150ms;
 // A process cannot tell so short a pause from a late timer, so it does not begin to listen anew.
 constexpr Duration kUnnoticedPause = 350ms;
 constexpr Duration kBound = 10s;
@@ -98,9 +96,7 @@ class Failures final : public Checker {
     const Duration listening = proofs_may_be_old() ? kListeningAfterOldProof : kListening;
     Time stopped{}, woke{}, listens_from{};  // Pauses that overlap are one.
     const auto is_too_long_at = [&](Time time) {
-      const Duration since_waking = awake_between(node, listens_from, time);
-      const bool listened_before = awake_between(node, begin, time) > listening && since_waking > kLastLook;
-      return time - begin > harmless && (since_waking > listening || listened_before);
+      return time - begin > harmless && awake_between(node, listens_from, time) > listening;
     };
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind != Fault::Kind::pause || fault.node != node || fault.begin >= end) continue;

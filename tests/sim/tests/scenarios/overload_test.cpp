@@ -98,17 +98,12 @@ static const sennit::test::Scenarios kTable{
 
     // Simulated: a receive from any peer matches, when its owner wakes from a pause of 4.8 s, the start of a dead
     // sender's message. A change of timing may make this seed another run.
-    {.name = "unread_message_delays_error",
-     .open = "A receive from any peer fails 8.5 s after its owner wakes, if it then matches a message whose sender has "
-             "since fallen silent",
-     .script = R"sh(
-      logged sennit sim faults --seed 7105556 || { control has + "VIOLATION of P4-bounded"; false; }
-    )sh"},
+    {.name = "unread_message_delays_error", .script = "each 'logged sennit sim faults --seed' 7105556 82167780"},
 
     // journal/late-errors.md describes the next four. A change of timing may make a seed another run.
     {.name = "lease_gives_up_live_peer",
      .open = "At 30% loss, a live peer is given up",
-     .script = "logged sennit sim faults --seed 2000680000159"},
+     .script = "logged sennit sim faults --seed 1694029825"},
     {.name = "lossy_send_without_reordering_crawls",
      .open = "A send takes over 60 s at 30% loss, if packets have 512 bytes and the receiver keeps none out of order",
      .script = "logged sennit sim faults --seed 840308070"},
@@ -122,12 +117,30 @@ static const sennit::test::Scenarios kTable{
         --network-seed 34
     )sh"},
 
+    // Simulated: a process is paused or dead, and others that had pinged it must keep their leases.
+    {.name = "stopped_contact_blocks_port",
+     .script = "each 'logged sennit sim faults --seed' 1692007026 1692008300 1692008758"},
+
     // Simulated: two machines have 1,024 idle sessions, and 32 pairs of ports are cut.
     {.name = "idle_pair_of_ports_is_reported_late",
      .open =
          "A cut of one pair of ports is reported after more than 10 s if its session is one of hundreds that are idle",
      .script = "unit_test test_sim 'IdleSessions.*'"},
 
-    // The case is among the simulator's own tests.
+    {.name = "swamped_pair_of_ports_is_reported_late",
+     .open = "A cut of one pair of ports is not reported while one end has over 170 sessions and is behind",
+     .script = "unit_test test_sim 'PairOfPortsAtHub.DISABLED_*'"},
+    {.name = "late_reader_finds_blocked_port_late",
+     .open = "A process that reads its packets seconds late finds its own port blocked too late",
+     .script = "unit_test test_link 'Machines.DISABLED_AProcessThatReadsSecondsLate*'"},
+    {.name = "short_outages_add_up",
+     .open = "Two pauses of almost 5 s in turn fail a session",
+     .script = "unit_test test_sim 'PausesInTurn.DISABLED_*'"},
+    {.name = "different_way_back_is_not_found",
+     .open = "A peer counts as unreachable if the ways there and back differ",
+     .script = "unit_test test_sim 'OneWayCut.DISABLED_*'"},
+
+    // The cases are among the simulator's own tests.
+    {.name = "pauses_in_turn_fail_distant_peer", .script = "unit_test test_sim 'PausesInTurn.OfFour*'"},
     {.name = "lossy_sender_slows_the_others", .script = "unit_test test_sim 'LossySender.Leaves*'"},
 };
