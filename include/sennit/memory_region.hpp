@@ -43,7 +43,7 @@ class SENNIT_API MemoryRegion {
   MemoryRegion(MemoryRegion&&) noexcept;
   MemoryRegion& operator=(MemoryRegion&&) noexcept;
   /// Closes the region. Once it returns, no remote operation touches the memory, and those under way fail with
-  /// `bad_key`. Memory that it owns is then freed.
+  /// `bad_key`, or in a job perhaps with `revoked` (docs/internals/exits.md). Memory that it owns is then freed.
   ~MemoryRegion();
 
   RegionKey key() const&;

@@ -76,6 +76,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [distant_finish_fails_late](distant_finish_fails_late.md) | open | `finish` fails after more than 10 s at long round trips, or after a wrong suspicion |
 | [spare_without_view_fails_finished_job](spare_without_view_fails_finished_job.md) | fixed | A spare that missed the whole of a short job failed |
 | [ipv6_restart_fails_at_link_up](ipv6_restart_fails_at_link_up.md) | fixed | Over IPv6, a restart failed as its adapter came back |
+| [run_prefers_later_failure](run_prefers_later_failure.md) | fixed | `sennit run` gave a later failure's status in place of an abort's |
 | [top_blames_finished_ranks](top_blames_finished_ranks.md) | fixed | `sennit top` names a machine whose ranks have finished |
 | [doctor_passes_bad_links_over_tcp](doctor_passes_bad_links_over_tcp.md) | fixed | With `tcp`, `sennit doctor` passes a path that drops large packets, and one with 20% loss |
 | [spare_on_notice_stalls_restore](spare_on_notice_stalls_restore.md) | fixed | Once a spare had left on notice, a restore from disk hung |

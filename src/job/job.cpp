@@ -125,7 +125,6 @@ Settings settings_under_launcher(const Settings& settings) try {
 struct Job::State : JobState {
   using JobState::JobState;
   ~State() {
-    program().set_on_closing({});
     if (!survival || !world) return;
     if (survival->has_finished()) {
       record.note_finish();
@@ -173,9 +172,7 @@ struct Job::State : JobState {
   Survival& surviving();
   recovery::Teams& teams();
   void close_at_exit();
-  void tell_launcher_of_leaving() {
-    if (!program().knows_of_failure()) record.note_leaving();
-  }
+  void tell_launcher_of_leaving() { program().note_closing(); }
   /// Ends the rank's part in the job, when the program lets go of that.
   static void leave(const std::shared_ptr<State>& state) noexcept;
   void report_failed_finish();
@@ -256,7 +253,8 @@ recovery::Teams& Job::State::teams() {
 }
 
 void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
-  program().set_on_closing([this] { tell_launcher_of_leaving(); });
+  program().set_listeners({.on_leaving = [own = shared_record] { own->note_leaving(); },
+                           .on_knowledge = [own = shared_record](bool knows) { own->note_told(knows); }});
   fabric::Access::state(queue)->report_to_job();
   control = std::make_unique<Mailbox>(domain, Address{address.ip}, incarnation, 0);
   if (size > 1) joining.emplace(domain, Address{address.ip});

@@ -35,9 +35,8 @@ void ProgramWatch::lock_and_go_on() {
   if (closer_ == std::this_thread::get_id()) goes_on();
 }
 
-void ProgramWatch::set_on_closing(std::function<void()> action) {
-  const std::scoped_lock locked(domain_.progress);
-  on_closing_ = std::move(action);
+void ProgramWatch::set_knows_of_failure(bool knows) {
+  if (knows_of_failure_.exchange(knows) != knows && listeners_.on_knowledge) listeners_.on_knowledge(knows);
 }
 
 void ProgramWatch::watch_for_waits() { is_watching_ = awaits_wait_ = true; }

@@ -43,13 +43,17 @@ class ProgramWatch {
   void goes_on();
   void leaves();
 
-  /// Call as the program closes the job's endpoint, which fails the ranks that wait for it.
-  void note_closing() const {
-    if (on_closing_) on_closing_();
-  }
-
   // These need no lock.
-  void set_on_closing(std::function<void()> action);
+  /// Call as the program closes the job or its endpoint, which fails the ranks that wait for it.
+  void note_closing() const {
+    if (listeners_.on_leaving && !knows_of_failure_) listeners_.on_leaving();
+  }
+  struct Listeners {
+    std::function<void()> on_leaving;        ///< For a closing by a program that knows of no failure.
+    std::function<void(bool)> on_knowledge;  ///< For each change of `knows_of_failure`.
+  };
+  /// Call it before the program has the domain.
+  void set_listeners(Listeners listeners) { listeners_ = std::move(listeners); }
   /// Call when this thread has got through a collective, or is about to finish. A rank that fails does neither.
   void note_joint_step() {
     if (closer_.load(std::memory_order_relaxed) != std::thread::id()) [[unlikely]] {
@@ -59,19 +63,20 @@ class ProgramWatch {
   /// Call with a status that the program is being given.
   void note_reported(Status status) {
     if (!status.ok() && is_peer_failure(status.code())) [[unlikely]] {
-      knows_of_failure_ = true;
+      set_knows_of_failure(true);
     }
   }
   bool knows_of_failure() const { return knows_of_failure_; }
-  void forget_failure() { knows_of_failure_ = false; }
+  void forget_failure() { set_knows_of_failure(false); }
 
  private:
   [[gnu::noinline]] void take_wait();
   void lock_and_go_on();
   void end_doubt();
+  void set_knows_of_failure(bool knows);
 
   DomainState& domain_;
-  std::function<void()> on_closing_;
+  Listeners listeners_;
   std::atomic<std::thread::id> closer_;    ///< The thread that last closed a region, until it has gone on.
   bool awaits_wait_ = false;               ///< From `watch_for_waits` until the program's next wait.
   std::atomic<bool> is_watching_ = false;  ///< Whether either of those two may be set.

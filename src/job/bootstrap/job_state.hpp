@@ -102,7 +102,9 @@ struct JobState {
   const OwningProcess owner;
   const Launch launch;
   const JobName name = hash_of_name(launch.name);
-  RankRecord record{launch.record};
+  /// The domain writes to it too, and may outlive the job.
+  const std::shared_ptr<RankRecord> shared_record = std::make_shared<RankRecord>(launch.record);
+  RankRecord& record = *shared_record;
   const std::shared_ptr<checkpoint::Ledger> ledger = std::make_shared<checkpoint::Ledger>();
   Rank rank;
   std::uint32_t size;

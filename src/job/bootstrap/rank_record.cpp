@@ -23,8 +23,8 @@ struct Page {
   Address root;
   Ip own_ip{};
   std::uint16_t size = 0;
-  std::array<std::byte, 4039> referral{};
-  std::uint8_t pulse = 0, standing = 0, is_leaving = 0, has_finished = 0;
+  std::array<std::byte, 4038> referral{};
+  std::uint8_t was_told = 0, pulse = 0, standing = 0, is_leaving = 0, has_finished = 0;
   std::uint8_t was_admitted = 0;
 };
 static_assert(sizeof(Page) == 4096);
@@ -120,6 +120,8 @@ void RankRecord::note_finish() { write_byte(offsetof(Page, has_finished), 1); }
 bool RankRecord::has_finished() const { return read_byte(offsetof(Page, has_finished)) != 0; }
 void RankRecord::note_leaving() { write_byte(offsetof(Page, is_leaving), 1); }
 bool RankRecord::is_leaving() const { return read_byte(offsetof(Page, is_leaving)) != 0; }
+void RankRecord::note_told(bool was_told) { write_byte(offsetof(Page, was_told), was_told); }
+bool RankRecord::was_told() const { return read_byte(offsetof(Page, was_told)) != 0; }
 void RankRecord::note(Standing standing) { write_byte(offsetof(Page, standing), static_cast<std::uint8_t>(standing)); }
 RankRecord::Standing RankRecord::standing() const { return Standing{read_byte(offsetof(Page, standing))}; }
 
@@ -128,6 +130,7 @@ std::uint8_t RankRecord::pulse() const { return read_byte(offsetof(Page, pulse))
 
 void RankRecord::forget_process() {
   note_pulse(0);
+  note_told(false);
   write_byte(offsetof(Page, is_leaving), 0);
   note(Standing::unknown);
 }

@@ -47,6 +47,9 @@ class RankRecord {
   /// Notes that the rank is leaving its job without having heard of a failure, so that others may fail because of it.
   void note_leaving();
   bool is_leaving() const;
+  /// Notes whether the program has been told of another rank's failure, so that its own may be a consequence.
+  void note_told(bool was_told);
+  bool was_told() const;
   void note(Standing standing);
   Standing standing() const;
   /// Unless it is 0, the rank changes it every `kRepeatPeriod`, which shows that its standing is still true.

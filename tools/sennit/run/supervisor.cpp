@@ -138,7 +138,8 @@ void Supervisor::note_failure(const Running& failed, int wait_status) {
   status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
   // An error makes a program exit or abort. Any other signal has a cause of its own.
   const bool ended_itself = WIFEXITED(wait_status) || WTERMSIG(wait_status) == SIGABRT;
-  const bool may_be_bystander = ended_itself && !failed.may_be_cause && !failed.record().is_leaving();
+  const bool may_be_bystander =
+      ended_itself && !failed.may_be_cause && failed.record().was_told() && !failed.record().is_leaving();
   for (auto& [pid, other] : running_) other.may_be_cause = may_be_bystander && other.record().is_leaving();
 }
 

@@ -30,4 +30,31 @@ static const sennit::test::Scenarios kTable{
       logged job 90 --grace 4 -n 5 --start-with 4 -- sh -c '"$@"; exit $?' sh "$python" "$here/recovered_rank.py" stuck
       is $? 137
     )sh"},
+
+    // Rank 0 has left the job in good order, and fails only after rank 1 has.
+    {.name = "run_prefers_later_failure", .script = R"sh(
+      cat >rank.py <<'END'
+import os, sennit, sys, time
+def await_file(name):
+    while not os.path.exists(name + sys.argv[1]):
+        time.sleep(0.01)
+with sennit.join() as job:
+    job.barrier()
+    if job.rank == 1:
+        await_file("left")
+        {"exit": sys.exit, "_exit": os._exit, "abort": lambda _: os.abort()}[sys.argv[1]](134)
+open("left" + sys.argv[1], "w").close()
+await_file("failed")
+sys.exit(5)
+END
+      ulimit -c 0
+      trial() {
+        : >"$log"
+        logged job 60 -n 2 -- "$python" rank.py $1 &
+        control await 50 1 'run: rank 1'; touch failed$1
+        wait $!; is $? 134
+      }
+      control trial exit
+      each trial abort _exit
+    )sh"},
 };
