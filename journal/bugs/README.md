@@ -23,10 +23,13 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [late_spare_gives_older_version](late_spare_gives_older_version.md) | fixed | A late spare or an early failure gave an older version |
 | [lost_lender_calls_version_lost](lost_lender_calls_version_lost.md) | fixed | A machine that failed amid a restore made an intact version count as lost |
-| [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | partly fixed | `resize` flushes some parts only to the disks of machines that leave |
+| [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | fixed | `resize` flushes some parts only to the disks of machines that leave |
+| [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | A job of another shape restores less than its program may think |
+| [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |
+| [verify_passes_what_restore_refuses](verify_passes_what_restore_refuses.md) | fixed | `verify` passed folders with links, which no job restores |
 | [other_teams_death_hides_failed_finish](other_teams_death_hides_failed_finish.md) | fixed | Another team's death hides a failed `finish` |
 | [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | fixed | All ranks leave with state that is only in memory, and succeed |
-| [cut_off_team_ends_its_successor](cut_off_team_ends_its_successor.md) | open | A cut-off team of one ends the team that replaces it |
+| [cut_off_team_ends_its_successor](cut_off_team_ends_its_successor.md) | fixed | A cut-off team of one ends the team that replaces it |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
 | [crash_off_direct_path_is_late](crash_off_direct_path_is_late.md) | partly fixed | A crash behind a detour or a second adapter took the whole timeout |
 | [dead_ranks_sends_reach_another_job](dead_ranks_sends_reach_another_job.md) | fixed | Sends to a dead rank succeeded in another job |
@@ -180,7 +183,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
 | [run_reports_bystanders_status](run_reports_bystanders_status.md) | fixed | `sennit run` gave a bystander's status |
 | [run_takes_bad_numbers](run_takes_bad_numbers.md) | fixed | `sennit run` read `+010` as 8, and took `--restart -1` and `--grace nan` |
-| [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
+| [saves_in_other_order_hang](saves_in_other_order_hang.md) | fixed | Ranks that disagree about a save hang |
 | [short_outage_stops_whole_machine](short_outage_stops_whole_machine.md) | fixed | An outage of a second stopped all large messages to a machine |
 | [second_top_calls_ranks_silent](second_top_calls_ranks_silent.md) | fixed | Two `sennit top`s made each other call every rank silent |
 | [setting_with_extra_word_is_ignored](setting_with_extra_word_is_ignored.md) | fixed | `SENNIT_PORT_RANGE` and `SENNIT_KEY_FILE` were silently ignored |

@@ -4,8 +4,8 @@
 
 **Cause.** `secure_checkpoints` exempts teams, and `saves_only_in_memory` asks whether the job has ever had a folder, and not whether each checkpoint has one.
 
-**Fix.** A team whose leaving ends the job gets `data_lost`, as a job without teams does. A folder counts only once its checkpoint has had a version.
+**Fix.** A team whose leaving ends the job gets `data_lost`, as a job without teams does. Each copy says whether its own checkpoint has a folder, so another that has one excuses nothing.
 
 **Test.** The scenario `all_leave_with_state_and_succeed`.
 
-**What remains.** A job that has a version on disk may still leave with another checkpoint that is only in memory, as `all_leave_with_unwritten_checkpoint` demands. A team that leaves before the others gets no error.
+**What remains.** A team that leaves before the others gets no error, as `team_leaves_with_state_and_succeeds` shows. Giving it `data_lost` was tried, and undone: the guide lets a team go with all that it holds while the job goes on, and `Elastic.ATeamThatHasLeftIsGoneAndSparesBeginANewOne` demands status 0 of it. The other teams get the event of its end, and the last to leave gets the error.

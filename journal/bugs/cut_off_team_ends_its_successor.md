@@ -4,6 +4,6 @@
 
 **Cause.** The folder passes to the successor, but the collectives of a group of one never fail, so its `save` and `flush` go on succeeding.
 
-**Fix.** There is none yet.
+**Fix.** A rank that is cut off from the quorum already ends its team's epoch, long before it can be written off. A lone rank's saves, restores and flushes now ask for that, and throw `revoked` as those of a larger team do.
 
-**Test.** The scenario `cut_off_team_ends_its_successor`, which is expected to fail.
+**Test.** The scenario `cut_off_team_ends_its_successor`.

@@ -4,10 +4,10 @@
 
 **Cause.** `secure_checkpoints` flushes the copies where they lie, and hands them on only in memory. `resume_write` then writes nothing, since the version counts as durable.
 
-**Fix.** `resize` notes the last write if its version was not placed to outlive the leavers. Each later restore from memory writes the version anew, on the disks that the job then has, until a write has ended.
+**Fix.** Nobody leaves with a copy that the job still needs, on disk either. After its flush, `resize` runs a restore from memory, whose plan now gives every part its full protection among the ranks that stay. Those then add the files that their disks lack.
+
+**An attempt before it** had the next restore write the version anew. That missed checkpoints that are not restored again, and an earlier job's version. It is deleted.
 
 **Test.** The scenario `resize_flushes_to_leavers_disks`.
 
-**Cost.** Such a departure takes one more write in the background.
-
-**What remains.** `durable` still gives the version while that write is under way. None is made if the checkpoint is not restored after the departure, or if the job has only restored an earlier job's version. A write that a disk refuses is reported by `durable`, and is not repeated. These are known only from reading the code.
+**Cost.** Such a `resize` reads each rank's files once, and on own disks writes the missing ones.

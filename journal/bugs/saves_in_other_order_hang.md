@@ -4,8 +4,8 @@ An independent test of c69290e7, made by a model, found it. One rank saved while
 
 **Cause.** After its first use, a checkpoint has its own group, so the calls never meet.
 
-**Fix.** None. The first vote of each save could be a call of the world. But threads may save different checkpoints in any order, as in the scenario `first_saves_share_mark`, and that would refuse them. A rank cannot tell a missing call from one that another thread has yet to make.
+**Fix.** Every save and restore begins with a call of the world, as the header has always said. It carries the checkpoint's name, and fails against any other call. Threads may still save different checkpoints in any order, as in `first_saves_share_mark`. So if only the names differ, the ranks have a peer timeout to come to the same checkpoint, and then all get `invalid_argument`.
 
-**Test.** The scenario of this name, which is expected to fail.
+**Test.** The scenario of this name.
 
-**Cost.** None.
+**Cost.** One more all-reduce of 16 bytes in each save and restore. A thread can no longer save while another makes calls of the world.

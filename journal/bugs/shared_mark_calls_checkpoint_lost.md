@@ -15,4 +15,4 @@ of the next epoch, and in its rank's record. A replacement misses none once that
 It finds a loss that goes unreported if a checkpoint counts as met one step too early, or if the barrier below is left out. `checkpoint_size_overflows_heap` alters the same field as before, at its new place.
 
 **Cost.** A save that is its checkpoint's first call after a recovery, with no restore before it, has one more barrier, which runs beside its exchange of sizes. The vote has four words fewer.
-First calls of two checkpoints in one epoch that overlap, which two threads can only arrange by timing, can still leave a replacement unsure until the next call. It then errs towards `data_lost`.
+That fix could still leave a replacement unsure if the first calls of two checkpoints overlapped. Names have since replaced its epochs, and a name's vote depends on no other checkpoint. `CheckpointModel.NorDoesAnyIfTheFirstCallsOfAnEpochOverlap` overlaps all first restores of each epoch, and finds no needless `data_lost`.

@@ -112,6 +112,26 @@ WriteId latest_in(FileSystem& files, std::span<const Path> folders) {
   return latest;
 }
 
+/// A link on the way to the version's files, or else an empty path.
+Path link_towards(FileSystem& files, const Path& folder, const WriteId& id) {
+  const Path version = folder / Entry{id, Kind::committed}.name();
+  std::vector<Path> paths{folder, version};
+  if (team_of_folder(folder.parent_path().filename().string())) paths.push_back(folder.parent_path());
+  for (const std::string& name : files.list(version)) paths.push_back(version / name);
+  const auto link = std::ranges::find_if(paths, [](const Path& path) { return is_symlink(path); });
+  return link != paths.end() ? *link : Path();
+}
+
+/// A team that has never saved leaves a gap too, so that is no failure.
+void note_missing_teams(const std::map<std::string, Stored>& all) {
+  std::set<std::uint64_t> teams;
+  for (const auto& [title, stored] : all) teams.insert(team_of_folder(title.substr(0, title.find('/'))).value_or(0));
+  for (std::uint64_t next = 0; const std::uint64_t team : teams) {
+    if (team != next) fmt::print("team {} has nothing stored there, and would begin afresh\n", next);
+    next = team + 1;
+  }
+}
+
 /// Returns whether a job with these disks would restore the latest version.
 bool verify(FileSystem& files, const Stored& stored) {
   while (const WriteId id = latest_in(files, stored.folders)) {
@@ -120,6 +140,10 @@ bool verify(FileSystem& files, const Stored& stored) {
     // A running job removes a version once it has committed the next.
     if (!is_sound && latest_in(files, stored.folders) > id) continue;
     for (const Path& folder : stored.folders) {
+      if (const Path link = link_towards(files, folder, id); !link.empty()) {
+        report += fmt::format("  {} is a link, which no job follows: put its target there\n", link.string());
+        is_sound = false;
+      }
       if (const std::uint64_t other = Listing(files, folder).version_forked_from(id)) {
         report += fmt::format("  version {} in {}: the later job did not go on from it, so remove one of the two\n",
                               other, folder.string());
@@ -146,6 +170,7 @@ void add_action(CLI::App& parent, const char* name, const char* summary, bool ve
       fmt::print("{}\n", title);
       verifies ? void(is_sound &= verify(files, stored)) : list(files, stored);
     }
+    note_missing_teams(all);
     if (verifies && !is_sound) throw CLI::RuntimeError(1);
   });
 }

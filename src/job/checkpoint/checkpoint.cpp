@@ -28,6 +28,9 @@ using namespace checkpoint;
 
 namespace {
 
+/// Its identity keeps a program's own `all_reduce` from matching `Epoch::call_roll`.
+constexpr ElementType kRollCall{DataType::u64, sizeof(std::uint64_t), 0x726f6c6c};
+
 Placement placement_of(Job& job, const Ledger& ledger, int copies) {
   std::vector<Address> addresses(job.size());
   for (int rank = 0; rank < job.size(); ++rank)
@@ -90,6 +93,28 @@ class Epoch {
     throw;
   }
 
+  /// Makes a save or restore a call of the world too, so that it fails if another rank makes a different call there.
+  /// Threads may come to different checkpoints in any order, so a rank that names another has a peer timeout to follow.
+  void call_roll(Job& job, const Store& store, const OnWait& on_wait) {
+    std::array<std::uint64_t, 2> names{store.name_hash(), ~store.name_hash()};
+    const Values values(names.data(), names.size(), kRollCall);
+    try {
+      group_.check();
+      collectives::Runtime::run_in(job.world(), {Collective::Kind::all_reduce, values, values, ReduceOp::max}, [&] {
+        InOnWait::call(on_wait);
+        group_.check();
+      });
+    } catch (const Error& error) {
+      if (error.code() != Errc::invalid_argument) give_up();
+      throw;
+    } catch (...) {
+      give_up();
+      throw;
+    }
+    if (names[0] != ~names[1] && !all_follow(job.settings().peer_timeout, on_wait))
+      throw different_checkpoints(seat.rank, store);
+  }
+
   /// Aborts the checkpoint's group, since the other ranks would otherwise wait for this one's next step.
   void give_up() {
     group_.abort();
@@ -150,6 +175,22 @@ class Epoch {
   std::unique_ptr<BackgroundWriter> writer;  ///< It exists from the first save or flush of a checkpoint with a folder.
 
  private:
+  bool all_follow(Duration timeout, const OnWait& on_wait) {
+    const Time began = now();
+    try {
+      collectives::Runtime::run_in(group_, {}, [&] {
+        InOnWait::call(on_wait);
+        if (now() - began >= timeout) group_.abort();
+      });
+      return true;
+    } catch (const Error& error) {
+      give_up();
+      // Another rank's time may have run out a little sooner.
+      if ((error.code() != Errc::canceled && error.code() != Errc::revoked) || now() - began < timeout / 2) throw;
+      return false;
+    }
+  }
+
   void await_collectives(const OnWait& on_wait) {
     for (Request& request : requests_) {
       Status status;
@@ -188,10 +229,22 @@ struct Checkpoint::State {
   Epoch& enter(const OnWait& on_wait) {
     end_save(on_wait);
     readable.clear();
-    std::erase_if(abandoned, [](const auto& writer) { return writer->has_ended(); });
-    if (epoch && epoch->seat.placement.leaving() != job.leaving()) epoch.reset();
-    if (!epoch) epoch.emplace(job, job.dropped_ranks(), placement_of(job, store.ledger(), copies), abandoned, on_wait);
+    if (!follow_job(on_wait)) epoch->call_roll(job, store, on_wait);
     return *epoch;
+  }
+
+  /// Returns whether it has had to make `epoch`, which is a call of the job's world.
+  bool follow_job(const OnWait& on_wait) {
+    throw_if_alone_and_revoked();
+    std::erase_if(abandoned, [](const auto& writer) { return writer->has_ended(); });
+    if (epoch && epoch->seat.placement.leaving() == job.leaving()) return false;
+    epoch.emplace(job, job.dropped_ranks(), placement_of(job, store.ledger(), copies), abandoned, on_wait);
+    return true;
+  }
+
+  /// The collectives of one rank never fail, but its folder may have passed to a successor.
+  void throw_if_alone_and_revoked() const {
+    if (Lenders* lenders = store.ledger().team.lenders; lenders != nullptr && job.size() == 1) lenders->check_epoch();
   }
 
   /// Call when this rank cannot go on with a call. The others would otherwise take its next call for that one.
@@ -272,30 +325,27 @@ struct Checkpoint::State {
     epoch->is_offered = true;
   }
 
-  /// Offers the restored version if the end of an epoch has cut off a write that was due, or if ranks that have left
-  /// may have taken parts of the last write with them.
+  /// Offers the restored version if the end of an epoch has cut off a write that was due.
   void resume_write(const OnWait& on_wait) {
     const std::uint64_t every = store.disk_every();
-    const bool is_due = store.committed().number / every > folder->durable / every;
-    const bool is_exposed = folder->exposed_write != 0 && folder->exposed_write == folder->writes;
-    if (epoch->writer || folder->job == 0 || !(is_due || is_exposed)) return;
+    if (epoch->writer || folder->job == 0 || store.committed().number / every <= folder->durable / every) return;
     if (!start_writer({}, on_wait)) offer();
   }
 
-  /// Makes up for the files that an earlier job's version has lost. Returns false if the committed version is none
-  /// such, and must be written anew.
-  bool mend(const OnWait& on_wait) {
-    if (folder->job != 0 || store.committed().number != folder->base_version) return false;
-    Mending mending(site(on_wait), store.committed(), unguessable_number());
+  /// Adds the files of the ranks' copies that their disks lack. Returns false if the version must be written anew.
+  bool mend(Site where, const OnWait& on_wait) {
+    Mending mending(std::move(where), store.committed(), unguessable_number());
     epoch->run(mending, on_wait);
     if (mending.refusal()) throw Error(*mending.refusal());
-    if (!mending.is_gone()) flushed_base = folder->base_version;
     return !mending.is_gone();
   }
 
   /// Makes the committed version durable. It must be whole in this epoch.
   void flush(const OnWait& on_wait) {
-    if (mend(on_wait)) return store.note_flushed();
+    if (folder->job == 0 && store.committed().number == folder->base_version && mend(site(on_wait), on_wait)) {
+      flushed_base = folder->base_version;
+      return store.note_flushed();
+    }
     if (const std::optional<Error> failure = start_writer({}, on_wait)) throw Error(*failure);
     const auto await = [&](BackgroundWriter& writer) { return writer.await_last_offer(on_wait); };
     if (!epoch->is_offered) offer();
@@ -311,8 +361,19 @@ struct Checkpoint::State {
     if (gave_up_in == job.epoch()) return;
     end_save(on_wait);
     if (epoch && epoch->is_whole && store.committed().number != 0) flush(on_wait);
-    note_writes();
-    if (store.committed().placed_for != Leavers{job.epoch(), job.leaving()}) folder->exposed_write = folder->writes;
+    const Leavers leavers{job.epoch(), job.leaving()};
+    const bool is_flushed = epoch && epoch->is_whole;
+    if (is_flushed && (store.committed().placed_for == leavers || std::cmp_equal(leavers.ranks.size(), job.size())))
+      return;
+    // Their disks go with them. A restore brings copies of all parts to the ranks that stay.
+    follow_job(on_wait);
+    TwoLevelRestore spreading(site(on_wait), store, {});
+    epoch->run(spreading, on_wait, [&] { return spreading.needs_disk(); });
+    if (spreading.corrupt_copies() != 0 || !is_flushed) readable.clear();
+    if (!spreading.restored()) return;
+    epoch->is_whole = true;
+    store.committed().placed_for = leavers;
+    if (!is_flushed || !mend({files, *folder, epoch->seat, epoch->starter()}, on_wait)) flush(on_wait);
   }
 
   /// Runs a `Restore` or a `TwoLevelRestore`.
@@ -490,6 +551,7 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
 std::uint64_t Checkpoint::flush(const OnWait& on_wait) try {
   state_->require_folder();
   end_save(on_wait);
+  state_->throw_if_alone_and_revoked();
   std::optional<Epoch>& epoch = state_->epoch;
   if (!epoch) state_->job.world().check();
   if (!epoch || !epoch->is_whole)

@@ -122,16 +122,6 @@ std::map<std::uint64_t, Ledger::Flush> Ledger::due_flushes() const {
   return flushes;
 }
 
-void Ledger::note_version_with_folder() {
-  const std::scoped_lock lock(mutex_);
-  has_had_folder_ = true;
-}
-
-bool Ledger::has_had_folder() const {
-  const std::scoped_lock lock(mutex_);
-  return has_had_folder_;
-}
-
 void Ledger::keep_parcel(Parcel parcel) {
   const auto label = load<ParcelLabel>(parcel->data());
   const std::scoped_lock lock(mutex_);

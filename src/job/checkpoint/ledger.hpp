@@ -73,8 +73,6 @@ class Ledger {
   Parcel pack(const ParcelLabel& label) const;
   /// By the hash of its name, each checkpoint that has a folder.
   std::map<std::uint64_t, Flush> due_flushes() const;
-  void note_version_with_folder();
-  bool has_had_folder() const;
   void keep_parcel(Parcel parcel);
 
   /// The job notes each rank's `MachineId` here, for the placement of copies.
@@ -101,7 +99,6 @@ class Ledger {
   std::map<std::uint64_t, bool> claimed_;         ///< The names that have a claim, and whether each is flushed.
   std::map<std::uint64_t, const Store*> stores_;  ///< Those that claims have attached.
   std::map<ParcelLabel, Parcel> parcels_;
-  bool has_had_folder_ = false;  ///< Whether any store with a folder has ever had a version.
   std::vector<std::uint32_t> machines_;
   std::function<void(const SavedNames&)> keep_;
   SavedNames kept_;  ///< What `keep_` was last called with.

@@ -17,7 +17,8 @@ struct ParcelLabel {
   /// The version of the copy, and the one that its sender had committed, both as in `Vote::latest`.
   std::uint64_t version = 0, committed = 0;
   std::uint32_t part = 0;
-  std::int32_t copies = 0;  ///< As in `CheckpointOptions`.
+  std::int32_t copies = 0;       ///< As in `CheckpointOptions`.
+  std::uint64_t disk_every = 0;  ///< As in `Store`.
 
   auto operator<=>(const ParcelLabel&) const = default;
 };

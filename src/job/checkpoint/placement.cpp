@@ -32,8 +32,7 @@ bool Placement::helps(std::span<const Rank> holders, bool needs_machine, Rank ra
       holders, [&](Rank holder) { return needs_machine ? share_machine(holder, rank) : holder == rank; });
 }
 
-// The part of a rank that leaves goes wherever that of some rank that stays does.
-Holders Placement::holders_that_stay() const {
+std::pair<Placement, std::vector<Rank>> Placement::without_leavers() const {
   std::vector<Rank> staying;
   std::vector<Address> machines;
   for (Rank rank = 0; rank < size(); ++rank) {
@@ -41,7 +40,13 @@ Holders Placement::holders_that_stay() const {
     staying.push_back(rank);
     machines.push_back(Address::ipv4(machine_of_[rank], 0));
   }
-  const Holders theirs = Placement(machines, copies_).holders();
+  return {Placement(machines, copies_), std::move(staying)};
+}
+
+// The part of a rank that leaves goes wherever that of some rank that stays does.
+Holders Placement::holders_that_stay() const {
+  const auto [rest, staying] = without_leavers();
+  const Holders theirs = rest.holders();
   Holders holders;
   for (Rank rank = 0, stayed = 0; rank < size(); ++rank) {
     const bool stays = stayed < staying.size() && staying[stayed] == rank;
@@ -55,7 +60,7 @@ Holders Placement::holders_that_stay() const {
 }
 
 Holders Placement::holders() const {
-  if (!leaving_.empty() && leaving_.size() < size()) return holders_that_stay();
+  if (some_outlast_leavers()) return holders_that_stay();
   std::vector<Rank> ring(size());
   std::iota(ring.begin(), ring.end(), 0);
   std::ranges::stable_sort(ring, {}, [this](Rank rank) { return machine_of_[rank]; });
@@ -76,7 +81,30 @@ Holders Placement::holders() const {
   return holders;
 }
 
+void Placement::replenish_those_that_stay(Holders& holders) const {
+  const auto [rest, staying] = without_leavers();
+  Holders theirs;
+  for (Part part = 0; part < holders.size(); ++part) {
+    std::vector<Rank> ranks;
+    for (const Rank holder : holders[part]) {
+      if (const auto found = std::ranges::equal_range(staying, holder))
+        ranks.push_back(found.begin() - staying.begin());
+    }
+    theirs.push_back(ranks);
+  }
+  rest.replenish(theirs);
+  const Holders before = std::exchange(holders, {});
+  for (Part part = 0; part < before.size(); ++part) {
+    std::vector<Rank> ranks(before[part].begin(), before[part].end());
+    for (const Rank holder : theirs[part]) {
+      if (std::ranges::count(ranks, staying[holder]) == 0) ranks.push_back(staying[holder]);
+    }
+    holders.push_back(ranks);
+  }
+}
+
 void Placement::replenish(Holders& holders) const {
+  if (some_outlast_leavers()) replenish_those_that_stay(holders);
   using Load = std::pair<std::uint32_t, Rank>;  // How many copies a rank keeps.
   std::vector<Load> loads(size()), passed_over;
   for (Rank rank = 0; rank < size(); ++rank) loads[rank].second = rank;

@@ -36,14 +36,18 @@ class Placement {
   bool share_machine(Rank one, Rank other) const { return machine_of_[one] == machine_of_[other]; }
   Protection protection() const;
   const std::vector<int>& leaving() const { return leaving_; }
+  bool some_outlast_leavers() const { return !leaving_.empty() && leaving_.size() < size(); }
 
   /// For each part of a new version, the ranks that are to keep a copy, starting with the part's own rank.
   Holders holders() const;
-  /// Appends ranks to the lists until every part has the `protection`.
+  /// Appends ranks to the lists until every part has the `protection`, with and without the leavers.
   void replenish(Holders& holders) const;
 
  private:
+  /// The placement among the ranks that stay, and their numbers in this one.
+  std::pair<Placement, std::vector<Rank>> without_leavers() const;
   Holders holders_that_stay() const;
+  void replenish_those_that_stay(Holders& holders) const;
   std::size_t machines_among(std::span<const Rank> holders) const;
   /// Whether one more copy, at this rank, would bring the part closer to the `protection`.
   bool helps(std::span<const Rank> holders, bool needs_machine, Rank rank) const;

@@ -82,7 +82,7 @@ std::vector<ParcelLabel> Store::needed_copies(const Leavers& leavers) const {
     if (version == &candidate_ && !version->has_all_copies) continue;
     if (!leavers.ranks.empty() && version->placed_for == leavers) continue;
     for (const auto& [part, copy] : version->copies)
-      labels.push_back({name_hash_, word_of(*version), word_of(committed_), part, copies_});
+      labels.push_back({name_hash_, word_of(*version), word_of(committed_), part, copies_, disk_every_});
   }
   return labels;
 }
@@ -116,7 +116,6 @@ Version& Store::new_candidate(std::uint32_t parts) {
 void Store::commit() {
   spare_ = std::exchange(committed_, std::exchange(candidate_, {})).copies;
   knows_history_ = true;
-  if (disk_every_ != 0) ledger_->note_version_with_folder();
 }
 
 void Store::forget() {

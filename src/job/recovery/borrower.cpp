@@ -63,11 +63,14 @@ void Borrower::pause(const OnWait& on_wait) {
 // `on_wait` watches the team's group, but a group of one never fails.
 void Borrower::keep_waiting(const OnWait& on_wait) {
   on_wait();
+  check_epoch();
+}
+
+void Borrower::check_epoch() {
   const auto is_over = [](const Membership& each) {
     return each.revoked() || each.standing() != Membership::Standing::member;
   };
-  if (monitor_.ask(is_over))
-    throw_error(Errc::revoked, "the epoch has ended during a look at other machines' disks", {});
+  if (monitor_.ask(is_over)) throw_error(Errc::revoked, "cannot use the checkpoint, since the epoch has ended", {});
 }
 
 std::vector<Member> Borrower::processes(const OnWait& on_wait) {

@@ -12,6 +12,7 @@ class Borrower final : public checkpoint::Lenders {
   ~Borrower() override;
 
   void enter_epoch();
+  void check_epoch() override;
   /// While an elastic job lacks machines, this waits for them: for a peer timeout if they are needed. Otherwise it
   /// waits only for spares that were started with the job, and hear of it in the first quarter of a peer timeout.
   Found find(bool needs_absent, const OnWait& on_wait) override;

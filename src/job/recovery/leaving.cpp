@@ -76,9 +76,10 @@ void flush_checkpoints(bootstrap::JobState& job, const RunCollective& run, const
 }
 
 bool saves_only_in_memory(bootstrap::JobState& job, const RunCollective& run) {
-  std::array<std::uint64_t, 2> vote{job.ledger->needed_copies({}).size(), job.ledger->has_had_folder() ? 1U : 0U};
+  const auto copies = job.ledger->needed_copies({});
+  std::array<std::uint8_t, 1> vote{std::ranges::count(copies, 0U, &checkpoint::ParcelLabel::disk_every) != 0};
   run({Collective::Kind::all_reduce, vote, vote, ReduceOp::max});
-  return vote[0] != 0 && vote[1] == 0;
+  return vote[0] != 0;
 }
 
 }  // namespace sennit::recovery

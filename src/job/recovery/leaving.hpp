@@ -23,7 +23,7 @@ bool hand_copies_on(checkpoint::Ledger& ledger, Monitor& monitor, std::span<cons
 /// failure thrown.
 void flush_checkpoints(bootstrap::JobState& job, const RunCollective& run, const OnWait& on_wait);
 
-/// A collective: whether the job has saved something, and has no folder from which a later job could go on.
+/// A collective: whether any checkpoint has a version, and no folder from which a later job could go on.
 bool saves_only_in_memory(bootstrap::JobState& job, const RunCollective& run);
 
 }  // namespace sennit::recovery

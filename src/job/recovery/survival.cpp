@@ -497,7 +497,7 @@ Recovery Survival::recover(const RecoveryOptions& options) {
     // A team may leave with its state while others go on.
     if (has_left_ && takes_last_copies_ && (!view_->has_teams() || has_finished())) {
       throw Error(Errc::data_lost,
-                  "all ranks have left on notice, and what the job had saved is lost with them: give the checkpoint a "
+                  "all ranks have left on notice, and what they had saved is lost with them: give each checkpoint a "
                   "folder, from which a later job can go on");
     }
     if (has_left_) return {.has_left = true};

@@ -120,7 +120,7 @@ class Survival {
   /// What `resize` has asked of the next recovery: a size, and whether this rank is to leave.
   std::uint32_t wanted_size_ = 0;
   bool is_leaving_ = false, has_left_ = false;
-  bool takes_last_copies_ = false;  ///< Whether all ranks leave, and the job has saved only in memory.
+  bool takes_last_copies_ = false;  ///< Whether all ranks leave, and a checkpoint is only in memory.
   const bool is_restart_ = job_.record.read().has_value();  ///< Whether the rank's last process has left a record.
   std::optional<Time> found_dead_;  ///< Since when all the members that this candidate was referred to have been gone.
   /// Whether this process has found the job. Until it has, `join` uses the job's endpoints.

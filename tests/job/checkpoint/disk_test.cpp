@@ -257,6 +257,14 @@ TEST(OnDisk, TheCommandFailsForACheckpointThatHasOnlyItsClaimLeft) {
   expect_count(result, "no version is committed", 1);
 }
 
+TEST(OnDisk, TheCommandFailsForLinksThatNoJobFollowsAndNamesAMissingTeam) {
+  const ShellResult result =
+      run(R"(job 0 a save; mkdir b c; ln -s ../a/checkpoint b; ln -s ../a c/team-1; cp -as $PWD/a d
+    for each in b c d; do ! sennit checkpoint verify $each || echo wrong; done; ln -s a e; sennit checkpoint verify e)");
+  expect_count(result, "is a link", 3);
+  expect_count(result, "team 0 has nothing stored", 1);
+}
+
 TEST(OnDisk, ADiskThatIsFullFromTheStartRefusesNoSave) {
   SENNIT_SKIP_WITHOUT(can_mount(), "root, to mount a disk of its own");
   const ShellResult result = run(R"(mkdir m1; export -f job; unshare --mount bash -ec '

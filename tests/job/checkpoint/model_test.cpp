@@ -42,7 +42,8 @@ struct Subject {
 
 class Model {
  public:
-  explicit Model(unsigned seed) : random_(seed) {
+  explicit Model(unsigned seed, bool overlaps_first_calls = false)
+      : overlaps_first_calls_(overlaps_first_calls), random_(seed) {
     for (Rank rank = 0; rank < kRanks; ++rank) start_process(rank, SavedNames::none());
   }
 
@@ -54,8 +55,10 @@ class Model {
       const Subject* skipped = is_careful_ || subjects_.empty() ? nullptr : &any_subject();
       skipped_.push_back(skipped);
       for (Subject& subject : subjects_) {
-        if (std::ranges::count(skipped_, &subject) == 0 || is_careful_) complete(subject, false);
+        if (subject.destroyed.any() || (std::ranges::count(skipped_, &subject) != 0 && !is_careful_)) continue;
+        overlaps_first_calls_ ? begin(subject, false) : complete(subject, false);
       }
+      while (std::ranges::any_of(subjects_, [](const Subject& each) { return each.call != nullptr; })) step_some();
     }
     for (Subject& subject : subjects_) complete(subject, false);
   }
@@ -83,6 +86,10 @@ class Model {
         begin(subject, !one_in(4));
       }
     }
+    step_some();
+  }
+
+  void step_some() {
     for (Subject& each : subjects_) {
       if (each.call && one_in(3)) step(each);
     }
@@ -103,9 +110,9 @@ class Model {
 
   void begin(Subject& subject, bool saves) {
     const bool is_first = std::exchange(subject.called_in, epoch_) != epoch_;
-    // First calls split the job's group, and so cannot overlap.
+    // First calls split the job's group, and so overlap only if threads arrange that.
     for (Subject& each : subjects_) {
-      while (is_first && each.call && each.call->is_first_in_epoch) step(each);
+      while (is_first && !overlaps_first_calls_ && each.call && each.call->is_first_in_epoch) step(each);
     }
     subject.call = std::make_unique<Call>(saves, is_first, ++stamps_);
     Call& call = *subject.call;
@@ -200,6 +207,7 @@ class Model {
     }
   }
 
+  const bool overlaps_first_calls_;
   std::mt19937 random_;
   const bool survives_ = one_in(2);
   const bool is_careful_ = one_in(2);  ///< Whether one rank fails at a time, and all checkpoints are restored then.
@@ -218,6 +226,13 @@ TEST(CheckpointModel, NoRestoreLosesASaveOrReportsALossWithoutCause) {
   for (unsigned seed = 0; seed < 120 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Model(seed).run();
+  }
+}
+
+TEST(CheckpointModel, NorDoesAnyIfTheFirstCallsOfAnEpochOverlap) {
+  for (unsigned seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Model(seed, true).run();
   }
 }
 

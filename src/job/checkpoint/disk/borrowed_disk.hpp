@@ -27,6 +27,8 @@ class Lenders {
   };
 
   virtual ~Lenders() = default;
+  /// Throws `revoked` if the epoch is over.
+  virtual void check_epoch() = 0;
   /// `needs_absent` says that the disks which the job has are known not to suffice.
   virtual Found find(bool needs_absent, const OnWait& on_wait) = 0;
   /// Puts the question to all lenders, and waits until each has answered or is overdue. Any thread may call it.

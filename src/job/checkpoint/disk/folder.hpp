@@ -21,8 +21,6 @@ struct Folder {
   std::uint64_t durable = 0;      ///< The latest version that this job has made durable, or 0.
   std::vector<Path> own_files;    ///< The files that this rank wrote of that version.
   bool is_path_synced = false;    ///< Whether this rank has synced the folders above `path`.
-  /// `writes` when ranks last left on notice. That write may have parts only on their disks.
-  std::uint64_t exposed_write = 0;
 };
 
 }  // namespace sennit::checkpoint

@@ -5,8 +5,8 @@
 namespace sennit::checkpoint {
 namespace {
 
-constexpr std::array kRecalled{&Folder::job,    &Folder::latest_job, &Folder::base_job,    &Folder::base_version,
-                               &Folder::writes, &Folder::durable,    &Folder::interrupted, &Folder::exposed_write};
+constexpr std::array kRecalled{&Folder::job,    &Folder::latest_job, &Folder::base_job,   &Folder::base_version,
+                               &Folder::writes, &Folder::durable,    &Folder::interrupted};
 
 std::string cause_of(int code) {
   if (code == EBADMSG) return "a copy is torn, corrupt or of another version";

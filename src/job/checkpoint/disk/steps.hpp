@@ -91,7 +91,7 @@ class DiskSteps {
  private:
   Step next_;
   std::uint64_t disk_ = site_.seat.rank;  ///< The number of the disk that is in use.
-  std::array<std::uint64_t, 8> recalled_{};
+  std::array<std::uint64_t, 7> recalled_{};
 };
 
 }  // namespace sennit::checkpoint

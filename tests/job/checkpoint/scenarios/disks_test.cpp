@@ -195,9 +195,21 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 1 -- $python $here/on_disks.py a 0 teams
       has + team-1
     )sh"},
-    {.name = "saves_in_other_order_hang", .open = "Ranks that disagree about a later save hang", .script = R"sh(
-      logged job 10 -n 2 -- $python $here/on_disks.py a 00 1 disagree
+    {.name = "saves_in_other_order_hang", .cases = {"barrier", "other"}, .seconds = 10, .script = R"sh(
+      logged job 40 -n 2 --keep-going -- $python $here/on_disks.py a 00 1 disagree $1
       holds $? '<' 124
+      has 2 InvalidArgument
+    )sh"},
+    {.name = "stalled_var_tmp_blocks_join", .seconds = 20, .open = "`join` waits for the disk", .script = R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' fcntl string unistd sys/stat) -o stall.so -x c - <<<'
+        int lstat(const char* path, struct stat* facts) {
+          while (strstr(path, "/var/tmp/") == path && !access("broken", F_OK)) sleep(1);
+          return fstatat(AT_FDCWD, path, facts, AT_SYMLINK_NOFOLLOW);
+        }'
+      trial() { logged must job $1 -n 2 -- env LD_PRELOAD=$tmp/stall.so $python $here/on_disks.py a 00; }
+      control trial 60
+      touch broken
+      trial 15
     )sh"},
     {.name = "stalled_disk_blocks_flush",
      .seconds = 25,

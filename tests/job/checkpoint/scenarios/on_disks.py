@@ -68,8 +68,8 @@ for word in words:
         os.makedirs("mended", exist_ok=True)
         while checkpoint.durable() == 0:
             time.sleep(0.05)
-    elif word == "disagree" and job.rank == 0:
-        checkpoint.save(step=0)
     elif word == "disagree":
-        job.world.barrier()
+        other = sennit.Checkpoint(job, name="other")
+        other.save()
+        (checkpoint.save if job.rank == 0 else other.save if "other" in words else job.world.barrier)()
 job.finish()

@@ -193,7 +193,7 @@ END
     )sh"},
 
     // The third team's machine is cut off, or in the control killed, and a fresh one takes its place.
-    {.name = "cut_off_team_ends_its_successor", .seconds = 60, .open = "the new team's save is refused", .script = R"sh(
+    {.name = "cut_off_team_ends_its_successor", .seconds = 60, .script = R"sh(
       cat >rank.py <<'END'
 """Teams of one save and flush steps in a shared folder, until `stop` exists."""
 import os, sys, time, sennit

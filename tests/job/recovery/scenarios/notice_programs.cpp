@@ -36,11 +36,11 @@ void restore_numbers(Checkpoint& checkpoint, const std::string& title) {
 
 }  // namespace
 
-// two_names RANKS blocking|overlapped [FOLDER]: saves a mesh once and a step twice. Those ranks then leave.
+// two_names RANKS blocking|overlapped [FOLDER FOLDER]: saves a mesh once and a step twice. Those ranks then leave.
 SENNIT_PROGRAM(two_names) {
   Job job = Job::join({.survive = true});
   Checkpoint mesh(job, {.name = "mesh", .folder = argc > 3 ? argv[3] : "", .disk_every = 100});
-  Checkpoint step(job, {.name = "step"});
+  Checkpoint step(job, {.name = "step", .folder = argc > 4 ? argv[4] : ""});
   restore_numbers(mesh, "mesh");
   const int number = job.rank();
   const std::vector<int> alike(100'000, 7);

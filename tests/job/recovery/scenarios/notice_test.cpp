@@ -24,6 +24,57 @@ constexpr const char* kSecondNotice = R"sh(
       trial "$@"
     )sh";
 
+// All ranks get notice, and what they have saved is only in memory.
+constexpr const char* kAllLeave = R"sh(
+      cat >rank.py <<'END'
+"""rank.py KIND: saves each step in memory, until notice comes."""
+import os, sys, time, sennit
+kind = sys.argv[1]
+job = sennit.join(survive=True, team_size=2 if kind in ("teams", "first") else 0)
+checkpoint = sennit.Checkpoint(job, name="work")
+if kind == "input":  # It looks for an input on disk, and is done with that.
+    source = sennit.Checkpoint(job, name="input", folder="input")
+    source.restore()
+    source.close()
+if kind == "beside":
+    mesh = sennit.Checkpoint(job, name="mesh", folder="mesh")
+    mesh.save(size=1)
+step = 0
+while True:
+    try:
+        step = checkpoint.restore().get("step", 0)
+        while True:
+            step += 1
+            resizes = job.should_resize()
+            checkpoint.save(step=step)
+            open(f"{kind}-{job.team}-{job.rank}", "w").close()
+            while resizes and kind == "first" and job.team == 0 and not os.path.exists("gone"):
+                time.sleep(0.05)
+            if resizes:
+                break
+            time.sleep(0.05)
+        job.resize()
+    except sennit.PeerFailed:
+        pass
+    if job.recover(0).has_left:
+        os.write(1, f"left at step {step}\n".encode())
+        break
+END
+      all_have_saved() { (($(ls | grep -c "^$1-") == 4)); }
+      trial() {
+        "$sennit" run -n 4 --notice USR1 -- "$python" rank.py $1 >"$log" 2>&1 &
+        control within 60 all_have_saved $1
+        kill -USR1 $!
+        must await 60 1 'DataLost|left at step'; touch gone
+        wait $!
+        is $? 1
+        has + DataLost; rm gone
+        [[ $1 == teams ]] || has 0 'left at step'
+      }
+      control trial plain
+      trial $1
+    )sh";
+
 static const sennit::test::Scenarios kTable{
     {.name = "second_notice_outwaits_replacements",
      .cases = {"600 5 folder", "600 5 memory"},
@@ -69,8 +120,8 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "all_leave_with_unwritten_checkpoint", .seconds = 3, .script = R"sh(
-      must logged job 40 -n 3 -- two_names 012 blocking folder
-      must logged job 40 -n 3 -- two_names 012 blocking folder
+      must logged job 40 -n 3 -- two_names 012 blocking folder steps
+      must logged job 40 -n 3 -- two_names 012 blocking folder later-steps
       has 3 'mesh 1 has part right'
     )sh"},
 
@@ -156,7 +207,10 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Four machines have their own disks. Two are given back, and a later job runs on the two that stayed.
-    {.name = "resize_flushes_to_leavers_disks", .seconds = 10, .script = R"sh(
+    {.name = "resize_flushes_to_leavers_disks",
+     .cases = {"save_first", "no_restore", "no_save"},
+     .seconds = 10,
+     .script = R"sh(
       cat >rank.py <<'END'
 """rank.py FOLDER ORDER: a resizable loop that saves each step. The odd ranks get notice at step 5."""
 import os, sys, sennit
@@ -172,16 +226,21 @@ if order == "read":
     sys.exit(job.finish())
 checkpoint.restore()
 for step in range(1, 6):
-    if step == 5 and job.rank % 2:
+    if step == 5 and job.rank % (4 if order == "no_save" else 2):
         job.give_notice()
-    if order == "save_first":
+    if order in ("save_first", "no_restore", "no_resize"):
         checkpoint.save(step=step)
     job.should_resize()
     if order == "ask_first":
         checkpoint.save(step=step)
+if order == "no_resize":
+    checkpoint.flush()
+    sys.exit(job.finish())
 job.resize()
 if not job.recover(0).has_left:
-    say(f"{job.size} ranks go on at step {checkpoint.restore()['step']}; durable() is {checkpoint.durable()}")
+    if order != "no_restore":
+        step = checkpoint.restore()["step"]
+    say(f"{job.size} ranks go on at step {step}; durable() is {checkpoint.durable()}")
     job.finish()
 END
       lab 4
@@ -197,53 +256,16 @@ END
       }
       trial() {
         run 4 $1 $1; control has 1 'step 5; durable\(\) is 5'
-        run 2 $1 read; has 1 'restored step 5'
+        run $([[ $1 == no_save ]] && echo 1 || echo 2) $1 read; has 1 'restored step 5'
       }
       control trial ask_first
-      trial save_first
-    )sh"},
-
-    // All ranks get notice, and what they have saved is only in memory.
-    {.name = "all_leave_with_state_and_succeed", .cases = {"teams", "input"}, .script = R"sh(
-      cat >rank.py <<'END'
-"""rank.py KIND: saves each step in memory, until notice comes."""
-import os, sys, time, sennit
-kind = sys.argv[1]
-job = sennit.join(survive=True, team_size=2 if kind == "teams" else 0)
-checkpoint = sennit.Checkpoint(job, name="work")
-if kind == "input":  # It looks for an input on disk, and is done with that.
-    source = sennit.Checkpoint(job, name="input", folder="input")
-    source.restore()
-    source.close()
-step = 0
-while True:
-    try:
-        step = checkpoint.restore().get("step", 0)
-        while True:
-            step += 1
-            resizes = job.should_resize()
-            checkpoint.save(step=step)
-            open(f"{kind}-{job.team}-{job.rank}", "w").close()
-            if resizes:
-                break
-            time.sleep(0.05)
-        job.resize()
-    except sennit.PeerFailed:
-        pass
-    if job.recover(0).has_left:
-        os.write(1, f"left at step {step}\n".encode())
-        break
-END
-      all_have_saved() { (($(ls | grep -c "^$1-") == 4)); }
-      trial() {
-        "$sennit" run -n 4 --notice USR1 -- "$python" rank.py $1 >"$log" 2>&1 &
-        control within 60 all_have_saved $1
-        kill -USR1 $!
-        wait $!
-        is $? 1
-        has + DataLost
-      }
-      control trial plain
+      [[ $1 != no_save ]] || run 4 no_save no_resize
       trial $1
     )sh"},
+
+    {.name = "all_leave_with_state_and_succeed", .cases = {"teams", "input", "beside"}, .script = kAllLeave},
+    {.name = "team_leaves_with_state_and_succeeds",
+     .cases = {"first"},
+     .open = "the team that leaves first gets no error",
+     .script = kAllLeave},
 };
