@@ -23,6 +23,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [late_spare_gives_older_version](late_spare_gives_older_version.md) | fixed | A late spare or an early failure gave an older version |
 | [lost_lender_calls_version_lost](lost_lender_calls_version_lost.md) | fixed | A machine that failed amid a restore made an intact version count as lost |
+| [later_spare_is_never_told](later_spare_is_never_told.md) | fixed | A spare that came after the first write was never told of a version |
+| [room_to_grow_refuses_whole_disks](room_to_grow_refuses_whole_disks.md) | partly fixed | A job with room to grow was refused a version, on all the disks that it ever had |
+| [silent_team_holds_up_first_flush](silent_team_holds_up_first_flush.md) | fixed | Another team's silent rank held a first restore or save up for 17 s |
 | [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | fixed | `resize` flushes some parts only to the disks of machines that leave |
 | [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | A job of another shape restores less than its program may think |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |

@@ -44,8 +44,8 @@ class Errands {
   std::jthread thread_;
 };
 
-template <class Result>
-bool is_ready(const std::future<Result>& result) {
+template <class Future>
+bool is_ready(const Future& result) {
   return result.valid() && result.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
 }
 

@@ -185,8 +185,10 @@ class Epoch {
       return true;
     } catch (const Error& error) {
       give_up();
-      // Another rank's time may have run out a little sooner.
-      if ((error.code() != Errc::canceled && error.code() != Errc::revoked) || now() - began < timeout / 2) throw;
+      // Another rank's time may have run out a little sooner, and that rank have exited.
+      if ((error.code() != Errc::canceled && dynamic_cast<const PeerFailed*>(&error) == nullptr) ||
+          now() - began < timeout / 2)
+        throw;
       return false;
     }
   }
@@ -273,10 +275,10 @@ struct Checkpoint::State {
 
   BackgroundWriter::Tell teller() {
     if (epoch->seat.rank != 0) return nullptr;
-    return [this](const Folder& state, const WriteId& id) {
+    return [this, told = std::make_shared<Lenders::Told>()](const Folder& state, const WriteId& id) {
       Ledger::Team& team = store.ledger().team;
       const std::shared_lock lock(team.lending);
-      if (team.lenders != nullptr) team.lenders->tell(request_to_mark(named, state, id));
+      if (team.lenders != nullptr) team.lenders->tell(request_to_mark(named, state, id), *told);
     };
   }
 

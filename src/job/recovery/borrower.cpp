@@ -48,8 +48,14 @@ bootstrap::TransferResult Borrower::ask_once(const Address& monitor, Topic topic
                                              std::size_t most_bytes, const OnWait& on_wait) {
   auto result =
       monitor_.with_disk_loans([&](DiskLoans& loans) { return loans.ask(monitor, topic, question, most_bytes); });
-  while (!monitor_.wait_until([&](const Membership&) { return is_ready(result); }, now() + kOnWaitPeriod))
+  const auto is_member = [&] {
+    return std::ranges::count(monitor_.ask(&Membership::view)->members, monitor, &Member::monitor) != 0;
+  };
+  const bool was_member = is_member();
+  while (!monitor_.wait_until([&](const Membership&) { return is_ready(result); }, now() + kOnWaitPeriod)) {
     keep_waiting(on_wait);
+    if (was_member && !is_member()) return {.status = Errc::peer_unreachable};
+  }
   return result.get();
 }
 
@@ -110,7 +116,7 @@ Borrower::Found Borrower::find(bool needs_absent, const OnWait& on_wait) {
   }
 }
 
-void Borrower::tell(ConstBytes question) {
+void Borrower::tell(ConstBytes question, Told& told) {
   const Duration patience = monitor_.ask(&Membership::patience);
   const auto ask = [&](const Address& monitor, Topic topic, ConstBytes bytes, std::size_t most_bytes) {
     return monitor_.with_disk_loans([&](DiskLoans& loans) { return loans.ask(monitor, topic, bytes, most_bytes); });
@@ -121,15 +127,23 @@ void Borrower::tell(ConstBytes question) {
   const auto view = monitor_.ask(&Membership::view);
   if (!view->is_elastic()) return;
   bootstrap::Message enlisted;
-  if (may_have_spares(*view, slots_)) {
+  const auto is_suspected = [&](const Membership& each) {
+    return each.news().suspicions.suspected().contains(view->members.front().slot);
+  };
+  if (may_have_spares(*view, slots_) && !monitor_.ask(is_suspected)) {
     auto answer = ask(view->members.front().monitor, Topic::spares, {}, slots_ * sizeof(Member));
     if (comes_by(answer, now() + patience)) {
       if (const auto result = answer.get(); result.status.ok()) enlisted = *result.message;
     }
   }
-  std::list<std::future<bootstrap::TransferResult>> answers;
-  for (const Lender& lender : lenders_among(members_and_spares(*view, enlisted)).lenders)
-    answers.push_back(ask(lender.monitor, Topic::disk, question, sizeof(int)));
+  std::vector<Told::mapped_type> answers;
+  for (const Lender& lender : lenders_among(members_and_spares(*view, enlisted)).lenders) {
+    auto& answer = told[lender.monitor];
+    const bool is_new = !answer.valid();
+    if (is_new || (is_ready(answer) && !answer.get().status.ok()))
+      answer = ask(lender.monitor, Topic::disk, question, sizeof(int));
+    if (is_new) answers.push_back(answer);
+  }
   const Time due = now() + patience;
   for (const auto& answer : answers) comes_by(answer, due);
 }

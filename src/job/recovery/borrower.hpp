@@ -16,7 +16,7 @@ class Borrower final : public checkpoint::Lenders {
   /// While an elastic job lacks machines, this waits for them: for a peer timeout if they are needed. Otherwise it
   /// waits only for spares that were started with the job, and hear of it in the first quarter of a peer timeout.
   Found find(bool needs_absent, const OnWait& on_wait) override;
-  void tell(ConstBytes question) override;
+  void tell(ConstBytes question, Told& told) override;
   /// It waits for a member until the job has lost that.
   std::optional<bootstrap::Message> ask(checkpoint::Lender& lender, ConstBytes question, std::size_t most_bytes,
                                         const OnWait& on_wait) override;

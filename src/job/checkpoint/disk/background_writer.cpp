@@ -118,7 +118,6 @@ void BackgroundWriter::write(std::uint64_t number, const Version& version) {
   do {
     write.advance();
   } while (!write.done() && !write.is_durable());
-  if (write.is_durable()) tell_lenders_ = nullptr;
   change([&] {
     if (!abandoned_.stop_requested()) report_(folder_, write.refusal());
     refusal_ = write.refusal();

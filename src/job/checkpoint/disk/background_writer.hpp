@@ -21,8 +21,7 @@ class BackgroundWriter {
 
   using Tell = decltype(Site::tell_lenders);
 
-  /// `named` is as in `KernelFileSystem`. Only the first write that is committed is told to the lenders, since the
-  /// later ones go to the same disks.
+  /// `named` is as in `KernelFileSystem`.
   BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report, Tell tell_lenders);
   /// Waits until the last offer is written, or after `abandon` until the thread's call to the disk has returned.
   ~BackgroundWriter();
@@ -55,7 +54,7 @@ class BackgroundWriter {
   const Seat seat_;
   Group group_;
   const Report report_;
-  Tell tell_lenders_;
+  const Tell tell_lenders_;
   std::stop_source abandoned_;
 
   std::mutex mutex_;

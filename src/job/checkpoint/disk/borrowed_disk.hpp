@@ -1,11 +1,13 @@
 // The latest version may lie on a machine that has no rank of the team, but a spare or a rank of another team. Such a
 // process *lends* its disk: it lists and reads checkpoints' files for the team, under the path that the asker names.
-// It also keeps the mark of each epoch's first durable version, so no later job takes what that disk has for the
-// latest.
+// It also keeps the mark of one durable version of each epoch, so no later job takes what it has for the latest.
 #pragma once
 
+#include <future>
+#include <map>
+
 #include "base/machine_id.hpp"
-#include "job/bootstrap/messages.hpp"
+#include "job/bootstrap/mailbox.hpp"
 #include "job/checkpoint/disk/folder.hpp"
 #include "sennit/time.hpp"
 
@@ -26,13 +28,16 @@ class Lenders {
     std::uint64_t absent = 0;
   };
 
+  using Told = std::map<Address, std::shared_future<bootstrap::TransferResult>>;
+
   virtual ~Lenders() = default;
   /// Throws `revoked` if the epoch is over.
   virtual void check_epoch() = 0;
   /// `needs_absent` says that the disks which the job has are known not to suffice.
   virtual Found find(bool needs_absent, const OnWait& on_wait) = 0;
-  /// Puts the question to all lenders, and waits until each has answered or is overdue. Any thread may call it.
-  virtual void tell(ConstBytes question) = 0;
+  /// Puts the question to the lenders that no earlier one has reached, and waits until each that is new in `told` has
+  /// answered or is overdue. Any thread may call it.
+  virtual void tell(ConstBytes question, Told& told) = 0;
   /// Returns `answer_from_disk(question)` as of the lender's machine, or nothing if the job has lost that. It may turn
   /// to another lender there.
   virtual std::optional<bootstrap::Message> ask(Lender& lender, ConstBytes question, std::size_t most_bytes,

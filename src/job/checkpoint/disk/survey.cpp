@@ -89,7 +89,8 @@ bool Survey::can_spare(std::size_t surveyed, std::size_t absent) const {
 
 bool Survey::may_be_outdated() const {
   return lacks_machines() && !can_spare(machines_with(kUnreadable) + machines_with(kLost), first_vote_.absent) &&
-         machines_with(kStale) != 0 && std::cmp_less_equal(machines_with(kCurrent), site_.seat.placement.copies());
+         machines_with(kStale) != 0 && std::cmp_less_equal(machines_with(kCurrent), site_.seat.placement.copies()) &&
+         std::cmp_less(std::ranges::count(findings_, kCurrent), latest_.parts);
 }
 
 std::optional<Error> Survey::fork() const {

@@ -28,7 +28,8 @@ class Survey final : public DiskSteps {
   /// Whether the job has lost a machine, or has a spare that has not come.
   bool lacks_machines() const { return first_vote_.absent != 0 || first_vote_.has_lost_lender != 0; }
   /// Whether the work may have passed to those: they are too many to count as lost, it is seen to have left one disk
-  /// behind, and the machines that know the epoch of `latest` are so few that a job could have outlived them all.
+  /// behind, and the machines that know the epoch of `latest` are so few that a job could have outlived them all. That
+  /// needs a writer of `latest` beyond the ranks that those have.
   bool may_be_outdated() const;
   /// The refusal to choose, if a disk holds an earlier job's version with a higher number. The job of `latest`
   /// then did not go on from it.

@@ -116,13 +116,39 @@ static const sennit::test::Scenarios kTable{
     {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .seconds = 30, .script = kOwnDisks + ". $here/chained_jobs.sh"},
     // The first case leaves the race to chance. In the second, team 0 restores 5 s after a crash in the other.
     {.name = "chained_jobs_with_early_faults", .cases = {"2 10", "2 3 1 5"}, .seconds = 30, .script = kOwnDisks + R"sh(
+      on_machines 01 '' teams 9 flush; on_machines 10 '' teams; control has 2 'restored 9'
+      rm -r disk?/a
       export EARLY_FAULTS=1 FIRST_TEAMS_DELAY=${4:-0}
       . $here/chained_jobs.sh
     )sh"},
     {.name = "late_spare_gives_older_version", .seconds = 15, .script = kOwnDisks + R"sh(
       on_machines 0 '' 9 flush; SENNIT_PEER_TIMEOUT=100s on_machines 10 '--start-with 1' 10 flush
       on_machines 01 '--start-with 1' await_spare; control has 1 'restored 10'
-      SENNIT_PEER_TIMEOUT=20s on_machines 01 '--start-with 1' await_spare late; has 0 'restored 9'; has 1 'restored 10'
+      on_machines 01 '--start-with 1' await_spare late; has 0 'restored 9'
+      SENNIT_PEER_TIMEOUT=20s on_machines 01 '--start-with 1' await_spare late; has 1 'restored 10'
+    )sh"},
+    {.name = "later_spare_is_never_told", .seconds = 15, .script = kOwnDisks + R"sh(
+      on_machines 01 '' 9 flush
+      on_machines 10 '--start-with 1' late 10 flush await_spare await_mark
+      on_machines 0 ''; has 0 '^restored'; has 1 DataLost
+    )sh"},
+    {.name = "room_to_grow_refuses_whole_disks", .script = kOwnDisks + R"sh(
+      on_machines 01 '' 8 flush; on_machines 0 '' 9 flush
+      absent=2 on_machines 01 '--start-with 2'; has 1 'restored 9'
+    )sh"},
+    {.name = "absent_spares_refuse_latest_version",
+     .seconds = 15,
+     .open = "The restore is refused",
+     .script = kOwnDisks + R"sh(
+      on_machines 01 '' 8 flush; on_machines 02 '' 9 flush
+      on_machines 01 ''; control has 2 'restored 9'
+      absent=2 on_machines 01 '--start-with 2'; has 2 'restored 9'
+    )sh"},
+    // A write-off takes about 9.7 s. A second question would fail after 17 s.
+    {.name = "silent_team_holds_up_first_flush", .seconds = 15, .script = kOwnDisks + R"sh(
+      (await 50 1 '^pid 1'; began=$SECONDS; await 50 2 ^restored; echo $((SECONDS - began)) >took; netlab on 1 kill -KILL $(pid_of 1)) &
+      on_machines 012 '' teams oversleep
+      holds $(<took) '<' 15
     )sh"},
     {.name = "early_failure_gives_older_version", .script = kOwnDisks + R"sh(
       on_machines 01 '' 9 flush; SENNIT_PEER_TIMEOUT=100s on_machines 201 '--start-with 1' 10 flush

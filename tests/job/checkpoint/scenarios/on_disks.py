@@ -1,5 +1,6 @@
 """on_disks.py FOLDER DISKS WORD...: restores, and acts on each word. "@" stands for the process's letter in DISKS."""
 
+import glob
 import os
 import signal
 import sys
@@ -44,6 +45,10 @@ for word in words:
         checkpoint.flush()
     elif word == "await_spare":
         while not job.should_resize():
+            time.sleep(0.05)
+    elif word == "await_mark":  # The spare, on disk 0, enlists a moment after the job has heard of it.
+        while len(glob.glob("disk0/a/*/*.durable")) < 2 and checkpoint.save(step=0) < 200:
+            checkpoint.flush()
             time.sleep(0.05)
     elif word == "grow" and job.epoch == 0:
         while not job.should_resize():
