@@ -1,7 +1,7 @@
 # What became of the bugs that were known at c69290e7
 
 A model listed 145 bugs, doubts and eased tests by reading that version's documents, journal and tests. Another compared each with today's tests and code. The classes are model-labelled.
-32 are fixed, 102 are open, 4 cannot be fixed, and 7 are no bugs. A row counts as open while any part of it is, and so does an alarm that was never explained.
+34 are fixed, 95 are open, 8 cannot be fixed, and 8 are no bugs. A row counts as open while any part of it is, and so does an alarm that was never explained.
 
 After "Fixed" comes the test that holds the fix. After "Open" comes the scenario that is expected to fail, or "none". What is open or impossible is among [the known issues](../README.md#known-issues).
 [The index of bugs](bugs/README.md) has those that were found later.
@@ -60,13 +60,13 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K31 | Another user blocks local sessions, ports or names. | **Open:** none. |
 | K32 | Holders of the key make an endpoint keep up to 1.9 GB. | **Open:** none. |
 | K33 | Pickles run a key holder's code, and a raw `clone` repeats nonces. | **Open:** none. |
-| K132 | Whoever can write to a checkpoint's folder can change it. | **Open:** none. Folders are now private, and another user's is refused: `OnDisk.AnotherUsersFolderIsRefused`. |
+| K132 | Whoever can write to a checkpoint's folder can change it. | **Open:** `rewritten_part_is_restored`. Folders are now private, and another user's is refused: `OnDisk.AnotherUsersFolderIsRefused`. |
 
 ## Crashes and hangs
 
 | | what it is | verdict |
 |---|---|---|
-| K34 | Without `survive`, `recover` waits for a restart that cannot come. | **Open:** `recover_hangs_under_other_launcher`. Under `sennit run` it is fixed: `recover_waits_for_rank_that_failed_for_good`. |
+| K34 | Without `survive`, `recover` waits for a restart that cannot come. | [Shown to be impossible](bugs/recover_hangs_under_other_launcher.md): `recover_hangs_under_other_launcher`. Under `sennit run` it is fixed: `recover_waits_for_rank_that_failed_for_good`. |
 | K35 | A minority without proof of the others' exits waits for ever. | [Shown to be impossible](proof-on-disk.md): `minority_without_proof_waits`. |
 | K36 | An MPI receive outlasts a finalized sender. | **Open:** `mpi_receive_outlasts_finalized_rank`. |
 | K37 | A window's call in Open MPI 4 waits for a silent third rank. | **Open:** `mpi_window_call_waits_for_third_rank`. |
@@ -85,7 +85,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K134 | Small MPI sends grow their sender without a bound. | **Open:** `mpi_small_isends_exhaust_memory`. `MPI_Send` is fixed: `mpi_small_sends_exhaust_memory`. |
 | K135 | Open MPI 4.1.4's `MPI_Isend` leaks its datatype. | **Open:** `mpi_isend_leaks_datatypes`. |
 | K136 | Closing waits without a limit for a live receiver that has no room. | **Open:** none. |
-| K137 | `revoke` hangs under a lock that a custom reduction needs. | **Open:** `revoke_waits_for_locked_reduction`. |
+| K137 | `revoke` hangs under a lock that a custom reduction needs. | [Shown to be impossible](bugs/revoke_waits_for_locked_reduction.md): `revoke_waits_for_locked_reduction`. |
 | K138 | One stopped thread stops its domain. | **Open:** `stopped_thread_stops_domain`. |
 | K139 | Without /proc, a region with an inaccessible page is accepted. | Fixed: `Regions.OnePageWithoutTheRightIsRefusedWithoutProc`. |
 
@@ -98,12 +98,12 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K51 | Slow partners hide a blocked port. | Fixed: `Machines.ABlockedPortIsFoundAlthoughAllWhoCouldBePingedAreBehind`. |
 | K52 | A port that was cut during the waiter's pause is reported late. | **Open:** none. |
 | K53 | A fault of one idle pair of ports is reported late. | **Open:** `idle_pair_of_ports_is_reported_late`. |
-| K54 | A process that waits for a core gets 17 s more. | **Open:** none. |
-| K55 | A receive that matches just after its own pause fails late. | **Open:** `unread_message_delays_error`. |
+| K54 | A process that waits for a core gets 17 s more. | Fixed: `StarvedProcess.IsWaitedForBeyondTheTimeoutOverSharedMemoryButNotOverDatagrams`. Shared memory still waits, where the kernel shows that the peer lives. |
+| K55 | A receive that matches just after its own pause fails late. | **Open:** none. Over `udp` it is fixed: `unread_message_delays_error`. |
 | K56 | After a wrong suspicion, a write-off takes 10.6 s. | **Open:** none. `distant_finish_fails_late` shows the same lateness from another cause. |
 | K57 | A collective's error is late if all nine watchers stop. | **Open:** `all_watchers_take_news_with_them`. |
-| K58 | A held answer, or a hub that answers only probes, puts an error off. | **Open:** none. |
-| K59 | A rank that dies before it joins costs the whole timeout. | **Open:** `unjoined_rank_costs_whole_timeout`. |
+| K58 | A held answer, or a hub that answers only probes, puts an error off. | [Shown to be impossible](bugs/hub_trusts_any_answer.md). It has no expected failure. |
+| K59 | A rank that dies before it joins costs the whole timeout. | [Shown to be impossible](bugs/unjoined_rank_costs_whole_timeout.md): `unjoined_rank_costs_whole_timeout`. |
 | K60 | In Python, disposing of a leftover message seemed to restart a peer's deadline. | No bug. `python_leftover_hides_death` tries it, and the error comes after 8.5 s. |
 
 ## Needless failures
@@ -129,11 +129,11 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K77 | Short outages that follow each other add up. | **Open:** `short_outages_add_up`. |
 | K78 | One rank's `return 1` gives its readers `bad_key`. | Fixed: `return_1_gives_readers_bad_key`. |
 | K79 | A failed collective gives up a slow holder of its buffers. | **Open:** none. |
-| K80 | The search for a detour misses some paths. | **Open:** none. |
+| K80 | The search for a detour misses some paths. | **Open:** `different_way_back_is_not_found`. |
 | K81 | A torch `recv` takes a finished rank for dead during an outage. | Fixed: `torch_outage_hides_finished_rank`. |
 | K140 | A simulated slow hub fails its first contacts with 65,536 ranks. | **Open:** none. |
 | K141 | Open MPI 4's `MPI_Win_wait` ends the job for a rank that it no longer needs. | **Open:** `mpi_win_wait_ends_job_for_finished_origin`. |
-| K142 | Two threads' first calls of two checkpoints give a needless `data_lost`. | **Open:** none. |
+| K142 | Two threads' first calls of two checkpoints give a needless `data_lost`. | No bug. Names have replaced the epochs that allowed it, as `CheckpointModel.NorDoesAnyIfTheFirstCallsOfAnEpochOverlap` shows. |
 | K143 | A replacement gives a live job up if all whom it knows have exited. | **Open:** none. |
 
 ## Other promises
@@ -159,10 +159,10 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 
 | | what it is | verdict |
 |---|---|---|
-| K95 | The load of `Trial.EveryPromiseHoldsUnderFaults` failed now and then on overloaded cores. | **Open:** none. [One cause](bugs/own_pause_delays_error.md) is fixed, and the first record is lost. |
+| K95 | The load of `Trial.EveryPromiseHoldsUnderFaults` failed now and then on overloaded cores. | **Open:** none. [One cause](bugs/own_pause_delays_error.md) is fixed, and the first record is lost. Five new runs on overloaded cores passed. |
 | K96 | In the trial `storm`, accesses between healthy peers once stood still. | **Open:** none. [Two causes](standstills.md) are fixed, and the record is lost. |
 | K97 | A peer's footprint is measured close to its limit of 128 bytes. | No bug. Six runs at once on three busy cores gave 120 to 123 bytes. |
-| K98 | `many_groups_delay_error` and `dying_rank_gives_survivors_bad_key` each failed once under overload. | **Open:** none. The first was reproduced: on three cores that it shared with about 40 busy processes, its errors took 12 to 16 s. The second left no record. |
+| K98 | `many_groups_delay_error` and `dying_rank_gives_survivors_bad_key` each failed once under overload. | **Open:** none. The first was reproduced: on three cores that it shared with several trials, its errors took 12 to 16 s. The second [is traced](bugs/dying_rank_gives_survivors_bad_key.md). |
 | K99 | Seed 2000000000128 passes only by timing. | **Open:** `heavy_loss_gives_up_live_peers`. It seems to be K71. The simulator is exact, so that test cannot vary between runs. |
 | K100 | Two simulated tests pass only on most seeds. | **Open:** `starved_gather_fails_on_some_seeds`. The first is K67. In the second [nothing fails](bugs/suspected-timing.md), and one sender is unlucky. |
 | K101 | Three scenarios each ran out of time once. | **Open:** none. The control of `route_mtu_stalls` has no Sennit in it. Forty new jobs of `early_halt_hangs_joining_rank` on crowded cores all ended by themselves. |
@@ -172,7 +172,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K105 | Tests of minorities start a launcher again, and one of exits left out lent memory. | No bug. [The old tests were wrong](replaced-tests.md#the-eased-tests-read-again) about minorities. Lent memory is K11. |
 | K106 | A test of a lost notice accepts a right sum on some ranks. | No bug. [The old test was wrong](replaced-tests.md#the-eased-tests-read-again): it demanded that a complete sum fail. |
 | K107 | The judge of needless failures excuses claimed and adopted messages. | No bug. [Both failures are true ones](stricter-judges.md), of peers that are gone. |
-| K108 | The judge of late errors does not count waits for a core. | **Open:** none. |
+| K108 | The judge of late errors does not count waits for a core. | Fixed: `OwnPause.AWaitForACoreStopsTheClockOnlyInTheLastTwoSeconds`. Those of the last 2 s are still excused, since a process cannot report while it does not run. |
 | K109 | Five tests became weaker. | Fixed: `Machines.AMachineWhoseAnswersComeSecondsLateIsNeitherGivenUpNorAskedHarder`. [Each is strict again, or its old form was wrong](replaced-tests.md#the-eased-tests-read-again). |
 | K110 | An expected failure that shows nothing does not fail the run. | **Open:** none. [All were run](stricter-judges.md#expected-failures), and their failures read. |
 
@@ -185,8 +185,8 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K113 | Paused workers ended without a word. | No bug. The kernel sends SIGHUP to stopped processes whose shell exits, which [shows it at will](checking-release.md). Each worker now has its own process group. Seed 36477 was run again, and no worker ended by itself. |
 | K114 | Errors came after 11 to 12 s when one cut followed another. | **Open:** none. Liveness has been rewritten since. |
 | K115 | A Python receive ended after 12.8 s, after two kills and a cut. | **Open:** none. Liveness has been rewritten since. |
-| K116 | Three seeds of the simulator failed, and were not traced. | **Open:** none. All three pass today, but are other runs. |
-| K117 | One run of checkpoint phases passed its limit of 100 s. | **Open:** none. Eleven later runs had no stall, and the trial `plain` passes. |
+| K116 | Three seeds of the simulator failed, and were not traced. | **Open:** none. All three pass today, but are other runs. Of 7,000 seeds near them, two gave a live peer up, and none broke another promise. |
+| K117 | One run of checkpoint phases passed its limit of 100 s. | **Open:** none. Eight new jobs at once on three cores, each with 600 phases and 30 kills, had no gap of 3 s. |
 | K118 | An all-to-all among 1,536 real ranks had not ended after 50 s. | **Open:** none. It needs real machines, and was not tried. |
 | K119 | One `MPI_Accumulate` of 16 MiB failed with a larger buffer of Open MPI's. | **Open:** none. Sennit does not set that buffer. Of 14 later runs, 12 were right, and two crashed in PMIx while their labs shared a folder. |
 | K120 | Workers without a fault stalled for 17 s at 10% loss. | **Open:** none. In a new minute of that load on three overloaded cores, the longest stall was 5.6 s. |

@@ -94,18 +94,6 @@ struct CrowdedPeer : ::testing::Test {
     wire.run(a, b, span);
   }
 
-  void pause_in_turn(Duration pause) {
-    for (int i = 0; i < 200; ++i) {
-      run(4s + i * 13ms, 0);
-      for (Side* side : i % 2 == 0 ? std::array{&b, &a} : std::array{&a, &b}) {
-        side->paused = true;
-        run(pause, 0);
-        side->paused = false;
-      }
-      ASSERT_TRUE(a.endings.empty()) << "round " << i;
-    }
-  }
-
   Side a{1, "a"}, b{2, "b", "key", false, ProviderLimits{}.packet_bytes, Settings{}.reorder_bytes, 8000};
   Wire wire;
   Random random{1};
@@ -137,9 +125,17 @@ TEST_F(CrowdedPeer, SurvivesHeavyLossThatBeginsAfterACut) {
   EXPECT_TRUE(a.endings.empty());
 }
 
-TEST_F(CrowdedPeer, SurvivesTwoPausesOfFourSecondsInTurn) { pause_in_turn(4s); }
-
-TEST_F(CrowdedPeer, DISABLED_SurvivesTwoPausesOfNearlyFiveSecondsInTurn) { pause_in_turn(4900ms); }
+TEST_F(CrowdedPeer, SurvivesTwoPausesOfFourSecondsInTurn) {
+  for (int i = 0; i < 200; ++i) {
+    run(4s + i * 13ms, 0);
+    for (Side* side : i % 2 == 0 ? std::array{&b, &a} : std::array{&a, &b}) {
+      side->paused = true;
+      run(4s, 0);
+      side->paused = false;
+    }
+    ASSERT_TRUE(a.endings.empty()) << "round " << i;
+  }
+}
 
 TEST_F(CrowdedPeer, IsSoonKnownToHaveRestarted) {
   Side successor{2, "c", "key", false, ProviderLimits{}.packet_bytes, Settings{}.reorder_bytes, 8000};

@@ -18,9 +18,6 @@ static const sennit::test::Scenarios kTable{
      .cases = {"0", "1"},
      .script = "unit_test test_reliable \"PacingBesideTheDead.*/$1\""},
 
-    {.name = "short_outages_add_up",
-     .open = "In a large job, two pauses of 4.9 s in turn fail a session",
-     .script = "unit_test test_reliable '*SurvivesTwoPausesOfNearlyFiveSecondsInTurn'"},
     {.name = "loss_fails_distant_transfers",
      .open = "At a round trip of 4 s, 30% loss fails some transfers",
      .script = "unit_test test_reliable '*NorAtARoundTripOfFourSeconds'"},

@@ -197,6 +197,10 @@ static const sennit::test::Scenarios kTable{
       on_machines 21 ''; control has 2 'restored 9'
       on_machines 23 ''; has 0 'restored nothing'
     )sh"},
+    {.name = "rewritten_part_is_restored", .open = "A changed file with a right CRC is restored", .script = R"sh(
+      for step in save rewrite; do control job 40 -n 1 -- $python $here/rewritten_part.py $step; done
+      logged job 40 -n 1 -- $python $here/rewritten_part.py restore; has 0 forged
+    )sh"},
     {.name = "further_ranks_restore_nothing",
      .open = "The third rank's restore counts as true, and has no data",
      .script = R"sh(
